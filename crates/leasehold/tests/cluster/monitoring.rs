@@ -104,10 +104,9 @@ async fn the_doctor_examines_a_machine_before_it_joins() {
 }
 
 #[tokio::test]
-#[ignore = "needs promtool, from Prometheus"]
 async fn the_alerts_fire_for_what_is_sick() {
     let cases = tools::repository("crates/console/tests/alerts.yml");
-    let output = Command::new("promtool").args(["test", "rules"]).arg(cases).output().await.unwrap();
+    let output = Command::new(tools::promtool()).args(["test", "rules"]).arg(cases).output().await.unwrap();
     assert!(output.status.success(), "{}", printed(&output));
 }
 
