@@ -5,6 +5,7 @@ mod counters;
 mod on_sale;
 mod restore;
 mod rig;
+mod scaling;
 mod services;
 mod table;
 mod tenants;
@@ -44,6 +45,8 @@ enum Measure {
     Restore,
     /// The same with one function and two heirs (only when named)
     RestoreOnTwo,
+    /// A flat-out on-sale on 3 to 100 nodes (only when named)
+    Scaling,
     /// Zipf traffic over 30,000 functions of 1,800 tenants, in a memory budget (only when named)
     Density,
     /// A tenant's p99 while another loops, hogs memory or floods (only when named)
@@ -156,6 +159,7 @@ impl Bench {
             Measure::Idle => counters::idle(contender).await,
             Measure::Memory => counters::memory(contender).await,
             Measure::Restore => restore::drill(contender, 100, 8).await,
+            Measure::Scaling => scaling::series(contender).await,
             Measure::Density => tenants::density(contender, rate).await,
             Measure::Neighbours => tenants::neighbours(contender).await,
             Measure::Services => services::each_operation(contender, self.only.as_deref()).await,

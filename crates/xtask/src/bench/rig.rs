@@ -205,21 +205,30 @@ impl Rig {
         self.nodes.iter().map(|node| node.memory_bytes() as f64).sum()
     }
 
-    /// Runs a load to the end of the window, checks it, and gives what each answer in the window cost.
     pub async fn run<W: Workload>(&self, load: Load<W>, window: &Range<usize>) -> Result<(Summary, Cost)> {
-        let mut readings = Vec::new();
-        for second in [window.start, window.end] {
-            load.run_until(Duration::from_secs(second as u64)).await;
-            readings.push((self.cpu_seconds(), self.fleet.minio.requests().await as f64));
-        }
-        let answers = window.clone().map(|second| load.answers_in(second)).sum::<u64>() as f64;
-        let cost = Cost {
-            answers_per_second: answers / window.len() as f64,
-            cpu_micros: (readings[1].0 - readings[0].0) * 1e6 / answers,
-            store_requests: (readings[1].1 - readings[0].1) / answers,
-        };
-        Ok((checked(load).await?, cost))
+        measure(load, window, &self.fleet, || self.cpu_seconds()).await
     }
+}
+
+/// Runs a load to the end of the window, checks it, and gives what each answer in the window cost.
+pub async fn measure<W: Workload>(
+    load: Load<W>,
+    window: &Range<usize>,
+    fleet: &Fleet,
+    cpu_seconds: impl Fn() -> f64,
+) -> Result<(Summary, Cost)> {
+    let mut readings = Vec::new();
+    for second in [window.start, window.end] {
+        load.run_until(Duration::from_secs(second as u64)).await;
+        readings.push((cpu_seconds(), fleet.minio.requests().await as f64));
+    }
+    let answers = window.clone().map(|second| load.answers_in(second)).sum::<u64>() as f64;
+    let cost = Cost {
+        answers_per_second: answers / window.len() as f64,
+        cpu_micros: (readings[1].0 - readings[0].0) * 1e6 / answers,
+        store_requests: (readings[1].1 - readings[0].1) / answers,
+    };
+    Ok((checked(load).await?, cost))
 }
 
 pub struct Cost {

@@ -1,0 +1,80 @@
+//! Whether a core does as much in a large cluster as in a small one, under a flat-out on-sale.
+//!
+//! Each node has a core of its own while there are enough, and beyond that nodes share them. Tenants,
+//! clients and the budget of puts grow with the cores, so perfect scaling is the same rate for each core.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use leasehold_check::workload::OnSale;
+use leasehold_check::{Load, Options, Pace, apps};
+use leasehold_testbed::{Fleet, client};
+
+use super::rig::{Contender, System, measure};
+use super::table::Figure;
+
+const SIZES: [usize; 5] = [3, 10, 20, 30, 100];
+const TENANTS_A_CORE: usize = 3;
+const FUNCTIONS_A_TENANT: usize = 2;
+const CLIENTS_A_CORE: usize = 64;
+const PUTS_A_CORE: usize = 60;
+/// Long enough for processes to start, carts to begin expiring, and shards to be balanced.
+const WARM_UP_SECONDS: u64 = 30;
+const SECONDS: u64 = 15;
+
+pub async fn series(contender: &Contender) -> Result<Vec<Figure>> {
+    let mut figures = Vec::new();
+    if let System::Leasehold(_) = contender.system {
+        for nodes in SIZES {
+            let rows = flat_out(contender, nodes).await?;
+            figures.extend(rows.map(|(row, value)| (format!("{nodes} nodes: {row}"), value)));
+        }
+    }
+    Ok(figures)
+}
+
+async fn flat_out(contender: &Contender, nodes: usize) -> Result<[(&'static str, f64); 7]> {
+    let cores = &contender.cores.wide[..nodes.min(contender.cores.wide.len())];
+    let mut fleet = contender.empty_fleet().await;
+    fleet.add_coordinator(Contender::launch(&contender.cores.clients)).await;
+    for node in 0..nodes {
+        // Nodes that can't have a core each are left to the kernel, which shares the cores out evenly.
+        let launch = Contender::launch(if nodes == cores.len() { &cores[node..=node] } else { cores });
+        fleet.add_node(launch.env("LEASEHOLD_PUTS_PER_SECOND", PUTS_A_CORE * cores.len() / nodes)).await;
+    }
+    fleet.ready().await;
+
+    let hosts = open_shops(&fleet, cores.len() * TENANTS_A_CORE).await?;
+    let pace = Pace::Clients { count: cores.len() * CLIENTS_A_CORE, pause: Duration::ZERO };
+    let options = Options {
+        timeout: Duration::from_secs(10),
+        auditors: 256,
+        ..Options::new(fleet.addresses(), hosts, pace)
+    };
+    let mut on_sale = OnSale::default();
+    (on_sale.events, on_sale.audit_every) = (4, 10);
+    let window = contender.window(WARM_UP_SECONDS, SECONDS);
+    let cpu_seconds = || fleet.nodes.iter().map(|node| node.process.cpu_seconds()).sum();
+    let (summary, cost) = measure(Load::start(options, on_sale).await?, &window, &fleet, cpu_seconds).await?;
+    Ok([
+        ("requests/s", cost.answers_per_second),
+        ("requests/s a core", cost.answers_per_second / cores.len() as f64),
+        ("saved writes/s", summary.during(window.clone()).writes.accepted as f64 / window.len() as f64),
+        ("CPU us/request", cost.cpu_micros),
+        ("store requests/s", cost.store_requests * cost.answers_per_second),
+        ("requests given up", summary.during(..).all().failed as f64),
+        ("nodes expired", fleet.expiries() as f64),
+    ])
+}
+
+/// Gives the functions' hosts, each tenant's first before any tenant's second.
+async fn open_shops(fleet: &Fleet, tenants: usize) -> Result<Vec<String>> {
+    let (operator, client) = (fleet.operator(), client());
+    let shops = stream::iter(0..tenants * FUNCTIONS_A_TENANT).map(async |number| {
+        let (tenant, name) = (format!("shop{}", number % tenants), format!("tickets{}", number / tenants));
+        operator.tenant(&client, &tenant, None).await?.upload(&client, &apps::tickets(&name)).await?;
+        Ok(format!("{name}.{tenant}.localhost"))
+    });
+    shops.buffered(TENANTS_A_CORE).try_collect().await
+}
