@@ -24,8 +24,22 @@ A lapsed lease costs no attempt. Otherwise a queue with `max_retries = 0` would 
 began, which breaks "delivered at least once". The price: a message that kills its *node* would come back for ever. One that only
 kills its process does count.
 
-Cron runs use the same leases. "Once" and "not lost" conflict when a node dies during a run, since nobody can know how far it got.
-We run it again, as with alarms.
+## A cron run belongs to an incarnation
+
+Cron runs first used the same leases. A timer fences nothing, though: a node that was paused or cut off for 10 s went on with its
+run while the heir repeated it, and a drain killed runs without waiting for them.
+
+"Once" and "not lost" conflict when a node dies during a run, since nobody can know how far it got.
+
+| Option | A node dies mid-run | Cost |
+| --- | --- | --- |
+| Save "started", and never start again | The job stays half done, or undone if it died just after saving | Simple, but a failover loses work silently |
+| Every output waits for a saved commit of the schedule | Repeated; a finished run only if its last output fell within one put of the fault | A put for each of a run's requests |
+| **The run's row names an incarnation, and its output passes that node's gate** | Repeated, once that node is sealed | A process for each run, since a gate belongs to a process |
+
+Only the third was built. Handlers that throw were already retried, so they had to bear a repeat anyway. What remains is the
+window that alarms have too: a run that ends after its node lost the store, and before that node's lease is over, can't save its
+end and is repeated. While releases 0.1 and 0.2 share a cluster, a run whose shard moves from one to the other has the old guarantee.
 
 ## Who tells a queue that it has a consumer
 

@@ -16,7 +16,7 @@ pub struct Origin {
     pub tenant: TenantId,
     pub version: Arc<Version>,
     pub process: ProcessId,
-    /// Present if the process hosts objects.
+    /// Present if the process hosts objects, or a cron run.
     pub gate: Option<Arc<dyn Gate>>,
 }
 

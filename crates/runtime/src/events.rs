@@ -1,16 +1,21 @@
 //! Runs `scheduled` and `queue` handlers, through the dispatcher in `glue/dispatcher.js`.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::{BufMut, Bytes};
 use leasehold_model::{VersionId, catalog::Tenant};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 use serde_json::json;
 
-use crate::{RunError, Runtimes, config::Role};
+use crate::{Gate, RunError, Runtimes, config::Role};
 
 /// Cloudflare's limit on the wall time of these handlers.
 const EVENT_TIME: Duration = Duration::from_secs(15 * 60);
+/// A tail worker reports an event only after it has ended.
+const TRACE_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -93,15 +98,31 @@ struct RetryBatch {
 }
 
 impl Runtimes {
+    /// The run has a process to itself, which ends with this future. Its output waits for `gate`.
     pub async fn scheduled(
         &self,
         tenant: &Arc<Tenant>,
         version: VersionId,
         cron: &str,
         time_ms: u64,
+        gate: Option<Arc<dyn Gate>>,
     ) -> Result<ScheduledOutcome, RunError> {
+        let role = Role::Events { traced: self.pool.is_traced(version).await };
+        let version = self.pool.versions.get(version).await.map_err(RunError::not_started)?;
+        let start = async {
+            self.overdraw()?;
+            self.pool.launcher.start_behind(gate, tenant, version, role, None).await
+        };
+        let process = self.pool.launcher.starts.in_turn(tenant.id, start).await?;
+        // The watchdog judges a process by the requests that it has.
+        process.life().in_flight.fetch_add(1, Relaxed);
+        process.life().requests.fetch_add(1, Relaxed);
         let event = json!({ "cron": cron, "timeMs": time_ms }).to_string();
-        self.dispatch(tenant, version, "/scheduled", event.into()).await
+        let outcome = tokio::time::timeout(EVENT_TIME, process.call("/scheduled", event.into())).await;
+        if role.is_traced() {
+            tokio::time::sleep(TRACE_TIME).await;
+        }
+        outcome.map_err(RunError::failed)?
     }
 
     pub async fn queue(

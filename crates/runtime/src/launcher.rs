@@ -19,7 +19,7 @@ use tokio::net::unix::pipe;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Backend, Exit, ObjectHost, Options, Origin, Process, ProcessId, RunError,
+    Backend, Exit, Gate, ObjectHost, Options, Origin, Process, ProcessId, RunError,
     config::{DEBUG_SOCKET, Plan, Role},
     egress::Network,
     fairness::Fairness,
@@ -96,6 +96,19 @@ impl Launcher {
         role: Role,
         objects: Option<ObjectHost>,
     ) -> Result<Process, RunError> {
+        let gate = objects.as_ref().map(|objects| objects.gate.clone());
+        self.start_behind(gate, tenant, version, role, objects).await
+    }
+
+    /// For a caller that has taken its turn. All that the process sends out waits for `gate`.
+    pub async fn start_behind(
+        self: &Arc<Self>,
+        gate: Option<Arc<dyn Gate>>,
+        tenant: &Tenant,
+        version: Arc<Version>,
+        role: Role,
+        objects: Option<ObjectHost>,
+    ) -> Result<Process, RunError> {
         if version.tenant != tenant.id {
             return Err(RunError::not_started("the version belongs to another tenant"));
         }
@@ -103,7 +116,7 @@ impl Launcher {
         let dir = objects.as_ref().map(|objects| objects.dir.as_path());
         let config =
             Plan { version: &version, limits: &tenant.limits, role, objects: dir }.config()?.encode();
-        let launched = self.launch(tenant, version.clone(), role, config, objects).await;
+        let launched = self.launch(tenant, version.clone(), role, config, objects, gate).await;
         let (life, folder, mut output) = launched.map_err(RunError::not_started)?;
 
         let ready = tokio::time::timeout(START_TIME, output.ready()).await.map_err(RunError::not_started)?;
@@ -131,13 +144,13 @@ impl Launcher {
         role: Role,
         config: Vec<u8>,
         objects: Option<ObjectHost>,
+        gate: Option<Arc<dyn Gate>>,
     ) -> io::Result<(KillOnDrop, fs::File, Output)> {
         let id = ProcessId(self.last_id.fetch_add(1, Relaxed) + 1);
         let path = tempfile::Builder::new().prefix(&format!("{id}-")).tempdir_in(&self.options.dir)?;
         let folder = fs::File::open(&path)?;
         let exited = CancellationToken::new();
         let announce_exit = exited.clone().drop_guard();
-        let gate = objects.as_ref().map(|objects| objects.gate.clone());
         let origin = Origin { tenant: tenant.id, version: version.clone(), process: id, gate };
         sockets::listen(&folder, origin, self.clone(), &exited)?;
 

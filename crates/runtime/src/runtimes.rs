@@ -130,18 +130,23 @@ impl Runtimes {
         self.pool.launcher.count()
     }
 
-    /// Starts a process for objects. The caller decides how long it lives. Its objects can live
-    /// nowhere else, so it is refused only once the memory budget is overdrawn by half.
+    /// Starts a process for objects. The caller decides how long it lives.
     pub async fn spawn(
         &self,
         tenant: &Arc<Tenant>,
         version: Arc<Version>,
         objects: ObjectHost,
     ) -> Result<Process, RunError> {
+        self.overdraw()?;
+        self.pool.launcher.start(tenant, version, Role::Objects, Some(objects)).await
+    }
+
+    /// Work that can run on no other node is refused only once the memory budget is overdrawn by half.
+    pub(crate) fn overdraw(&self) -> Result<(), RunError> {
         if self.pool.used_bytes() > self.pool.launcher.options.memory_budget_bytes / 2 * 3 {
             return Err(RunError::not_started("the node's memory budget is used up"));
         }
-        self.pool.launcher.start(tenant, version, Role::Objects, Some(objects)).await
+        Ok(())
     }
 
     /// Follows what a function does on this node, until the [`Tail`] is dropped.

@@ -93,6 +93,11 @@ impl Services {
         })))
     }
 
+    /// Starts no more cron runs on this node, and waits for those in progress.
+    pub async fn finish_crons(&self) {
+        self.0.crons.finish().await;
+    }
+
     /// What other nodes call, all under `/services`.
     pub fn router(&self) -> Router {
         let Parts { tables, r2, queues, crons, d1, cache, .. } = &*self.0;

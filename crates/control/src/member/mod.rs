@@ -180,6 +180,16 @@ impl Member {
         self.shared.storage.subscribe()
     }
 
+    /// This node's present life, with its storage. It is `None` between incarnations.
+    pub fn incarnation(&self) -> Option<(Incarnation, Storage)> {
+        self.shared.view.borrow().local.clone()
+    }
+
+    /// Whether an incarnation that once owned a shard of this node's has been sealed and settled.
+    pub fn has_departed(&self, incarnation: Incarnation) -> bool {
+        self.shared.view.borrow().map.standing(incarnation).is_none()
+    }
+
     /// The groups that this node will soon be given shards of, by a planned move or because a peer
     /// has fallen silent. It is a hint, for starting their processes early.
     pub fn inheriting(&self) -> watch::Receiver<BTreeSet<GroupId>> {

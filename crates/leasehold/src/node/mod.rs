@@ -26,6 +26,8 @@ use crate::process::{Process, admin_router, lock_folder, record_metrics, stop_si
 const ASSET_CACHE_BYTES: u64 = 128 << 20;
 /// How long requests in progress may take once the node has handed its shards over.
 const LAST_REQUESTS_PATIENCE: Duration = Duration::from_secs(30);
+/// How long cron runs in progress may delay a drain.
+const LAST_CRONS_PATIENCE: Duration = Duration::from_secs(30);
 /// A node that has not joined after this long says what it is waiting for.
 const JOIN_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -124,7 +126,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         cause = disk::lost(folders) => Err(cause),
     };
     tokio::select! {
-        () = drain(&member, &ingress, &clients) => outcome,
+        () = drain(&member, &services, &ingress, &clients) => outcome,
         () = stop_signal()? => outcome,
     }
 }
@@ -144,8 +146,11 @@ async fn join(settings: &Arguments, process: &Process) -> anyhow::Result<Member>
 
 /// The node goes on serving clients while its shards move, which gives load balancers time to see
 /// that it is not ready.
-async fn drain(member: &Member, ingress: &Ingress, clients: &Listeners) {
+async fn drain(member: &Member, services: &Services, ingress: &Ingress, clients: &Listeners) {
     tracing::info!("draining; a second signal stops at once");
+    if tokio::time::timeout(LAST_CRONS_PATIENCE, services.finish_crons()).await.is_err() {
+        tracing::warn!("cutting the cron runs that are still in progress; another node will repeat them");
+    }
     if let Err(error) = member.drain().await {
         tracing::warn!(%error, "stopping without a hand-over; this node's shards will fail over");
     }

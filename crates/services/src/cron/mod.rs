@@ -1,20 +1,35 @@
 //! Cron triggers. A function's schedule is one object, so one node in the cluster fires it.
+//!
+//! A run belongs to one incarnation of a node, and all that it sends out passes that incarnation's
+//! gate. Another may take it over only once that one is sealed, and so can send nothing more:
+//!
+//! ```text
+//! runner   claim ── run ── paused ··························· resumes ── gate is closed
+//! heir                            runner sealed ── claim ── run ── finish
+//! ```
 
 mod expression;
 mod schedule;
 #[cfg(test)]
 mod tests;
 
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
 use axum::Router;
-use leasehold_model::{FunctionId, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog};
-use leasehold_native::{Native, Node, Place};
-use leasehold_runtime::Runtimes;
+use futures::{FutureExt, future::BoxFuture};
+use leasehold_model::{FunctionId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog};
+use leasehold_native::{Call, Native, Node, Place};
+use leasehold_runtime::{Closed, Gate, Runtimes};
+use leasehold_storage::Storage;
+use parking_lot::Mutex;
+use tokio_util::task::TaskTracker;
 
 use self::{
     expression::Expression,
-    schedule::{Finish, Run, Schedule},
+    schedule::{Claim, Finish, Offer, Run, Schedule},
 };
-use crate::lease::{self, Renew};
+
+const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 /// Says what is wrong with a cron expression, if anything.
 pub fn check_cron(text: &str) -> Result<(), String> {
@@ -25,13 +40,24 @@ pub fn check_cron(text: &str) -> Result<(), String> {
 pub(crate) struct Crons {
     schedules: Native<Schedule>,
     runtimes: Runtimes,
+    /// The offers that this node is working on. The same one comes again and again meanwhile.
+    taken: Arc<Mutex<HashSet<(ObjectKey, Run)>>>,
+    runs: TaskTracker,
+}
+
+struct NodeGate(leasehold_storage::Gate);
+
+impl Gate for NodeGate {
+    fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
+        self.0.pass().map(|passed| passed.map_err(|_| Closed)).boxed()
+    }
 }
 
 impl Crons {
     pub fn start(node: &Node, runtimes: Runtimes) -> Self {
         let (schedules, jobs) = Native::start(node);
-        let crons = Self { schedules, runtimes };
-        jobs.run_with(crons.clone(), Self::run);
+        let crons = Self { schedules, runtimes, taken: Arc::default(), runs: TaskTracker::new() };
+        jobs.run_with(crons.clone(), Self::consider);
         crons.schedules.follow_catalog(Self::configured);
         crons
     }
@@ -49,21 +75,65 @@ impl Crons {
     }
 
     pub fn router(&self) -> Router {
-        self.schedules.route::<Finish>().merge(self.schedules.route::<Renew<Schedule>>())
+        self.schedules.route::<Finish>().merge(self.schedules.route::<Claim>())
     }
 
-    async fn run(self, place: Place, Run { lease, cron, time_ms }: Run) {
-        let function = FunctionId(place.key.namespace.0);
+    /// Leaves further runs to other nodes, and waits for those in progress.
+    pub async fn finish(&self) {
+        self.runs.close();
+        self.runs.wait().await;
+    }
+
+    async fn consider(self, place: Place, Offer { run, runner }: Offer) {
+        let member = &self.schedules.node().member;
+        let Some((me, storage)) = member.incarnation() else { return };
+        let is_free = runner.is_none_or(|runner| member.has_departed(runner));
+        let (_counted, key) = (self.runs.token(), (place.key, run.clone()));
+        if !is_free || self.runs.is_closed() || !self.taken.lock().insert(key.clone()) {
+            return;
+        }
+        if self.insist(&storage, place, Claim { run: run.clone(), from: runner, by: me }).await == Some(true)
+        {
+            self.run(place, run, me, &storage).await;
+        }
+        self.taken.lock().remove(&key);
+    }
+
+    async fn run(&self, place: Place, run: Run, me: Incarnation, storage: &Storage) {
+        let (function, cron) = (FunctionId(place.key.namespace.0), &run.cron);
         let catalog = self.schedules.node().member.catalog();
-        lease::work(&self.schedules, place, lease, async {
-            let Some((tenant, version)) = crate::runnable(&catalog, function) else {
-                return Finish { lease, retry: false };
-            };
+        let mut retry = false;
+        if let Some((tenant, version)) = crate::runnable(&catalog, function) {
             metrics::counter!("leasehold_cron_runs_total").increment(1);
-            let ran = self.runtimes.scheduled(tenant, version, &cron, time_ms).await;
+            let gate = Arc::new(NodeGate(storage.gate()));
+            let ran = tokio::select! {
+                biased;
+                () = storage.deposed() => return,
+                ran = self.runtimes.scheduled(tenant, version, cron, run.time_ms, Some(gate)) => ran,
+            };
+            // A handler may swallow the errors of a closed gate, and return as if it had done its work.
+            if storage.is_deposed() {
+                return;
+            }
             let ran = ran.inspect_err(|error| tracing::warn!(%function, cron, %error, "a cron run failed"));
-            Finish { lease, retry: !ran.is_ok_and(|outcome| outcome.ok || outcome.no_retry) }
-        })
-        .await;
+            retry = !ran.is_ok_and(|outcome| outcome.ok || outcome.no_retry);
+        }
+        self.insist(storage, place, Finish::new(run, me, retry)).await;
+    }
+
+    /// Nobody else may touch a run that this incarnation holds, so it asks for as long as it lives.
+    async fn insist<C: Call<Object = Schedule>>(
+        &self,
+        storage: &Storage,
+        place: Place,
+        call: C,
+    ) -> Option<C::Reply> {
+        loop {
+            match self.schedules.call(place, call.clone()).await {
+                Ok(reply) => return Some(reply),
+                Err(_) if storage.is_deposed() => return None,
+                Err(_) => self.schedules.node().env.sleep(ASK_AGAIN).await,
+            }
+        }
     }
 }

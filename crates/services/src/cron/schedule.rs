@@ -1,16 +1,15 @@
 //! A function's schedule, as an object.
 //!
 //! One transaction moves an expression on to its next occurrence and records the run that is owed.
-//! The run starts only once that is saved, and its row goes only when it has finished. So no
-//! failover skips an occurrence, and one is repeated only if its node was lost during the run.
+//! Its row goes only when the run has finished, so no failover skips one. The row also names the
+//! one incarnation that may run it, and a [`Claim`] changes that name only from what its caller saw.
 
-use leasehold_model::{FunctionId, Kind};
+use leasehold_model::{FunctionId, Incarnation, Kind};
 use leasehold_native::{Call, Object, Result, Turn};
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
 use super::expression::Expression;
-use crate::lease::{Deadlines, LeaseId, Lessor};
 
 /// After a long outage, an expression owes its first missed occurrence and those of this window.
 const CATCH_UP_MS: u64 = 5 * 60_000;
@@ -19,13 +18,29 @@ const FIRST_RETRY_MS: u64 = 2000;
 /// Occurrences are skipped while this many runs of a function are unfinished.
 const MOST_RUNS: u32 = 64;
 
-pub(super) struct Schedule(Deadlines);
+/// How often an unfinished run is offered again, in case its runner has gone.
+pub(super) const OFFER_EVERY_MS: u64 = 2000;
 
-#[derive(Debug)]
+pub(super) struct Schedule;
+
+/// One attempt at one occurrence.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Run {
-    pub lease: LeaseId,
     pub cron: String,
     pub time_ms: u64,
+    pub failures: u32,
+}
+
+/// A run that is due and unfinished.
+#[derive(Debug)]
+pub(super) struct Offer {
+    pub run: Run,
+    pub runner: Option<Incarnation>,
+}
+
+/// As the column `lease` holds it.
+fn lease(runner: Incarnation) -> i64 {
+    i64::from_le_bytes(runner.0)
 }
 
 impl Object for Schedule {
@@ -36,31 +51,27 @@ impl Object for Schedule {
                            failures INTEGER NOT NULL, lease INTEGER);
     "];
 
-    type Job = Run;
+    type Job = Offer;
 
-    fn open(turn: &Turn) -> Result<Self> {
-        Deadlines::load(turn, "SELECT lease FROM runs WHERE lease IS NOT NULL").map(Self)
+    fn open(_: &Turn) -> Result<Self> {
+        Ok(Self)
     }
 
-    fn advance(&mut self, turn: &Turn, jobs: &mut Vec<Run>) -> Result<Option<u64>> {
+    fn advance(&mut self, turn: &Turn, jobs: &mut Vec<Offer>) -> Result<Option<u64>> {
         let function = FunctionId(turn.key.namespace.0);
         let runs = crate::runnable(turn.catalog, function).and(turn.catalog.function(function));
         follow(turn, runs.map_or(&[], |function| &function.crons))?;
 
-        for lease in self.0.take_expired(turn.now_ms) {
-            turn.execute("UPDATE runs SET lease = NULL WHERE lease = ?", [lease])?;
-        }
-        let due =
-            "SELECT rowid, cron, time_ms FROM runs WHERE lease IS NULL AND due_ms <= ? ORDER BY time_ms";
-        for (row, cron, time_ms) in turn.rows(due, [turn.now_ms], |row| <(i64, _, _)>::try_from(row))? {
-            let lease = self.0.grant(turn);
-            turn.execute("UPDATE runs SET lease = ? WHERE rowid = ?", [lease, row])?;
-            jobs.push(Run { lease, cron, time_ms });
-        }
+        let due = "SELECT cron, time_ms, failures, lease FROM runs WHERE due_ms <= ? ORDER BY time_ms";
+        jobs.extend(turn.rows(due, [turn.now_ms], |row| {
+            let (cron, time_ms, failures, lease) = <(_, _, _, Option<i64>)>::try_from(row)?;
+            let runner = lease.map(|lease| Incarnation(lease.to_le_bytes()));
+            Ok(Offer { run: Run { cron, time_ms, failures }, runner })
+        })?);
         let next = [
             turn.value("SELECT min(next_ms) FROM crons", [])?,
-            turn.value("SELECT min(due_ms) FROM runs WHERE lease IS NULL", [])?,
-            self.0.next_ms(),
+            turn.value("SELECT min(due_ms) FROM runs WHERE due_ms > ?", [turn.now_ms])?,
+            (!jobs.is_empty()).then_some((turn.now_ms / OFFER_EVERY_MS + 1) * OFFER_EVERY_MS),
         ];
         Ok(next.into_iter().flatten().min())
     }
@@ -90,18 +101,45 @@ fn follow(turn: &Turn, crons: &[String]) -> Result<()> {
     Ok(())
 }
 
-impl Lessor for Schedule {
-    const RENEW: &'static str = "cron.renew";
+/// Asks for a run, and says whether it is the caller's.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Claim {
+    pub run: Run,
+    /// An incarnation that had the run, and has been sealed.
+    pub from: Option<Incarnation>,
+    pub by: Incarnation,
+}
 
-    fn deadlines(&mut self) -> &mut Deadlines {
-        &mut self.0
+impl Call for Claim {
+    type Object = Schedule;
+    type Reply = bool;
+    const NAME: &'static str = "cron.claim";
+    const REPEATABLE: bool = true;
+
+    fn run(self, _: &mut Schedule, turn: &Turn) -> Result<bool> {
+        let Run { cron, time_ms, failures } = self.run;
+        let claimed = turn.execute(
+            "UPDATE runs SET lease = ?5
+             WHERE (cron, time_ms, failures) = (?1, ?2, ?3) AND (lease IS ?4 OR lease = ?5)",
+            params![cron, time_ms, failures, self.from.map(lease), lease(self.by)],
+        )?;
+        Ok(claimed > 0)
     }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Finish {
-    pub lease: LeaseId,
-    pub retry: bool,
+    lease: i64,
+    retry: bool,
+    /// Absent from a node of release 0.1, whose leases each name one run.
+    #[serde(default)]
+    run: Option<Run>,
+}
+
+impl Finish {
+    pub fn new(run: Run, runner: Incarnation, retry: bool) -> Self {
+        Self { lease: lease(runner), retry, run: Some(run) }
+    }
 }
 
 impl Call for Finish {
@@ -110,15 +148,23 @@ impl Call for Finish {
     const NAME: &'static str = "cron.finish";
     const REPEATABLE: bool = true;
 
-    fn run(self, schedule: &mut Schedule, turn: &Turn) -> Result<()> {
-        schedule.0.end(self.lease);
-        if self.retry {
-            turn.execute(
-                "UPDATE runs SET lease = NULL, due_ms = ? + (? << failures), failures = failures + 1
-                 WHERE lease = ? AND failures < ?",
-                params![turn.now_ms, FIRST_RETRY_MS, self.lease, RETRIES],
-            )?;
+    fn run(self, _: &mut Schedule, turn: &Turn) -> Result<()> {
+        let held = "SELECT rowid, cron, time_ms, failures FROM runs WHERE lease = ?";
+        for (row, cron, time_ms, failures) in
+            turn.rows(held, [self.lease], |row| <(i64, _, _, _)>::try_from(row))?
+        {
+            if self.run.as_ref().is_some_and(|run| *run != Run { cron, time_ms, failures }) {
+                continue;
+            }
+            if self.retry && failures < RETRIES {
+                turn.execute(
+                    "UPDATE runs SET lease = NULL, due_ms = ?, failures = failures + 1 WHERE rowid = ?",
+                    params![turn.now_ms + (FIRST_RETRY_MS << failures), row],
+                )?;
+            } else {
+                turn.execute("DELETE FROM runs WHERE rowid = ?", [row])?;
+            }
         }
-        turn.execute("DELETE FROM runs WHERE lease = ?", [self.lease]).map(drop)
+        Ok(())
     }
 }

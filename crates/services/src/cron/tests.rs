@@ -1,15 +1,15 @@
-use leasehold_model::catalog::{Edit, Function};
+use leasehold_model::{
+    Incarnation,
+    catalog::{Edit, Function},
+};
 use proptest::prelude::*;
 
 use super::{
     check_cron,
     expression::Expression,
-    schedule::{Finish, Schedule},
+    schedule::{Claim, Finish, OFFER_EVERY_MS, Schedule},
 };
-use crate::{
-    lease::LEASE_MS,
-    testing::{Driven, FUNCTION, START_MS, function},
-};
+use crate::testing::{Driven, FUNCTION, START_MS, function};
 
 const MINUTE: u64 = 60_000;
 
@@ -66,24 +66,41 @@ fn every_minute() -> Driven<Schedule> {
     schedule
 }
 
-/// Finishes the runs that have started, and gives their minutes.
+const FIRST: Incarnation = Incarnation([1; 8]);
+const SECOND: Incarnation = Incarnation([2; 8]);
+
+/// Claims and finishes the runs on offer, and gives their minutes.
 fn finish(schedule: &mut Driven<Schedule>, retry: bool) -> Vec<u64> {
-    let runs = schedule.jobs();
-    runs.iter().for_each(|run| schedule.call(Finish { lease: run.lease, retry }));
-    runs.iter().map(|run| (run.time_ms - START_MS) / MINUTE).collect()
+    let mut minutes = Vec::new();
+    for offer in schedule.jobs() {
+        if schedule.call(Claim { run: offer.run.clone(), from: offer.runner, by: FIRST }) {
+            minutes.push((offer.run.time_ms - START_MS) / MINUTE);
+            schedule.call(Finish::new(offer.run, FIRST, retry));
+        }
+    }
+    minutes
 }
 
 #[test]
-fn only_a_run_that_was_lost_is_repeated_after_a_failover() {
+fn a_run_has_one_runner_and_is_offered_until_that_one_finishes_it() {
     let mut schedule = every_minute();
     schedule.pass(MINUTE);
-    assert_eq!(finish(&mut schedule, false), [1]);
+    let run = schedule.jobs().remove(0).run;
+    let claim = |from, by| Claim { run: run.clone(), from, by };
+    assert!(schedule.call(claim(None, FIRST)) && schedule.call(claim(None, FIRST)));
+    assert!(!schedule.call(claim(None, SECOND)));
+
     schedule.fail_over();
-    schedule.pass(MINUTE);
-    assert_eq!(schedule.jobs().len(), 1);
+    assert_eq!(schedule.jobs().pop().unwrap().runner, Some(FIRST));
+    assert!(schedule.call(claim(Some(FIRST), SECOND)));
+    schedule.call(Finish::new(run.clone(), FIRST, false));
+    schedule.jobs();
+    schedule.pass(OFFER_EVERY_MS);
+    assert_eq!(schedule.jobs().pop().unwrap().runner, Some(SECOND));
+
+    schedule.call(Finish::new(run.clone(), SECOND, false));
     schedule.fail_over();
-    schedule.pass(LEASE_MS);
-    assert_eq!(finish(&mut schedule, false), [2]);
+    assert!(schedule.jobs().is_empty() && !schedule.call(claim(None, FIRST)));
 }
 
 #[test]

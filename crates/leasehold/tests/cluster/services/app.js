@@ -104,10 +104,4 @@ export default {
     const record = (id) => env.KV.put(`received/${id}`, "").catch(() => scheduler.wait(100).then(() => record(id)));
     await Promise.all(messages.map(({ body }) => record(body.id)));
   },
-
-  async scheduled({ cron, scheduledTime }, env) {
-    await env.KV.put(`cron/${crypto.randomUUID()}`, "", { metadata: { cron, scheduledTime } });
-    // Longer than a run's lease.
-    await scheduler.wait(12_000);
-  },
 };

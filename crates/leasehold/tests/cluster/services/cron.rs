@@ -1,43 +1,118 @@
-use std::time::{Duration, SystemTime};
+//! Cron triggers fire at whole minutes, so each test waits for one and has many things happen then.
 
-use leasehold_testbed::{eventually, reqwest::Method};
-use serde_json::{Value, json};
-use tokio::time::sleep;
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
-use super::Shop;
+use axum::{Router, extract::Path, routing::get};
+use leasehold_testbed::{Cut, Fleet, STORE, Script, Signal, api_result, client, eventually, reqwest::Method};
+use parking_lot::Mutex;
+use serde_json::json;
+use tokio::{net::TcpListener, time::sleep};
+
+const STEPS: u32 = 40;
+/// Tells a witness outside the cluster of each step, and carries on whatever happens.
+const STEPPER: &str = "export default { async scheduled({ scheduledTime }, env) {
+    const run = crypto.randomUUID();
+    for (let step = 0; step < env.STEPS; step++) {
+        await fetch(`${env.WITNESS}/${scheduledTime}/${run}/${step}`).catch(() => {});
+        await scheduler.wait(300);
+    }
+} }";
+
+/// For each function, every step that was heard of, with its run, in order.
+type Heard = Arc<Mutex<BTreeMap<String, Vec<(String, u32)>>>>;
 
 fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
 }
 
-/// Schedules one occurrence, and returns what its handler should be told.
-async fn schedule(shop: &Shop) -> (u64, Value) {
+/// Deploys functions whose runs take these many steps, all at the time that is returned.
+async fn schedule(fleet: &Fleet, functions: &[(String, u32)]) -> (u64, Heard) {
+    let listener = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let (witness, account) = (listener.local_addr().unwrap(), fleet.account().await);
+    for (name, steps) in functions {
+        let script = Script::new(name, STEPPER).var("WITNESS", format!("http://{witness}/{name}"));
+        account.upload(&client(), &script.var("STEPS", steps)).await.unwrap();
+    }
     let minute = (now_ms() + 10_000) / 60_000 + 1;
-    let cron = format!("{} * * * *", minute % 60);
-    shop.api(Method::PUT, "/workers/scripts/shop/schedules", json!([{"cron": cron}])).await;
-    (minute * 60_000, json!({"cron": cron, "scheduledTime": minute * 60_000}))
+    for (name, _) in functions {
+        let request = account.request(&client(), Method::PUT, &format!("/workers/scripts/{name}/schedules"));
+        api_result(request.json(&json!([{"cron": format!("{} * * * *", minute % 60)}]))).await.unwrap();
+    }
+    let heard = Heard::default();
+    let ears = heard.clone();
+    let hear = async move |Path((function, time_ms, run, step)): Path<(String, u64, String, u32)>| {
+        assert_eq!(time_ms, minute * 60_000);
+        ears.lock().entry(function).or_default().push((run, step));
+    };
+    tokio::spawn(
+        axum::serve(listener, Router::new().route("/{function}/{time}/{run}/{step}", get(hear)))
+            .into_future(),
+    );
+    (minute * 60_000, heard)
 }
 
-async fn assert_fires_once(shop: &Shop, expected: Value) {
-    let runs = async || shop.run(0, "call", json!(["KV", "list", {"prefix": "cron/"}])).await["keys"].take();
-    let first = eventually("it fires", async || runs().await.get(0).cloned()).await;
-    assert_eq!(first["metadata"], expected);
-    // Past the run's end, and past the end of a lease that was never renewed.
-    sleep(Duration::from_secs(15)).await;
-    assert_eq!(runs().await, json!([first]));
+/// Waits for the last step of each, and returns how many steps each of its runs took.
+async fn runs(heard: &Heard, functions: &[(String, u32)]) -> Vec<Vec<u32>> {
+    for (name, steps) in functions {
+        let ended = async || heard.lock().get(name)?.iter().any(|(_, step)| step + 1 == *steps).then_some(());
+        eventually(&format!("{name} has finished"), ended).await;
+    }
+    // Time for a finished run to be offered again, twice over.
+    sleep(Duration::from_secs(5)).await;
+    let heard = heard.lock();
+    let lengths = |(name, _): &(String, u32)| {
+        let runs = heard[name].chunk_by(|(one, _), (other, _)| one == other);
+        let length = |run: &[(String, u32)]| {
+            assert_eq!(run[0].1, 0, "two runs of {name} overlapped: {:?}", heard[name]);
+            run.len() as u32
+        };
+        runs.map(length).collect()
+    };
+    functions.iter().map(lengths).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn fires_once_in_the_whole_cluster() {
-    let shop = Shop::start(3).await;
-    assert_fires_once(&shop, schedule(&shop).await.1).await;
+async fn a_run_finishes_once_and_never_beside_another_whatever_happens_to_its_node() {
+    let fleet = Fleet::start(1, 6).await;
+    let long: Vec<_> = (0..30).map(|index| (format!("long{index}"), STEPS)).collect();
+    let short: Vec<_> = (0..12).map(|index| (format!("short{index}"), 1)).collect();
+    let (time_ms, heard) = schedule(&fleet, &[long.clone(), short.clone()].concat()).await;
+    sleep(Duration::from_millis(time_ms - now_ms())).await;
+    let all_began = async || (heard.lock().len() == long.len() + short.len()).then_some(());
+    eventually("every run has begun", all_began).await;
+    sleep(Duration::from_secs(2)).await;
+
+    let [killed, paused, cut_off, drained, ..] = &fleet.nodes[..] else { unreachable!() };
+    let others = fleet.nodes.iter().chain(&fleet.coordinators).map(|member| member.ip);
+    fleet.network.cut(cut_off.ip, Cut::Both, &others.chain([STORE]).collect::<Vec<_>>());
+    killed.destroy();
+    paused.pause();
+    drained.signal(Signal::TERM);
+    sleep(Duration::from_secs(10)).await;
+    paused.resume();
+    sleep(Duration::from_secs(6)).await;
+    fleet.network.heal();
+
+    let long = runs(&heard, &long).await;
+    assert!(long.iter().all(|runs| matches!(runs[..], [STEPS] | [..STEPS, STEPS])), "{long:?}");
+    assert!(long.iter().any(|runs| runs.len() == 1) && long.iter().any(|runs| runs.len() == 2), "{long:?}");
+    assert_eq!(runs(&heard, &short).await, vec![[1]; short.len()]);
+    let drain = std::fs::read_to_string(&drained.log).unwrap();
+    assert!(!drain.contains("cutting the cron runs"), "{drain}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn is_not_lost_when_no_node_is_alive_at_its_time() {
-    let mut shop = Shop::start(3).await;
-    let (time_ms, expected) = schedule(&shop).await;
+    let mut fleet = Fleet::start(1, 3).await;
+    let functions = [("nightly".to_owned(), 2)];
+    let (time_ms, heard) = schedule(&fleet, &functions).await;
     sleep(Duration::from_millis(time_ms - 2000 - now_ms())).await;
-    shop.replace_all_nodes().await;
-    assert_fires_once(&shop, expected).await;
+    fleet.nodes.iter().for_each(|node| node.destroy());
+    sleep(Duration::from_secs(2)).await;
+    fleet.replenish(1, 3).await;
+    assert_eq!(runs(&heard, &functions).await, [[2]]);
 }
