@@ -7,13 +7,18 @@ use std::{
 
 use bytes::{BufMut, Bytes};
 use leasehold_model::{VersionId, catalog::Tenant};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::json;
+use tokio::time::timeout;
 
-use crate::{Gate, RunError, Runtimes, config::Role};
+use crate::{Exit, Gate, Lease, Process, RunError, Runtimes, config::Role, sandbox::Status};
 
 /// Cloudflare's limit on the wall time of these handlers.
 const EVENT_TIME: Duration = Duration::from_secs(15 * 60);
+/// A process whose connection broke, and that still lives after this long, broke it itself.
+const EXIT_TIME: Duration = Duration::from_secs(5);
+/// Far more than the dispatcher needs for the largest batch.
+const DISPATCH_CPU: Duration = Duration::from_millis(250);
 /// A tail worker reports an event only after it has ended.
 const TRACE_TIME: Duration = Duration::from_secs(1);
 
@@ -81,8 +86,7 @@ pub struct Retry {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct QueueResult {
-    #[serde(deserialize_with = "is_ok")]
-    outcome: bool,
+    outcome: String,
     ack_all: bool,
     retry_batch: RetryBatch,
     explicit_acks: Vec<String>,
@@ -107,7 +111,7 @@ impl Runtimes {
         time_ms: u64,
         gate: Option<Arc<dyn Gate>>,
     ) -> Result<ScheduledOutcome, RunError> {
-        let role = Role::Events { traced: self.pool.is_traced(version).await };
+        let role = Role::Events { traced: self.pool.is_traced(version).await, alone: true };
         let version = self.pool.versions.get(version).await.map_err(RunError::not_started)?;
         let start = async {
             self.overdraw()?;
@@ -118,28 +122,77 @@ impl Runtimes {
         process.life().in_flight.fetch_add(1, Relaxed);
         process.life().requests.fetch_add(1, Relaxed);
         let event = json!({ "cron": cron, "timeMs": time_ms }).to_string();
-        let outcome = tokio::time::timeout(EVENT_TIME, process.call("/scheduled", event.into())).await;
+        let outcome = timeout(EVENT_TIME, process.call("/scheduled", event.into())).await;
         if role.is_traced() {
             tokio::time::sleep(TRACE_TIME).await;
         }
         outcome.map_err(RunError::failed)?
     }
 
+    /// An outcome, good or bad, is the batch's own. After an error it may never have been seen.
+    ///
+    /// A process that ends doesn't say which of its batches had reached their handlers, nor which
+    /// one ended it. So such a batch is run again in a process of its own, where there is no doubt.
     pub async fn queue(
         &self,
         tenant: &Arc<Tenant>,
         version: VersionId,
         batch: &Batch,
     ) -> Result<QueueOutcome, RunError> {
-        let head = serde_json::to_vec(batch).expect("a batch encodes into memory");
+        let event = batch.encode();
+        let shared = self.lease_for_batch(tenant, version, false).await?;
+        match run_batch(shared.process(), event.clone()).await {
+            Ok(Some(result)) if !result.is_the_handlers() => {}
+            Err(RunError::Failed(_)) => {}
+            ran => return ran.map(QueueOutcome::from),
+        }
+        drop(shared);
+
+        let lease = self.lease_for_batch(tenant, version, true).await?;
+        let process = lease.process();
+        if process.life().in_flight.load(Relaxed) > 1 {
+            return Err(RunError::not_started("another batch is being run alone"));
+        }
+        let cpu_before = process.life().child.cpu_time();
+        match run_batch(process, event).await {
+            Err(RunError::Failed(_)) if is_to_blame(process, cpu_before).await => Ok(QueueOutcome::default()),
+            ran => ran.map(QueueOutcome::from),
+        }
+    }
+
+    async fn lease_for_batch(
+        &self,
+        tenant: &Arc<Tenant>,
+        version: VersionId,
+        alone: bool,
+    ) -> Result<Lease, RunError> {
+        let traced = self.pool.is_traced(version).await;
+        self.pool.lease(tenant, (version, Role::Events { traced, alone })).await
+    }
+}
+
+impl Batch {
+    fn encode(&self) -> Bytes {
+        let head = serde_json::to_vec(self).expect("a batch encodes into memory");
         let mut event = Vec::new();
         event.put_u32_le(head.len() as u32);
         event.put_slice(&head);
-        batch.messages.iter().for_each(|message| event.put_slice(&message.body));
+        self.messages.iter().for_each(|message| event.put_slice(&message.body));
+        event.into()
+    }
+}
 
-        let result: QueueResult = self.dispatch(tenant, version, "/queue", event.into()).await?;
-        Ok(QueueOutcome {
-            ok: result.outcome,
+impl QueueResult {
+    /// Other outcomes, such as `exceededMemory`, befall every batch in the isolate.
+    fn is_the_handlers(&self) -> bool {
+        matches!(self.outcome.as_str(), "ok" | "exception")
+    }
+}
+
+impl From<Option<QueueResult>> for QueueOutcome {
+    fn from(result: Option<QueueResult>) -> Self {
+        result.map_or_else(Self::default, |result| Self {
+            ok: result.outcome == "ok",
             ack_all: result.ack_all,
             retry_all: result.retry_batch.retry,
             retry_all_delay_seconds: result.retry_batch.delay_seconds,
@@ -147,17 +200,24 @@ impl Runtimes {
             retries: result.retry_messages,
         })
     }
+}
 
-    async fn dispatch<T: DeserializeOwned>(
-        &self,
-        tenant: &Arc<Tenant>,
-        version: VersionId,
-        path: &str,
-        event: Bytes,
-    ) -> Result<T, RunError> {
-        let traced = self.pool.is_traced(version).await;
-        let lease = self.pool.lease(tenant, (version, Role::Events { traced })).await?;
-        tokio::time::timeout(EVENT_TIME, lease.process().call(path, event)).await.map_err(RunError::failed)?
+/// `None` if the handler ran out of time.
+async fn run_batch(process: &Process, event: Bytes) -> Result<Option<QueueResult>, RunError> {
+    timeout(EVENT_TIME, process.call("/queue", event)).await.ok().transpose()
+}
+
+/// Whether the one batch that a process was running is why it gave no outcome.
+async fn is_to_blame(process: &Process, cpu_before: Duration) -> bool {
+    let child = &process.life().child;
+    let _ = timeout(EXIT_TIME, process.exited()).await;
+    match process.life().exit.get() {
+        Some(Exit::Stopped | Exit::Frozen) => false,
+        // From outside. But the kernel may kill a handler for its memory before the watchdog does.
+        Some(Exit::Crashed(_)) if child.wait().await == Status::Signal(libc::SIGKILL) => {
+            child.cpu_time() > cpu_before + DISPATCH_CPU
+        }
+        Some(Exit::CpuLimit | Exit::MemoryLimit | Exit::Crashed(_)) | None => true,
     }
 }
 

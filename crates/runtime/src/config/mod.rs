@@ -55,6 +55,8 @@ pub(crate) enum Role {
     /// functions that only serve requests are spared.
     Events {
         traced: bool,
+        /// It runs one event at a time, so a crash is that event's doing.
+        alone: bool,
     },
     Objects,
     /// Shows that a version starts, and says what it exports.
@@ -66,7 +68,7 @@ pub(crate) enum Role {
 impl Role {
     /// Whether the process reports each event, for `wrangler tail`.
     pub fn is_traced(self) -> bool {
-        matches!(self, Self::Requests { traced: true } | Self::Events { traced: true })
+        matches!(self, Self::Requests { traced: true } | Self::Events { traced: true, .. })
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leasehold_model::{Address, CallError, FunctionId, NamespaceId};
 use leasehold_native::Place;
-use leasehold_runtime::{Batch, QueueMessage, QueueOutcome, RunError};
+use leasehold_runtime::{Batch, QueueMessage, QueueOutcome};
 
 use super::{
     Queues, Verdict,
@@ -62,7 +62,7 @@ impl Queues {
         .await;
     }
 
-    /// Whether the handler returned, and its verdicts. `None` if it didn't run.
+    /// Whether the handler returned, and its verdicts. `None` if it may not have run.
     async fn consume(
         &self,
         queue: NamespaceId,
@@ -87,9 +87,8 @@ impl Queues {
         };
         let outcome = match self.runtimes.queue(tenant, version, &batch).await {
             Ok(outcome) => outcome,
-            Err(RunError::Failed(_)) => QueueOutcome::default(),
             Err(error) => {
-                tracing::warn!(%queue, %error, "could not start a queue's consumer");
+                tracing::warn!(%queue, %error, "a batch did not reach its consumer; will try again");
                 return None;
             }
         };

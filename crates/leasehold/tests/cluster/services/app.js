@@ -40,6 +40,16 @@ async function intact(ids, read) {
   return found;
 }
 
+/** Notes that it ran, and then does what its message says. */
+async function harm(env, { body, attempts }) {
+  const earlier = await env.KV.list({ prefix: `ran/${body.id}/` });
+  await env.KV.put(`ran/${body.id}/${earlier.keys.length}`, "", { metadata: attempts });
+  const hoard = [];
+  while (body.harm === "memory") hoard.push(new Uint8Array(16 * MIB).fill(1));
+  if (earlier.keys.length < body.hangs) await scheduler.wait(600_000);
+  await env.KV.put(`received/${body.id}`, "");
+}
+
 const actions = {
   call: (env, binding, method, ...rest) => env[binding][method](...rest),
   sql: (env, sql) => env.DB.prepare(sql).raw(),
@@ -100,6 +110,7 @@ export default {
       const sum = messages.reduce((total, { body }) => total + body.n, 0);
       return env.KV.put(`batch/${messages[0].body.n}`, "", { metadata: sum });
     }
+    if (messages[0].body.harm) return harm(env, messages[0]);
     // It never throws, even while KV fails over, so no message that reached it is dropped for want of retries.
     const record = (id) => env.KV.put(`received/${id}`, "").catch(() => scheduler.wait(100).then(() => record(id)));
     await Promise.all(messages.map(({ body }) => record(body.id)));

@@ -71,3 +71,42 @@ async fn a_batch_that_its_process_never_read_costs_no_attempt() {
         eventually("the message arrives", arrived).await;
     }
 }
+
+/// The `attempts` that each run of a harmful message saw.
+async fn runs(shop: &Shop, id: u32) -> Option<Vec<u64>> {
+    let list = json!(["KV", "list", {"prefix": format!("ran/{id}/")}]);
+    let page = attempt(&shop.app(0), "call", list).await.ok()?;
+    page["keys"].as_array()?.iter().map(|key| key["metadata"].as_u64()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_process_costs_an_attempt_only_to_the_message_that_caused_it() {
+    let shop = Shop::start(1).await;
+    shop.add_consumer(json!({"batch_size": 1, "max_wait_time_ms": 0, "max_retries": 0})).await;
+    let path = format!("/queues/{}/messages", shop.queue);
+    let send = async |body| shop.api(Method::POST, &path, json!({"body": body})).await;
+    let has_run = async |id, times| {
+        eventually("the handler runs", async || runs(&shop, id).await.filter(|runs| runs.len() == times))
+            .await
+    };
+    let drained = async || {
+        let backlog = async || attempt(&shop.app(0), "call", json!(["QUEUE", "metrics"])).await.ok();
+        eventually("the queue is empty", async || backlog().await.filter(|it| it["backlogCount"] == 0)).await;
+        shop.run(0, "queueAudit", json!([])).await
+    };
+
+    // Its process has read it, and is killed: first the shared one, and then its own.
+    send(json!({"id": 1, "harm": "none", "hangs": 2})).await;
+    for times in [1, 2] {
+        has_run(1, times).await;
+        shop.fleet.nodes[0].runtimes().into_iter().for_each(|runtime| runtime.kill());
+    }
+    assert_eq!(drained().await, json!([1]));
+    assert_eq!(runs(&shop, 1).await.unwrap(), [1, 1, 1]);
+
+    // A neighbour ends the process that they share, and every other that it is given.
+    send(json!({"id": 2, "harm": "none", "hangs": 1})).await;
+    has_run(2, 1).await;
+    send(json!({"id": 3, "harm": "memory"})).await;
+    assert_eq!(drained().await, json!([1, 2]));
+}
