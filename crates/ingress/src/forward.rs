@@ -3,6 +3,8 @@
 //! A request that may have run is never sent again, so one sent to a dead or paused node is lost.
 //! A node therefore gets requests only just after it has said that it is ready. If it doesn't
 //! answer that question, the request runs somewhere else.
+//!
+//! A request and its answer also carry news of KV writes, so that a client can't tell where it ran.
 
 use std::{
     collections::HashMap,
@@ -21,6 +23,7 @@ use http::{HeaderValue, Request, Response, StatusCode, Uri, Version};
 use leasehold_model::{Address, FunctionId, VersionId};
 use leasehold_peer::Peers;
 use leasehold_runtime::CfBlob;
+use leasehold_services::{KvNews, KvWrites};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +32,7 @@ use crate::{Ingress, refusal::Refusal, resolve::Target};
 const READY_PATH: &str = "/ingress/ready";
 const RUN_PATH: &str = "/ingress/run";
 const ENVELOPE: &str = "leasehold-envelope";
+const KV_NEWS: &str = "leasehold-kv-news";
 /// A node that said that it was ready this recently is not asked again.
 const FRESH: Duration = Duration::from_millis(100);
 /// Long enough to connect across regions.
@@ -45,17 +49,20 @@ struct Envelope {
     version: VersionId,
     url: String,
     cf: String,
+    /// Missing from a node that wouldn't take news out of the answer either.
+    kv_news: Option<KvNews>,
 }
 
 pub(crate) struct Forwarder {
     peers: Peers,
+    kv_writes: KvWrites,
     /// Whether each node takes requests, and until when that is believed.
     opinions: Mutex<HashMap<Address, (bool, Instant)>>,
 }
 
 impl Forwarder {
-    pub fn new(peers: Peers) -> Self {
-        Self { peers, opinions: Mutex::default() }
+    pub fn new(peers: Peers, kv_writes: KvWrites) -> Self {
+        Self { peers, kv_writes, opinions: Mutex::default() }
     }
 
     pub async fn answers(&self, node: &Address) -> bool {
@@ -84,23 +91,30 @@ impl Forwarder {
         target: &Target,
         mut request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
+        let (kv_news, told) = self.kv_writes.news_for(target.tenant.id, node);
         let envelope = Envelope {
+            kv_news: Some(kv_news),
             function: target.function,
             version: target.version,
             url: std::mem::replace(request.uri_mut(), Uri::from_static(RUN_PATH)).to_string(),
             cf: request.extensions_mut().remove::<CfBlob>().map(|cf| cf.0).unwrap_or_default(),
         };
-        let envelope = serde_json::to_vec(&envelope).ok().and_then(|json| HeaderValue::try_from(json).ok());
-        request.headers_mut().insert(ENVELOPE, envelope.ok_or(Refusal::BadTarget)?);
+        request.headers_mut().insert(ENVELOPE, to_header(&envelope)?);
         metrics::counter!("leasehold_requests_forwarded_total").increment(1);
         let mut response = self.peers.request(node, request).await.map_err(|error| {
             tracing::warn!(%error, "lost a forwarded request");
             self.believe(node, false);
             Refusal::NodeLost
         })?;
+        let kv_news = response.headers_mut().remove(KV_NEWS);
+        told.answered(kv_news.and_then(|json| serde_json::from_slice(json.as_bytes()).ok()));
         *response.version_mut() = Version::HTTP_11;
         Ok(response)
     }
+}
+
+fn to_header(value: &impl Serialize) -> Result<HeaderValue, Refusal> {
+    serde_json::to_vec(value).ok().and_then(|json| HeaderValue::try_from(json).ok()).ok_or(Refusal::BadTarget)
 }
 
 impl Ingress {
@@ -119,7 +133,7 @@ async fn run(
     mut request: Request<Body>,
 ) -> Result<Response<Body>, Refusal> {
     let envelope = request.headers_mut().remove(ENVELOPE).ok_or(Refusal::BadTarget)?;
-    let Envelope { function, version, url, cf } =
+    let Envelope { function, version, url, cf, kv_news } =
         serde_json::from_slice(envelope.as_bytes()).map_err(|_| Refusal::BadTarget)?;
     *request.uri_mut() = url.parse().map_err(|_| Refusal::BadTarget)?;
     *request.version_mut() = Version::HTTP_11;
@@ -129,5 +143,10 @@ async fn run(
     // The first node may know of a function that this one has yet to hear of.
     let tenant = tenant.ok_or(Refusal::CodeUnavailable)?.clone();
     let _working = ingress.forwarded.token();
-    Ok(ingress.run_here(Target { tenant, function, version }, request).await.into_response())
+    let running = kv_news.map(|news| ingress.forwarder.kv_writes.hear(tenant.id, &news));
+    let mut response = ingress.run_here(Target { tenant, function, version }, request).await.into_response();
+    if let Some(running) = running {
+        response.headers_mut().insert(KV_NEWS, to_header(&running.news())?);
+    }
+    Ok(response)
 }

@@ -21,6 +21,7 @@ use leasehold_assets::{Assets, Routed};
 use leasehold_control::Member;
 use leasehold_peer::Peers;
 use leasehold_runtime::Runtimes;
+use leasehold_services::KvWrites;
 pub use listener::{Connection, Listeners};
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
@@ -39,6 +40,7 @@ pub struct Parts {
     pub peers: Peers,
     pub runtimes: Runtimes,
     pub assets: Assets,
+    pub kv_writes: KvWrites,
     /// Functions answer at `<function>.<tenant>.<base domain>`.
     pub base_domain: String,
     /// Clients whose `X-Forwarded-For` and `X-Forwarded-Proto` are believed.
@@ -69,7 +71,7 @@ impl Ingress {
             assets: parts.assets,
             base_domain: parts.base_domain.to_ascii_lowercase(),
             homes: Homes::default(),
-            forwarder: Forwarder::new(parts.peers),
+            forwarder: Forwarder::new(parts.peers, parts.kv_writes),
             forwarded: TaskTracker::new(),
             latency: metrics::histogram!("leasehold_request_seconds"),
         })

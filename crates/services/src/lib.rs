@@ -38,7 +38,6 @@ use leasehold_objects::Objects;
 use leasehold_peer::Peers;
 use leasehold_runtime::{Origin, Runtimes};
 
-pub use self::cron::check_cron;
 use self::{
     cache::Cache,
     cron::Crons,
@@ -48,6 +47,10 @@ use self::{
     r2::R2,
     table::{Table, Tables},
     wire::{Error, Incoming},
+};
+pub use self::{
+    cron::check_cron,
+    kv::{KvNews, KvWrites},
 };
 
 /// One node's part in every service.
@@ -103,6 +106,11 @@ impl Services {
         let Parts { tables, r2, queues, crons, d1, cache, .. } = &*self.0;
         let routers = [r2.router(), queues.router(), crons.router(), d1.router(), cache.router()];
         routers.into_iter().fold(tables.router(), Router::merge)
+    }
+
+    /// For whoever forwards requests between nodes.
+    pub fn kv_writes(&self) -> KvWrites {
+        self.0.kv.writes.clone()
     }
 
     /// Answers a request that a function made through a KV, R2, queue or D1 binding.

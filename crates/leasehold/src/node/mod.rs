@@ -64,6 +64,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         peers: peers.clone(),
         runtimes: runtimes.clone(),
         assets: assets.clone(),
+        kv_writes: services.kv_writes(),
         base_domain: settings.base_domain.clone(),
         trusted_proxies: settings.trusted_proxy.clone(),
     });

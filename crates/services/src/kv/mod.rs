@@ -3,6 +3,7 @@
 mod api;
 mod binding;
 mod cache;
+mod news;
 mod rules;
 
 use std::{io, sync::Arc, time::Duration};
@@ -14,11 +15,13 @@ use futures::{
     future::try_join_all,
     stream::{self, BoxStream},
 };
-use leasehold_model::{Env, NamespaceId};
+use leasehold_model::Env;
 use serde_json::{Value, value::RawValue};
 
+pub use self::news::{KvNews, KvWrites};
 use self::{
     cache::{Found, ReadCache},
+    news::CacheKey,
     rules::{BulkGet, Put, VALUE_BYTES, check_key, metadata},
 };
 use crate::{
@@ -29,12 +32,14 @@ use crate::{
 #[derive(Clone)]
 pub(crate) struct Kv {
     tables: Tables,
-    cache: Arc<ReadCache<(NamespaceId, String)>>,
+    cache: Arc<ReadCache<CacheKey>>,
+    pub writes: KvWrites,
 }
 
 impl Kv {
     pub fn new(env: &Env, tables: Tables) -> Self {
-        Self { tables, cache: Arc::new(ReadCache::new(env.clone())) }
+        let cache = Arc::new(ReadCache::new(env.clone()));
+        Self { tables, writes: KvWrites::new(cache.clone()), cache }
     }
 
     /// Reads through the cache if `stale` allows any staleness at all.
@@ -47,7 +52,7 @@ impl Kv {
             let (tables, table, key) = (self.tables.clone(), *table, key.to_owned());
             async move { tables.get(&table, &key).await }
         };
-        let mut found = self.cache.get((table.namespace, key.to_owned()), stale, load).await?;
+        let mut found = self.cache.get(self.writes.cache_key(table, key), stale, load).await?;
         found.entry.take_if(|entry| entry.expires_ms.is_some_and(|at_ms| at_ms <= self.tables.now_ms()));
         Ok(found)
     }
@@ -90,11 +95,11 @@ impl Kv {
         self.write(table, keys.into_iter().map(|key| (key, None)).collect()).await
     }
 
-    /// A read on this node that follows sees the change.
+    /// A read that follows through this node sees the change.
     async fn write(&self, table: &Table, changes: Vec<(String, Option<Entry>)>) -> Result<()> {
-        let keys: Vec<_> = changes.iter().map(|(key, _)| (table.namespace, key.clone())).collect();
+        let keys: Vec<_> = changes.iter().map(|(key, _)| news::digest(table.namespace, key)).collect();
         let written = self.tables.write(table, changes).await;
-        keys.iter().for_each(|key| self.cache.forget(key));
+        self.writes.wrote(table, keys);
         Ok(written?)
     }
 

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use leasehold_testbed::{Treatment, eventually, reqwest::Method};
+use leasehold_testbed::{Launch, Reply, Script, Treatment, eventually, reqwest::Method};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -48,4 +48,33 @@ async fn a_large_namespace_lists_in_order_after_every_node_is_replaced() {
     let mut expected: Vec<_> = ids.collect();
     expected.sort_by_key(u32::to_string);
     assert_eq!(shop.run(2, "queueAudit", json!([])).await, json!(expected));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_follows_a_write_through_its_node_wherever_either_is_forwarded() {
+    let mut shop = Shop::start(2).await;
+    // A node outside the tenant's region forwards each function to one of the two inside it.
+    shop.fleet.add_node(Launch::default().env("LEASEHOLD_REGION", "far")).await.ready().await;
+    let mut apps = Vec::new();
+    for number in 0..8 {
+        let kv = json!({"type": "kv_namespace", "name": "KV", "namespace_id": shop.kv});
+        let script = Script::new(&format!("copy{number}"), include_str!("app.js")).binding(kv);
+        apps.push(shop.fleet.deploy(script).await.via(2));
+    }
+    // But a socket is never forwarded, and the function that it started then stays too.
+    Reply::to(apps[0].request(Method::GET, "/").header("upgrade", "websocket")).await;
+
+    for (price, writer) in apps.iter().cycle().take(16).enumerate() {
+        attempt(writer, "call", json!(["KV", "put", "price", price.to_string()])).await.unwrap();
+        for reader in &apps {
+            let read = attempt(reader, "call", json!(["KV", "get", "price"])).await.unwrap();
+            assert_eq!(read, price.to_string(), "{} missed {}'s write", reader.host, writer.host);
+        }
+    }
+    assert!(shop.metric("leasehold_requests_forwarded_total").await[2] > 100.0);
+    let read = async || attempt(&apps[1], "call", json!(["KV", "getWithMetadata", "price"])).await.unwrap();
+    eventually("forwarded reads hit the cache", async || {
+        (read().await["cacheStatus"] == "HIT").then_some(())
+    })
+    .await;
 }
