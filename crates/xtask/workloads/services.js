@@ -3,21 +3,28 @@
 
 import { DurableObject } from "cloudflare:workers";
 
-/** Counts the distinct messages that consumers have seen. It saves a row for each batch, since it may be moved. */
+/** Saves the id of each message that a consumer has seen. It may be moved or evicted at any time. */
 export class Tally extends DurableObject {
   ids = new Set();
   constructor(ctx, env) {
     super(ctx, env);
     this.sql = ctx.storage.sql;
-    this.sql.exec("CREATE TABLE IF NOT EXISTS batches (ids)");
+    this.sql.exec("CREATE TABLE IF NOT EXISTS batches (ids, retried)");
     for (const { ids } of this.sql.exec("SELECT ids FROM batches")) for (const id of JSON.parse(ids)) this.ids.add(id);
+    this.restored = this.ids.size;
   }
-  add(ids) {
-    this.sql.exec("INSERT INTO batches VALUES (?)", JSON.stringify(ids));
+  add(ids, retried) {
+    this.sql.exec("INSERT INTO batches VALUES (?, ?)", JSON.stringify(ids), retried);
     for (const id of ids) this.ids.add(id);
   }
   size() {
     return this.ids.size;
+  }
+  /** From the saved rows alone. */
+  arrivals() {
+    const rows = this.sql.exec("SELECT ids, retried FROM batches").toArray();
+    const retried = rows.reduce((sum, row) => sum + row.retried, 0);
+    return JSON.stringify({ ids: rows.flatMap((row) => JSON.parse(row.ids)), retried, restored: this.restored });
   }
 }
 
@@ -84,6 +91,7 @@ export default {
   async fetch(request, env) {
     const { pathname, searchParams } = new URL(request.url);
     const [id, bytes, count, together] = ["id", "bytes", "count", "together"].map((name) => Number(searchParams.get(name)));
+    if (pathname === "/arrivals") return new Response(await env.TALLIES.getByName(searchParams.get("tag")).arrivals());
     try {
       const [operation, tag, results] = [operations[pathname.slice(1)], searchParams.get("tag"), []];
       for (let at = 0; at < together; at++) results.push(operation(env, { id: id * together + at, bytes, count, tag }));
@@ -94,7 +102,12 @@ export default {
   },
 
   async queue({ messages }, env) {
-    const intact = messages.map(({ body }) => body).filter((body) => body.text === text(body));
-    await Promise.all([...Map.groupBy(intact, ({ tag }) => tag)].map(([tag, bodies]) => env.TALLIES.getByName(tag).add(bodies.map(({ id }) => id))));
+    const intact = messages.filter(({ body }) => body.text === text(body));
+    const save = ([tag, some]) =>
+      env.TALLIES.getByName(tag).add(
+        some.map(({ body }) => body.id),
+        some.filter(({ attempts }) => attempts > 1).length,
+      );
+    await Promise.all([...Map.groupBy(intact, ({ body }) => body.tag)].map(save));
   },
 };

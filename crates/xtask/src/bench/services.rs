@@ -2,8 +2,9 @@
 //!
 //! The function checks each answer that it gets. Every confirmed write is then read back, every
 //! delete is seen to have happened, and a queue's clock stops when its last message has arrived.
+//! Each message is then accounted for by its id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use super::table::{Figure, median};
 pub const NAMES: [&str; 5] = ["kv", "r2", "queue", "d1", "cache"];
 const MIB: usize = 1 << 20;
 const HOT_KEYS: usize = 100;
+const ARRIVAL_TIME: Duration = Duration::from_secs(180);
 
 /// One sort of item: how large each is, and how many clients keep a system busy with them.
 #[derive(Clone, Copy)]
@@ -212,20 +214,46 @@ impl Session {
         ] {
             let (items, start) = (Items::new(tag, bytes, count, clients), self.now());
             let done = self.run("queueSend", items, Ids::New, self.length).await?;
-            ensure!(
-                done.errors.is_empty(),
-                "some sends failed, so the arrivals can't be checked by their count"
-            );
-            let sent = Items { count: done.ids.len() * count, ..items };
-            while ask(&self.apps[0], "queueHas", 0, sent).await != Ok(true) {
-                ensure!(start.0.elapsed() < Duration::from_secs(180), "some messages never arrived");
+            let sent: Vec<_> = done.ids.iter().flat_map(|id| id * count..(id + 1) * count).collect();
+            let all = Items { count: sent.len(), ..items };
+            while ask(&self.apps[0], "queueHas", 0, all).await != Ok(true) && start.0.elapsed() < ARRIVAL_TIME
+            {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
             if tag != "warm" {
-                self.record(&format!("queue end to end {tag}"), sent.count, start);
+                self.record(&format!("queue end to end {tag}"), sent.len(), start);
             }
+            self.account_for(tag, sent, start.0).await?;
         }
         Ok(())
+    }
+
+    /// Finds each confirmed message, by its id, among those that the consumers saved.
+    async fn account_for(&self, tag: &str, mut missing: Vec<usize>, start: Instant) -> Result<()> {
+        loop {
+            let saved = self.apps[0].get_when_served(&format!("/arrivals?tag={tag}")).await.json();
+            let ids: Vec<usize> = serde_json::from_value(saved["ids"].clone())?;
+            let distinct: HashSet<_> = ids.iter().collect();
+            missing.retain(|id| !distinct.contains(id));
+            let (repeated, retried, restored) =
+                (ids.len() - distinct.len(), &saved["retried"], &saved["restored"]);
+            let story = format!(
+                "{} arrived, {repeated} again, {retried} after a retry, {restored} before their tally restarted",
+                distinct.len()
+            );
+            if missing.is_empty() {
+                eprintln!("    {tag}: {story}");
+                return Ok(());
+            }
+            let some = &missing[..missing.len().min(10)];
+            ensure!(
+                start.elapsed() < ARRIVAL_TIME,
+                "{} of {tag} are missing, such as {some:?}; {story}",
+                missing.len()
+            );
+            // A send that failed may have arrived, and been counted in place of one that is yet to.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
     }
 
     async fn d1(&mut self) -> Result<()> {
