@@ -88,9 +88,11 @@ impl From<Refusal> for Error {
 
 impl From<WriteError> for Error {
     fn from(error: WriteError) -> Self {
+        let message = error.to_string();
         match error {
             WriteError::Refused(refusal) => refusal.into(),
             WriteError::Failed(failure) => failure.into(),
+            WriteError::Partly(cause) => Self { message, ..Self::from(*cause) },
         }
     }
 }

@@ -15,12 +15,12 @@ mod partition;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod writing;
 
 use std::sync::Arc;
 
 use axum::Router;
 use bytes::Bytes;
-use futures::{FutureExt, TryStreamExt, stream};
 use leasehold_bucket::Bucket;
 use leasehold_model::{GroupId, Kind, NamespaceId, ObjectId, ObjectKey, TenantId};
 use leasehold_native::{Call, Failure, Native, Node, Place};
@@ -35,6 +35,7 @@ pub(crate) use self::{
     listing::{Item, Query, after},
     partition::{Partition, Refusal},
     upload::{Inspect, Sink, Upload, UploadError},
+    writing::WriteError,
 };
 use crate::lru::Lru;
 
@@ -157,43 +158,6 @@ impl Tables {
         table: &Table,
         changes: Vec<(String, Option<Entry>)>,
     ) -> Result<(), WriteError> {
-        const CALL_BYTES: usize = 1 << 20;
-        let mut calls: [Vec<(usize, Write)>; PARTITIONS as usize] = Default::default();
-        for (key, entry) in changes {
-            let weight = calls::weight(&key, entry.as_ref());
-            let calls = &mut calls[usize::from(partition_of(&key))];
-            match calls.last_mut() {
-                Some((bytes, Write(changes))) if *bytes < CALL_BYTES => {
-                    *bytes += weight;
-                    changes.push((key, entry));
-                }
-                _ => calls.push((weight, Write(vec![(key, entry)]))),
-            }
-        }
-        let is_split = calls.iter().map(Vec::len).sum::<usize>() > 1;
-        // One partition's calls go in order, so that the last change to a key wins.
-        stream::iter((0..).zip(calls).filter(|(_, calls)| !calls.is_empty()).map(Ok))
-            .try_for_each_concurrent(None, |(index, calls)| async move {
-                for (_, call) in calls {
-                    self.partitions.call(table.partition(index), call).await.map_err(
-                        |failure| match failure {
-                            // This call didn't run, but others may have.
-                            Failure::Overloaded | Failure::Unavailable if is_split => Failure::OutcomeUnknown,
-                            failure => failure,
-                        },
-                    )??;
-                }
-                Ok(())
-            })
-            .boxed()
-            .await
+        writing::spread(changes, |index, call| self.partitions.call(table.partition(index), call)).await
     }
-}
-
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum WriteError {
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    #[error(transparent)]
-    Failed(#[from] Failure),
 }

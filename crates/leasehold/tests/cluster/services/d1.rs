@@ -1,4 +1,8 @@
+use std::time::Duration;
+
+use leasehold_testbed::{Process, eventually};
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::{Shop, attempt, growth_mib};
 
@@ -29,4 +33,57 @@ async fn runaway_sql_costs_only_its_own_query() {
     });
     assert!(growth.await < 100);
     assert_eq!(shop.fleet.expiries(), 0);
+}
+
+/// Keeps a process from ending once it is killed, as a busy machine can, until the result is dropped.
+/// A traced thread is not gone until its tracer has waited for it, or has ended.
+#[allow(unsafe_code)]
+fn delay_the_end_of(process: Process) -> std::sync::mpsc::Receiver<libc::c_long> {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", process.pid)).unwrap();
+    let mut threads =
+        threads.map(|thread| thread.unwrap().file_name().to_str().unwrap().parse::<u32>().unwrap());
+    let thread = threads.find(|thread| *thread != process.pid).unwrap();
+    let (answer, answered) = std::sync::mpsc::sync_channel(0);
+    std::thread::spawn(move || {
+        // SAFETY: this request reads and writes no memory of ours.
+        let result = unsafe { libc::ptrace(libc::PTRACE_SEIZE, thread, 0usize, 0usize) };
+        // The second is never received.
+        let _ = (answer.send(result), answer.send(result));
+    });
+    assert_eq!(answered.recv(), Ok(0), "could not trace the process");
+    answered
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_process_loses_no_row_and_fails_only_the_query_that_it_had() {
+    let shop = Shop::start(1).await;
+    let node = &shop.fleet.nodes[0];
+    shop.run(0, "kvWrite", json!([1])).await;
+    let others = node.runtimes();
+    let database = || node.runtimes().into_iter().find(|it| it.is_running() && !others.contains(it)).unwrap();
+    shop.run(0, "sql", json!(["CREATE TABLE items (id)"])).await;
+    shop.run(0, "d1Write", json!([1])).await;
+
+    let (app, process) = (shop.app(0), database());
+    let endless = json!([format!("INSERT INTO items {ENDLESS} SELECT count(*) FROM n")]);
+    let kill = async {
+        let before = process.cpu_seconds();
+        eventually("the query runs", async || (process.cpu_seconds() > before + 0.2).then_some(())).await;
+        process.kill();
+    };
+    let error = tokio::join!(attempt(&app, "sql", endless), kill).0.unwrap_err();
+    assert!(error.contains("may or may not have been committed"), "{error}");
+    shop.run(0, "d1Write", json!([2])).await;
+
+    // The node kills a frozen process itself. A query that comes before it has gone waits for the next.
+    let process = database();
+    let delay = delay_the_end_of(process);
+    process.pause();
+    process.ended().await;
+    let end = async {
+        sleep(Duration::from_secs(1)).await;
+        drop(delay);
+    };
+    tokio::join!(shop.run(0, "d1Write", json!([3])), end);
+    assert_eq!(shop.run(0, "d1Audit", json!([])).await, json!([1, 2, 3]));
 }
