@@ -28,6 +28,12 @@ impl BucketUrl {
         Self(Url::parse(&format!("memory:{name}")).expect("any text is a valid opaque path").into())
     }
 
+    /// The host of the bucket's store, if it is named by an endpoint.
+    pub fn endpoint_host(&self) -> Option<String> {
+        let endpoint = crate::s3::endpoint(&self.0).filter(|_| self.0.scheme() == "s3")?;
+        Url::parse(&endpoint).ok()?.host_str().map(String::from)
+    }
+
     /// Makes a client. It sends no request.
     pub fn open(&self) -> Result<Bucket, OpenError> {
         match (self.0.scheme(), self.0.to_file_path()) {

@@ -23,14 +23,20 @@ fn variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
+/// A parameter of the URL, or else the first of these variables that is set.
+fn setting(url: &Url, parameter: &str, names: [&str; 2]) -> Option<String> {
+    let given = url.query_pairs().find(|(key, _)| key == parameter);
+    given.map(|(_, value)| value.into_owned()).or_else(|| names.into_iter().find_map(variable))
+}
+
+pub(crate) fn endpoint(url: &Url) -> Option<String> {
+    setting(url, "endpoint", ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"])
+}
+
 impl S3Store {
     pub(crate) fn from_environment(url: &Url) -> Result<Self, OpenError> {
         let required =
             |name| variable(name).ok_or_else(|| OpenError(format!("{url} needs {name} to be set")));
-        let setting = |parameter: &str, names: [&str; 2]| {
-            let given = url.query_pairs().find(|(key, _)| key == parameter);
-            given.map(|(_, value)| value.into_owned()).or_else(|| names.into_iter().find_map(variable))
-        };
         let client = ClientOptions::new()
             .with_allow_http(true)
             .with_connect_timeout(CONNECT_TIMEOUT)
@@ -40,14 +46,14 @@ impl S3Store {
             .with_access_key_id(required("AWS_ACCESS_KEY_ID")?)
             .with_secret_access_key(required("AWS_SECRET_ACCESS_KEY")?)
             .with_region(
-                setting("region", ["AWS_REGION", "AWS_DEFAULT_REGION"]).unwrap_or("us-east-1".into()),
+                setting(url, "region", ["AWS_REGION", "AWS_DEFAULT_REGION"]).unwrap_or("us-east-1".into()),
             )
             .with_client_options(client)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         if let Some(token) = variable("AWS_SESSION_TOKEN") {
             builder = builder.with_token(token);
         }
-        if let Some(endpoint) = setting("endpoint", ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"]) {
+        if let Some(endpoint) = endpoint(url) {
             if !Url::parse(&endpoint).is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
                 return Err(OpenError(format!(
                     "the store's endpoint {endpoint:?} is not an http or https URL"

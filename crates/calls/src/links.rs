@@ -25,11 +25,12 @@ impl Switches {
             let (switch, switches, process) = (Switch::for_callee(), self.0.clone(), process.clone());
             let serving = switch.clone();
             tokio::spawn(async move {
-                let (id, stream) = (process.id(), process.connect_debug_port().await);
+                let (id, events, stream) =
+                    (process.id(), process.events(), process.connect_debug_port().await);
                 // A process lives for as long as anyone holds it.
                 drop(process);
                 match stream {
-                    Ok(stream) => serving.serve_callee(stream).await,
+                    Ok(stream) => serving.serve_callee(stream, events).await,
                     Err(_) => serving.disconnect(),
                 }
                 switches.lock().remove(&id);

@@ -20,6 +20,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let metrics = record_metrics()?;
     let admin = arguments.coordinator_admin_listen.map(|at| listen(at, "the operator")).transpose()?;
     let (Process { env, buckets, secret, address, .. }, listener) = arguments.process.start().await?;
+    process::coordinators::register(&env, buckets.control(), &address).await?;
     let addresses = Announcement {
         peer_listen: listener.local_addr()?,
         admin_listen: admin.as_ref().map(tokio::net::TcpListener::local_addr).transpose()?,

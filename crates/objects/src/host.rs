@@ -166,7 +166,7 @@ impl Host {
                 tokio::select! {
                     () = self.pump(&doorbell) => {}
                     failure = self.orders.send_grants(&process, || self.instances.load(Relaxed) > 0) => self.fail(&format!("an order failed: {failure}")),
-                    () = self.finish_calls_once_retired() => {}
+                    () = self.finish_calls_once_retired(&process) => {}
                     () = self.killed.cancelled() => {}
                     () = self.storage.deposed() => {}
                     exit = process.exited() => self.fail(&exit.to_string()),
@@ -217,8 +217,9 @@ impl Host {
         }
     }
 
-    async fn finish_calls_once_retired(&self) {
-        self.retired.cancelled().await;
+    async fn finish_calls_once_retired(&self, process: &Process) {
+        self.retired.run_until_cancelled(process.superseded()).await;
+        self.retire();
         let deadline = Instant::now() + RETIREMENT_GRACE;
         while self.calls.load(Relaxed) > 0 && Instant::now() < deadline {
             sleep(Duration::from_millis(2)).await;
@@ -232,6 +233,9 @@ impl Host {
             self.breach(&breach);
         }
         self.instances.store(intake.instances(), Relaxed);
+        if let Some(Ok(process)) = self.process.get() {
+            process.report_objects(intake.instances(), intake.alarm_changes());
+        }
         if intake.is_closed() { Err(Closed) } else { Ok(intake) }
     }
 

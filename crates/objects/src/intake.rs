@@ -42,6 +42,7 @@ struct Residents {
     namespaces_by_folder: HashMap<u64, NamespaceId>,
     by_key: HashMap<(NamespaceId, ObjectId), Resident>,
     instances: usize,
+    alarm_changes: u64,
     /// How many objects have edits that await their commit.
     unfinished: usize,
     /// Announces each time that none has.
@@ -72,6 +73,7 @@ impl Intake {
             namespaces_by_folder,
             by_key: HashMap::new(),
             instances: 0,
+            alarm_changes: 0,
             unfinished: 0,
             finished,
             bulk_writer: Weak::new(),
@@ -135,6 +137,10 @@ impl Intake {
         self.residents.instances
     }
 
+    pub fn alarm_changes(&self) -> u64 {
+        self.residents.alarm_changes
+    }
+
     /// Whether the object has set its alarm under this grant, so that workerd has a timer for it.
     pub fn is_armed(&self, key: &ObjectKey) -> bool {
         self.holding(key).is_some_and(|holding| holding.armed)
@@ -188,6 +194,7 @@ impl Residents {
                 }
             }
             event => {
+                self.alarm_changes += u64::from(matches!(event, Event::Alarm(_)));
                 let holding =
                     self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut()).ok_or(Breach::NoGrant)?;
                 let was_unfinished = holding.change.is_some();

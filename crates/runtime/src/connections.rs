@@ -45,8 +45,12 @@ impl Listening {
         }
     }
 
+    pub fn path(&self) -> PathBuf {
+        short_path(&self.0)
+    }
+
     pub async fn connect(&self) -> io::Result<UnixStream> {
-        UnixStream::connect(short_path(&self.0)).await
+        UnixStream::connect(self.path()).await
     }
 }
 

@@ -19,7 +19,7 @@ use tokio::net::unix::pipe;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Backend, Exit, Gate, ObjectHost, Options, Origin, Process, ProcessId, RunError,
+    Backend, EventCount, Exit, Gate, ObjectHost, Options, Origin, Process, ProcessId, RunError,
     config::{DEBUG_SOCKET, Plan, Role},
     egress::Network,
     fairness::Fairness,
@@ -113,10 +113,10 @@ impl Launcher {
             return Err(RunError::not_started("the version belongs to another tenant"));
         }
         let began = Instant::now();
-        let dir = objects.as_ref().map(|objects| objects.dir.as_path());
-        let config =
-            Plan { version: &version, limits: &tenant.limits, role, objects: dir }.config()?.encode();
-        let launched = self.launch(tenant, version.clone(), role, config, objects, gate).await;
+        let dir = objects.as_ref().map(|objects| objects.dir.clone());
+        let traced = role.is_traced() || role == Role::Objects && self.tails.follows(version.function);
+        let plan = Plan { version: &version, limits: &tenant.limits, role, traced, objects: dir.as_deref() };
+        let launched = self.launch(&plan, version.clone(), plan.config()?.encode(), objects, gate).await;
         let (life, folder, mut output) = launched.map_err(RunError::not_started)?;
 
         let ready = tokio::time::timeout(START_TIME, output.ready()).await.map_err(RunError::not_started)?;
@@ -132,16 +132,15 @@ impl Launcher {
             });
         }
         // Where a tail worker runs, it tells listeners more than the printed lines can.
-        tokio::spawn(output.follow(version, (!role.is_traced()).then(|| self.tails.clone())));
+        tokio::spawn(output.follow(version.clone(), (!traced).then(|| self.tails.clone())));
         histogram!("leasehold_runtime_start_seconds").record(began.elapsed());
         Process::new(life, &folder).map_err(RunError::not_started)
     }
 
     async fn launch(
         self: &Arc<Self>,
-        tenant: &Tenant,
+        plan: &Plan<'_>,
         version: Arc<Version>,
-        role: Role,
         config: Vec<u8>,
         objects: Option<ObjectHost>,
         gate: Option<Arc<dyn Gate>>,
@@ -151,8 +150,9 @@ impl Launcher {
         let folder = fs::File::open(&path)?;
         let exited = CancellationToken::new();
         let announce_exit = exited.clone().drop_guard();
-        let origin = Origin { tenant: tenant.id, version: version.clone(), process: id, gate };
-        sockets::listen(&folder, origin, self.clone(), &exited)?;
+        let origin = Origin { tenant: version.tenant, version: version.clone(), process: id, gate };
+        let events = EventCount::default();
+        sockets::listen(&folder, origin, events.clone(), self.clone(), &exited)?;
 
         // The config holds secrets, so it never touches a disk.
         let mut stdin = fs::File::from(memfd_create("config", MemfdFlags::CLOEXEC)?);
@@ -173,7 +173,7 @@ impl Launcher {
             preload: None,
             descriptors: vec![stdin.into(), stdout.try_clone()?, stdout],
         };
-        if role != Role::Flags {
+        if plan.role != Role::Flags {
             launch.arguments.push("--experimental".into());
         }
         if let Some(objects) = objects {
@@ -183,8 +183,8 @@ impl Launcher {
         }
 
         let child = launch.start(self.sandbox.clone()).await?;
-        let life = Arc::new(Life::new(id, version, role, &tenant.limits, child, exited));
-        life.give_way(self.fairness.gives_way(tenant.id));
+        let life = Arc::new(Life::new(id, version, plan, events, child, exited));
+        life.give_way(self.fairness.gives_way(life.version.tenant));
         self.lives.lock().insert(id, life.clone());
         gauge!("leasehold_runtime_processes").increment(1);
         let (launcher, mourned) = (self.clone(), life.clone());

@@ -11,14 +11,15 @@ use std::{
 
 use leasehold_model::version::Version;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio_util::sync::CancellationToken;
+use tokio::io::AsyncWrite;
+use tokio_util::{io::InspectWriter, sync::CancellationToken};
 
 use crate::{
-    config::Role,
+    config::{Plan, Role},
     connections::Listening,
+    probe::Probe,
     sandbox::Child,
-    watchdog::{Limits, Sample, TICK, Verdict, Watchdog},
+    watchdog::{Limits, STALL, Sample, TICK, Verdict, Watchdog},
 };
 
 /// What a process is taken to use until it has been measured.
@@ -67,6 +68,21 @@ impl Exit {
     }
 }
 
+/// Counts what arrives for a process's code. As on Cloudflare, each arrival renews an object's CPU time.
+#[derive(Clone, Default)]
+pub struct EventCount(Arc<AtomicU64>);
+
+impl EventCount {
+    pub(crate) fn add(&self) {
+        self.0.fetch_add(1, Relaxed);
+    }
+
+    /// Counts every write to the process on this stream.
+    pub fn writes_to<W: AsyncWrite>(&self, stream: W) -> InspectWriter<W, impl FnMut(&[u8])> {
+        InspectWriter::new(stream, |_| self.add())
+    }
+}
+
 pub(crate) struct Life {
     pub id: ProcessId,
     pub version: Arc<Version>,
@@ -79,6 +95,14 @@ pub(crate) struct Life {
     pub turns: AtomicU64,
     pub in_flight: AtomicU32,
     pub requests: AtomicU64,
+    /// Whether a request may work on after its response.
+    pub has_afterwork: AtomicBool,
+    pub events: EventCount,
+    pub objects: AtomicU32,
+    pub alarm_changes: AtomicU64,
+    pub is_traced: bool,
+    /// Asks whoever runs the process's objects to move them to a new one.
+    pub superseded: CancellationToken,
     /// Once set, the process gets no more stateless requests.
     pub retired: AtomicBool,
     pub memory_bytes: AtomicU64,
@@ -86,16 +110,18 @@ pub(crate) struct Life {
     pub load_percent: AtomicU32,
     /// Whether it did any work in the last tick.
     pub is_active: AtomicBool,
+    /// For how many ticks it has done none.
+    pub idle_ticks: AtomicU32,
     gives_way: AtomicBool,
     role: Role,
     limits: Limits,
-    probing: AtomicBool,
     watch: Mutex<Watch>,
 }
 
 #[derive(Default)]
 struct Watch {
     watchdog: Watchdog,
+    probe: Option<Probe>,
     cpu: Duration,
     cpu_when_weighed: Duration,
 }
@@ -104,11 +130,12 @@ impl Life {
     pub fn new(
         id: ProcessId,
         version: Arc<Version>,
-        role: Role,
-        limits: &leasehold_model::catalog::Limits,
+        plan: &Plan,
+        events: EventCount,
         child: Child,
         exited: CancellationToken,
     ) -> Self {
+        let Plan { role, limits, traced, .. } = *plan;
         // workerd limits the JavaScript heap, late and loosely. This catches what gets past it.
         // Databases and WebSockets lie outside that heap.
         let beside_heap_mb = if role == Role::Objects { 2048 } else { 256 };
@@ -126,6 +153,13 @@ impl Life {
             turns: 0.into(),
             in_flight: 0.into(),
             requests: 0.into(),
+            has_afterwork: false.into(),
+            events,
+            objects: 0.into(),
+            alarm_changes: 0.into(),
+            is_traced: traced,
+            superseded: CancellationToken::new(),
+            idle_ticks: 0.into(),
             retired: false.into(),
             memory_bytes: NEW_PROCESS_BYTES.into(),
             load_percent: 0.into(),
@@ -133,7 +167,6 @@ impl Life {
             gives_way: false.into(),
             role,
             limits,
-            probing: false.into(),
             watch: Mutex::default(),
         }
     }
@@ -159,12 +192,14 @@ impl Life {
     }
 
     /// One round of the watchdog. It blocks, but for a quiet process only on two system calls.
-    pub fn examine(self: &Arc<Self>) {
+    pub fn examine(&self) {
         let mut watch = self.watch.lock();
         let cpu = self.child.cpu_time();
         let load = cpu.saturating_sub(std::mem::replace(&mut watch.cpu, cpu)).div_duration_f32(TICK);
         self.load_percent.store((self.load_percent.load(Relaxed) + (load * 100.0) as u32) / 2, Relaxed);
         self.is_active.store(load > IDLE_LOAD, Relaxed);
+        let idle_ticks = if load > IDLE_LOAD { 0 } else { self.idle_ticks.load(Relaxed).saturating_add(1) };
+        self.idle_ticks.store(idle_ticks, Relaxed);
         let started = self.socket.get().is_some();
         // Memory hardly changes without computing.
         if cpu.saturating_sub(watch.cpu_when_weighed) > Duration::from_millis(2) {
@@ -173,47 +208,61 @@ impl Life {
             watch.cpu_when_weighed = cpu;
         }
 
-        let stateless = self.role != Role::Objects;
-        let sample = Sample {
-            started,
-            frozen: self.child.is_frozen(),
+        let sample = Sample { frozen: self.child.is_frozen(), ..self.sample(&mut watch, cpu) };
+        let verdict = watch.watchdog.judge(sample, &self.limits);
+        self.carry_out(verdict, &mut watch);
+    }
+
+    /// Whether its limit on CPU time is too short to be left to [`Self::examine`].
+    pub fn needs_glances(&self) -> bool {
+        self.limits.cpu < STALL && self.role != Role::Objects
+    }
+
+    pub fn glance(&self) {
+        if self.in_flight.load(Relaxed) > 0 {
+            let mut watch = self.watch.lock();
+            let sample = self.sample(&mut watch, self.child.cpu_time());
+            let verdict = watch.watchdog.glance(sample, &self.limits);
+            self.carry_out(verdict, &mut watch);
+        }
+    }
+
+    pub fn hosts_objects(&self) -> bool {
+        self.role == Role::Objects
+    }
+
+    /// `cpu` was read before the probe is, so all of it was used before any answer.
+    fn sample(&self, watch: &mut Watch, cpu: Duration) -> Sample {
+        if watch.probe.take_if(|probe| probe.is_answered()).is_some() {
+            self.turns.fetch_add(1, Relaxed);
+        }
+        let requests = self.requests.load(Relaxed);
+        Sample {
+            started: self.socket.get().is_some(),
+            frozen: false,
             cpu,
             memory_bytes: self.memory_bytes.load(Relaxed),
             turns: self.turns.load(Relaxed),
-            requests: stateless.then(|| (self.in_flight.load(Relaxed), self.requests.load(Relaxed))),
-        };
-        match watch.watchdog.judge(sample, &self.limits) {
-            Verdict::Fine => {}
-            Verdict::Probe => self.probe(),
-            Verdict::Stalled => {
-                if stateless && !self.retired.swap(true, Relaxed) {
-                    self.child.demote();
-                }
-                self.probe();
+            is_probed: watch.probe.is_some(),
+            events: requests + self.events.0.load(Relaxed) + self.alarm_changes.load(Relaxed),
+            in_flight: self.in_flight.load(Relaxed),
+            objects: self.objects.load(Relaxed).max(self.hosts_objects().into()),
+            lingering: if self.has_afterwork.load(Relaxed) { requests } else { 0 },
+        }
+    }
+
+    fn carry_out(&self, verdict: Verdict, watch: &mut Watch) {
+        if verdict == Verdict::Stalled && !self.hosts_objects() && !self.retired.swap(true, Relaxed) {
+            self.child.demote();
+        }
+        match verdict {
+            Verdict::Probe | Verdict::Stalled if watch.probe.is_none() => {
+                watch.probe = self.socket.get().and_then(|socket| Probe::send(socket).ok());
             }
+            Verdict::Fine | Verdict::Probe | Verdict::Stalled => {}
             Verdict::OverCpu => self.kill(Exit::CpuLimit),
             Verdict::OverMemory => self.kill(Exit::MemoryLimit),
             Verdict::Frozen => self.kill(Exit::Frozen),
         }
-    }
-
-    /// Sends bytes that are no HTTP. The event loop refuses them without running any code.
-    fn probe(self: &Arc<Self>) {
-        let Some(socket) = self.socket.get().cloned() else { return };
-        if self.probing.swap(true, Relaxed) {
-            return;
-        }
-        let life = self.clone();
-        tokio::spawn(async move {
-            let ask = async {
-                let mut stream = socket.connect().await?;
-                stream.write_all(b"\0\r\n\r\n").await?;
-                stream.read_u8().await
-            };
-            if ask.await.is_ok() {
-                life.turns.fetch_add(1, Relaxed);
-            }
-            life.probing.store(false, Relaxed);
-        });
     }
 }

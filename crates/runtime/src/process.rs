@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio::net::UnixStream;
 
 use crate::{
-    Exit, Gate, ProcessId, Request, RunError,
+    EventCount, Exit, Gate, ProcessId, Request, RunError,
     config::{DEBUG_SOCKET, HTTP_SOCKET},
     connections::{Connection, Connections, Listening, ReadFirst},
     life::Life,
@@ -72,6 +72,23 @@ impl Process {
     /// The stream is not gated, and gives full access to the process.
     pub async fn connect_debug_port(&self) -> io::Result<UnixStream> {
         self.0.debug_port.connect().await
+    }
+
+    /// Whoever writes to the debug port counts that here, or busy objects are taken for loops.
+    pub fn events(&self) -> EventCount {
+        self.life().events.clone()
+    }
+
+    /// Tells the watchdog how many objects share the process's CPU time, and how often one's alarm
+    /// has been set or cleared, which is how the node sees that it has run.
+    pub fn report_objects(&self, instances: usize, alarm_changes: u64) {
+        self.life().objects.store(instances as u32, Relaxed);
+        self.life().alarm_changes.store(alarm_changes, Relaxed);
+    }
+
+    /// Finishes when its objects should move to a new process, as they must to be tailed.
+    pub async fn superseded(&self) {
+        self.life().superseded.cancelled().await;
     }
 
     pub fn kill(&self) {

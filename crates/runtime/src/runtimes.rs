@@ -1,11 +1,9 @@
 //! A node's runtime processes.
 
 use std::{
-    collections::HashSet,
     fs, io,
-    net::IpAddr,
     os::unix::fs::DirBuilderExt,
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use leasehold_model::{
@@ -14,11 +12,11 @@ use leasehold_model::{
     version::{Code, Version},
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::time::MissedTickBehavior;
 
 use crate::{
-    Backend, Lease, ObjectHost, Options, Process, Request, Response, RunError, Tail, Versions, config::Role,
-    egress::Network, launcher::Launcher, pool::Pool, relay::relay, sandbox::Sandbox, watchdog::TICK,
+    Backend, ClusterHosts, Lease, ObjectHost, Options, Process, Request, Response, RunError, Tail, Versions,
+    config::Role, egress::Network, launcher::Launcher, pool::Pool, relay::relay, sandbox::Sandbox,
+    supervisor::supervise,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -74,9 +72,10 @@ impl Runtimes {
         assert!(self.pool.launcher.backend.set(backend).is_ok(), "the backend is set once");
     }
 
-    /// Names the cluster's machines, which code may not reach even if their addresses are public.
-    pub fn set_cluster_addresses(&self, addresses: HashSet<IpAddr>) {
-        self.pool.launcher.network.guard.set_cluster(addresses);
+    /// Says how to list the cluster's machines, which code may not reach even if their addresses are
+    /// public. They are asked for up to once a second, while code dials out.
+    pub fn set_cluster(&self, hosts: ClusterHosts) {
+        assert!(self.pool.launcher.network.cluster.hosts.set(hosts).is_ok(), "the cluster is set once");
     }
 
     pub fn versions(&self) -> &Versions {
@@ -120,6 +119,12 @@ impl Runtimes {
         self.pool.used_bytes().saturating_sub(self.pool.launcher.options.memory_budget_bytes / 8 * 7)
     }
 
+    /// The memory that the functions used in the last 30 s would need in order to stay warm together,
+    /// as a share of the budget. Over 1, the node stops processes only to start them again.
+    pub fn memory_pressure(&self) -> f32 {
+        self.pool.wanted_bytes() as f32 / self.pool.launcher.options.memory_budget_bytes.max(1) as f32
+    }
+
     /// How many cores the processes have kept busy of late.
     pub fn busy_cores(&self) -> f64 {
         let lives = self.pool.launcher.lives();
@@ -160,31 +165,4 @@ async fn trial(launcher: &Arc<Launcher>) -> Result<(), RunError> {
     let code = Code::ServiceWorker("addEventListener('fetch', () => {})".into());
     let version = Version::new(VersionId([0; 16]), tenant.id, FunctionId([0; 16]), code);
     launcher.start(&tenant, version.into(), Role::Requests { traced: false }, None).await.map(drop)
-}
-
-async fn supervise(pool: Weak<Pool>) {
-    let mut ticks = tokio::time::interval(TICK);
-    // The watchdog counts ticks, so those that a pause swallowed must not be made up for.
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    while let Some(pool) = pool.upgrade() {
-        let ticked = tokio::select! {
-            biased;
-            _ = ticks.tick() => true,
-            () = pool.short_of_room.notified() => false,
-        };
-        let round = move || {
-            if ticked {
-                let lives = pool.launcher.lives();
-                lives.iter().for_each(|life| life.examine());
-                pool.launcher.fairness.review(&lives);
-                pool.tend();
-            }
-            pool.make_room();
-        };
-        if tokio::task::spawn_blocking(round).await.is_err() {
-            return;
-        }
-        // Those who still lack room ask again at once.
-        tokio::time::sleep(TICK / 20).await;
-    }
 }

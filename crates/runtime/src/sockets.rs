@@ -3,20 +3,28 @@
 //! Each process has sockets of its own, so the [`Origin`] is fixed before a byte is read. A request
 //! only chooses among the bindings of that process's own version.
 
-use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
+use std::{
+    io,
+    os::fd::AsFd,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{body::Body, response::IntoResponse};
-use http::{Method, StatusCode};
+use http::{Method, StatusCode, header::UPGRADE};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use tokio::{
     net::{UnixListener, UnixStream},
     sync::Semaphore,
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{io::InspectWriter, sync::CancellationToken};
 
 use crate::{
-    Gated, Origin, Request, Response,
+    EventCount, Gated, Origin, Request, Response,
     config::{CACHE, CHANNEL_HEADER, NODE_SOCKET, OUTBOUND, STUB_SOCKET, TAIL},
     connections::{MOST_HEADERS, short_path},
     early::drained,
@@ -41,12 +49,14 @@ fn most_stub_connections() -> usize {
 pub(crate) fn listen(
     folder: impl AsFd,
     origin: Origin,
+    events: EventCount,
     launcher: Arc<Launcher>,
     exited: &CancellationToken,
 ) -> io::Result<()> {
     let bind = |name| UnixListener::bind(short_path(&folder).join(name));
     let (node, stub) = (bind(NODE_SOCKET)?, bind(STUB_SOCKET)?);
-    let sockets = Arc::new(Sockets { origin, egress: Egress::new(launcher.network.clone()), launcher });
+    let sockets =
+        Arc::new(Sockets { origin, events, egress: Egress::new(launcher.network.clone()), launcher });
     let for_stubs = sockets.clone();
     let serve = async move {
         tokio::join!(
@@ -82,6 +92,7 @@ where
 
 struct Sockets {
     origin: Origin,
+    events: EventCount,
     launcher: Arc<Launcher>,
     egress: Egress,
 }
@@ -94,8 +105,20 @@ impl Sockets {
     }
 
     async fn serve_http(self: Arc<Self>, stream: UnixStream) {
+        // What comes in on a socket is a new event, as the answer to a request is not.
+        let is_socket = Arc::new(AtomicBool::new(false));
+        let (events, counts) = (self.events.clone(), is_socket.clone());
+        let stream = InspectWriter::new(stream, move |_| {
+            if counts.load(Relaxed) {
+                events.add();
+            }
+        });
         let stream = TokioIo::new(Gated::new(stream, self.origin.gate.clone()));
         let service = service_fn(move |request: http::Request<_>| {
+            is_socket.store(
+                request.method() == Method::CONNECT || request.headers().contains_key(UPGRADE),
+                Relaxed,
+            );
             let sockets = self.clone();
             async move { sockets.answer(request.map(Body::new).map(drained)).await }
         });
@@ -125,7 +148,7 @@ impl Sockets {
         })
     }
 
-    /// The code learns only that the connection failed, so its author is told why.
+    /// A socket learns only that its connection failed, so the author is told why.
     async fn go_out(&self, request: Request) -> io::Result<Response> {
         let host = request.uri().authority().cloned();
         let is_socket = request.method() == Method::CONNECT;

@@ -1,10 +1,14 @@
 //! A live feed of a function's requests, logs and exceptions, in the format of `wrangler tail`.
 //!
 //! Tracing costs an isolate, and CPU on every request, so ordinary processes have none. While
-//! someone listens, stateless work goes to processes that do. Objects are not restarted for a
-//! listener: their feed is what their process prints, which has no request outcomes.
+//! someone listens, stateless work goes to processes that do. Objects are reset to get there, as on
+//! Cloudflare. Until then, their feed is what their process prints.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use leasehold_model::{Env, FunctionId, version::Version};
@@ -12,14 +16,36 @@ use parking_lot::RwLock;
 use serde_json::{Value, json};
 use tokio::sync::broadcast::{self, error::RecvError};
 
-use crate::{Exit, output::Line};
+use crate::{Exit, life::Life, output::Line};
 
 /// A listener that falls further behind than this misses events.
 const BACKLOG: usize = 256;
 pub(crate) const LONGEST_EVENT: usize = 1 << 20;
 
+/// Objects stay traced this long after the last listener, so that one who returns resets nothing.
+const AFTERGLOW: Duration = Duration::from_secs(600);
+
 #[derive(Clone, Default)]
 pub(crate) struct Tails(Arc<RwLock<HashMap<FunctionId, broadcast::Sender<Bytes>>>>);
+
+/// When each function that was tailed lately was last seen to be.
+#[derive(Default)]
+pub(crate) struct Tailed(HashMap<FunctionId, Instant>);
+
+impl Tailed {
+    /// Has the object processes replaced that lack tracing, or have long had no use for it.
+    pub fn review(&mut self, tails: &Tails, lives: &[Arc<Life>]) {
+        let now = Instant::now();
+        self.0.extend(tails.0.read().keys().map(|function| (*function, now)));
+        self.0.retain(|_, seen| now - *seen < AFTERGLOW);
+        for life in lives.iter().filter(|life| life.hosts_objects()) {
+            let seen = self.0.get(&life.version.function);
+            if seen == Some(&now) && !life.is_traced || seen.is_none() && life.is_traced {
+                life.superseded.cancel();
+            }
+        }
+    }
+}
 
 /// One listener's feed.
 pub struct Tail {
@@ -69,7 +95,7 @@ impl Tails {
 
     /// An event from `glue/tail.js`.
     pub fn trace(&self, version: &Version, event: &[u8]) {
-        self.send(version, || serde_json::from_slice(event).unwrap_or_default());
+        self.send(version, || without_orders(serde_json::from_slice(event).unwrap_or_default()));
     }
 
     pub fn line(&self, version: &Version, line: &Line) {
@@ -104,6 +130,19 @@ impl Tails {
         );
         // The last listener may have just left.
         let _ = listeners.send(Value::Object(event).to_string().into());
+    }
+}
+
+/// The node's orders to an object process are requests too, and carry a secret. Of those, only what
+/// a constructor logged on being woken is the tenant's.
+fn without_orders(event: Value) -> Value {
+    let url = event["event"]["request"]["url"].as_str().unwrap_or_default();
+    if !["http://glue/", "http://wake/", "http://abort/"].iter().any(|start| url.starts_with(start)) {
+        return event;
+    }
+    match event["logs"].as_array() {
+        Some(logs) if !logs.is_empty() => json!({ "outcome": "ok", "logs": logs }),
+        _ => Value::Null,
     }
 }
 

@@ -14,7 +14,7 @@ mod tests;
 use std::{io, sync::Arc};
 
 use bytes::{Buf, BytesMut};
-use leasehold_runtime::Gate;
+use leasehold_runtime::{EventCount, Gate};
 use parking_lot::Mutex;
 use tokio::net::{UnixStream, unix::ReadHalf};
 
@@ -67,8 +67,8 @@ impl Switch {
     }
 
     /// Carries a callee's lines until the connection ends.
-    pub async fn serve_callee(&self, stream: UnixStream) {
-        self.serve(stream, BytesMut::new(), |frames| {
+    pub async fn serve_callee(&self, stream: UnixStream, events: EventCount) {
+        self.serve(stream, events, BytesMut::new(), |frames| {
             self.take(frames, |table, message, frame, out| {
                 table.receive(table.line_of(message), false, message, frame, out)
             })
@@ -86,7 +86,7 @@ impl Switch {
         mut arrive: impl FnMut(Line, Arrival),
     ) {
         let mut reception = Reception::default();
-        self.serve(stream, unread, |frames| {
+        self.serve(stream, EventCount::default(), unread, |frames| {
             let taken =
                 self.take(frames, |table, message, frame, out| reception.admit(table, message, frame, out));
             for (line, inbox, arrival) in reception.arrivals() {
@@ -114,6 +114,7 @@ impl Switch {
     async fn serve(
         &self,
         mut stream: UnixStream,
+        events: EventCount,
         unread: BytesMut,
         take: impl FnMut(&mut Frames) -> Result<(), Malformed>,
     ) {
@@ -121,7 +122,7 @@ impl Switch {
         let ended = tokio::select! {
             biased;
             ended = self.read(reader, unread, take) => ended,
-            ended = self.outbox.write_to(writer) => ended,
+            ended = self.outbox.write_to(events.writes_to(writer)) => ended,
         };
         if let Err(error) = ended {
             tracing::trace!(%error, "a connection to a runtime process ended");

@@ -2,6 +2,7 @@
 
 mod backend;
 mod disk;
+mod machines;
 mod ports;
 mod runtimes;
 mod settings;
@@ -40,7 +41,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
 
     let runtimes = runtimes::start(&settings, &process).await?;
     let member = join(&settings, &process).await?;
-    tokio::spawn(runtimes::guard_the_cluster(member.clone(), runtimes.clone()));
+    runtimes.set_cluster(machines::source(member.clone(), process.buckets.control().clone()).await);
     let Process { env, buckets, secret, peers, .. } = process;
     let objects = leasehold_objects::Options::new(settings.data.join("objects"));
     let objects = Objects::start(member.clone(), runtimes.clone(), objects).await?;

@@ -1,6 +1,7 @@
 //! What every long-running process does: check its bucket and secret, log, report, and stop.
 
 mod admin;
+pub mod coordinators;
 mod identity;
 mod logging;
 mod signals;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use leasehold_testbed::{
-    Cluster, Dev, Fleet, Launch, Minio, Process, Script, Signal, Treatment, eventually,
+    Cluster, Dev, Fleet, Launch, Minio, Process, Script, Signal, Treatment, eventually, own_ip,
     reqwest::{Body, Method},
 };
 use serde_json::json;
@@ -15,6 +15,7 @@ const UNRULY: &str = r#"
     import { DurableObject } from "cloudflare:workers";
 
     let isolate;
+    const work = () => { let x = 1; for (let i = 0; i < 2e7; i++) x = Math.imul(x, 31) + 7 | 0; return x };
     const ways = {
       fetch: (address) => fetch(`http://${address}/`),
       webSocket: (address) => new WebSocket(`ws://${address}/`),
@@ -24,12 +25,28 @@ const UNRULY: &str = r#"
     export class Counter extends DurableObject {
       add() { const { kv } = this.ctx.storage; kv.put("n", (kv.get("n") ?? 0) + 1); return kv.get("n") }
       spin() { for (;;); }
+      async spinAndYield() { for (;;) await scheduler.wait(work() & 0) }
+      async keepBusy() { await this.ctx.storage.setAlarm(Date.now()) }
+      async alarm() { work(); await this.keepBusy() }
+      fetch() {
+        const [client, server] = Object.values(new WebSocketPair());
+        this.ctx.acceptWebSocket(server);
+        return new Response(null, { status: 101, webSocket: client });
+      }
+      webSocketMessage(socket) { socket.send(work() + "") }
+      instance() { return this.id ??= crypto.randomUUID() }
       async tell(way, address) { this.add(); await ways[way](address); await scheduler.wait(20000) }
     }
     export default { async fetch(request, env) {
       const [, action, ...rest] = new URL(request.url).pathname.split("/");
       if (action == "mirror") return new Response(request.body);
       if (action == "isolate") return new Response(isolate ??= crypto.randomUUID());
+      if (action == "why") return new Response(await ways.fetch(rest[0]).catch(String));
+      if (action == "chat") {
+        const { webSocket } = await env.COUNTERS.getByName("one").fetch("http://x", { headers: { upgrade: "websocket" } });
+        webSocket.accept();
+        for (;;) await new Promise((resolve) => { webSocket.onmessage = resolve; webSocket.send("") });
+      }
       if (action == "loop") for (;;);
       if (action == "hog") for (const all = []; ; ) all.push(new Array(1e5).fill(0.5));
       return Response.json(await env.COUNTERS.getByName("one")[action](...rest));
@@ -49,13 +66,54 @@ async fn loops_and_hogs_cost_only_their_own_function_and_no_saved_write() {
     let cluster = Cluster::start(1).await;
     let (bad, good) = (cluster.deploy(unruly("bad")).await, cluster.deploy(unruly("good")).await);
     let isolate = good.get("/isolate").await.ok().text();
-    for (path, count) in ["/loop", "/hog", "/spin"].into_iter().zip(1..) {
+    for (path, count) in ["/loop", "/hog", "/spin", "/spinAndYield"].into_iter().zip(1..) {
         assert_eq!(bad.get_when_served("/add").await.json(), count);
         assert!(bad.get(path).await.status.is_server_error());
         assert_eq!(good.get("/add").await.ok().json(), count);
     }
-    assert_eq!(bad.get_when_served("/add").await.json(), 4);
+    assert_eq!(bad.get_when_served("/add").await.json(), 5);
     assert_eq!(good.get("/isolate").await.ok().text(), isolate);
+}
+
+#[tokio::test]
+async fn an_object_may_compute_without_end_for_alarms_and_for_socket_messages() {
+    let cluster = Cluster::start(1).await;
+    for (name, path) in [("alarms", "/keepBusy"), ("messages", "/chat")] {
+        let earlier = cluster.node(0).runtimes();
+        let app = cluster.deploy(unruly(name)).await;
+        let instance = app.get_when_served("/instance").await.text();
+        let mut processes = cluster.node(0).runtimes();
+        processes
+            .retain(|process| earlier.iter().all(|other| other.pid != process.pid) && process.is_running());
+        let work = async {
+            app.get(path).await;
+            std::future::pending::<()>().await
+        };
+        let used_two_limits = async || processes.iter().any(|it| it.cpu_seconds() > 2.0).then_some(());
+        tokio::select! {
+            () = work => {}
+            () = eventually("it has used twice its limit", used_two_limits) => {}
+        }
+        assert_eq!(app.get("/instance").await.ok().text(), instance, "{name}");
+    }
+}
+
+/// Loopback is refused in any case, so the reason shows whether an address is known as the cluster's.
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinators_the_store_and_nodes_count_as_the_cluster_s_own() {
+    let direct = Launch { direct: true, ..Launch::default() };
+    let mut fleet = Fleet::start_with(1, vec![direct.clone(), direct.clone()]).await;
+    // It stands by, and starts after the nodes.
+    fleet.add_coordinator(direct).await.ready().await;
+    let app = fleet.deploy(unruly("app")).await.via(0);
+    let own = [fleet.coordinators[1].ip, fleet.minio.address.ip(), fleet.nodes[1].ip];
+    let cases = own.map(|ip| (ip, "is the cluster's own")).into_iter().chain([(own_ip(), "is not public")]);
+    for (ip, reason) in cases {
+        let listener = TcpListener::bind((ip, 0)).await.unwrap();
+        let answer = app.get_when_served(&format!("/why/{}", listener.local_addr().unwrap())).await.text();
+        assert!(answer.contains(reason), "{ip}: {answer}");
+        assert!(timeout(Duration::ZERO, listener.accept()).await.is_err());
+    }
 }
 
 #[tokio::test]

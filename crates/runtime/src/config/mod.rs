@@ -66,7 +66,6 @@ pub(crate) enum Role {
 }
 
 impl Role {
-    /// Whether the process reports each event, for `wrangler tail`.
     pub fn is_traced(self) -> bool {
         matches!(self, Self::Requests { traced: true } | Self::Events { traced: true, .. })
     }
@@ -76,6 +75,8 @@ pub(crate) struct Plan<'a> {
     pub version: &'a Version,
     pub limits: &'a Limits,
     pub role: Role,
+    /// Whether the process reports each event, for `wrangler tail`.
+    pub traced: bool,
     /// Where the databases lie, for [`Role::Objects`].
     pub objects: Option<&'a Path>,
 }
@@ -126,10 +127,10 @@ impl Plan<'_> {
         });
         // Left out of a check, where it would change what a script that ends too soon is told.
         if role != Role::Check {
-            config.add_sockets(&mut worker);
+            config.add_outbound(&mut worker);
         }
         calls::wire(&mut worker, &mut config, version, role);
-        if role.is_traced() {
+        if self.traced {
             config.add_tail(&mut worker);
         }
         match role {
@@ -162,13 +163,21 @@ impl Config {
 
     /// Imports are hoisted, so one at the end of the main module runs before it and moves no line.
     /// A service-worker script can't import sockets in the first place.
-    fn add_sockets(&mut self, worker: &mut Worker) {
+    fn add_outbound(&mut self, worker: &mut Worker) {
         let Source::Modules(modules) = &mut worker.source else { return };
         let Some(main) = modules.first_mut().filter(|main| main.kind == ModuleKind::EsModule) else { return };
         // With any other scheme, older compatibility dates look for it beside the importing module.
-        let (name, source) = ("workerd:leasehold-sockets", include_str!("../../glue/sockets.js"));
-        main.content = [&main.content, format!("\nimport '{name}';").as_bytes()].concat().into();
-        self.extensions.push(Extension { name: name.into(), internal: false, source: source.into() });
+        let glue = [
+            ("workerd:leasehold-sockets", include_str!("../../glue/sockets.js")),
+            ("workerd:leasehold-fetch", include_str!("../../glue/fetch.js")),
+        ];
+        let imports = glue.map(|(name, _)| format!("\nimport '{name}';")).concat();
+        main.content = [&main.content, imports.as_bytes()].concat().into();
+        self.extensions.extend(glue.map(|(name, source)| Extension {
+            name: name.into(),
+            internal: false,
+            source: source.into(),
+        }));
     }
 
     fn add_tail(&mut self, function: &mut Worker) {

@@ -2,13 +2,11 @@
 //! operator allows. It is asked about the very address that is then dialled, after name resolution.
 
 use std::{
-    collections::HashSet,
     net::{IpAddr, Ipv4Addr},
     sync::LazyLock,
 };
 
 use ipnet::IpNet;
-use parking_lot::RwLock;
 
 /// The blocks that IANA's special-purpose registries don't call globally reachable, with multicast
 /// and the IPv6 blocks that tunnel to IPv4. Of IPv6, only 2000::/3 is considered at all.
@@ -19,32 +17,37 @@ static NOT_PUBLIC: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
     blocks.split_whitespace().map(|block| block.parse().expect("a valid block")).collect()
 });
 
-pub(crate) struct Guard {
-    allowed: Vec<IpNet>,
-    /// This machine's addresses.
-    own: HashSet<IpAddr>,
-    cluster: RwLock<HashSet<IpAddr>>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error("the address is the cluster's own, and the operator has not allowed it (--allow-outbound)")]
+    Cluster,
+    #[error("the address is not public, and the operator has not allowed it (--allow-outbound)")]
+    NotPublic,
+}
+
+pub(super) struct Guard {
+    pub allowed: Vec<IpNet>,
 }
 
 impl Guard {
-    pub fn new(allowed: Vec<IpNet>, own: HashSet<IpAddr>) -> Self {
-        Self { allowed, own, cluster: RwLock::default() }
-    }
-
-    pub fn set_cluster(&self, addresses: HashSet<IpAddr>) {
-        *self.cluster.write() = addresses.into_iter().map(destination).collect();
-    }
-
-    pub fn admits(&self, address: IpAddr) -> bool {
+    /// `is_cluster` is asked about the address that packets end up at.
+    pub fn admit(&self, address: IpAddr, is_cluster: impl Fn(IpAddr) -> bool) -> Result<(), Refusal> {
         let address = destination(address);
         let within = |networks: &[IpNet]| networks.iter().any(|network| network.contains(&address));
-        within(&self.allowed)
-            || !(within(&NOT_PUBLIC) || self.own.contains(&address) || self.cluster.read().contains(&address))
+        if within(&self.allowed) {
+            Ok(())
+        } else if is_cluster(address) {
+            Err(Refusal::Cluster)
+        } else if within(&NOT_PUBLIC) {
+            Err(Refusal::NotPublic)
+        } else {
+            Ok(())
+        }
     }
 }
 
 /// The IPv4 address that an IPv6 one stands for, by mapping or by NAT64.
-fn destination(address: IpAddr) -> IpAddr {
+pub(super) fn destination(address: IpAddr) -> IpAddr {
     match address {
         IpAddr::V6(v6) if v6.segments()[..6] == [0x64, 0xff9b, 0, 0, 0, 0] => {
             Ipv4Addr::from_bits(v6.to_bits() as u32).into()
@@ -57,19 +60,16 @@ fn destination(address: IpAddr) -> IpAddr {
 mod tests {
     use super::*;
 
-    fn addresses<T: FromIterator<IpAddr>>(list: &str) -> T {
-        list.split_whitespace().map(|address| address.parse().unwrap()).collect()
-    }
-
     fn assert_admits(guard: &Guard, expected: bool, list: &str) {
-        for address in addresses::<Vec<_>>(list) {
-            assert_eq!(guard.admits(address), expected, "{address}");
+        let is_cluster = |address| address == IpAddr::from([12, 0, 0, 1]);
+        for address in list.split_whitespace() {
+            assert_eq!(guard.admit(address.parse().unwrap(), is_cluster).is_ok(), expected, "{address}");
         }
     }
 
     #[test]
     fn only_public_addresses_pass() {
-        let guard = Guard::new(Vec::new(), HashSet::new());
+        let guard = Guard { allowed: Vec::new() };
         let v4 = "0.0.0.0 10.1.2.3 100.64.0.1 127.9.9.9 169.254.0.7 172.31.255.255 192.168.0.1 239.0.0.1 255.255.255.255";
         assert_admits(&guard, false, v4);
         assert_admits(&guard, false, ":: ::1 fe80::1 fd00::1 ff02::1 2001::1 2002:7f00:1:: ::127.0.0.1");
@@ -83,16 +83,15 @@ mod tests {
 
     #[test]
     fn the_cluster_is_out_of_reach_even_on_public_addresses() {
-        let guard = Guard::new(Vec::new(), addresses("11.0.0.1"));
-        guard.set_cluster(addresses("11.0.0.2"));
-        assert_admits(&guard, false, "11.0.0.1 11.0.0.2 ::ffff:11.0.0.2");
-        assert_admits(&guard, true, "11.0.0.3");
+        let guard = Guard { allowed: Vec::new() };
+        assert_admits(&guard, false, "12.0.0.1 ::ffff:12.0.0.1 64:ff9b::12.0.0.1");
+        assert_admits(&guard, true, "12.0.0.2");
     }
 
     #[test]
     fn the_operator_can_allow_a_network() {
-        let guard = Guard::new(vec!["10.1.0.0/16".parse().unwrap()], HashSet::new());
-        assert_admits(&guard, true, "10.1.2.3 ::ffff:10.1.2.3");
+        let guard = Guard { allowed: ["10.1.0.0/16", "12.0.0.0/8"].map(|net| net.parse().unwrap()).into() };
+        assert_admits(&guard, true, "10.1.2.3 ::ffff:10.1.2.3 12.0.0.1");
         assert_admits(&guard, false, "10.2.0.0");
     }
 }

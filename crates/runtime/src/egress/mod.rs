@@ -1,6 +1,8 @@
 //! A process's way to the outside: `fetch`, WebSockets and TCP. The node makes every connection,
 //! so each passes the guard, and all that an object sends has passed its gate.
 
+mod cluster;
+mod failures;
 mod guard;
 mod network;
 mod tunnel;
@@ -12,6 +14,7 @@ use std::{
 };
 
 use axum::body::Body;
+pub use cluster::ClusterHosts;
 use http::{
     Method, StatusCode, Uri,
     header::{CONNECTION, HOST},
@@ -26,7 +29,7 @@ pub(crate) use network::Network;
 use tokio::net::TcpStream;
 use tower::util::BoxCloneSyncService;
 
-use self::{network::Line, tunnel::Tunnels};
+use self::{failures::Failures, network::Line, tunnel::Tunnels};
 use crate::{Request, Response, connections::MOST_HEADERS, early::AnswerFirst, relay::splice};
 
 type Dialler = BoxCloneSyncService<Uri, TokioIo<AnswerFirst<TcpStream>>, io::Error>;
@@ -37,21 +40,32 @@ pub(crate) struct Egress {
     line: Line,
     client: OnceLock<Client<HttpsConnector<Dialler>, Body>>,
     tunnels: Arc<Tunnels>,
+    failures: Failures,
 }
 
 impl Egress {
     pub fn new(network: Arc<Network>) -> Self {
-        Self { line: Line::new(network), client: OnceLock::new(), tunnels: Arc::default() }
+        Self {
+            line: Line::new(network),
+            client: OnceLock::new(),
+            tunnels: Arc::default(),
+            failures: Failures::default(),
+        }
     }
 
     pub async fn send(&self, mut request: Request) -> io::Result<Response> {
         if request.method() == Method::CONNECT {
             return self.tunnels.open(&self.line, request).await;
         }
+        let url = request.uri().clone();
+        if url.host() == Some(failures::HOST) {
+            return Ok(Response::new(self.failures.explain(&url).into()));
+        }
         // A function that passes its visitor's request on passes that Host too. The URL decides.
         request.headers_mut().remove(HOST);
         let inside = request.extensions_mut().remove();
         let mut response = self.client().request(request).await.map_err(|error| {
+            self.failures.record(&url, &error);
             io::Error::other(std::error::Error::source(&error).unwrap_or(&error).to_string())
         })?;
         *response.version_mut() = http::Version::HTTP_11;

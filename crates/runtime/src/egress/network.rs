@@ -15,7 +15,7 @@ use rustls::{
 use tokio::{net::TcpStream, sync::Semaphore};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use super::guard::Guard;
+use super::{cluster::Cluster, failures::lasting, guard::Guard};
 use crate::Options;
 
 const CONNECT_TIME: Duration = Duration::from_secs(30);
@@ -30,7 +30,8 @@ const LOOKUPS_A_NODE: usize = 128;
 const LOOKUPS_A_PROCESS: usize = 8;
 
 pub(crate) struct Network {
-    pub guard: Guard,
+    pub cluster: Arc<Cluster>,
+    guard: Guard,
     authorities: Vec<CertificateDer<'static>>,
     tls: OnceLock<Arc<ClientConfig>>,
     lookups: Arc<Semaphore>,
@@ -45,7 +46,6 @@ pub(super) struct Line {
 
 impl Network {
     pub fn new(options: &Options) -> io::Result<Self> {
-        let own = if_addrs::get_if_addrs()?.iter().map(if_addrs::Interface::ip).collect();
         let authorities = match &options.outbound_authorities {
             Some(file) => CertificateDer::pem_file_iter(file)
                 .and_then(Iterator::collect::<Result<Vec<_>, _>>)
@@ -55,7 +55,8 @@ impl Network {
             None => Vec::new(),
         };
         Ok(Self {
-            guard: Guard::new(options.allow_outbound.clone(), own),
+            cluster: Arc::default(),
+            guard: Guard { allowed: options.allow_outbound.clone() },
             authorities,
             tls: OnceLock::new(),
             lookups: Semaphore::new(LOOKUPS_A_NODE).into(),
@@ -77,20 +78,25 @@ impl Line {
         let name = (host.to_owned(), port);
         let look_up = move || {
             let _turn = turn;
-            name.to_socket_addrs().map(Vec::from_iter)
+            name.to_socket_addrs().map(Vec::from_iter).map_err(lasting)
         };
         tokio::task::spawn_blocking(look_up).await?
     }
 
     pub async fn dial(&self, host: &str, port: u16) -> io::Result<TcpStream> {
         let dial = async {
-            let addresses = self.resolve(unbracketed(host), port).await?.into_iter();
-            let admitted =
-                addresses.filter(|address| self.network.guard.admits(address.ip())).take(MOST_ADDRESSES);
-            let mut attempts: FuturesUnordered<_> = admitted.zip(0..).map(attempt).collect();
-            let refusal =
-                "it is not a public address, and the operator has not allowed it (--allow-outbound)";
-            let mut failure = io::Error::new(io::ErrorKind::PermissionDenied, refusal);
+            let (addresses, cluster) =
+                tokio::join!(self.resolve(unbracketed(host), port), self.network.cluster.machines());
+            // By name too, since this lookup may have given addresses that the cluster's own did not.
+            let is_named = cluster.has_name(host);
+            let is_cluster = |address| is_named || cluster.addresses.contains(&address);
+            let mut failure = io::Error::from(io::ErrorKind::NotFound);
+            let admitted = addresses?.into_iter().filter(|address| {
+                let verdict = self.network.guard.admit(address.ip(), is_cluster);
+                verdict.map_err(|refusal| failure = lasting(refusal)).is_ok()
+            });
+            let mut attempts: FuturesUnordered<_> =
+                admitted.take(MOST_ADDRESSES).zip(0..).map(attempt).collect();
             while let Some(result) = attempts.next().await {
                 match result {
                     Ok(stream) => return Ok(stream),

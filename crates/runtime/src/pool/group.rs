@@ -69,6 +69,7 @@ impl Member {
     pub fn new(process: Process) -> Arc<Self> {
         let afterwork =
             if may_wait_until(&process.life().version) { WAIT_UNTIL_TIME } else { Duration::ZERO };
+        process.life().has_afterwork.store(!afterwork.is_zero(), Relaxed);
         // A moment for the requests that it was started for to take their leases.
         let now = Instant::now();
         Arc::new(Self {

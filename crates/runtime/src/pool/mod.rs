@@ -21,13 +21,16 @@ use self::{
     budget::Idle,
     group::{Group, Member, Starting},
 };
-use crate::{RunError, Versions, config::Role, launcher::Launcher, life::NEW_PROCESS_BYTES};
+use crate::{RunError, Versions, config::Role, launcher::Launcher, life::NEW_PROCESS_BYTES, watchdog::TICK};
 
 /// How long a cold request waits for memory before it is refused.
 const ROOM_TIME: Duration = Duration::from_secs(2);
 
 /// How long it waits behind other starts.
 const TURN_TIME: Duration = Duration::from_secs(10);
+
+/// A function that was used this recently counts toward the memory that the node wants.
+const IN_USE: Duration = Duration::from_secs(30);
 
 type Key = (VersionId, Role);
 type SharedGroup = Arc<Mutex<Group>>;
@@ -42,6 +45,8 @@ pub(crate) struct Pool {
     extras: Mutex<HashMap<TenantId, usize>>,
     ledger: Mutex<Ledger>,
     made_room: Notify,
+    /// Versions that are in use and have no process for lack of room: their last use, and their bytes.
+    crowded_out: Mutex<HashMap<VersionId, (Instant, u64)>>,
 }
 
 /// The memory of all the node's processes, those of objects included.
@@ -69,6 +74,7 @@ impl Pool {
             extras: Mutex::default(),
             ledger: Mutex::default(),
             made_room: Notify::new(),
+            crowded_out: Mutex::default(),
         })
     }
 
@@ -79,6 +85,14 @@ impl Pool {
 
     pub fn used_bytes(&self) -> u64 {
         self.ledger.lock().used_bytes()
+    }
+
+    /// The memory that all functions in use would take.
+    pub fn wanted_bytes(&self) -> u64 {
+        let mut lives = self.launcher.lives();
+        lives.retain(|life| TICK * life.idle_ticks.load(Relaxed) < IN_USE);
+        let crowded_out: u64 = self.crowded_out.lock().values().map(|(_, bytes)| bytes).sum();
+        crowded_out + lives.iter().map(|life| life.memory_bytes.load(Relaxed)).sum::<u64>()
     }
 
     /// Whether someone is tailing the version's function.
@@ -145,7 +159,12 @@ impl Pool {
         let asked = Instant::now();
         // Memory is taken only once the turn has come, or a queue of starts would evict every warm
         // process. It is waited for before, so that no turn is spent on waiting.
-        self.wait_for_room(ROOM_TIME, |_| ()).await?;
+        let room = self.wait_for_room(ROOM_TIME, |_| ()).await;
+        match room {
+            Ok(()) => self.crowded_out.lock().remove(&id),
+            Err(_) => self.crowded_out.lock().insert(id, (asked, NEW_PROCESS_BYTES)),
+        };
+        room?;
         let start = async {
             if asked.elapsed() > TURN_TIME {
                 return Err(RunError::not_started("too many functions are starting"));
@@ -195,6 +214,7 @@ impl Pool {
                 locked.starting = Some(self.grow(&group, &locked.tenant, key));
             }
         }
+        self.crowded_out.lock().retain(|_, (used, _)| used.elapsed() < IN_USE);
         // Whoever else holds a group is about to add to it.
         self.groups
             .write()
@@ -214,9 +234,11 @@ impl Pool {
         if wanted > 0 {
             for (group, member) in budget::victims(self.idle(), held, budget / 4, wanted) {
                 let mut group = group.lock();
-                if member.idle_time().is_some() {
+                if let Some(idle) = member.idle_time() {
                     group.members.retain(|other| !Arc::ptr_eq(other, &member));
-                    used = used.saturating_sub(member.life().memory_bytes.load(Relaxed));
+                    let (life, bytes) = (member.life(), member.life().memory_bytes.load(Relaxed));
+                    self.crowded_out.lock().insert(life.version.id, (Instant::now() - idle, bytes));
+                    used = used.saturating_sub(bytes);
                     counter!("leasehold_runtime_evictions_total").increment(1);
                 }
             }

@@ -50,6 +50,26 @@ async fn every_kind_of_endless_loop_is_stopped() {
 }
 
 #[tokio::test]
+async fn a_short_limit_stops_a_request_well_within_a_second_and_spares_many_small_ones() {
+    let bench = Bench::with(|options| options.busy_processes = 1).await;
+    let version = unruly(&bench, 50).await;
+    let id = bench.get(version, "/").await;
+    assert!(join_all([(); 100].map(|()| bench.get(version, "/work"))).await.iter().all(|it| *it == id));
+
+    // The process isn't reaped while it is held, so its CPU time can still be read.
+    let process = bench.process(version).await;
+    let cpu_ms = || {
+        let stat = std::fs::read_to_string(format!("/proc/{}/schedstat", process.pid())).unwrap();
+        stat.split(' ').next().unwrap().parse::<u64>().unwrap() / 1_000_000
+    };
+    sleep(Duration::from_millis(400)).await;
+    let before_ms = cpu_ms();
+    assert!(bench.try_get(version, "/loop").await.is_err());
+    assert_eq!(process.exited().await, Exit::CpuLimit);
+    assert!((50..700).contains(&(cpu_ms() - before_ms)), "{} ms", cpu_ms() - before_ms);
+}
+
+#[tokio::test]
 async fn other_requests_go_round_a_loop() {
     let bench = Bench::new().await;
     let version = unruly(&bench, 300_000).await;
@@ -122,6 +142,8 @@ async fn idle_functions_make_way_but_working_ones_stay() {
     let warm = |version| bench.runtimes.is_warm(version);
     assert!(warm(streaming) && warm(afterwork) && warm(versions[19]) && !warm(versions[0]));
     assert!(!bench.runtimes.has_room());
+    let pressure = bench.runtimes.memory_pressure();
+    assert!((1.5..3.0).contains(&pressure), "22 processes of about 9 MB want {pressure} of the budget");
 }
 
 #[tokio::test]

@@ -175,3 +175,28 @@ async fn loopback_is_refused_by_default_under_any_name() {
     }
     assert_eq!(server.connections.load(Relaxed), 0);
 }
+
+#[tokio::test]
+async fn a_fetch_says_why_it_could_not_connect() {
+    let mut server = Server::start().await;
+    let bench = server.bench(false).await;
+    // A label this long fits no query, so no resolver is asked.
+    let unknown = format!("{}.invalid", "a".repeat(70));
+    for (way, host, why) in [
+        ("https", "localhost", "TLS handshake failed: invalid peer"),
+        ("http", &unknown, "failed to lookup address"),
+    ] {
+        let answer = server.ask(&bench, host, &[way]).await.remove(0);
+        assert!(
+            answer.starts_with(&format!("failed: Error: Network connection failed: {why}")),
+            "{host}: {answer}"
+        );
+    }
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    server.port = closed.local_addr().unwrap().port();
+    assert_eq!(
+        server.ask(&bench, "127.0.0.1", &["https"]).await,
+        ["failed: Error: Network connection lost."]
+    );
+}

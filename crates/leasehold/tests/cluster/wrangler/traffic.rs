@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use leasehold_testbed::{Reply, api_result, client, eventually, reqwest::Method};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use super::{Project, on_both_releases};
 
-on_both_releases!(routes_and_schedules, static_assets, tail_hears_every_node);
+on_both_releases!(routes_and_schedules, static_assets, tail_hears_every_node, tail_hears_objects);
 
 async fn routes_and_schedules(project: Project) {
     let at = async |host: &str, path: &str| {
@@ -108,6 +108,56 @@ async fn tail_hears_every_node(project: Project) {
             heard.extend(line.trim().starts_with("\"/node").then(|| line.trim().to_owned()));
         }
         (heard.len() == 2).then_some(())
+    })
+    .await;
+}
+
+async fn tail_hears_objects(project: Project) {
+    let bindings = json!({ "bindings": [{ "name": "SEATS", "class_name": "Seats" }] });
+    let migrations = json!([{ "tag": "1", "new_sqlite_classes": ["Seats"] }]);
+    project.configure("shop", json!({ "durable_objects": bindings, "migrations": migrations }));
+    project.folder.write(
+        "index.js",
+        "import { DurableObject } from 'cloudflare:workers';
+         export class Seats extends DurableObject {
+           fetch({ url }) {
+             if (url.endsWith('8')) throw new RangeError('sold out');
+             console.log({ row: 7 });
+             return new Response('', { status: 201 });
+           }
+           async book() { await this.ctx.storage.setAlarm(Date.now()) }
+           alarm() { console.log('rang') }
+         }
+         export default { async fetch(_, { SEATS }) {
+           await SEATS.getByName('a').book();
+           await SEATS.getByName('a').fetch('http://seats/8').catch(() => {});
+           return SEATS.getByName('a').fetch('http://seats/7');
+         } }",
+    );
+    project.run("deploy").await;
+    assert_eq!(project.app("shop").get("/").await.status, 201);
+
+    let mut tail = project.command("tail --format json").spawn().unwrap();
+    let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines();
+    let mut printed = String::new();
+    eventually("the tail has heard a request, a call and an alarm", async || {
+        project.app("shop").get("/").await;
+        while let Ok(line) = tokio::time::timeout(Duration::from_millis(200), lines.next_line()).await {
+            printed += &line.unwrap().expect("the tail ended");
+        }
+        assert!(!printed.contains("http://glue") && !printed.contains("http://wake"), "{printed}");
+        let events = serde_json::Deserializer::from_str(&printed).into_iter::<Value>();
+        let events: Vec<_> = events.map_while(Result::ok).filter(|it| it["entrypoint"] == "Seats").collect();
+        let find = |path, value: Value| events.iter().find(|it| it.pointer(path) == Some(&value));
+        let request = find("/event/request/url", json!("http://seats/7"))?;
+        assert_eq!(
+            (&request["outcome"], &request["event"]["response"]["status"]),
+            (&json!("ok"), &json!(201))
+        );
+        assert_eq!(request["logs"][0]["message"], json!([{ "row": 7 }]));
+        assert_eq!(find("/outcome", json!("exception"))?["exceptions"][0]["message"], "sold out");
+        find("/event/rpcMethod", json!("book"))?;
+        find("/logs/0/message/0", json!("rang"))?["event"].get("scheduledTime").map(drop)
     })
     .await;
 }
