@@ -19,8 +19,8 @@ use axum::{
     response::IntoResponse,
     routing::{any, get},
 };
-use http::{HeaderValue, Request, Response, StatusCode, Uri, Version};
-use leasehold_model::{Address, FunctionId, VersionId};
+use http::{HeaderValue, Request, Response, StatusCode, Uri, Version, header::CONNECTION};
+use leasehold_model::{Address, CallError, FunctionId, VersionId};
 use leasehold_peer::Peers;
 use leasehold_runtime::CfBlob;
 use leasehold_services::{KvNews, KvWrites};
@@ -100,11 +100,13 @@ impl Forwarder {
             cf: request.extensions_mut().remove::<CfBlob>().map(|cf| cf.0).unwrap_or_default(),
         };
         request.headers_mut().insert(ENVELOPE, to_header(&envelope)?);
+        // HTTP/2 would drop each header that this one names, the platform's own included.
+        request.headers_mut().remove(CONNECTION);
         metrics::counter!("leasehold_requests_forwarded_total").increment(1);
         let mut response = self.peers.request(node, request).await.map_err(|error| {
             tracing::warn!(%error, "lost a forwarded request");
             self.believe(node, false);
-            Refusal::NodeLost
+            if let CallError::NotSent(_) = error { Refusal::NodeUnreachable } else { Refusal::NodeLost }
         })?;
         let kv_news = response.headers_mut().remove(KV_NEWS);
         told.answered(kv_news.and_then(|json| serde_json::from_slice(json.as_bytes()).ok()));

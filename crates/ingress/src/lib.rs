@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Instant};
 
 use axum::{body::Body, response::IntoResponse};
 pub use certificates::{CertificateError, tls_acceptor};
-use http::{HeaderValue, Request, Response, header::UPGRADE};
+use http::{HeaderValue, Request, Response, Version, header::UPGRADE};
 pub use ipnet::IpNet;
 use leasehold_assets::{Assets, Routed};
 use leasehold_control::Member;
@@ -86,7 +86,7 @@ impl Ingress {
         let start = Instant::now();
         let id = format!("{:016x}", rand::random::<u64>());
         let ray = HeaderValue::try_from(&id).expect("hexadecimal is plain text");
-        let mut tenant = None;
+        let (mut tenant, protocol) = (None, request.version());
         let answer = async {
             let overrun = limits::enforce(&mut request)?;
             self.doorkeeper.introduce(connection, ray.clone(), &mut request)?;
@@ -99,6 +99,9 @@ impl Ingress {
         let refusal = answer.as_ref().err().copied();
         let mut response = answer.unwrap_or_else(IntoResponse::into_response);
         response.headers_mut().insert(RAY, ray);
+        if protocol == Version::HTTP_2 && refusal.is_none() {
+            limits::drop_if_unread(&mut response);
+        }
 
         let tenant = tenant.map(|tenant| tenant.name.clone()).unwrap_or_default();
         let (status, took) = (response.status().as_u16(), start.elapsed());

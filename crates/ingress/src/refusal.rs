@@ -1,4 +1,6 @@
 //! The answers that a client gets from the platform instead of from a function.
+//!
+//! Proxies and client libraries repeat a request that got 503, so only one that has not run gets it.
 
 use axum::response::{IntoResponse, Response};
 use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
@@ -21,6 +23,8 @@ pub(crate) enum Refusal {
     Overloaded { retry_seconds: u16 },
     #[error("This function's code could not be loaded. The request was not run; try again.")]
     CodeUnavailable,
+    #[error("The node that runs this function could not be reached. The request was not run; try again.")]
+    NodeUnreachable,
     #[error("The node that ran this request was lost. It may have taken effect.")]
     NodeLost,
 }
@@ -34,7 +38,8 @@ impl IntoResponse for Refusal {
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::NoFunction => StatusCode::NOT_FOUND,
             Self::Suspended => StatusCode::FORBIDDEN,
-            Self::Overloaded { .. } | Self::CodeUnavailable | Self::NodeLost => {
+            Self::NodeLost => StatusCode::BAD_GATEWAY,
+            Self::Overloaded { .. } | Self::CodeUnavailable | Self::NodeUnreachable => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
         };

@@ -57,10 +57,12 @@ impl Log {
 
     /// A length that the saved prefix has reached. The log may be live.
     pub async fn saved_at_least(&self) -> Slot {
+        let mut backoff = Backoff::default();
         loop {
             if let Ok(floor) = self.floor(&self.slots().await).await {
                 return floor;
             }
+            backoff.wait(&self.env).await;
         }
     }
 

@@ -62,13 +62,21 @@ pub(crate) struct ReadFirst;
 pub(crate) struct Connection {
     sender: SendRequest<Body>,
     left_unread: Arc<AtomicBool>,
+    /// When its last response began. workerd may have been idle since, however slowly that was read.
+    answered: Instant,
+}
+
+impl Connection {
+    fn is_fresh(&self) -> bool {
+        self.answered.elapsed() < KEEP_ALIVE
+    }
 }
 
 /// HTTP/1.1 connections to one process, kept alive between requests.
 pub(crate) struct Connections {
     socket: Arc<Listening>,
     /// The most recently used is last.
-    idle: Mutex<Vec<(Instant, Connection)>>,
+    idle: Mutex<Vec<Connection>>,
 }
 
 impl Connections {
@@ -91,7 +99,7 @@ impl Connections {
         };
         while let Some(mut connection) = self.take() {
             match connection.sender.try_send_request(request).await {
-                Ok(response) => return Ok((response, connection)),
+                Ok(response) => return Ok((response, Connection { answered: Instant::now(), ..connection })),
                 Err(mut error) => match error.take_message() {
                     Some(unsent) => request = unsent,
                     None => return Err(broken(&connection, error.into_error())),
@@ -100,25 +108,25 @@ impl Connections {
         }
         let mut connection = self.open().await.map_err(RunError::not_started)?;
         let response = connection.sender.send_request(request).await;
-        Ok((response.map_err(|error| broken(&connection, error))?, connection))
+        let response = response.map_err(|error| broken(&connection, error))?;
+        Ok((response, Connection { answered: Instant::now(), ..connection }))
     }
 
     pub fn keep(&self, connection: Connection) {
-        if !connection.sender.is_closed() {
-            self.idle.lock().push((Instant::now(), connection));
+        if !connection.sender.is_closed() && connection.is_fresh() {
+            self.idle.lock().push(connection);
         }
     }
 
     pub fn close_idle(&self) {
-        self.idle.lock().retain(|(since, _)| since.elapsed() < KEEP_ALIVE);
+        self.idle.lock().retain(Connection::is_fresh);
     }
 
     fn take(&self) -> Option<Connection> {
         let mut idle = self.idle.lock();
         // One that isn't ready is still sending a request body that its response didn't wait for.
-        let newest = idle.iter().rposition(|(_, connection)| connection.sender.is_ready())?;
-        let (since, connection) = idle.remove(newest);
-        (since.elapsed() < KEEP_ALIVE).then_some(connection)
+        let newest = idle.iter().rposition(|connection| connection.sender.is_ready())?;
+        Some(idle.remove(newest)).filter(Connection::is_fresh)
     }
 
     async fn open(&self) -> io::Result<Connection> {
@@ -127,6 +135,6 @@ impl Connections {
         let handshake = Builder::new().max_headers(MOST_HEADERS).handshake(TokioIo::new(stream));
         let (sender, connection) = handshake.await.map_err(io::Error::other)?;
         tokio::spawn(connection.with_upgrades());
-        Ok(Connection { sender, left_unread })
+        Ok(Connection { sender, left_unread, answered: Instant::now() })
     }
 }

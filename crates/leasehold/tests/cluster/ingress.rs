@@ -2,7 +2,10 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use futures::stream;
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
 use leasehold_testbed::{
     App, Cluster, Dev, Reply, Scratch, Script, eventually, free_address,
     reqwest::{self, Body, Certificate, Method, Version},
@@ -144,7 +147,10 @@ async fn certificates_are_chosen_by_name_and_reloaded_live() {
     eventually("the new certificate serves", async || renewed.get(&url).send().await.ok()).await;
 }
 
-const WHERE: &str = "let id; export default { fetch: () => new Response(id ??= crypto.randomUUID()) }";
+const WHERE: &str = "let id; export default { async fetch({ url, headers }) {
+    if (url.endsWith('/slow')) await scheduler.wait(20_000);
+    return new Response(url.endsWith('/who') ? headers.get('cf-connecting-ip') : id ??= crypto.randomUUID());
+} }";
 
 async fn process_behind(app: &App, node: usize) -> String {
     app.via(node).get("/").await.ok().text()
@@ -165,9 +171,24 @@ async fn with_no_room_a_function_runs_in_one_place_and_outlives_it() {
         "requests did not prefer warm nodes"
     );
 
+    for (app, _) in &apps {
+        let request = app.via(0).request(Method::GET, "/who").header("connection", "cf-connecting-ip");
+        assert_eq!(Reply::to(request).await.ok().text(), "127.0.0.1");
+    }
+
     cluster.node(2).pause();
     tokio::time::sleep(Duration::from_millis(200)).await;
     for (app, _) in &apps {
         process_behind(app, 0).await;
     }
+
+    // Requests that were running on a lost node must not be invited to run again.
+    let shared = apps.iter().filter(|(_, shared)| *shared).map(|(app, _)| app.via(0));
+    let mut slow: FuturesUnordered<_> =
+        shared.map(|app| async move { app.post("/slow", "").await }).collect();
+    let not_run = async { while slow.next().await.is_some() {} };
+    _ = tokio::time::timeout(Duration::from_secs(3), not_run).await;
+    cluster.node(1).process.kill();
+    let lost = slow.next().await.unwrap();
+    assert_eq!((lost.status.as_u16(), lost.header("retry-after")), (502, None), "{}", lost.text());
 }
