@@ -3,6 +3,9 @@
 //! The order is what makes a crash at any step harmless. The pack precedes the checkpoint that
 //! names it, the checkpoint precedes the segment that points to it, and that segment is saved
 //! before a slot is deleted.
+//!
+//! So is a second segment. A log whose last segment vanishes looks as if that had never been
+//! written, and on an idle node that segment would be the only way to all its shards, for days.
 
 use std::{sync::Arc, time::Duration};
 
@@ -89,6 +92,8 @@ pub async fn fold(node: Arc<Node>) {
         node.files.write_manifest(&node.bucket, &id, frame).await;
         let slot = node.outbox.announce(id.number);
         node.backlog_until(|backlog| backlog.applied_through > slot).await;
+        let witness = node.outbox.fresh_slot();
+        node.backlog_until(|backlog| backlog.applied_through > witness).await;
         if let Err(cause) = node.writer.trim(replay_from).await {
             tracing::debug!(%cause, "could not trim the log; the next fold will");
         }

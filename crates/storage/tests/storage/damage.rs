@@ -71,6 +71,21 @@ async fn no_damage_to_any_one_file_gives_an_old_or_empty_object() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn any_one_segment_of_a_node_that_has_gone_quiet_may_vanish_at_no_cost() {
+    for from_end in 1..=3 {
+        let world = World::new();
+        let (node, objects) = populate(&world).await;
+        sleep(seconds(5)).await;
+        let segment = world.keys("logs/").await.into_iter().nth_back(from_end - 1);
+        world.store.files.delete(segment.into_iter().collect()).await.unwrap();
+        let heir = world.fail_over(&node).await;
+        for (place, content) in objects {
+            assert_eq!(heir.read(place).await, content, "segment {from_end} from the end");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_segment_costs_only_its_own_objects_until_they_are_replaced_or_accepted() {
     let world = World::new();
     let (node, objects) = populate(&world).await;
