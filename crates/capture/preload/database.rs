@@ -1,6 +1,9 @@
 //! One open database. Its pages always equal what has been published for it, with one exception:
 //! a *blank* database, the single page that SQLite makes on opening a missing file, is published
 //! as no file at all. So reading an object that doesn't exist stores nothing.
+//!
+//! The disk may alter a page. So each one that is read from it is published too, and the node
+//! compares it with what was saved before any output or commit that follows can count.
 
 use crate::{
     Page, alarm,
@@ -44,14 +47,28 @@ impl Database {
         self.published_pages == 0
     }
 
-    pub fn read(&self, disk: &mut Disk, buffer: &mut [u8], offset: u64) -> Result<usize> {
-        let length = buffer.len().min(self.length().saturating_sub(offset) as usize);
-        self.pages.read(disk, &mut buffer[..length], offset).map(|()| length)
+    /// Reads as far as the end of a page.
+    pub fn read(&self, disk: &mut Disk, ring: &mut Ring, buffer: &mut [u8], offset: u64) -> Result<usize> {
+        if offset >= self.length() {
+            return Ok(0);
+        }
+        let page = self.checked_page(disk, ring, (offset / PAGE as u64) as u32)?;
+        let rest = &page[offset as usize % PAGE..];
+        let length = buffer.len().min(rest.len());
+        buffer[..length].copy_from_slice(&rest[..length]);
+        Ok(length)
     }
 
-    pub fn read_wal(&self, disk: &mut Disk, buffer: &mut [u8], offset: u64) -> Result<usize> {
+    pub fn read_wal(
+        &self,
+        disk: &mut Disk,
+        ring: &mut Ring,
+        buffer: &mut [u8],
+        offset: u64,
+    ) -> Result<usize> {
         if let Some(offset) = self.wal.as_ref().ok_or(EIO)?.read(buffer, offset)? {
-            self.pages.read(disk, buffer, offset)?;
+            let read = self.read(disk, ring, buffer, offset)?;
+            buffer[read..].fill(0);
         }
         Ok(buffer.len())
     }
@@ -151,12 +168,13 @@ impl Database {
         let mut known = self.alarm_table;
         let mut version = known.map_or([0; 4], |(version, _)| version);
         if known.is_none() || transaction.writes(0) {
-            self.pages.read(disk, &mut version, SCHEMA_VERSION_AT)?;
+            self.read(disk, ring, &mut version, SCHEMA_VERSION_AT)?;
             known = known.filter(|(seen, _)| *seen == version);
         }
         let mut failed = Ok(());
-        let mut read =
-            |number: u32| self.page(disk, number.checked_sub(1)?).map_err(|e| failed = Err(e)).ok();
+        let mut read = |number: u32| {
+            self.checked_page(disk, ring, number.checked_sub(1)?).map_err(|e| failed = Err(e)).ok()
+        };
         let table = known.map_or_else(|| alarm::find_table(&mut read), |(_, table)| table);
         // The table has a few short rows, so its root is its only page.
         if let Some(table) = table.filter(|table| transaction.writes(table.wrapping_sub(1))) {
@@ -165,6 +183,14 @@ impl Database {
         }
         self.alarm_table = Some((version, table));
         failed
+    }
+
+    fn checked_page(&self, disk: &mut Disk, ring: &mut Ring, index: u32) -> Result<Page> {
+        let page = self.page(disk, index)?;
+        if self.pages.is_on_disk() {
+            ring.publish(Tag::Read, &self.place.name, index.into(), &[&page]);
+        }
+        Ok(page)
     }
 
     fn page(&self, disk: &mut Disk, index: u32) -> Result<Page> {

@@ -14,7 +14,7 @@ use crate::{
     name::{ALARM_LIST, FileName, Place, Role},
     pages::Disk,
     ring::Ring,
-    sys::{self, EBADF, EIO, ENOENT, File, Result, Stat},
+    sys::{self, EBADF, EIO, ENOENT, Errno, File, Result, Stat},
     wal::Wal,
     wire::{PAGE, Tag},
 };
@@ -155,12 +155,18 @@ impl Files {
 
     pub fn read(&mut self, fd: c_int, buffer: &mut [u8], offset: u64) -> Result<usize> {
         match self.handle(fd)? {
-            Handle::Database(connection) => {
-                database(&mut self.databases, connection)?.read(&mut self.disk, buffer, offset)
-            }
-            Handle::Wal(connection) => {
-                database(&mut self.databases, connection)?.read_wal(&mut self.disk, buffer, offset)
-            }
+            Handle::Database(connection) => database(&mut self.databases, connection)?.read(
+                &mut self.disk,
+                &mut self.ring,
+                buffer,
+                offset,
+            ),
+            Handle::Wal(connection) => database(&mut self.databases, connection)?.read_wal(
+                &mut self.disk,
+                &mut self.ring,
+                buffer,
+                offset,
+            ),
             Handle::Scratch => Ok(0),
         }
     }
@@ -207,6 +213,14 @@ impl Files {
         self.databases.get(name).map(|(database, inode)| Stat::regular(*inode, database.length()))
     }
 
+    /// workerd takes a facet with no file for an empty one, so the node must agree that it has none.
+    pub fn missed(&mut self, name: &FileName) -> Errno {
+        if name.file != 0 && name.file != ALARM_LIST {
+            self.ring.publish(Tag::Found, name, 0, &[]);
+        }
+        ENOENT
+    }
+
     pub fn remove(&mut self, place: Place) -> Result<()> {
         let name = place.name;
         let held = self.databases.remove(&name).map(|(database, _)| database);
@@ -215,7 +229,7 @@ impl Files {
         }
         self.disk.close(&name);
         match (sys::unlink(place.folder_fd, &name.path()), held) {
-            (Err(ENOENT), None) => return Err(ENOENT),
+            (Err(ENOENT), None) => return Err(self.missed(&name)),
             (Err(ENOENT), Some(database)) if database.is_blank() => return Ok(()),
             (Ok(()) | Err(ENOENT), _) => {}
             (Err(error), _) => sys::die("removing a file", error),
@@ -271,14 +285,29 @@ impl Files {
 
     fn publish_whole(&mut self, place: Place) -> Result<()> {
         let file = File::open(place.folder_fd, &place.name.path(), 0)?;
-        let length = file.length()?;
-        let mut page = [0; PAGE];
         self.ring.publish(Tag::Removed, &place.name, 0, &[]);
-        for index in 0..length.div_ceil(PAGE as u64) {
-            file.read(&mut page, index * PAGE as u64)?;
-            self.ring.publish(Tag::Added, &place.name, index, &[&page]);
-        }
         self.uncommitted.insert(place.name.root());
+        self.publish_pages(Tag::Added, &place.name, &file)
+    }
+
+    /// Has the node check a file that workerd is about to read without SQLite: the facets' index,
+    /// or the source of a copy.
+    pub fn check_whole(&mut self, Place { folder_fd, name }: Place) -> Result<()> {
+        let file = match File::open(folder_fd, &name.path(), 0) {
+            Err(ENOENT) => None,
+            opened => Some(opened?),
+        };
+        let length = file.as_ref().map_or(Ok(0), File::length)?;
+        self.ring.publish(Tag::Found, &name, length.div_ceil(PAGE as u64), &[]);
+        file.map_or(Ok(()), |file| self.publish_pages(Tag::Read, &name, &file))
+    }
+
+    fn publish_pages(&mut self, tag: Tag, name: &FileName, file: &File) -> Result<()> {
+        let mut page = [0; PAGE];
+        for index in 0..file.length()?.div_ceil(PAGE as u64) {
+            file.read(&mut page, index * PAGE as u64)?;
+            self.ring.publish(tag, name, index, &[&page]);
+        }
         Ok(())
     }
 

@@ -70,11 +70,17 @@ unsafe extern "C" fn openat(folder: c_int, path: *const c_char, flags: c_int, mo
         // SQLite's second try after a failure. It must never get at a file behind our back.
         _ if !writing && flags & sys::O_NOFOLLOW != 0 => Err(sys::EIO),
         // Only the source of a facet's copy is opened just to read.
+        Role::Database if !writing => files.check_whole(place).and_then(|()| check(theirs())),
         _ if !writing => check(theirs()),
         Role::Database => files.open_database(place).map(Into::into),
         Role::Wal => files.open_wal(place).map(Into::into),
         Role::Scratch => Ok(files.open_scratch().into()),
-        Role::FacetIndex | Role::Copy => check(theirs()).inspect(|fd| files.watch(*fd as c_int, place, role)),
+        Role::FacetIndex | Role::Copy => {
+            if role == Role::FacetIndex {
+                files.check_whole(place)?;
+            }
+            check(theirs()).inspect(|fd| files.watch(*fd as c_int, place, role))
+        }
     })
 }
 
@@ -107,6 +113,9 @@ unsafe extern "C" fn __fxstatat(
         (Role::Database, Some(found)) => {
             stat.write(found);
             Ok(0)
+        }
+        (Role::Database | Role::FacetIndex, _) => {
+            check(theirs()).map_err(|error| if error == ENOENT { files.missed(&place.name) } else { error })
         }
         _ => check(theirs()),
     })

@@ -61,6 +61,10 @@ impl Pages {
         self.length
     }
 
+    pub fn is_on_disk(&self) -> bool {
+        self.memory.is_none()
+    }
+
     pub fn read(&self, disk: &mut Disk, buffer: &mut [u8], offset: u64) -> Result<()> {
         match &self.memory {
             Some(memory) => read_from(memory, buffer, offset),

@@ -25,12 +25,18 @@ pub struct Record<'a> {
 pub enum Event<'a> {
     /// An instance of the object, or of a facet of it, is starting. It has not yet looked at its file.
     Opened(FileId),
-    /// It has looked, and has read nothing yet. A missing file has no pages.
+    /// A file has been looked at, and none of it read yet. A missing file has no pages.
     Found {
         file: FileId,
         pages: u32,
     },
-    /// One such instance is gone, and its file is complete on disk.
+    /// A page came from the local disk. All that follows is right only if that page is.
+    Read {
+        file: FileId,
+        index: u32,
+        page: &'a Page,
+    },
+    /// An instance is gone, and its file is complete on disk.
     Closed,
     Edit(FileId, Edit<'a>),
     /// The alarm's time in milliseconds since 1970. Removing the database clears it too.
@@ -82,17 +88,17 @@ pub(crate) struct Head {
 
 impl Head {
     pub fn decode(bytes: &[u8; RECORD_HEAD]) -> Option<Self> {
-        use Tag::{Added, Alarm, Changed, Closed, Commit, Found, Opened, Removed, Resized};
+        use Tag::{Added, Alarm, Changed, Closed, Commit, Found, Opened, Read, Removed, Resized};
         let (tag, bytes) = bytes.split_first_chunk()?;
         let (file, bytes) = bytes.split_first_chunk()?;
         let (folder, bytes) = bytes.split_first_chunk()?;
         let (object, bytes) = bytes.split_first_chunk()?;
         let (file, value) = (u32::from_le_bytes(*file), u64::from_le_bytes(*bytes.first_chunk()?));
-        let tag = [Opened, Closed, Changed, Added, Resized, Removed, Alarm, Commit, Found]
+        let tag = [Opened, Closed, Changed, Added, Resized, Removed, Alarm, Commit, Found, Read]
             .into_iter()
             .find(|known| *known as u32 == u32::from_le_bytes(*tag))?;
         let in_range = match tag {
-            Changed | Added => value < MAX_PAGES,
+            Changed | Added | Read => value < MAX_PAGES,
             Resized | Found => value <= MAX_PAGES,
             _ => true,
         };
@@ -110,7 +116,7 @@ impl Head {
     pub fn pages(&self) -> usize {
         match self.tag {
             Tag::Changed => 2,
-            Tag::Added => 1,
+            Tag::Added | Tag::Read => 1,
             _ => 0,
         }
     }
@@ -121,6 +127,7 @@ impl Head {
         let event = match self.tag {
             Tag::Opened => Event::Opened(self.file),
             Tag::Found => Event::Found { file: self.file, pages: index },
+            Tag::Read => Event::Read { file: self.file, index, page: first },
             Tag::Closed => Event::Closed,
             Tag::Changed => edit(Edit::Page { index, old: first, new: second }),
             Tag::Added => edit(Edit::Page { index, old: &[0; PAGE], new: first }),

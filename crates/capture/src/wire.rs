@@ -57,6 +57,8 @@ pub enum Tag {
     Alarm,
     /// The object's edits so far are a whole.
     Commit,
-    /// The value is how many pages the database had on disk when it was opened.
+    /// The value is how many pages the file had on disk when it was opened.
     Found,
+    /// The value is the index of a page that was read from disk. The page follows, for the node to check.
+    Read,
 }

@@ -57,7 +57,10 @@ impl Mirror {
         let State { files, alarm_ms } = &mut self.working;
         match event {
             Event::Opened(_) => self.instances += 1,
-            Event::Found { .. } => {}
+            Event::Found { file, pages } => assert_eq!(files.get(&file).map_or(0, Vec::len), pages as usize),
+            Event::Read { file, index, page } => {
+                assert!(files[&file][index as usize] == *page, "page {index} of {file:?} was read altered");
+            }
             Event::Closed => self.instances -= 1,
             Event::Edit(file, Edit::Page { index, old, new }) => {
                 let (pages, index) = (files.entry(file).or_default(), index as usize);

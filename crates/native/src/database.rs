@@ -3,7 +3,7 @@
 use std::{fs::File, io, sync::Arc};
 
 use leasehold_model::{Env, ObjectKey, catalog::Catalog};
-use leasehold_storage::Change;
+use leasehold_storage::{Change, OpenObject};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
@@ -58,9 +58,19 @@ pub struct Database<O> {
 }
 
 impl<O: Object> Database<O> {
-    /// `copy` is a scratch file that holds the object's committed state.
-    pub fn open(key: ObjectKey, copy: File) -> std::result::Result<Self, DatabaseError> {
-        let pages = Arc::new(Mutex::new(Pages::new(copy)?));
+    /// `copy` is a scratch file into which `stored` was restored. Commit each turn's change to
+    /// `stored` before the next turn.
+    pub fn restored(stored: Arc<OpenObject>, copy: File) -> std::result::Result<Self, DatabaseError> {
+        Self::on(stored.key(), Pages::new(copy, Some(stored))?)
+    }
+
+    /// A database with no storage behind it, for testing an [`Object`].
+    pub fn open(key: ObjectKey, file: File) -> std::result::Result<Self, DatabaseError> {
+        Self::on(key, Pages::new(file, None)?)
+    }
+
+    fn on(key: ObjectKey, pages: Pages) -> std::result::Result<Self, DatabaseError> {
+        let pages = Arc::new(Mutex::new(pages));
         let connection = vfs::connect(pages.clone())?;
         connection.set_prepared_statement_cache_capacity(64);
         connection.execute_batch(SETTINGS)?;

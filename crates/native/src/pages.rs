@@ -1,10 +1,12 @@
 //! A database file as SQLite sees it: the local copy of what was last committed, with the pages
 //! written since laid over it in memory. Taking a [`Change`] moves those pages into the copy, so
 //! the copy always holds exactly what storage holds, and is what the next difference is made from.
+//!
+//! Each page that comes from the copy is checked against storage, since the disk may have altered it.
 
-use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt};
+use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, sync::Arc};
 
-use leasehold_storage::Change;
+use leasehold_storage::{Change, OpenObject, Sighting};
 
 pub(crate) const SUFFIX: &str = ".sqlite";
 pub(crate) const PAGE_BYTES: u64 = 4096;
@@ -13,15 +15,19 @@ type Page = [u8; PAGE_BYTES as usize];
 
 pub(crate) struct Pages {
     copy: File,
+    stored: Option<Arc<OpenObject>>,
     copy_count: u32,
     count: u32,
     written: BTreeMap<u32, Box<Page>>,
 }
 
 impl Pages {
-    pub fn new(copy: File) -> io::Result<Self> {
+    pub fn new(copy: File, stored: Option<Arc<OpenObject>>) -> io::Result<Self> {
         let count = (copy.metadata()?.len() / PAGE_BYTES) as u32;
-        Ok(Self { copy, copy_count: count, count, written: BTreeMap::new() })
+        if stored.as_ref().is_some_and(|stored| !stored.matches(SUFFIX, Sighting::pages(count))) {
+            return Err(damaged());
+        }
+        Ok(Self { copy, stored, copy_count: count, count, written: BTreeMap::new() })
     }
 
     pub fn length(&self) -> u64 {
@@ -34,13 +40,23 @@ impl Pages {
         if index >= self.count {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        match self.written.get(&index) {
-            Some(page) => into
-                .copy_from_slice(page.get(within..within + into.len()).ok_or(io::ErrorKind::InvalidInput)?),
-            None if index < self.copy_count => self.copy.read_exact_at(into, offset)?,
-            None => {}
-        }
+        let page = match self.written.get(&index) {
+            Some(page) => &**page,
+            None if index < self.copy_count => &self.read_copy(index)?,
+            None => return Ok(()),
+        };
+        into.copy_from_slice(page.get(within..within + into.len()).ok_or(io::ErrorKind::InvalidInput)?);
         Ok(())
+    }
+
+    fn read_copy(&self, index: u32) -> io::Result<Page> {
+        let mut page: Page = [0; _];
+        // SQLite would take an early end for zeros.
+        self.copy.read_exact_at(&mut page, u64::from(index) * PAGE_BYTES).map_err(io::Error::other)?;
+        match &self.stored {
+            Some(stored) if !stored.matches(SUFFIX, Sighting::page(index, &page)) => Err(damaged()),
+            _ => Ok(page),
+        }
     }
 
     /// Writes one whole page.
@@ -62,17 +78,18 @@ impl Pages {
             change.set_pages(SUFFIX, self.count);
             self.copy.set_len(self.length())?;
         }
-        let mut old: Page = [0; _];
         for (index, new) in std::mem::take(&mut self.written) {
-            let offset = u64::from(index) * PAGE_BYTES;
-            let old = if index < self.copy_count { &mut old[..] } else { &mut [] };
-            self.copy.read_exact_at(old, offset)?;
+            let old: &[u8] = if index < self.copy_count { &self.read_copy(index)? } else { &[] };
             if *old != new[..] {
                 change.write_page(SUFFIX, index, old, &new[..]);
-                self.copy.write_all_at(&new[..], offset)?;
+                self.copy.write_all_at(&new[..], u64::from(index) * PAGE_BYTES)?;
             }
         }
         self.copy_count = self.count;
         Ok(())
     }
+}
+
+fn damaged() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the local copy of the database is damaged")
 }

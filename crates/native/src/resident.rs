@@ -71,7 +71,7 @@ impl<O: Object> Resident<O> {
         let open = metrics::gauge!("leasehold_native_objects_open");
         open.increment(1);
         let served = match self.open(&storage).await {
-            Ok((object, database)) => self.serve(Arc::new(object), database).await,
+            Ok((object, database)) => self.serve(object, database).await,
             Err(why) => Err(why),
         };
         if let Err(why) = served {
@@ -83,16 +83,18 @@ impl<O: Object> Resident<O> {
         open.decrement(1);
     }
 
-    async fn open(&self, storage: &Storage) -> std::result::Result<(OpenObject, Database<O>), Unserved> {
+    async fn open(&self, storage: &Storage) -> std::result::Result<(Arc<OpenObject>, Database<O>), Unserved> {
         let (key, node) = (self.place.key, self.native.node());
         let object = storage.open(self.place.shard, key).await.map_err(|error| self.unopened(error))?;
+        let object = Arc::new(object);
         let folder = tempfile::tempdir_in(&*node.dir).map_err(|error| self.broken(error))?;
         object.restore_into(folder.path()).await.map_err(|error| self.unopened(error))?;
         // The folder goes at once. The open file lives on, and no crash leaves it behind.
+        let stored = object.clone();
         let database = node.env.offload(move || -> std::result::Result<_, DatabaseError> {
             let path = folder.path().join(format!("{}{SUFFIX}", key.id));
-            Database::open(
-                key,
+            Database::restored(
+                stored,
                 File::options().read(true).write(true).create(true).truncate(false).open(path)?,
             )
         });

@@ -1,4 +1,4 @@
-use std::fs::File;
+use std::{fs::File, os::unix::fs::FileExt, sync::Arc};
 
 use leasehold_bucket::{Bucket, Buckets};
 use leasehold_model::{Env, GroupId, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog};
@@ -30,7 +30,8 @@ impl<const VERSION: usize> Object for Rows<VERSION> {
 }
 
 struct Open<O> {
-    object: OpenObject,
+    object: Arc<OpenObject>,
+    copy: File,
     database: Database<O>,
 }
 
@@ -39,12 +40,12 @@ async fn storage() -> Storage {
 }
 
 async fn open<O: Object>(storage: &Storage) -> std::result::Result<Open<O>, DatabaseError> {
-    let object = storage.open(KEY.shard(GroupId(0)), KEY).await.unwrap();
+    let object = Arc::new(storage.open(KEY.shard(GroupId(0)), KEY).await.unwrap());
     let folder = tempfile::tempdir().unwrap();
     object.restore_into(folder.path()).await.unwrap();
     let path = folder.path().join(format!("{}.sqlite", KEY.id));
     let copy = File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap();
-    Ok(Open { object, database: Database::open(KEY, copy)? })
+    Ok(Open { database: Database::restored(object.clone(), copy.try_clone()?)?, object, copy })
 }
 
 impl<O: Object> Open<O> {
@@ -97,6 +98,24 @@ async fn an_emptied_database_shrinks_and_still_restores() {
     assert!(rows.object.size() < 10 << 20, "{} bytes", rows.object.size());
     drop(rows);
     assert_eq!(open::<Rows>(&storage).await.unwrap().run("PRAGMA integrity_check").await.unwrap(), "ok");
+}
+
+#[tokio::test]
+async fn a_damaged_local_copy_fails_the_turn_and_the_next_opening_is_sound() {
+    const CONTENT: &str = "SELECT hex(value) FROM rows";
+    let storage = storage().await;
+    open::<Rows>(&storage).await.unwrap().run(&fill(0..1, 40_000)).await;
+    let content = open::<Rows>(&storage).await.unwrap().run(CONTENT).await;
+    let harms: [fn(&File) -> std::io::Result<()>; 2] =
+        [|copy| copy.write_all_at(b"altered", 30_000), |copy| copy.set_len(copy.metadata()?.len() - 100)];
+    for harm in harms {
+        let mut rows = open::<Rows>(&storage).await.unwrap();
+        harm(&rows.copy).unwrap();
+        let moment = Moment { now_ms: 0, catalog: &Catalog::default(), env: &Env::system() };
+        assert!(rows.database.turn(moment, |_, turn| turn.value::<String>(CONTENT, [])).is_err());
+        drop(rows);
+        assert_eq!(open::<Rows>(&storage).await.unwrap().run(CONTENT).await, content);
+    }
 }
 
 proptest! {

@@ -11,7 +11,7 @@ use std::{
 
 use leasehold_capture::{Edit, Event, FileId, Malformed, Record, Ring};
 use leasehold_model::{NamespaceId, ObjectId, ObjectKey};
-use leasehold_storage::{Change, CommitError, OpenObject};
+use leasehold_storage::{Change, CommitError, OpenObject, Sighting};
 use tokio::sync::watch;
 
 /// A larger commit goes to storage in pieces.
@@ -26,8 +26,8 @@ pub enum Breach {
     Malformed(#[from] Malformed),
     #[error("it used an object that it was not granted")]
     NoGrant,
-    #[error("an object's local file is missing or has the wrong length")]
-    LostFile,
+    #[error("an object's local file is missing or damaged")]
+    DamagedFile,
     #[error(transparent)]
     Refused(#[from] CommitError),
 }
@@ -176,15 +176,8 @@ impl Residents {
                     return Err(Breach::NoGrant);
                 }
             }
-            // Otherwise an object whose file has gone from the disk would answer as an empty one. While
-            // edits await their commit, as in `deleteAll()`, the disk is rightly ahead of storage.
-            Event::Found { file, pages } => {
-                let holding = self.by_key.get(&key).and_then(|resident| resident.holding.as_ref());
-                let settled = holding.filter(|holding| holding.change.is_none());
-                if settled.is_some_and(|holding| holding.object.pages(&file.suffix()) != u64::from(pages)) {
-                    return Err(Breach::LostFile);
-                }
-            }
+            Event::Found { file, pages } => self.check(&key, file, Sighting::pages(pages))?,
+            Event::Read { file, index, page } => self.check(&key, file, Sighting::page(index, page))?,
             Event::Closed => {
                 let resident = self.by_key.get_mut(&key).ok_or(Malformed)?;
                 resident.instances = resident.instances.checked_sub(1).ok_or(Malformed)?;
@@ -209,6 +202,24 @@ impl Residents {
                     self.finished.send_replace(());
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Without this, an object would answer from whatever the disk gave it. One with no grant runs
+    /// no user code.
+    fn check(&mut self, key: &(NamespaceId, ObjectId), file: FileId, seen: Sighting) -> Result<(), Breach> {
+        let Some(holding) = self.by_key.get_mut(key).and_then(|r| r.holding.as_mut()) else { return Ok(()) };
+        match &mut holding.change {
+            // The disk is rightly ahead of storage, and output waits for the commit.
+            Some(change) => {
+                change.expect(&file.suffix(), seen);
+                if change.size() >= PIECE_BYTES {
+                    holding.object.stage(std::mem::take(change))?;
+                }
+            }
+            None if holding.object.matches(&file.suffix(), seen) => {}
+            None => return Err(Breach::DamagedFile),
         }
         Ok(())
     }
@@ -238,7 +249,7 @@ impl Holding {
                 }
                 return self.object.commit(self.change.take().unwrap_or_default());
             }
-            Event::Opened(_) | Event::Found { .. } | Event::Closed => {}
+            Event::Opened(_) | Event::Found { .. } | Event::Read { .. } | Event::Closed => {}
         }
         Ok(())
     }

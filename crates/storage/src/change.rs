@@ -28,7 +28,30 @@ pub(crate) enum Edit {
         diff: PageDiff,
     },
     SetPages(u32),
+    /// Changes nothing, but the commit is refused unless the file is then as the holder saw it.
+    Expect(Sighting),
     Remove,
+}
+
+/// What a holder saw in its local copy of a file.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting(pub(crate) Seen);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Seen {
+    Pages(u32),
+    Page { index: u32, hash: u64 },
+}
+
+impl Sighting {
+    /// The file's length. A missing file has no pages.
+    pub fn pages(count: u32) -> Self {
+        Self(Seen::Pages(count))
+    }
+
+    pub fn page(index: u32, page: &Page) -> Self {
+        Self(Seen::Page { index, hash: page_hash(page) })
+    }
 }
 
 /// Edits that apply in order, all or none. An object is a few files, each named by a suffix such
@@ -73,6 +96,11 @@ impl Change {
 
     pub fn remove_file(&mut self, suffix: &str) {
         self.push(suffix, Edit::Remove);
+    }
+
+    /// Makes the commit fail unless the edits so far leave the file as the holder saw it.
+    pub fn expect(&mut self, suffix: &str, sighting: Sighting) {
+        self.push(suffix, Edit::Expect(sighting));
     }
 
     /// Sets when the object is to be woken, in milliseconds since 1970.

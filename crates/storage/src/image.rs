@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    change::{Edit, ZERO_PAGE},
+    change::{Edit, Seen, Sighting, ZERO_PAGE},
     format::{Checksum, FilePatch, MAX_FILE_BYTES, PAGE_BYTES, PageDiff, Patch, Suffix},
 };
 
@@ -53,8 +53,14 @@ impl Image {
         self.files.values().map(|file| file.length).sum()
     }
 
-    pub fn length(&self, suffix: &str) -> u64 {
-        self.files.iter().find(|(name, _)| name.as_str() == suffix).map_or(0, |(_, file)| file.length)
+    pub fn matches(&self, suffix: &str, Sighting(seen): Sighting) -> bool {
+        let file = self.files.get(suffix);
+        match seen {
+            Seen::Pages(count) => file.map_or(0, |file| file.length) == offset(count),
+            Seen::Page { index, hash } => {
+                file.and_then(|file| file.hashes.get(&index)).unwrap_or(&0) == &hash
+            }
+        }
     }
 
     pub fn suffixes(&self) -> impl Iterator<Item = &Suffix> {
@@ -78,6 +84,8 @@ impl Image {
         let mut patch = Patch::default();
         for (suffix, edit) in edits {
             let file = match edit {
+                Edit::Expect(sighting) if self.matches(suffix.as_str(), sighting) => continue,
+                Edit::Expect(_) => return Err("a local file was not as it was stored"),
                 Edit::Remove => {
                     self.files.remove(&suffix);
                     FilePatch::new(Some(0), None)

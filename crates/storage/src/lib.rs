@@ -18,7 +18,7 @@ mod packs;
 mod recovery;
 mod restore;
 
-pub use change::Change;
+pub use change::{Change, Sighting};
 pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
 pub use format::{MAX_FILE_BYTES, PAGE_BYTES};
 pub use node::{DueAlarm, Gate, Health, ObjectInfo, OpenObject, Options, ShardLoad, Storage};

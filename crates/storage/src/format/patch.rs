@@ -29,6 +29,12 @@ impl Suffix {
     }
 }
 
+impl std::borrow::Borrow<str> for Suffix {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
+
 impl fmt::Display for Suffix {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0)

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 
 use super::{Gate, Node, grants::Hold};
 use crate::{
-    Change, CommitError, Deposed, OpenError,
-    format::{Checksum, Commit, Fingerprint, Head, PAGE_BYTES, Patch, Record, Step},
+    Change, CommitError, Deposed, OpenError, Sighting,
+    format::{Checksum, Commit, Fingerprint, Head, Patch, Record, Step},
     image::Image,
     packs::{Chain, Link},
     restore::{Disk, Sink, restore},
@@ -77,9 +77,9 @@ impl OpenObject {
         self.state.lock().image.iter().flat_map(Image::suffixes).map(ToString::to_string).collect()
     }
 
-    /// How many pages one of those files has. A file that it lacks has none.
-    pub fn pages(&self, suffix: &str) -> u64 {
-        self.state.lock().image.as_ref().map_or(0, |image| image.length(suffix) / PAGE_BYTES as u64)
+    /// Whether what was seen in a local copy agrees with the commits and staged pieces so far.
+    pub fn matches(&self, suffix: &str, sighting: Sighting) -> bool {
+        self.state.lock().image.as_ref().is_some_and(|image| image.matches(suffix, sighting))
     }
 
     /// An object with neither files nor an alarm doesn't exist, and its name is not kept.

@@ -11,6 +11,12 @@ export class Facet extends DurableObject {
     this.ctx.storage.kv.put("count", count);
     return count;
   }
+
+  word() {
+    const stored = this.ctx.storage.kv.get("word");
+    if (stored === undefined) this.ctx.storage.kv.put("word", "pristine");
+    return stored ?? "new";
+  }
 }
 
 export class Thing extends Facet {
@@ -44,6 +50,21 @@ export class Thing extends Facet {
 
   block(ms) {
     void this.ctx.blockConcurrencyWhile(() => sleep(ms));
+  }
+
+  // Answers, and then keeps the process's event loop from turning.
+  compute(steps) {
+    setTimeout(() => {
+      for (let step = 0; step < steps; step++) this.sum = step;
+    }, 100);
+  }
+
+  facetWord(name) {
+    return this.ctx.facets.get(`f${name}`, () => ({ class: this.ctx.exports.Facet })).word();
+  }
+
+  reset() {
+    this.ctx.abort();
   }
 
   exhaustHeap() {

@@ -62,9 +62,12 @@ async fn exchange(socket: &mut WebSocket) -> Option<Value> {
     }
 }
 
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
 /// The local copies of objects under a folder.
 fn databases(folder: &Path) -> Vec<PathBuf> {
-    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    let is_database = |path: &PathBuf| path.extension().is_some_and(|extension| extension == "sqlite");
-    entries.flat_map(|path| if is_database(&path) { vec![path] } else { databases(&path) }).collect()
+    files(folder).into_iter().filter(|path| path.extension().is_some_and(|end| end == "sqlite")).collect()
 }

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{os::unix::fs::FileExt, time::Duration};
 
 use super::*;
 
@@ -42,6 +42,43 @@ async fn an_object_whose_local_file_is_lost_as_it_sleeps_is_restored_and_never_s
         lose(&file).unwrap();
         assert_eq!(app.get_when_served(&format!("/{object}/describe")).await.json()["count"], 1);
         call(&app, format!("/{object}/clear")).await;
+    }
+}
+
+#[tokio::test]
+async fn bytes_altered_in_a_local_file_are_never_served_or_saved() {
+    let (cluster, app) = start(1, things(1)).await;
+    let folder = &cluster.node(0).data_dir;
+    let alter = |ending: &'static str, old: &'static [u8]| async move {
+        let alter_one = |path: PathBuf| {
+            let at = std::fs::read(&path).ok()?.windows(old.len()).position(|bytes| bytes == old)?;
+            let file = std::fs::File::options().write(true).open(path).ok()?;
+            file.write_all_at(b"9", (at + old.len() - 1) as u64).ok()
+        };
+        let named = || files(folder).into_iter().filter(|path| path.to_string_lossy().ends_with(ending));
+        eventually("a file has the bytes", async || named().find_map(alter_one)).await;
+    };
+    // What is written, where the disk alters it, and the calls that would then see it.
+    let cases: [(&str, &str, &[u8], &[&str]); 4] = [
+        ("word", ".sqlite", b"pristine", &["word"]),
+        ("facetWord/1", ".1.sqlite", b"pristine", &["facetWord/1"]),
+        ("facetWord/1", ".1.sqlite", b"pristine", &["clone/1/2", "facetWord/2"]),
+        ("facetWord/1", ".facets", b"f1", &["facetWord/1"]),
+    ];
+    for (object, (write, ending, bytes, reads)) in cases.into_iter().enumerate() {
+        assert_eq!(app.get_when_served(&format!("/{object}/{write}")).await.json(), "new");
+        app.get(&format!("/{object}/reset")).await;
+        if ending == ".facets" {
+            // workerd keeps the index in memory through a reset, but not through a sleep.
+            tokio::time::sleep(Duration::from_secs(12)).await;
+        }
+        alter(ending, bytes).await;
+        let mut answer = Value::Null;
+        for read in reads {
+            answer = app.get_when_served(&format!("/{object}/{read}")).await.json();
+        }
+        assert_eq!(answer, "pristine", "{ending} and {reads:?}");
+        app.get_when_served(&format!("/{object}/clear")).await;
     }
 }
 
