@@ -1,4 +1,4 @@
-//! What happens to objects with no call to prompt it: deploys, due alarms and coming failovers.
+//! What happens to objects with no call to prompt it: deploys, deletions, due alarms and coming failovers.
 
 use std::{
     collections::BTreeSet,
@@ -24,7 +24,13 @@ const MAX_WARMED: usize = 128;
 const MAX_WARMING: usize = 4;
 
 pub async fn follow(node: Arc<Node>) {
-    tokio::join!(deploys(&node), alarms(&node), failovers(&node), empty_processes(&node));
+    tokio::join!(
+        deploys(&node),
+        alarms(&node),
+        inheritances(&node),
+        failovers(&node),
+        empty_processes(&node)
+    );
 }
 
 /// Calls check the version themselves. This stops old code that no call reaches: its alarms,
@@ -61,7 +67,7 @@ async fn deploys(node: &Node) {
     }
 }
 
-/// Only a namespace that was seen to go is forgotten. One that is merely absent may be too new.
+/// A namespace that is merely absent may be too new for this catalog, so it must be seen to go.
 fn forget_deleted(storage: &Storage, before: &Catalog, after: &Catalog) {
     let changed = before.tenants().filter(|tenant| before.revision(tenant.id) != after.revision(tenant.id));
     (changed.flat_map(|tenant| before.namespaces_of(tenant.id)))
@@ -69,14 +75,40 @@ fn forget_deleted(storage: &Storage, before: &Catalog, after: &Catalog) {
         .for_each(|namespace| storage.forget(namespace.id));
 }
 
+/// Forgets what was deleted before its shard came here. Absence is proof of that: the namespace was
+/// made before its objects, and they before the assignment, and a node never has a map that is
+/// newer than its catalog.
+async fn inheritances(node: &Node) {
+    with_each_storage(node, |storage| async move {
+        while let Ok(inherited) = storage.inherited().await {
+            let catalog = node.member.catalog();
+            for (kind, namespace) in inherited {
+                let is_listed = matches!(kind, Kind::Durable | Kind::Kv | Kind::R2 | Kind::Queue | Kind::D1);
+                if is_listed && catalog.namespace(namespace).is_none() {
+                    storage.forget(namespace);
+                }
+            }
+        }
+    })
+    .await;
+}
+
 async fn alarms(node: &Arc<Node>) {
+    with_each_storage(node, |storage| async move {
+        let due = storage.due_alarms(Kind::Durable);
+        let start = |alarm| timeout(WAKING_TURN, tokio::spawn(wake(node.clone(), alarm))).map(drop);
+        due.for_each_concurrent(MAX_WAKING, start).await;
+    })
+    .await;
+}
+
+/// Runs `work` for each of the node's incarnations. It must end when its storage is deposed.
+async fn with_each_storage<F: Future<Output = ()>>(node: &Node, work: impl Fn(Storage) -> F) {
     let mut storages = node.member.storage();
     loop {
         let storage = storages.borrow_and_update().clone();
         if let Some(storage) = storage {
-            let due = storage.due_alarms(Kind::Durable).take_until(storage.deposed());
-            let start = |alarm| timeout(WAKING_TURN, tokio::spawn(wake(node.clone(), alarm))).map(drop);
-            due.for_each_concurrent(MAX_WAKING, start).await;
+            work(storage).await;
         }
         if storages.changed().await.is_err() {
             return;

@@ -30,6 +30,8 @@ pub const SMALL_MERGE_BYTES: u64 = 64 << 20;
 const QUARANTINE: Duration = Duration::from_secs(600);
 /// Looking for overwritten and deleted data walks every index, so it is done once in so many folds.
 const SURVEY_FOLDS: u32 = 8;
+/// Packs are rewritten just to erase a deleted namespace at no more than this rate, on average.
+const ERASE_BYTES_PER_SECOND: u64 = 4 << 20;
 /// What a patch takes beyond the bytes of its files.
 const PATCH_OVERHEAD_BYTES: u64 = 256;
 
@@ -94,6 +96,20 @@ impl View {
         })
     }
 
+    /// Finds a pack of at most `limit` live bytes that holds some of a deleted namespace. The newest
+    /// goes first, so that what is left of an object is always the start of its history.
+    fn erasable(&self, limit: u64) -> Option<(Range<usize>, u64)> {
+        let is_tainted = |layer: &Layer| {
+            let mut places = layer.pack.entries.iter().map(|entry| &entry.place);
+            places
+                .any(|(shard, key)| self.forgotten.contains(&key.namespace) && layer.shards.contains(*shard))
+        };
+        let mut layers = self.layers.iter().enumerate().rev().filter(|_| !self.forgotten.is_empty());
+        let (index, layer) = layers.find(|(_, layer)| self.is_free(layer) && is_tainted(layer))?;
+        let live = self.candidate(layer).live;
+        (live <= limit).then_some((index..index + 1, live))
+    }
+
     /// A deleted object leaves no trace once there is nothing older for its last step to hide.
     fn is_needed(&self, older: usize, place: &Place, chain: &Chain) -> bool {
         let has_it =
@@ -108,10 +124,11 @@ impl View {
 /// Runs merges of up to `limit` bytes.
 pub async fn compact(node: Arc<Node>, limit: u64) {
     let mut folded = node.compaction.folded.subscribe();
-    let mut folds = 0;
+    let (mut folds, mut erased_at) = (0, node.env.now());
     while folded.changed().await.is_ok() {
         folds += 1;
-        let mut survey = limit > SMALL_MERGE_BYTES && folds % SURVEY_FOLDS == 0;
+        let thorough = limit > SMALL_MERGE_BYTES && folds % SURVEY_FOLDS == 0;
+        let mut survey = thorough;
         loop {
             let view = View::of(&node);
             let plan = move || {
@@ -121,18 +138,38 @@ pub async fn compact(node: Arc<Node>, limit: u64) {
             };
             let (Some(window), view) = node.env.offload(plan).await else { break };
             survey = false;
-            if let Err(cause) = merge(&node, &view, window).await {
-                tracing::error!(%cause, "could not merge packs");
+            if !merge(&node, &view, window).await {
                 break;
             }
+        }
+        if thorough {
+            erase(&node, &mut erased_at).await;
         }
     }
 }
 
-async fn merge(node: &Node, view: &View, window: Range<usize>) -> Result<(), Fault> {
+/// Rewrites the packs that still hold some of a deleted namespace, however little that frees.
+/// `paid_through` is the time up to which the rate has been spent.
+async fn erase(node: &Node, paid_through: &mut Tick) {
+    loop {
+        let view = View::of(node);
+        let limit = (node.env.now() - *paid_through).as_secs() * ERASE_BYTES_PER_SECOND;
+        let (Some((window, bytes)), view) = node.env.offload(move || (view.erasable(limit), view)).await
+        else {
+            return;
+        };
+        *paid_through = *paid_through + Duration::from_secs(bytes / ERASE_BYTES_PER_SECOND);
+        if !merge(node, &view, window).await {
+            return;
+        }
+    }
+}
+
+/// Returns whether it is worth planning another.
+async fn merge(node: &Node, view: &View, window: Range<usize>) -> bool {
     let inputs = &view.layers[window.clone()];
     if !claim(node, inputs) {
-        return Ok(());
+        return true;
     }
     let chains = Walk::new(inputs).filter(|(place, chain)| view.is_needed(window.start, place, chain));
     let id = node.pins.lock().new_file();
@@ -144,7 +181,7 @@ async fn merge(node: &Node, view: &View, window: Range<usize>) -> Result<(), Fau
     }
     let result = merged.map(|merged| node.holdings.write().replace(inputs, merged));
     node.compaction.busy.lock().retain(|id| inputs.iter().all(|input| *input.pack.id != *id));
-    result
+    result.inspect_err(|cause| tracing::error!(%cause, "could not merge packs")).is_ok()
 }
 
 /// Fails if the other worker has taken or merged one of the inputs since they were picked.

@@ -9,7 +9,11 @@
 //! 2. It dies before the coordinator hears of that estate.
 //! 3. Its settlement doesn't name the shard, which falls back to its old source and loses writes.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use leasehold_model::{Epoch, ShardId, flaw};
@@ -85,8 +89,15 @@ impl Node {
         let walk = Walk::new(&estate.layers);
         let forgotten = self.compaction.forgotten.lock().clone();
         let walk = walk.filter(move |((_, key), _)| !forgotten.contains(&key.namespace));
-        let alarms = walk.filter_map(|(place, chain)| Some((place, chain.head().alarm_ms?)));
-        let alarms = self.env.offload(move || Vec::from_iter(alarms)).await;
+        let survey = move || {
+            let (mut alarms, mut namespaces) = (Vec::new(), BTreeSet::new());
+            for (place @ (_, key), chain) in walk {
+                alarms.extend(chain.head().alarm_ms.map(|at_ms| (place, at_ms)));
+                namespaces.insert((key.kind, key.namespace));
+            }
+            (alarms, namespaces)
+        };
+        let (alarms, namespaces) = self.env.offload(survey).await;
         // Queued under the lock, so that it can't follow the shard's release or discard.
         let queued = self.grants.update(|book| {
             let mut shards = estate.epochs.clone();
@@ -105,6 +116,7 @@ impl Node {
                 self.alarms.set(place, Some(at_ms));
             }
         });
+        self.inherited.send_modify(|inherited| inherited.extend(namespaces));
     }
 
     pub(super) async fn release(&self, shards: &[ShardId]) -> Estate {

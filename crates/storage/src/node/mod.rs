@@ -22,12 +22,12 @@ mod pins;
 mod policy;
 mod storage;
 
-use std::{pin::pin, sync::Arc};
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use futures::future::{Either, select};
 use leasehold_bucket::Bucket;
 use leasehold_log::LogWriter;
-use leasehold_model::{Env, Slot, Tick};
+use leasehold_model::{Env, Kind, NamespaceId, Slot, Tick};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 
@@ -75,6 +75,8 @@ struct Node {
     pins: Mutex<pins::Pins>,
     compaction: compact::Compaction,
     fold_now: Notify,
+    /// The namespaces that adoptions have brought, until they are asked for.
+    inherited: watch::Sender<BTreeSet<(Kind, NamespaceId)>>,
 }
 
 impl Node {

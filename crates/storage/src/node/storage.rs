@@ -122,6 +122,7 @@ impl Storage {
             alarms: Default::default(),
             compaction: Default::default(),
             fold_now: Default::default(),
+            inherited: Default::default(),
         });
         let (sent, to_apply) = mpsc::unbounded_channel();
         node.spawn(outbox::ship(node.clone(), sent));
@@ -259,17 +260,19 @@ impl Storage {
         }))
     }
 
-    /// Drops a deleted namespace's alarms now, and its objects as packs are merged.
+    /// Drops a deleted namespace's alarms now, and its objects as the packs that hold them are
+    /// rewritten.
     pub fn forget(&self, namespace: NamespaceId) {
         self.node.compaction.forgotten.lock().insert(namespace);
         self.node.alarms.remove(|(_, key)| key.namespace == namespace);
     }
 
-    /// The namespaces that have objects here and are not forgotten. It walks every index.
-    pub fn namespaces(&self) -> BTreeSet<NamespaceId> {
-        let places = self.node.holdings.read().places();
-        let all = BTreeSet::from_iter(places.map(|(_, key)| key.namespace));
-        &all - &*self.node.compaction.forgotten.lock()
+    /// Waits for adoptions, and gives the namespaces whose objects they brought, for one consumer.
+    /// That is how a new owner learns what to [`forget`](Self::forget), which is not saved.
+    pub async fn inherited(&self) -> Result<BTreeSet<(Kind, NamespaceId)>, Deposed> {
+        let mut inherited = self.node.inherited.subscribe();
+        self.node.unless_deposed(async { drop(inherited.wait_for(|new| !new.is_empty()).await) }).await?;
+        Ok(self.node.inherited.send_replace(BTreeSet::new()))
     }
 
     /// A namespace's objects on this node. It walks every index.

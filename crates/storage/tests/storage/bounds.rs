@@ -1,6 +1,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
+use leasehold_bucket::Store;
+use leasehold_model::{NamespaceId, ObjectKey};
 use leasehold_storage::Change;
 use tokio::time::{sleep, timeout};
 
@@ -38,7 +40,6 @@ async fn deleted_and_forgotten_objects_leave_the_bucket() {
     for forget in [false, true] {
         node.write(place(0, 0), &world.noise(3 << 20)).await;
         sleep(seconds(5)).await;
-        assert_eq!(node.storage.namespaces(), [NAMESPACE].into());
         assert_eq!(node.storage.objects(NAMESPACE)[0].size, 3 << 20);
         if forget {
             node.storage.forget(NAMESPACE);
@@ -52,6 +53,30 @@ async fn deleted_and_forgotten_objects_leave_the_bucket() {
         assert!(world.stored_bytes().await < 2000);
         assert_eq!(node.storage.objects(NAMESPACE), []);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_is_told_what_it_inherited_and_erases_even_a_little_of_it() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    let (shard, key) = place(0, 1);
+    let (neighbour, kept) =
+        ((shard, ObjectKey { namespace: NamespaceId([2; 16]), ..key }), world.noise(1 << 20));
+    let secret = world.noise(100);
+    node.write(place(0, 0), &secret).await;
+    node.write(neighbour, &kept).await;
+    sleep(seconds(5)).await;
+
+    let heir = world.fail_over(&node).await;
+    assert!(heir.storage.inherited().await.unwrap().contains(&(key.kind, NAMESPACE)));
+    heir.storage.forget(NAMESPACE);
+    sleep(seconds(60)).await;
+    world.sweep().await.unwrap();
+    for key in world.keys("").await {
+        let file = world.store.files.get(&key, None).await.unwrap();
+        assert!(!file.windows(32).any(|bytes| *bytes == secret[..32]), "{key} still has it");
+    }
+    assert_eq!(heir.read(neighbour).await, kept);
 }
 
 #[tokio::test(start_paused = true)]

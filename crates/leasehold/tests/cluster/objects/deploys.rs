@@ -69,3 +69,27 @@ async fn data_follows_a_class_that_is_renamed_and_transferred_but_not_one_that_i
         assert_eq!(call(&heir, format!("/{object}/add")).await, 1);
     }
 }
+
+#[tokio::test]
+async fn a_deleted_class_leaves_the_bucket_though_its_node_dies_at_once() {
+    let mut fleet = leasehold_testbed::Fleet::start(1, 1).await;
+    fleet.deploy(Script::new("witness", include_str!("witness.js")).object("EVENTS", "Events")).await;
+    let kept = fleet.deploy(script("kept", APP, 1).object("THINGS", "Thing")).await;
+    let doomed = fleet.deploy(things(1)).await;
+    call(&kept, "/a/add").await;
+    call(&doomed, "/a/grow/8").await;
+    let megabytes = async |fleet: &leasehold_testbed::Fleet, prefix: &str| {
+        let files = fleet.minio.list().await.into_iter().filter(|(key, _)| key.contains(prefix));
+        files.map(|(_, size)| size).sum::<u64>() >> 20
+    };
+    eventually("it is in a pack", async || (megabytes(&fleet, "state/").await >= 8).then_some(())).await;
+
+    let delete = migration(Some("v1"), "v2", json!({"deleted_classes": ["Thing"]}));
+    let empty = Script::new("things", "export default { fetch: () => new Response() }");
+    fleet.deploy(empty.set("migrations", delete)).await;
+    fleet.nodes[0].destroy();
+    fleet.replenish(1, 1).await;
+    eventually("it is gone", async || (megabytes(&fleet, "").await == 0).then_some(())).await;
+    let kept = App::new(&kept.host, fleet.addresses());
+    assert_eq!(kept.get_when_served("/a/describe").await.json()["count"], 1);
+}
