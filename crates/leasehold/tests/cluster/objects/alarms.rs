@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::*;
 
@@ -64,6 +64,23 @@ async fn a_failing_one_is_retried_with_backoff_and_then_cleared() {
         let cleared = async || call(&app, format!("/{name}/alarmTime")).await.is_null().then_some(());
         eventually("the alarm is cleared", cleared).await;
     }
+}
+
+#[tokio::test]
+async fn one_that_keeps_failing_is_given_up_after_six_retries() {
+    let (cluster, app) = start(1, things(1)).await;
+    call(&app, "/hopeless/arm/1/100").await;
+    // The pauses add up to 126 s, and workerd may lengthen each by a quarter.
+    tokio::time::sleep(Duration::from_secs(120)).await;
+    at_least(&cluster, 7, "alarm").await;
+    let cleared = async || call(&app, "/hopeless/alarmTime").await.is_null().then_some(());
+    eventually("the alarm is cleared", cleared).await;
+
+    // A node that still had it in its index would wake the object in its next process.
+    let cluster = cluster.restart().await;
+    assert_eq!(cluster.app("things").get_when_served("/hopeless/alarmTime").await.json(), Value::Null);
+    let alarms = events_of(&cluster, "alarm").await;
+    assert_eq!(Vec::from_iter(alarms.iter().map(|alarm| alarm["retryCount"].clone())), [0, 1, 2, 3, 4, 5, 6]);
 }
 
 #[tokio::test]
