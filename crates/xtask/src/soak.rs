@@ -18,12 +18,14 @@ use crate::checks::release_binary;
 const CALM_SECONDS: f64 = 10.0;
 /// How much more the last third of the run may use than the middle third.
 const GROWTH: f64 = 1.25;
+/// A node removes an object's files about a minute after its last call.
+const IN_USE: Duration = Duration::from_secs(120);
 const GAUGES: [&str; 7] = [
     "first node MB",
     "its runtimes MB",
     "all MB",
     "descriptors",
-    "first disk MB",
+    "first stray kB",
     "bucket files",
     "bucket B/write",
 ];
@@ -173,18 +175,21 @@ async fn sample(trial: &Trial) -> [f64; GAUGES.len()] {
         runtimes as f64 / 1e6,
         members().map(|member| member.memory_bytes()).sum::<u64>() as f64 / 1e6,
         members().map(|member| member.descriptors()).sum::<usize>() as f64,
-        folder_bytes(&fleet.nodes[0].data_dir) as f64 / 1e6,
+        stray_bytes(&fleet.nodes[0].data_dir) as f64 / 1e3,
         files.len() as f64,
         files.iter().map(|(_, size)| size).sum::<u64>() as f64 / writes.iter().sum::<u64>() as f64,
     ]
 }
 
-fn folder_bytes(folder: &std::path::Path) -> u64 {
+/// All that a folder holds but databases in use. Registers and seat maps keep every change, so those
+/// grow with the tenants' data. One that was left behind counts once it is older than [`IN_USE`].
+fn stray_bytes(folder: &std::path::Path) -> u64 {
     let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
     let size = |entry: std::fs::DirEntry| {
-        entry
-            .metadata()
-            .map_or(0, |about| if about.is_dir() { folder_bytes(&entry.path()) } else { about.len() })
+        let (path, about) = (entry.path(), entry.metadata().ok()?);
+        let is_fresh = about.modified().ok()?.elapsed().unwrap_or_default() < IN_USE;
+        let is_in_use = is_fresh && path.extension().is_some_and(|end| end == "sqlite");
+        if about.is_dir() { Some(stray_bytes(&path)) } else { (!is_in_use).then_some(about.len()) }
     };
-    entries.map(size).sum()
+    entries.filter_map(size).sum()
 }
