@@ -1,7 +1,7 @@
 //! The node's table of grants, and the way in for calls.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     io,
     num::NonZero,
     path::PathBuf,
@@ -117,6 +117,19 @@ impl Objects {
         busy.sort_unstable_by_key(|busy| std::cmp::Reverse(busy.calls));
         busy.truncate(count);
         busy
+    }
+
+    /// For each shard that has any, the calls that have become WebSockets or streams, which a move
+    /// would cut. It walks all the open objects.
+    pub fn sockets_by_shard(&self) -> Vec<(ShardId, u32)> {
+        let grants = Vec::from_iter(self.node.grants.lock().values().cloned());
+        let mut counts = BTreeMap::<ShardId, u32>::new();
+        for (shard, sockets) in
+            grants.iter().map(|grant| (grant.shard, grant.sockets())).filter(|of| of.1 > 0)
+        {
+            *counts.entry(shard).or_default() += sockets;
+        }
+        counts.into_iter().collect()
     }
 
     /// Admits one call to an object, restoring it first if need be. `name` is what its id was made

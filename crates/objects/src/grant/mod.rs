@@ -205,6 +205,11 @@ impl Grant {
         (calls > 0).then(|| Busy { shard: self.shard, key: self.key, name: state.name.clone(), calls })
     }
 
+    pub fn sockets(&self) -> u32 {
+        let state = self.state.lock();
+        (state.visits - state.in_flight) as u32
+    }
+
     pub fn finish_visit(&self) {
         let mut state = self.state.lock();
         state.visits -= 1;
