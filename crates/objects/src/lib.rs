@@ -16,6 +16,7 @@
 //! | `host` | A process is reaped and its ring drained before its objects run elsewhere |
 //! | `admission` | An object's queue of calls is bounded |
 //! | `lull` | A move doesn't begin while its objects wait on each other |
+//! | `patience` | A move kills a process that is stuck, and waits for one that is slow |
 //! | `pool` | A busy function gets more processes, and a quiet one has one or none |
 //! | `follow` | Deploys, due alarms and failovers take effect with no call to prompt them |
 
@@ -28,6 +29,7 @@ mod intake;
 mod lull;
 mod objects;
 mod orders;
+mod patience;
 mod pool;
 mod probe;
 mod target;

@@ -25,12 +25,25 @@ pub struct Orders {
     queue: Mutex<Vec<(Order, oneshot::Sender<()>)>>,
     queued: Notify,
     pub aborts: Semaphore,
+    answers: Mutex<Answers>,
+}
+
+/// How many requests the process has answered.
+#[derive(Clone, Copy, Default)]
+pub struct Answers {
+    pub checks: u64,
+    pub all: u64,
 }
 
 impl Default for Orders {
     fn default() -> Self {
         let queue = Mutex::new(vec![(Order::Begin, oneshot::channel().0)]);
-        Self { queue, queued: Notify::new(), aborts: Semaphore::new(MAX_INSTANCE_ORDERS) }
+        Self {
+            queue,
+            queued: Notify::new(),
+            aborts: Semaphore::new(MAX_INSTANCE_ORDERS),
+            answers: Mutex::default(),
+        }
     }
 }
 
@@ -48,6 +61,15 @@ impl Orders {
         }
     }
 
+    pub fn answers(&self) -> Answers {
+        *self.answers.lock()
+    }
+
+    fn count_answer(&self, is_check: bool) {
+        let mut answers = self.answers.lock();
+        *answers = Answers { checks: answers.checks + u64::from(is_check), all: answers.all + 1 };
+    }
+
     /// Sends the queue in order, as many in one request as have gathered. Returns on a failure,
     /// after which nobody knows which grants the process has.
     pub async fn send_grants(&self, process: &Process, has_instances: impl Fn() -> bool) -> String {
@@ -57,9 +79,11 @@ impl Orders {
             if next_check <= Instant::now() {
                 if has_instances()
                     && let Ok(answers) = process.order(&[Order::Check]).await
-                    && let Err(failure) = answers.into_iter().collect::<Result<(), _>>()
                 {
-                    return failure;
+                    if let Err(failure) = answers.into_iter().collect::<Result<(), _>>() {
+                        return failure;
+                    }
+                    self.count_answer(true);
                 }
                 next_check = Instant::now() + CHECK_EVERY;
             }
@@ -73,6 +97,7 @@ impl Orders {
             } else if let Err(failure) = apply(process, &orders).await {
                 return failure;
             } else {
+                self.count_answer(false);
                 waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
             }
         }

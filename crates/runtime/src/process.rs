@@ -91,6 +91,11 @@ impl Process {
         self.life().superseded.cancelled().await;
     }
 
+    /// The processor time that it has used since it started.
+    pub fn cpu_time(&self) -> std::time::Duration {
+        self.life().child.cpu_time()
+    }
+
     pub fn kill(&self) {
         self.life().kill(Exit::Stopped);
     }

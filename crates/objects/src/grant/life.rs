@@ -24,12 +24,18 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{Grant, Phase, Placement};
-use crate::{Refusal, gate::ObjectGate, host::Host, objects::Node, pool::Seat, target::Target};
+use crate::{
+    Refusal,
+    gate::ObjectGate,
+    host::Host,
+    objects::Node,
+    patience::{self, Awaited},
+    pool::Seat,
+    target::Target,
+};
 
 /// How long a hand-over waits for calls in flight.
 const CALL_GRACE: Duration = Duration::from_millis(400);
-/// How long a process may hold up a shard's move with one order before it is killed.
-const ORDER_LIMIT: Duration = Duration::from_secs(3);
 /// How often an object is looked at. workerd itself drops an instance after ten idle seconds.
 const IDLE_CHECK: Duration = Duration::from_secs(12);
 /// An idle object keeps its files this long, in case it is called again.
@@ -162,17 +168,19 @@ impl<'a> Stay<'a> {
         if let Ok(process) = self.host().process().await {
             let _turn = self.host().orders.aborts.acquire().await;
             // The ring is the proof, so the answer doesn't matter.
-            _ = self.in_time(process.order(&[Order::Abort(*self.key())])).await;
+            _ = self.in_time(Awaited::Object, process.order(&[Order::Abort(*self.key())])).await;
         }
     }
 
     /// An object can keep its process busy, or itself unreachable, for half a minute. Its own
     /// callers must wait for that, but the other objects of a shard that is moving need not.
-    async fn in_time<T>(&self, order: impl Future<Output = T>) -> T {
+    async fn in_time<T>(&self, awaited: Awaited, order: impl Future<Output = T>) -> T {
         let watch = async {
             self.object.wanted_back().await;
-            sleep(ORDER_LIMIT).await;
-            self.host().fail("it did not let go of an object that is moving");
+            let host = self.host();
+            if let Ok(process) = host.process().await {
+                host.fail(patience::run_out(process, &host.orders, awaited).await);
+            }
             std::future::pending().await
         };
         tokio::select! {
@@ -194,7 +202,7 @@ impl<'a> Stay<'a> {
             if timeout(CALL_GRACE, finished).await.is_err() {
                 counter!("leasehold_object_hand_overs_forced_total").increment(1);
             }
-            self.in_time(host.orders.change_grant(Order::Revoke(*self.key()))).await;
+            self.in_time(Awaited::Process, host.orders.change_grant(Order::Revoke(*self.key()))).await;
             if self.object.files().iter().any(|suffix| *suffix == FileId::FACET_INDEX.suffix()) {
                 // Drops the sockets of sleeping facets, which the cut would otherwise wake.
                 self.abort().await;

@@ -79,6 +79,52 @@ async fn an_object_that_blocks_itself_does_not_hold_up_a_drain() {
 }
 
 #[tokio::test]
+async fn a_drain_kills_a_process_that_loops_but_waits_for_one_that_is_short_of_processor_time() {
+    const RESET: &str = "resetting an object process";
+    let (cluster, app) = start(3, things(1)).await;
+    let on = async |node: usize| {
+        for object in 0.. {
+            let before = databases(&cluster.node(node).data_dir);
+            call(&app, format!("/{node}-{object}/facet/1")).await;
+            if databases(&cluster.node(node).data_dir).iter().any(|file| !before.contains(file)) {
+                return format!("/{node}-{object}");
+            }
+        }
+        unreachable!()
+    };
+
+    // Under a second of work, on a core that it shares with twenty loops for six seconds.
+    let slow = on(2).await;
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap();
+    let core = cores.trim().rsplit([',', '-']).next().unwrap();
+    let taskset = || tokio::process::Command::new("taskset");
+    for runtime in cluster.node(2).process.runtimes() {
+        taskset().args(["-apc", core, &runtime.pid.to_string()]).output().await.unwrap();
+    }
+    call(&app, format!("{slow}/compute/15e7")).await;
+    let spin = ["-c", core, "timeout", "6", "sh", "-c", "while :; do :; done"];
+    let loops = join_all((0..20).map(|_| taskset().args(spin).status()));
+    let drain = async {
+        sleep(Duration::from_millis(200)).await;
+        let began = std::time::Instant::now();
+        cluster.node(2).terminate().await;
+        eprintln!("the drain took {:?}", began.elapsed());
+    };
+    tokio::join!(loops, drain);
+    assert!(!cluster.logs().contains(RESET));
+    assert_eq!(call(&app, format!("{slow}/facet/1")).await, 2);
+
+    let endless = on(1).await;
+    call(&app, format!("{endless}/compute/Infinity")).await;
+    sleep(Duration::from_millis(200)).await;
+    let drain = tokio::time::timeout(Duration::from_secs(20), cluster.node(1).terminate());
+    drain.await.expect("the drain waited for the loop");
+    assert!(cluster.logs().contains(RESET));
+    assert_eq!(call(&app, format!("{endless}/facet/1")).await, 2);
+}
+
+#[tokio::test]
 async fn facets_names_and_deletions_survive_a_failover() {
     let (cluster, app) = start(3, things(1)).await;
     for object in 0..12 {
