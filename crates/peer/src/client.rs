@@ -1,12 +1,12 @@
-//! Calls to peers, on one connection each that is made on demand and shared by all callers.
-//! A failure says whether the peer can have seen the request.
+//! Calls to peers, on one connection each that is made on demand, shared by all callers, and closed
+//! when idle. A failure says whether the peer can have seen the request.
 
 use std::{
     collections::HashMap,
     error::Error,
     io,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::{
     net::{TcpSocket, TcpStream},
     sync::OnceCell,
+    time::Instant,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -33,9 +34,22 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Failover does not wait for that: a change of owner cuts the calls first.
 const PING_AFTER: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(6);
+/// A connection that is given no call for this long is closed, once the calls on it have ended.
+pub(crate) const IDLE: Duration = Duration::from_secs(60);
 
 /// One attempt to connect. All who wait for it get its result.
-type Link = Arc<OnceCell<Result<http2::SendRequest<Body>, String>>>;
+type Attempt = OnceCell<Result<http2::SendRequest<Body>, String>>;
+
+struct Link {
+    attempt: Arc<Attempt>,
+    used: Instant,
+}
+
+impl Link {
+    fn is_usable(&self) -> bool {
+        self.attempt.get().is_none_or(|made| made.as_ref().is_ok_and(|sender| !sender.is_closed()))
+    }
+}
 
 struct Shared {
     connector: TlsConnector,
@@ -88,16 +102,20 @@ impl Peers {
     }
 
     async fn sender(&self, to: &Address) -> Result<http2::SendRequest<Body>, CallError> {
-        let link = {
-            let mut links = self.0.links.lock();
-            let usable =
-                |link: &Link| link.get().is_none_or(|made| made.as_ref().is_ok_and(|s| !s.is_closed()));
-            if !links.get(to).is_some_and(usable) {
-                links.retain(|_, link| usable(link));
+        let attempt = {
+            let (mut links, used) = (self.0.links.lock(), Instant::now());
+            if let Some(link) = links.get_mut(to).filter(|link| link.is_usable()) {
+                link.used = used;
+                link.attempt.clone()
+            } else {
+                let attempt = Arc::<Attempt>::default();
+                if links.insert(to.clone(), Link { attempt: attempt.clone(), used }).is_none() {
+                    tokio::spawn(forget_when_idle(Arc::downgrade(&self.0), to.clone()));
+                }
+                attempt
             }
-            links.entry(to.clone()).or_default().clone()
         };
-        let made = link.get_or_init(async || self.connect(to).await.map_err(|error| explain(to, &error)));
+        let made = attempt.get_or_init(async || self.connect(to).await.map_err(|error| explain(to, &error)));
         made.await.clone().map_err(CallError::NotSent)
     }
 
@@ -143,6 +161,17 @@ impl Peers {
             })
         };
         tokio::time::timeout(CONNECT_TIMEOUT, dial).await?
+    }
+}
+
+async fn forget_when_idle(peers: Weak<Shared>, peer: Address) -> Option<()> {
+    loop {
+        tokio::time::sleep(IDLE / 2).await;
+        let peers = peers.upgrade()?;
+        let mut links = peers.links.lock();
+        if links.get(&peer)?.used.elapsed() >= IDLE {
+            return links.remove(&peer).map(drop);
+        }
     }
 }
 

@@ -1,6 +1,10 @@
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::routing::get;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    service::TowerToHyperService,
+};
 use leasehold_model::{Address, CallError, Transport};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -75,4 +79,36 @@ fn sealed_data_opens_only_under_its_secret_and_context() {
     for length in 0..sealed.len() {
         assert_eq!(secret.open("here", &sealed[..length]), Err(SecretError::Unreadable));
     }
+}
+
+#[tokio::test]
+async fn an_idle_connection_is_closed_once_its_last_call_has_ended() {
+    let secret = new_secret();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address: Address = listener.local_addr().unwrap().to_string().as_str().into();
+    let (acceptor, (finish, finished)) = (tls::acceptor(&secret), tokio::sync::watch::channel(false));
+    let server = tokio::spawn(async move {
+        let router = control_router(move |message| {
+            let mut finished = finished.clone();
+            async move { finished.wait_for(|finished| *finished).await.map(|_| message).unwrap() }
+        });
+        let stream = TokioIo::new(acceptor.accept(accept(&listener).await.0).await.unwrap());
+        let http = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+        let _ = http.serve_connection(stream, TowerToHyperService::new(router)).await;
+    });
+    let peers = Peers::new(&secret, None);
+    peers.reach(&address).await.unwrap();
+    let idle = async {
+        // A second at a time, so that pings are answered in between.
+        for _ in 0..2 * client::IDLE.as_secs() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            tokio::time::pause();
+            tokio::time::advance(Duration::from_secs(1)).await;
+            tokio::time::resume();
+        }
+        finish.send_replace(true);
+    };
+    let (answer, ()) = tokio::join!(peers.call(&address, "slow".into()), idle);
+    assert_eq!(answer.unwrap(), "slow");
+    tokio::time::timeout(Duration::from_secs(10), server).await.expect("it is still open").unwrap();
 }
