@@ -200,8 +200,9 @@ pub async fn of_cluster(State(console): State<Console>) -> Reply {
     }
     for (node, answer) in answers {
         let silent = |why| vec![Finding::failure("node", why, "check that it runs, and read its log")];
-        let standing = (node.standing == Standing::Unreachable).then(|| {
-            Finding::failure("node", "its peers can't reach it", "check its peer port and --peer-advertise")
+        let standing = (node.standing == Standing::Sidelined).then(|| {
+            let fix = "read its log, and check its peer port and --peer-advertise";
+            Finding::failure("node", "its peers can't reach it, or its disk is full or hung", fix)
         });
         let own = answer.unwrap_or_else(silent).into_iter().chain(standing);
         findings.extend(own.map(|finding| Finding { node: node.name.clone(), ..finding }));

@@ -45,7 +45,12 @@ async fn main() -> Result<()> {
     let secret: Secret = text.parse()?;
     if coordinator.is_some() {
         let (listener, address) = listen().await?;
-        let coordinator = Coordinator::start(Env::system(), buckets, CoordinatorConfig::new(address));
+        let coordinator = Coordinator::start(
+            Env::system(),
+            buckets,
+            Arc::new(Peers::new(&secret, None)),
+            CoordinatorConfig::new(address),
+        );
         let handle = move |message| {
             let coordinator = coordinator.clone();
             async move { coordinator.handle(message).await }

@@ -56,7 +56,7 @@ fn state() -> State {
 
 fn entry() -> Entry {
     let base = Base { version: CatalogVersion(8), slot: Slot(3) };
-    Entry { base: Some(base), batch: Some("a batch".into()), doubts: 1, resigned: true }
+    Entry { base: Some(base), batch: Some("a batch".into()), doubts: 1, resigned: true, ..Entry::default() }
 }
 
 fn claim() -> Claim {
@@ -70,6 +70,7 @@ fn request() -> Request {
         applied: CatalogVersion(8),
         log_lag_ms: 600,
         unreachable: vec![NODE],
+        bad_disk: false,
         load: Some(Load { hot: vec![(ShardId(5), 2.5)], groups: [(GroupId(0), 1.0)].into() }),
     })
 }

@@ -34,6 +34,9 @@ pub struct NodeStatus {
     pub load: f64,
     /// The age of the oldest write that its log has yet to save.
     pub log_lag_ms: u64,
+    /// Its disk is full or hung.
+    #[serde(default)]
+    pub bad_disk: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

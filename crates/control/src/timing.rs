@@ -19,5 +19,7 @@ pub(crate) const RENEW_EVERY: Duration = Duration::from_millis(500);
 pub(crate) const SUSPICION: Duration = Duration::from_millis(1200);
 /// How often an idle leader saves a slot. That answers renewals and shows standbys that it lives.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(250);
+/// The same while shards are being handed over, when calls wait on the leader's being replaced.
+pub(crate) const QUICK_HEARTBEAT: Duration = Duration::from_millis(100);
 /// How long the leader holds a question about something that hasn't happened yet.
 pub(crate) const LONG_POLL: Duration = Duration::from_secs(5);

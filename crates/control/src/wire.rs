@@ -10,7 +10,11 @@ use leasehold_model::{
 use leasehold_storage::{Estate, EstateId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChooseError, Node, Span, Status, state::Version, term::Term};
+use crate::{
+    ChooseError, Node, Span, Status,
+    state::Version,
+    term::{Claim, Term},
+};
 use leasehold_model::record::Record;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +41,8 @@ pub(crate) enum Request {
     Status,
     /// A node answers at once, and the leader once it has shown that it still leads.
     Ping,
+    /// From a new leader to a node, which then need not find it in the bucket.
+    Leads(Claim),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,6 +88,9 @@ pub(crate) struct Renewal {
     pub log_lag_ms: u64,
     /// Which of the peers that it watches don't answer.
     pub unreachable: Vec<Incarnation>,
+    /// Its disk is full or hung.
+    #[serde(default)]
+    pub bad_disk: bool,
     /// Sent with every fourth renewal.
     pub load: Option<Load>,
 }

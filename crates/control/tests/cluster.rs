@@ -90,7 +90,8 @@ impl Cluster {
 
     fn add_coordinator(&self, address: &str) {
         let config = CoordinatorConfig::new(address.into());
-        let coordinator = Coordinator::start(self.env.clone(), self.buckets.clone(), config);
+        let coordinator =
+            Coordinator::start(self.env.clone(), self.buckets.clone(), self.network.clone(), config);
         self.network.0.lock().insert(address.into(), Process::Coordinator(coordinator));
     }
 
@@ -229,23 +230,97 @@ async fn a_jurisdictions_group_is_placed_on_first_use() {
     assert_eq!(cluster.call("n0", first_shard(Jurisdiction::Us)).await, Err(RouteError::Unavailable));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_damaged_snapshot_stops_the_leader_and_nothing_else_until_it_is_put_back() {
-    let cluster = Cluster::start(2).await;
+/// Stops the leader just after a change, and returns the keys of its snapshots and its log.
+async fn files_of_a_dead_leader(cluster: &Cluster) -> Vec<String> {
     cluster.add_tenant(1).await;
-    cluster.kill("c0");
     sleep(Duration::from_secs(1)).await;
+    cluster.node("n0").commit(new_tenant(2, GroupId(0))).await.unwrap();
+    cluster.kill("c0");
+    let files = cluster.buckets.control().list("control/").await.unwrap();
+    files.into_iter().map(|file| file.key).filter(|key| !key.ends_with("write-test")).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_one_control_file_may_be_damaged() {
+    for index in 0.. {
+        let cluster = Cluster::start(2).await;
+        let Some(key) = files_of_a_dead_leader(&cluster).await.into_iter().nth(index) else {
+            return assert!(index > 10, "there were only {index} files");
+        };
+        let control = cluster.buckets.control();
+        let sound = control.get(&key).await.unwrap();
+        control.put(&key, sound.slice(..sound.len() - 1)).await.unwrap();
+        let saved = read_saved(&cluster.env, control).await.unwrap().unwrap();
+        assert_eq!(saved.catalog.tenants().count(), 2, "{key}");
+        cluster.add_coordinator("c1");
+        let status = cluster.node("n0").status().await.expect(&key);
+        assert_eq!((status.term, status.nodes.len(), status.groups[0].tenants), (2, 2, 2), "{key}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_that_is_damaged_with_its_echo_is_never_passed_over() {
+    for index in 0.. {
+        let cluster = Cluster::start(2).await;
+        let mut keys = files_of_a_dead_leader(&cluster).await;
+        keys.retain(|key| key.contains("/logs/"));
+        let Some(pair) = keys.get(index..index + 2) else { return };
+        let control = cluster.buckets.control();
+        for key in pair {
+            control.put(key, "damage".into()).await.unwrap();
+        }
+        match read_saved(&cluster.env, control).await {
+            Ok(saved) => assert_eq!(saved.unwrap().catalog.tenants().count(), 2, "{pair:?}"),
+            Err(error) => assert!(pair.iter().all(|key| error.to_string().contains(key)), "{error}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_is_damaged_with_its_copy_stops_only_the_leader_until_one_is_put_back() {
+    let cluster = Cluster::start(2).await;
+    let mut keys = files_of_a_dead_leader(&cluster).await;
+    keys.retain(|key| key.contains("/snapshots/"));
     let control = cluster.buckets.control();
-    let key = control.list("control/snapshots/").await.unwrap().remove(0).key;
-    let sound = control.get(&key).await.unwrap();
-    control.put(&key, sound.slice(..sound.len() - 1)).await.unwrap();
+    let sound = control.get(&keys[0]).await.unwrap();
+    control.delete(keys.clone()).await.unwrap();
     cluster.add_coordinator("c1");
 
     assert!(cluster.node("n0").status().await.is_err());
-    assert!(read_saved(&cluster.env, control).await.is_err_and(|error| error.to_string().contains(&key)));
+    assert!(read_saved(&cluster.env, control).await.is_err_and(|error| error.to_string().contains(&keys[0])));
     assert_eq!(cluster.call("n0", cluster.shard_on("n1")).await.unwrap(), "n1");
 
-    control.put(&key, sound).await.unwrap();
+    control.put(&keys[0], sound).await.unwrap();
     let status = cluster.node("n0").status().await.unwrap();
-    assert_eq!((status.term, status.nodes.len(), status.groups[0].tenants), (2, 2, 1));
+    assert_eq!((status.term, status.nodes.len(), status.groups[0].tenants), (2, 2, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_can_join_though_the_leaders_claim_was_damaged() {
+    let cluster = Cluster::start(1).await;
+    cluster.buckets.control().put("control/terms/0000000001", "damage".into()).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(60), cluster.add_node("n1").ready()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_leaves_no_log_behind_and_a_crash_only_seals() {
+    let cluster = Cluster::start(3).await;
+    cluster.add_tenant(1).await;
+    let logs = async || {
+        sleep(Duration::from_secs(100)).await;
+        let mut files = cluster.buckets.control().list("logs/").await.unwrap();
+        let live = Vec::from_iter(cluster.node("n0").nodes().iter().map(|node| node.incarnation.to_string()));
+        files.retain(|file| live.iter().all(|live| !file.key.contains(live)));
+        files
+    };
+    for _ in 0..5 {
+        cluster.node("n1").drain().await.unwrap();
+        cluster.kill("n1");
+        cluster.add_node("n1").ready().await;
+        sleep(Duration::from_secs(5)).await;
+    }
+    assert_eq!(logs().await.len(), 0);
+    cluster.kill("n2");
+    let left = logs().await;
+    assert!((1..=4).contains(&left.len()) && left.iter().all(|file| file.size == 40), "{left:?}");
 }

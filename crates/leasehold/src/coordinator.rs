@@ -1,6 +1,6 @@
 //! `leasehold coordinator`: leads the cluster, or stands by to.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, sync::Arc};
 
 use leasehold_control::{Coordinator, CoordinatorConfig};
 use leasehold_peer::control_router;
@@ -19,7 +19,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let metrics = record_metrics()?;
     let admin = arguments.coordinator_admin_listen.map(|at| listen(at, "the operator")).transpose()?;
-    let (Process { env, buckets, secret, address, .. }, listener) = arguments.process.start().await?;
+    let (Process { env, buckets, secret, address, peers, .. }, listener) = arguments.process.start().await?;
     process::coordinators::register(&env, buckets.control(), &address).await?;
     let addresses = Announcement {
         peer_listen: listener.local_addr()?,
@@ -29,7 +29,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let stop = stop_signal()?;
     tracing::info!(%address, "coordinator started");
-    let coordinator = Coordinator::start(env, buckets, CoordinatorConfig::new(address));
+    let coordinator = Coordinator::start(env, buckets, Arc::new(peers), CoordinatorConfig::new(address));
 
     let hearing = coordinator.clone();
     let router = control_router(move |message| {

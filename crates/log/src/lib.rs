@@ -10,7 +10,7 @@ mod writer;
 
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, persist};
-use leasehold_model::{Env, Slot};
+use leasehold_model::{Env, Slot, flaw};
 
 pub use entry::Entry;
 pub use seal::SealedLog;
@@ -68,6 +68,20 @@ impl Log {
         let files = persist(&self.env, || self.bucket.list(&self.prefix)).await.unwrap_or_default();
         let number = |key: &str| u64::from_str_radix(key.strip_prefix(&*self.prefix)?, 16).ok();
         files.iter().filter_map(|file| number(&file.key)).map(Slot).collect()
+    }
+
+    /// Deletes every segment of a sealed log whose end nobody needs to find again. The seals stay,
+    /// since its writer may only be paused.
+    pub async fn keep_only_seals(&self) -> Result<(), BucketError> {
+        let files = self.bucket.list(&self.prefix).await?.into_iter();
+        let segments = files.filter(|file| file.size > entry::HEADER_BYTES as u64 || flaw("seal-collected"));
+        self.bucket.delete(segments.map(|file| file.key).collect()).await
+    }
+
+    /// Deletes the log, seals and all. Only its writer can know that it will confirm nothing more.
+    pub async fn erase(&self) -> Result<(), BucketError> {
+        let files = self.bucket.list(&self.prefix).await?;
+        self.bucket.delete(files.into_iter().map(|file| file.key).collect()).await
     }
 
     async fn delete(&self, slots: impl Iterator<Item = Slot>) -> Result<(), BucketError> {

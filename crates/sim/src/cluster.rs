@@ -143,11 +143,13 @@ impl Cluster {
         )
     }
 
-    fn start_coordinator(&self, seat: usize) {
+    fn start_coordinator(self: &Arc<Self>, seat: usize) {
         let (process, machine, buckets) = self.boot(Side::Coordinators, seat);
         let Shape { snapshot_slots, sweep_every, .. } = self.shape;
         let config = CoordinatorConfig { address: address(process), snapshot_slots, sweep_every };
-        let role = Role::Coordinator(Coordinator::start(Env::new(machine.clone()), buckets, config));
+        let transport = Arc::new(Socket { cluster: Arc::downgrade(self), process });
+        let role =
+            Role::Coordinator(Coordinator::start(Env::new(machine.clone()), buckets, transport, config));
         self.processes.lock().insert(process, Running { seat, role, machine });
     }
 
@@ -212,6 +214,15 @@ impl Cluster {
 
     pub fn set_weather(&self, weather: &Weather) {
         self.stores.iter().for_each(|store| *store.weather.lock() = weather.clone());
+    }
+
+    pub fn set_control_weather(&self, weather: Weather) {
+        *self.stores[0].weather.lock() = weather;
+    }
+
+    /// Delays each message to or from a process, as a saturated machine does.
+    pub fn set_lag(&self, process: ProcessId, lag: Duration) {
+        self.network.lags.lock().insert(process, lag);
     }
 
     pub fn cut(&self, from: Side, to: Side, kind: CutKind, time: Duration) {

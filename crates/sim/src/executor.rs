@@ -87,7 +87,7 @@ impl Wake for Wakeup {
 pub struct Sim {
     state: Arc<Mutex<State>>,
     woken: Arc<Mutex<Vec<u64>>>,
-    pub(crate) dice: Arc<Dice>,
+    pub dice: Arc<Dice>,
 }
 
 impl Sim {

@@ -33,10 +33,13 @@ pub enum Fault {
     Trap,
     AddNode,
     WallClock,
+    BadDisk,
+    /// Every message to or from an owner is late.
+    Lag,
 }
 
 impl Fault {
-    pub const ALL: [Self; 14] = {
+    pub const ALL: [Self; 16] = {
         use Fault::*;
         [
             Kill,
@@ -53,6 +56,8 @@ impl Fault {
             Trap,
             AddNode,
             WallClock,
+            BadDisk,
+            Lag,
         ]
     };
 
@@ -144,6 +149,16 @@ impl Fault {
                 cluster.start_node(dice.within(100..1_000_000) as usize)
             }
             Self::AddNode => {}
+            Self::BadDisk => {
+                cluster.on(owner?, async |member| member.set_bad_disk(true)).await;
+                sim.sleep(time).await;
+                cluster.on(owner?, async |member| member.set_bad_disk(false)).await;
+            }
+            Self::Lag => {
+                cluster.set_lag(victim?, dice.millis(100..2500));
+                sim.sleep(time).await;
+                cluster.set_lag(victim?, Duration::ZERO);
+            }
             Self::WallClock => {
                 cluster.skew_wall_clock(victim?, dice.pick(&[-3_600_000, 3_600_000]));
                 sim.sleep(time).await;

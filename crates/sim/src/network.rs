@@ -14,6 +14,10 @@ pub enum Side {
     Nodes,
     Coordinators,
     Stores,
+    /// Its nodes, its coordinators and its store.
+    Region(usize),
+    /// Everything outside that region.
+    Beyond(usize),
     Everything,
 }
 
@@ -41,11 +45,14 @@ pub struct Network {
     /// Each process's side, and its region.
     places: Mutex<BTreeMap<ProcessId, (Side, usize)>>,
     cuts: Mutex<Vec<Cut>>,
+    /// What is added to each message that a process sends or is sent.
+    pub lags: Mutex<BTreeMap<ProcessId, Duration>>,
 }
 
 impl Network {
     pub fn new(sim: &Sim) -> Arc<Self> {
-        Arc::new(Self { sim: sim.clone(), places: Mutex::default(), cuts: Mutex::default() })
+        let (places, cuts, lags) = Default::default();
+        Arc::new(Self { sim: sim.clone(), places, cuts, lags })
     }
 
     pub fn attach(&self, side: Side, region: usize) -> ProcessId {
@@ -61,8 +68,11 @@ impl Network {
 
     fn obstacle(&self, from: ProcessId, to: ProcessId) -> Option<(CutKind, Duration)> {
         let (now, places, mut cuts) = (self.sim.now(), self.places.lock(), self.cuts.lock());
-        let is_on =
-            |process, side| [Side::One(process), places[&process].0, Side::Everything].contains(&side);
+        let is_on = |process, side| {
+            let (kind, region) = places[&process];
+            [Side::One(process), kind, Side::Region(region), Side::Everything].contains(&side)
+                || matches!(side, Side::Beyond(other) if other != region)
+        };
         cuts.retain(|cut| cut.until > now);
         cuts.iter().find(|cut| is_on(from, cut.from) && is_on(to, cut.to)).map(|cut| (cut.kind, cut.until))
     }
@@ -73,7 +83,8 @@ impl Network {
             let places = self.places.lock();
             places[&from].1 != places[&to].1
         };
-        self.sim.sleep(self.sim.dice.millis(if is_far { 30..40 } else { 0..2 })).await;
+        let lag: Duration = [from, to].iter().filter_map(|end| self.lags.lock().get(end).copied()).sum();
+        self.sim.sleep(lag + self.sim.dice.millis(if is_far { 30..40 } else { 0..2 })).await;
         while let Some((kind, until)) = self.obstacle(from, to) {
             match kind {
                 CutKind::Hold => self.sim.sleep_until(until + self.sim.dice.millis(0..300)).await,

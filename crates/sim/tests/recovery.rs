@@ -158,6 +158,24 @@ fn losing_the_leader_stalls_nothing_and_deposes_nobody() {
 }
 
 #[test]
+fn losing_the_leader_in_the_middle_of_a_hand_over_stalls_nothing_for_a_second() {
+    for is_killed in [true, false] {
+        let lose = move |it: Arc<Scene>| async move {
+            let sim = &it.cluster.sim;
+            it.clients.avoid(it.owner);
+            let fault = async {
+                // The hand-over begins after 0.25 s and takes 0.2 s.
+                sim.sleep(sim.dice.millis(220..480)).await;
+                if is_killed { sim.kill(it.leader) } else { it.cut(it.leader, Side::Everything, 20.0) }
+            };
+            futures::join!(it.cluster.terminate(it.owner), fault);
+        };
+        let worst = play(&format!("leader lost in a hand-over, killed: {is_killed}"), Shape::default(), lose);
+        assert_eq!(worst.is_within(1.0, 1).failures, 0);
+    }
+}
+
+#[test]
 fn losing_the_leader_and_a_node_together_takes_under_ten_seconds() {
     let both = async |it: Arc<Scene>| {
         [it.leader, it.owner].into_iter().for_each(|process| it.cluster.sim.kill(process))
@@ -214,6 +232,12 @@ fn a_region_whose_nodes_are_lost_fails_over_to_another() {
         home.into_iter().for_each(|node| it.cluster.sim.kill(node));
     };
     play("region lost", Shape { nodes: 6, regions: 3, ..Shape::default() }, lose).is_within(15.0, 2);
+    let lose_with_leader = async |it: Arc<Scene>| {
+        let home = it.cluster.nodes().into_iter().step_by(3);
+        home.chain([it.leader]).for_each(|process| it.cluster.sim.kill(process));
+    };
+    let large = Shape { nodes: 18, regions: 3, ..Shape::default() };
+    play("large region and leader lost", large, lose_with_leader).is_within(15.0, 6);
 }
 
 #[test]

@@ -23,5 +23,6 @@ pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
 pub use format::{MAX_FILE_BYTES, PAGE_BYTES};
 pub use node::{DueAlarm, Gate, Health, ObjectInfo, OpenObject, Options, ShardLoad, Storage};
 pub use recovery::{
-    Archive, Assignment, Estate, EstateId, Finding, Progress, Roots, SweepError, Swept, settle, sweep,
+    Archive, Assignment, Estate, EstateId, Finding, Progress, Roots, SweepError, Swept, erase_log, settle,
+    sweep,
 };

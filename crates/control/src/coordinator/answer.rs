@@ -23,6 +23,8 @@ impl Reign {
                 if flaw("early-grant") || self.saved(slot).await.is_ok() { reply } else { Reply::Interrupted }
             }
             Request::Hello => Reply::Done,
+            // This address was a node's once.
+            Request::Leads(_) => Reply::NotLeader,
             Request::Join(term, node) => self.promptly(|leader, now| leader.join(now, term, node)).await,
             Request::Released(node, bequest) => {
                 self.promptly(|leader, now| {
@@ -62,9 +64,9 @@ impl Reign {
                 self.long_poll(self.applied_by_all(version), || Reply::Done).await
             }
             // Operators want this most when the log is stuck, so it doesn't wait.
-            Request::Status => {
-                Reply::Status(self.decide(|leader, now| leader.status(now, self.address.clone())).0.into())
-            }
+            Request::Status => Reply::Status(
+                self.decide(|leader, now| leader.status(now, self.claim.address.clone())).0.into(),
+            ),
             Request::Ping => self.promptly(|_, _| Reply::Done).await,
         }
     }

@@ -1,22 +1,28 @@
-//! What a leader does unasked: carries out the core's effects, keeps its own log short, and sweeps.
+//! What a leader does unasked: makes itself known, carries out the core's effects, keeps its own log
+//! short, and sweeps.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use leasehold_bucket::{BucketError, BucketUrl};
 use leasehold_log::{Deposed, SealedLog};
-use leasehold_model::{Epoch, Incarnation, ShardId, Slot};
+use leasehold_model::{Epoch, Incarnation, ShardId, Slot, Transport, record::Record};
 use leasehold_storage::{settle, sweep};
 use tokio::sync::Semaphore;
 
 use super::{
-    CoordinatorConfig,
+    Shared,
     recover::roots,
     reign::{Reign, save_snapshot},
-    stored::{Base, SNAPSHOTS, snapshot_key},
+    stored::{Base, SNAPSHOTS, snapshot_keys},
 };
-use crate::{WRITE_TEST_KEY, leader::Effect, timing::LONG_POLL, wire::Bequest};
+use crate::{
+    WRITE_TEST_KEY,
+    leader::Effect,
+    timing::{LEASE, LONG_POLL},
+    wire::{Bequest, Request},
+};
 
 const TICK: Duration = Duration::from_millis(50);
 /// A settling holds a log's tail in memory. The limit is for each bucket, so that one which is down
@@ -27,7 +33,9 @@ const SETTLINGS_AT_ONCE: usize = 32;
 const SWEEP_TIME_PER_NODE: Duration = Duration::from_millis(300);
 
 /// Returns when the leader should resign.
-pub(super) async fn run(reign: &Arc<Reign>, config: &CoordinatorConfig, sealed: Vec<SealedLog>) {
+pub(super) async fn run(reign: &Arc<Reign>, shared: &Shared, sealed: Vec<SealedLog>) {
+    let config = &shared.config;
+    let _herald = reign.env.task(announce(reign.clone(), shared.transport.clone()));
     let _compactor = reign.env.task(compact(reign.clone(), config.snapshot_slots, sealed));
     let _sweeper = reign.env.task(sweep_forever(reign.clone(), config.sweep_every));
     let mut settlings = std::collections::BTreeMap::new();
@@ -63,6 +71,34 @@ pub(super) async fn run(reign: &Arc<Reign>, config: &CoordinatorConfig, sealed: 
     }
 }
 
+/// Nodes also look in the bucket, but a whole fleet doing so is what a slow store can least bear.
+async fn announce(reign: Arc<Reign>, transport: Arc<dyn Transport>) {
+    let message = Request::Leads(reign.claim.clone()).encode();
+    loop {
+        let unheard = reign.core.lock().leader.unheard();
+        if unheard.is_empty() {
+            return;
+        }
+        let calls =
+            unheard.iter().map(|node| reign.env.timeout(LEASE, transport.call(node, message.clone())));
+        join_all(calls).await;
+        reign.env.sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// A node that starts finds the leader only by its claim.
+async fn mend_claim(reign: &Reign) -> Result<(), BucketError> {
+    let (bucket, key, bytes) = (reign.buckets.control(), reign.claim.term.claim_key(), reign.claim.encode());
+    match bucket.get(&key).await {
+        Ok(stored) if stored == bytes => Ok(()),
+        Ok(_) | Err(BucketError::NotFound) => {
+            tracing::error!(key, "a control file is damaged or missing; writing it again");
+            bucket.put(&key, bytes).await
+        }
+        Err(outage) => Err(outage),
+    }
+}
+
 async fn probe(reign: Arc<Reign>, url: Option<BucketUrl>) {
     let write = async {
         reign.buckets.named(url.as_ref()).ok()?.put(WRITE_TEST_KEY, Bytes::from_static(b"\n")).await.ok()
@@ -87,7 +123,8 @@ async fn settle_node(reign: &Reign, node: Incarnation, url: Option<BucketUrl>, h
     metrics::histogram!("leasehold_settle_seconds").record(took);
 }
 
-/// Moves the base up, and deletes what lies below it once an entry that says so is saved.
+/// Moves the base up, and deletes what lies below it once two entries that say so are saved, so that
+/// either may be lost.
 async fn compact(
     reign: Arc<Reign>,
     every_slots: u64,
@@ -98,7 +135,7 @@ async fn compact(
         (core.base, core.base.slot)
     };
     loop {
-        reign.saved(announced).await?;
+        reign.saved(announced.next()).await?;
         let deleting = reign.env.timeout(4 * LONG_POLL, delete_below(&reign, base, &mut earlier_terms));
         if let Ok(Err(cause)) = deleting.await {
             tracing::warn!(%cause, "can't trim the coordinator's log yet");
@@ -106,7 +143,7 @@ async fn compact(
         reign.saved(Slot(base.slot.0 + every_slots)).await?;
         let (state, slot) = reign.core.lock().logged.clone();
         if state.version != base.version {
-            let snapshot = save_snapshot(&reign.env, &reign.buckets, reign.term, &state).await;
+            let snapshot = save_snapshot(&reign.env, &reign.buckets, reign.claim.term, &state).await;
             reign.saved(slot).await?;
             reign.publish_below(slot);
             reign.feed.send_if_modified(|feed| (feed.set_snapshot(state.version, snapshot), false).1);
@@ -122,7 +159,8 @@ async fn delete_below(
     base: Base,
     earlier_terms: &mut Vec<SealedLog>,
 ) -> Result<(), BucketError> {
-    let (bucket, current) = (reign.buckets.control(), snapshot_key(reign.term, base.version));
+    let (bucket, [current, _]) = (reign.buckets.control(), snapshot_keys(reign.claim.term, base.version));
+    mend_claim(reign).await?;
     reign.writer.trim(base.slot).await?;
     let snapshots = bucket.list(SNAPSHOTS).await?.into_iter().map(|file| file.key);
     bucket.delete(snapshots.filter(|key| *key < current).collect()).await?;

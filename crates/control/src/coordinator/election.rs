@@ -2,11 +2,16 @@
 //!
 //! Timing here decides only how soon a dead leader is replaced, and how seldom a live one is.
 //! Any takeover is safe: one claim wins, and the winner seals before it acts.
+//!
+//! A shard that is being handed over has no owner until a leader hears of its release, so then a
+//! takeover can't wait. A short stillness may be the store's, and a short silence the network's.
+//! The two together are the leader's.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use leasehold_bucket::{Bucket, BucketError, persist};
-use leasehold_model::{Slot, Tick, flaw, record::Record};
+use leasehold_model::{Address, Env, Slot, Task, Tick, Transport, flaw, record::Record};
+use parking_lot::Mutex;
 
 use super::{
     Shared,
@@ -14,11 +19,37 @@ use super::{
 };
 use crate::{
     term::{self, Claim, Term},
-    timing::{HEARTBEAT, LONG_POLL},
+    timing::{HEARTBEAT, LEASE, LONG_POLL, QUICK_HEARTBEAT},
+    wire::Request,
 };
 
 /// How long a leader's log may stand still.
 const PATIENCE: Duration = Duration::from_millis(1300);
+/// The same during a hand-over, if the leader doesn't answer either.
+const SHORT_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Calls the leader again and again, until it is dropped.
+struct Pulse {
+    last_answer: Arc<Mutex<Tick>>,
+    _task: Task<()>,
+}
+
+impl Pulse {
+    fn take(env: Env, transport: Arc<dyn Transport>, leader: Address) -> Self {
+        let last_answer = Arc::new(Mutex::new(env.now()));
+        let noted = last_answer.clone();
+        let _task = env.clone().task(async move {
+            loop {
+                if let Ok(Ok(_)) = env.timeout(LEASE, transport.call(&leader, Request::Hello.encode())).await
+                {
+                    *noted.lock() = env.now();
+                }
+                env.sleep(QUICK_HEARTBEAT / 2).await;
+            }
+        });
+        Self { last_answer, _task }
+    }
+}
 
 pub(super) struct Standby<'a> {
     shared: &'a Shared,
@@ -26,6 +57,10 @@ pub(super) struct Standby<'a> {
     term: Term,
     /// Whether that term was this coordinator's. If it resigned, the others get the first chance.
     was_mine: bool,
+    /// Where that term's leader is, if it is another.
+    leader: Option<Address>,
+    /// While that leader is moving shards.
+    pulse: Option<Pulse>,
     last_slot: Option<Slot>,
     has_resigned: bool,
     /// Since when every look has shown the same.
@@ -39,7 +74,18 @@ impl<'a> Standby<'a> {
     pub fn new(shared: &'a Shared) -> Self {
         let bucket = shared.buckets.control();
         let (term, was_mine, last_slot, has_resigned, still_since, stillborn) = Default::default();
-        Self { shared, bucket, term, was_mine, last_slot, has_resigned, still_since, stillborn }
+        Self {
+            shared,
+            bucket,
+            term,
+            leader: None,
+            pulse: None,
+            was_mine,
+            last_slot,
+            has_resigned,
+            still_since,
+            stillborn,
+        }
     }
 
     pub async fn win(&mut self) -> Claim {
@@ -55,22 +101,28 @@ impl<'a> Standby<'a> {
             {
                 return claim;
             }
-            env.sleep(env.jitter(HEARTBEAT) + HEARTBEAT / 4).await;
+            let pause = if self.pulse.is_some() { QUICK_HEARTBEAT / 2 } else { HEARTBEAT };
+            env.sleep(env.jitter(pause) + pause / 4).await;
         }
     }
 
     async fn look(&mut self) -> Result<(), BucketError> {
-        if let Some((term, _)) = term::newer_than(self.bucket, self.term).await? {
+        let Shared { env, transport, .. } = self.shared;
+        let log = log_of(env, self.bucket, self.term);
+        let (newer, slots) = futures::join!(term::newer_than(self.bucket, self.term), log.slots());
+        if let Some((term, claim)) = newer? {
             self.enter(term, false);
+            self.leader = claim.map(|claim| claim.address);
+            return Box::pin(self.look()).await;
         }
-        if self.term == Term::default() {
-            return Ok(());
-        }
-        let log = log_of(&self.shared.env, self.bucket, self.term);
-        let last_slot = log.slots().await.last().copied();
+        let last_slot = slots.last().copied();
         if let Some(slot) = last_slot.filter(|_| last_slot != self.last_slot) {
             let entry = log.payload(slot).await.ok().and_then(|payload| Entry::decode(&payload).ok());
-            self.has_resigned = entry.is_some_and(|entry| entry.resigned);
+            let Entry { resigned, moving, .. } = entry.unwrap_or_default();
+            self.has_resigned = resigned;
+            self.pulse = self.leader.clone().filter(|_| moving).map(|leader| {
+                self.pulse.take().unwrap_or_else(|| Pulse::take(env.clone(), transport.clone(), leader))
+            });
             (self.last_slot, self.still_since, self.stillborn) = (last_slot, None, 0);
         }
         Ok(())
@@ -79,7 +131,9 @@ impl<'a> Standby<'a> {
     /// `latency` is how long the look took, which is what the leader's puts may take too.
     fn is_time(&mut self, now: Tick, latency: Duration) -> bool {
         let still = now - *self.still_since.get_or_insert(now);
+        let silence = self.pulse.as_ref().map(|pulse| now - *pulse.last_answer.lock());
         self.term == Term::default()
+            || silence.is_some_and(|silence| still.min(silence) >= SHORT_PATIENCE)
             || (self.has_resigned && !self.was_mine)
             || still >= PATIENCE * (1 << self.stillborn.min(5)) + 2 * latency
     }
@@ -100,14 +154,14 @@ impl<'a> Standby<'a> {
             created => created.map(|()| true),
         };
         let won = persist(env, attempt).await == Ok(true) || flaw("two-leaders");
-        self.enter(claim.term, won);
-        won.then_some(claim)
+        // A loser enters the term at its next look, which tells it who won.
+        won.then(|| self.enter(claim.term, true)).map(|()| claim)
     }
 
     fn enter(&mut self, term: Term, is_mine: bool) {
         let was_stillborn = self.last_slot.is_none() && self.term != Term::default();
         self.stillborn = if was_stillborn && !self.was_mine { self.stillborn + 1 } else { self.stillborn };
-        (self.term, self.was_mine) = (term, is_mine);
+        (self.term, self.was_mine, self.leader, self.pulse) = (term, is_mine, None, None);
         (self.last_slot, self.has_resigned, self.still_since) = (None, false, None);
     }
 }

@@ -1,7 +1,7 @@
 //! A coordinator process: it stands by, wins a term, leads until it is deposed, and stands by again.
 //!
-//! Coordinators never talk to each other and keep nothing on disk. The bucket elects the leader,
-//! fences the last one and holds the state, so one coordinator is a whole quorum.
+//! Coordinators keep nothing on disk. The bucket elects the leader, fences the last one and holds
+//! the state, so one coordinator is a whole quorum. The calls that they make only save time.
 
 mod answer;
 mod duties;
@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use leasehold_bucket::Buckets;
-use leasehold_model::{Address, Env, Task, record::Record};
+use leasehold_model::{Address, Env, Task, Transport, record::Record};
 use tokio::sync::watch;
 
 pub use self::recover::{Saved, Unrecoverable, read_saved};
@@ -44,6 +44,7 @@ impl CoordinatorConfig {
 struct Shared {
     env: Env,
     buckets: Buckets,
+    transport: Arc<dyn Transport>,
     config: CoordinatorConfig,
     reign: watch::Sender<Option<Arc<Reign>>>,
     stopping: watch::Sender<bool>,
@@ -58,15 +59,21 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    pub fn start(env: Env, buckets: Buckets, config: CoordinatorConfig) -> Self {
+    pub fn start(
+        env: Env,
+        buckets: Buckets,
+        transport: Arc<dyn Transport>,
+        config: CoordinatorConfig,
+    ) -> Self {
         let (reign, stopping, stopped) = Default::default();
-        let shared = Arc::new(Shared { env: env.clone(), buckets, config, reign, stopping, stopped });
+        let shared =
+            Arc::new(Shared { env: env.clone(), buckets, transport, config, reign, stopping, stopped });
         Self { _task: Arc::new(env.task(run(shared.clone()))), shared }
     }
 
     /// The term that it leads, or believes that it does.
     pub fn leading(&self) -> Option<u64> {
-        self.shared.reign.borrow().as_ref().map(|reign| reign.term.0)
+        self.shared.reign.borrow().as_ref().map(|reign| reign.claim.term.0)
     }
 
     /// Answers a control message from a node.

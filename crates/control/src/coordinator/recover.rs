@@ -5,16 +5,15 @@
 //! that counts: every leader who could still answer a node is then fenced, and the end of each log
 //! is used by exactly one term that counts.
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use leasehold_bucket::{Bucket, persist};
-use leasehold_log::{Log, SealedLog};
+use leasehold_log::{Log, ReadError, SealedLog};
 use leasehold_model::{Env, Slot, catalog::Catalog, flaw, record::Record};
 use leasehold_storage::{Assignment, Roots};
 
 use super::{
     feed::Feed,
-    stored::{Entry, log_of, snapshot_key},
+    stored::{Entry, log_of, snapshot_keys},
 };
 use crate::{
     Node,
@@ -22,11 +21,12 @@ use crate::{
     term::{self, Term},
 };
 
-const READS_AT_ONCE: usize = 32;
+const READS_AT_ONCE: usize = 128;
 
-/// A file of the coordinator's is missing or damaged. Starting from less would lose data.
+/// Files of the coordinator's are missing or damaged, with their copies. Starting from less would
+/// lose data.
 #[derive(Debug, thiserror::Error)]
-#[error("can't read the cluster's state: {0}")]
+#[error("can't read the cluster's state: {0}; put the file back from a backup or an earlier version of it")]
 pub struct Unrecoverable(String);
 
 impl Unrecoverable {
@@ -66,34 +66,81 @@ async fn replay(
     log: &Log,
     end: Slot,
 ) -> Result<Option<Recovered>, Unrecoverable> {
-    let Some(last) = end.0.checked_sub(1) else { return Ok(None) };
-    let Entry { base: Some(base), doubts, .. } = read_entry(log.clone(), last).await? else {
-        return Ok(None);
-    };
-    let key = snapshot_key(term, base.version);
-    let entries = stream::iter(base.slot.0..end.0).map(|slot| read_entry(log.clone(), slot));
-    let (snapshot, entries) = futures::join!(
-        persist(env, || bucket.get(&key)),
-        entries.buffered(READS_AT_ONCE).try_collect::<Vec<_>>()
+    let Some((last_slot, last)) = last_entry(log, end).await? else { return Ok(None) };
+    let Some(base) = last.base else { return Ok(None) };
+    let entries = stream::iter(base.slot.0..last_slot).map(|slot| read_entry(log.clone(), slot));
+    let (state, mut entries) = futures::join!(
+        read_snapshot(env, bucket, snapshot_keys(term, base.version)),
+        entries.buffered(READS_AT_ONCE).collect::<Vec<_>>()
     );
-    let snapshot = snapshot.map_err(|cause| Unrecoverable::at(&key, cause))?;
-    let batches: Vec<Bytes> = entries?.into_iter().filter_map(|entry| entry.batch).collect();
+    let (mut state, Entry { version, doubts, .. }, name) = (state?, last.clone(), log.key(Slot(last_slot)));
+    entries.push(Ok(last));
     env.offload(move || {
-        let mut state = State::decode(&snapshot).map_err(|cause| Unrecoverable::at(&key, cause))?;
-        let mut feed = Feed::default();
-        for bytes in batches {
-            let batch = Batch::decode(&bytes).map_err(|cause| Unrecoverable::at(&key, cause))?;
-            state.follow(&batch).map_err(|cause| Unrecoverable::at(&key, cause))?;
+        let (mut feed, mut damage) = (Feed::default(), Vec::new());
+        let mut follows_damage = false;
+        for entry in entries {
+            let echo_counts = std::mem::replace(&mut follows_damage, entry.is_err());
+            let bytes = match entry {
+                Ok(entry) => entry.batch.or(entry.echo.filter(|_| echo_counts)),
+                Err(Unrecoverable(cause)) => (damage.push(cause), None).1,
+            };
+            let Some(bytes) = bytes else { continue };
+            let batch = Batch::decode(&bytes).map_err(|cause| Unrecoverable::at(&name, cause))?;
+            if let Err(mismatch) = state.follow(&batch) {
+                damage.push(mismatch.to_string());
+                return Err(Unrecoverable(damage.join("; ")));
+            }
             feed.push(batch.after, state.version, bytes);
+        }
+        if !damage.is_empty() {
+            let damage = damage.join("; ");
+            if version != Some(state.version) {
+                return Err(Unrecoverable(damage));
+            }
+            tracing::error!(damage, "control files can't be read; the others hold all that they did");
         }
         Ok(Some(Recovered { state, doubts, feed, sealed: Vec::new() }))
     })
     .await
 }
 
+/// The very last entry may be passed over. It is a heartbeat, an echo, or a batch that has no echo
+/// and so was never acted on.
+async fn last_entry(log: &Log, end: Slot) -> Result<Option<(u64, Entry)>, Unrecoverable> {
+    let Some(last) = end.0.checked_sub(1) else { return Ok(None) };
+    let damage = match read_entry(log.clone(), last).await {
+        Ok(entry) => return Ok(Some((last, entry))),
+        Err(damage) => damage,
+    };
+    // Slot 0 is sent before its leader has any state.
+    let Some(before) = last.checked_sub(1) else { return Ok(None) };
+    match read_entry(log.clone(), before).await {
+        Ok(entry) if entry.version.is_some() => {
+            tracing::error!(damage = damage.0, "a control file can't be read; nothing depends on it");
+            Ok(Some((before, entry)))
+        }
+        Ok(_) => Err(damage),
+        Err(more) => Err(Unrecoverable(format!("{}; {}", more.0, damage.0))),
+    }
+}
+
 async fn read_entry(log: Log, slot: u64) -> Result<Entry, Unrecoverable> {
     let payload = log.payload(Slot(slot)).await.map_err(|cause| Unrecoverable(cause.to_string()))?;
     Entry::decode(&payload).map_err(|cause| Unrecoverable::at(&log.key(Slot(slot)), cause))
+}
+
+async fn read_snapshot(env: &Env, bucket: &Bucket, [key, copy]: [String; 2]) -> Result<State, Unrecoverable> {
+    let read = async |key: &str| {
+        let bytes = persist(env, || bucket.get(key)).await.map_err(|cause| Unrecoverable::at(key, cause))?;
+        env.offload(move || State::decode(&bytes)).await.map_err(|cause| Unrecoverable::at(key, cause))
+    };
+    let Unrecoverable(damage) = match read(&key).await {
+        Ok(state) => return Ok(state),
+        Err(damage) => damage,
+    };
+    let state = read(&copy).await.map_err(|more| Unrecoverable(format!("{damage}; {}", more.0)))?;
+    tracing::error!(damage, "a control file can't be read; using its copy");
+    Ok(state)
 }
 
 /// What the control bucket says about a cluster.
@@ -103,13 +150,23 @@ pub struct Saved {
 }
 
 /// Reads the cluster's state without writing anything, or `None` if no cluster has used the bucket.
-/// It is exact for a stopped cluster. A running one may have moved on, or may trim what it reads.
+/// It is exact for a stopped cluster. A running one may have moved on.
 pub async fn read_saved(env: &Env, bucket: &Bucket) -> Result<Option<Saved>, Unrecoverable> {
+    // A running leader trims its log about twice a minute, and may have done so in mid-read.
+    match read_once(env, bucket).await {
+        Err(_) => read_once(env, bucket).await,
+        saved => saved,
+    }
+}
+
+async fn read_once(env: &Env, bucket: &Bucket) -> Result<Option<Saved>, Unrecoverable> {
     let newest = persist(env, || term::newer_than(bucket, Term::default())).await.ok().flatten();
     for term in (1..=newest.map_or(0, |(term, _)| term.0)).rev().map(Term) {
         let log = log_of(env, bucket, term);
         let mut end = log.saved_at_least().await;
-        while let Ok(leasehold_log::Entry::Segment { .. }) = log.read(end).await {
+        while let Ok(leasehold_log::Entry::Segment { .. }) | Err(ReadError::Damaged { .. }) =
+            log.read(end).await
+        {
             end = end.next();
         }
         if let Some(Recovered { state, .. }) = replay(env, bucket, term, &log, end).await? {

@@ -3,9 +3,10 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use leasehold_bucket::{Buckets, persist};
 use leasehold_log::{Deposed, LogWriter};
-use leasehold_model::{Address, Env, Slot, Tick, flaw, record::Record};
+use leasehold_model::{Env, Slot, Tick, flaw, record::Record};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -13,24 +14,23 @@ use super::{
     Shared, duties,
     feed::Feed,
     recover::{self, Recovered},
-    stored::{Base, Entry, log_of, snapshot_key},
+    stored::{Base, Entry, log_of, snapshot_keys},
 };
 use crate::{
     leader::Leader,
     member::{until, update},
     state::{State, Version},
     term::{Claim, Term},
-    timing::HEARTBEAT,
+    timing::{HEARTBEAT, QUICK_HEARTBEAT},
 };
 
 /// Slots in flight. A slow store then delays each answer, but not the heartbeats.
-const WINDOW: usize = 16;
+const WINDOW: usize = 32;
 
 pub(super) struct Reign {
     pub env: Env,
     pub buckets: Buckets,
-    pub term: Term,
-    pub address: Address,
+    pub claim: Claim,
     pub writer: LogWriter,
     pub core: Mutex<Core>,
     pub feed: watch::Sender<Feed>,
@@ -46,7 +46,7 @@ pub(super) struct Reign {
 pub(super) struct Core {
     pub leader: Leader,
     pub base: Base,
-    /// Batches that are sent and not yet saved: their slot, the versions round them, their bytes.
+    /// Batches that are sent and not yet saved: their echo's slot, the versions round them, their bytes.
     unsaved: VecDeque<(Slot, Version, Version, Bytes)>,
     /// The state as of the last slot sent, and the slot after.
     pub logged: (State, Slot),
@@ -73,8 +73,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim) {
     let reign = Arc::new(Reign {
         env: env.clone(),
         buckets: shared.buckets.clone(),
-        term,
-        address: claim.address.clone(),
+        claim: claim.clone(),
         writer,
         core: Mutex::new(Core { leader, base, unsaved: VecDeque::new(), logged: (state, base.slot) }),
         feed: watch::Sender::new(feed),
@@ -89,12 +88,12 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim) {
         Deposed = reign.publish_saved() => false,
         Deposed = reign.write_slots() => false,
         () = until(&shared.stopping, |stopping| *stopping) => true,
-        () = duties::run(&reign, &shared.config, sealed) => true,
+        () = duties::run(&reign, shared, sealed) => true,
     };
     shared.reign.send_replace(None);
     metrics::gauge!("leasehold_coordinator_leading").set(0);
     tracing::info!(term = term.0, resigns, "no longer leading");
-    let last_slot = resigns.then(|| reign.append(true));
+    let last_slot = resigns.then(|| reign.append(true).0);
     if let Some(slot) = last_slot {
         let _ = env.timeout(Duration::from_secs(1), reign.writer.saved(slot)).await;
     }
@@ -127,16 +126,16 @@ async fn is_winner(shared: &Shared, claim: &Claim) -> bool {
 /// Keeps standbys from taking over while the state is being recovered.
 async fn show_life(env: &Env, writer: &LogWriter) -> Deposed {
     while writer.room().await.is_ok() {
-        writer.append(Entry::default().encode());
+        writer.append(Entry { version: Some(Version::default()), ..Entry::default() }.encode());
         env.sleep(HEARTBEAT).await;
     }
     Deposed
 }
 
 pub(super) async fn save_snapshot(env: &Env, buckets: &Buckets, term: Term, state: &State) -> Bytes {
-    let (key, state) = (snapshot_key(term, state.version), state.clone());
+    let (keys, state) = (snapshot_keys(term, state.version), state.clone());
     let bytes = env.offload(move || state.encode()).await;
-    let _ = persist(env, || buckets.control().put(&key, bytes.clone())).await;
+    join_all(keys.iter().map(|key| persist(env, || buckets.control().put(key, bytes.clone())))).await;
     bytes
 }
 
@@ -145,10 +144,12 @@ impl Reign {
     pub fn decide<T>(&self, decision: impl FnOnce(&mut Leader, Tick) -> T) -> (T, Slot) {
         let mut core = self.core.lock();
         let outcome = decision(&mut core.leader, self.env.now());
-        if core.leader.unlogged() > 0 {
-            self.wanted.notify_one();
+        if core.leader.unlogged() == 0 {
+            return (outcome, self.writer.next_slot());
         }
-        (outcome, self.writer.next_slot())
+        self.wanted.notify_one();
+        let echo = self.writer.next_slot().next();
+        (outcome, echo)
     }
 
     pub async fn saved(&self, slot: Slot) -> Result<(), Deposed> {
@@ -166,28 +167,32 @@ impl Reign {
 
     async fn write_slots(&self) -> Deposed {
         while self.writer.room().await.is_ok() {
-            self.append(false);
+            let (_, is_moving) = self.append(false);
             // Every batch goes to every node, so a larger fleet gets fewer and larger ones.
             let nodes = self.core.lock().leader.state().map.nodes.len() as u32;
             let gap = (Duration::from_micros(200) * nodes).clamp(Duration::from_millis(5), HEARTBEAT / 2);
             self.env.sleep(gap).await;
-            let _ = self.env.timeout(HEARTBEAT - gap, self.wanted.notified()).await;
+            let heartbeat = if is_moving { QUICK_HEARTBEAT } else { HEARTBEAT };
+            let _ = self.env.timeout(heartbeat.saturating_sub(gap), self.wanted.notified()).await;
         }
         Deposed
     }
 
-    fn append(&self, resigned: bool) -> Slot {
+    /// Returns the last slot sent, and whether shards are moving.
+    fn append(&self, resigned: bool) -> (Slot, bool) {
         let mut core = self.core.lock();
-        let batch = core.leader.take_batch().map(|batch| (batch.after, batch.encode()));
-        let bytes = batch.as_ref().map(|(_, bytes)| bytes.clone());
-        let entry = Entry { base: Some(core.base), batch: bytes, doubts: core.leader.doubts(), resigned };
-        let slot = self.writer.append(entry.encode());
-        core.logged = (core.leader.state().clone(), slot.next());
-        if let Some((after, bytes)) = batch {
-            let version = core.leader.state().version;
-            core.unsaved.push_back((slot, after, version, bytes));
+        let (version, moving) = (core.leader.state().version, core.leader.is_moving());
+        let (base, doubts) = (Some(core.base), core.leader.doubts());
+        let mut entry = Entry { base, doubts, version: Some(version), moving, ..Entry::default() };
+        if let Some(batch) = core.leader.take_batch() {
+            let bytes = batch.encode();
+            let slot = self.writer.append(Entry { batch: Some(bytes.clone()), ..entry.clone() }.encode());
+            entry.echo = Some(bytes.clone());
+            core.unsaved.push_back((slot.next(), batch.after, version, bytes));
         }
-        slot
+        let slot = self.writer.append(Entry { resigned, ..entry }.encode());
+        core.logged = (core.leader.state().clone(), slot.next());
+        (slot, moving)
     }
 
     async fn publish_saved(&self) -> Deposed {

@@ -5,6 +5,10 @@
 //! | `control/terms/<term>` | `LHct` | The [`Claim`](crate::term::Claim) that won the term |
 //! | `control/logs/<term>/<slot>` | `LHce` | An [`Entry`], inside a segment of the fenced log |
 //! | `control/snapshots/<term>-<version>` | `LHcs` | The whole [`State`](crate::state::State) |
+//! | `control/snapshots/<term>-<version>-copy` | `LHcs` | The same bytes |
+//!
+//! No one file is needed. A snapshot is written twice, and so is a batch: the entry after it echoes
+//! it, and nothing is acted on until both are saved.
 
 use bytes::Bytes;
 use leasehold_bucket::Bucket;
@@ -27,6 +31,15 @@ pub(crate) struct Entry {
     pub doubts: u32,
     /// The leader has stopped, so standbys need not wait.
     pub resigned: bool,
+    /// The batch of the entry before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub echo: Option<Bytes>,
+    /// The version after this entry. `None` if the leader is of a release that writes no echoes.
+    #[serde(default)]
+    pub version: Option<Version>,
+    /// Shards are being handed over, so standbys should watch closely.
+    #[serde(default)]
+    pub moving: bool,
 }
 
 /// The state is this term's snapshot of `version`, and then the batches from `slot` on.
@@ -44,7 +57,7 @@ pub(super) fn log_of(env: &Env, bucket: &Bucket, term: Term) -> Log {
     Log::new(env.clone(), bucket.clone(), &format!("control/logs/{term}"))
 }
 
-/// Keys sort by age.
-pub(super) fn snapshot_key(term: Term, version: Version) -> String {
-    format!("{SNAPSHOTS}{term}-{:020}", version.0)
+/// A snapshot and its copy. Keys sort by age.
+pub(super) fn snapshot_keys(term: Term, version: Version) -> [String; 2] {
+    ["", "-copy"].map(|suffix| format!("{SNAPSHOTS}{term}-{:020}{suffix}", version.0))
 }

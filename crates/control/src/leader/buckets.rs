@@ -9,7 +9,7 @@ use leasehold_bucket::BucketUrl;
 use leasehold_model::{Incarnation, Tick};
 
 use super::{Effect, Leader};
-use crate::timing::HEARTBEAT;
+use crate::{EXPIRY, timing::HEARTBEAT};
 
 /// How long a probe's answer is believed.
 const FRESH: Duration = Duration::from_secs(1);
@@ -29,6 +29,10 @@ pub(super) struct BucketWatch {
     /// The start of an unbroken run of brisk probes.
     brisk_since: Tick,
     convalescent_until: Tick,
+    /// When the first of the probes was sent that have failed since one last worked.
+    failing_since: Option<Tick>,
+    /// When its last outage ended.
+    back_at: Tick,
 }
 
 impl Leader {
@@ -37,6 +41,12 @@ impl Leader {
         let Some(sent) = watch.probing_since.take() else { return };
         if !took_the_write || now - sent > BRISK {
             watch.convalescent_until = now + CONVALESCENCE;
+        }
+        let tried_since = watch.failing_since.take().unwrap_or(sent);
+        if !took_the_write {
+            watch.failing_since = Some(tried_since);
+        } else if now - tried_since >= EXPIRY {
+            watch.back_at = now;
         }
         if sent > watch.up_until {
             watch.brisk_since = sent;
@@ -52,14 +62,17 @@ impl Leader {
             let bucket = &self.state.map.nodes[node].log_bucket;
             let watch = self.buckets.entry(bucket.clone()).or_default();
             if watch.probing_since.is_none() && now >= watch.next_probe {
+                // A failure from before a time with no probes says nothing about that time.
+                watch.failing_since.take_if(|_| now - watch.next_probe > FRESH);
                 watch.probing_since = Some(now);
                 self.effects.push(Effect::Probe(bucket.clone()));
             }
         }
     }
 
-    pub(super) fn bucket_is_up(&self, now: Tick, node: Incarnation) -> bool {
-        self.watch_of(node).is_some_and(|watch| now < watch.up_until)
+    /// When the node's bucket came back from its last outage, if it takes writes now.
+    pub(super) fn bucket_up_since(&self, now: Tick, node: Incarnation) -> Option<Tick> {
+        self.watch_of(node).filter(|watch| now < watch.up_until).map(|watch| watch.back_at)
     }
 
     /// Whether the node can't write its log, though its bucket is well and most nodes can.
@@ -70,7 +83,7 @@ impl Leader {
                 && now >= watch.convalescent_until
                 && watch.probing_since.is_none_or(|sent| now - sent < BRISK)
         };
-        self.leases[&node].log_lag >= STALLED
+        self.leases[&node].log_lag >= self.ailments.patience(STALLED)
             && self.watch_of(node).is_some_and(is_well)
             && 2 * self.leases.values().filter(|lease| !lease.log_lag.is_zero()).count() <= self.leases.len()
     }

@@ -1,23 +1,16 @@
-//! Faults that look like a dead node and are not: the leader's own pause or isolation, and a node
-//! that only its peers have lost. None of this bears on safety. It keeps healthy nodes in place.
+//! Faults that look like a dead node and are not: the leader's own pause or isolation.
+//! None of this bears on safety. It keeps healthy nodes in place.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use leasehold_model::{Incarnation, Tick};
 
 use super::{Effect, Leader};
-use crate::{Standing, state::Change};
 
 /// A longer gap between ticks means that this process was not listening.
 const PAUSE: Duration = Duration::from_millis(500);
 /// Short enough that an isolated leader knows before the first lease runs out.
 const UNHEARD: Duration = Duration::from_secs(2);
-/// How long witnesses must agree before a node loses its shards, and before it gets any again.
-const ACCUSED_FOR: Duration = Duration::from_millis(700);
-const CLEARED_FOR: Duration = Duration::from_secs(5);
 
 impl Leader {
     pub(super) fn excuse_own_pause(&mut self, now: Tick) {
@@ -73,38 +66,5 @@ impl Leader {
             .map
             .live_nodes()
             .any(|other| other.name == *name && self.leases[&other.incarnation].is_fit(now))
-    }
-
-    /// Takes the shards from a node that two witnesses can't reach, until none complains.
-    pub(super) fn judge_reachability(&mut self, now: Tick) {
-        let mut accusers = BTreeMap::<Incarnation, u32>::new();
-        for lease in self.leases.values().filter(|lease| !lease.is_suspect(now)) {
-            lease.accuses.iter().for_each(|node| *accusers.entry(*node).or_default() += 1);
-        }
-        let nodes = self.state.map.nodes.clone();
-        // If many look unreachable the fault is the network's, and moving shards won't mend it.
-        let mut room = (self.leases.len() / 3)
-            .saturating_sub(nodes.values().filter(|node| node.standing == Standing::Unreachable).count());
-        for node in nodes.values() {
-            let Some(lease) = self.leases.get_mut(&node.incarnation) else { continue };
-            let accusers = accusers.get(&node.incarnation).copied().unwrap_or(0);
-            let (verdict, after) = match node.standing {
-                _ if lease.is_suspect(now) => (None, Duration::ZERO),
-                Standing::Serving if accusers >= 2 && room > 0 => (Some(Standing::Unreachable), ACCUSED_FOR),
-                Standing::Unreachable if accusers == 0 => (Some(Standing::Serving), CLEARED_FOR),
-                _ => (None, Duration::ZERO),
-            };
-            let Some(standing) = verdict else {
-                lease.disputed_since = None;
-                continue;
-            };
-            if now - *lease.disputed_since.get_or_insert(now) >= after {
-                tracing::info!(name = node.name, ?standing, "a node's witnesses have changed their view");
-                lease.disputed_since = None;
-                room -= usize::from(standing == Standing::Unreachable);
-                self.record(Change::Stand(node.incarnation, standing));
-                self.schedule.hurry();
-            }
-        }
     }
 }

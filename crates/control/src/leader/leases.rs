@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use leasehold_model::{GroupId, Incarnation, Tick, flaw};
+use leasehold_model::{Address, GroupId, Incarnation, Tick, flaw};
 
 use super::Leader;
 use crate::{
@@ -25,7 +25,12 @@ pub(super) struct Lease {
     pub applied: Version,
     pub log_lag: Duration,
     pub accuses: Vec<Incarnation>,
-    /// Since when its witnesses have disagreed with its standing.
+    /// How many witnesses can't reach it.
+    pub accusers: u32,
+    pub has_bad_disk: bool,
+    /// Since when it has been sidelined and has yet to hand its shards over.
+    pub holding_on_since: Option<Tick>,
+    /// Since when its standing has not fitted what is known of it.
     pub disputed_since: Option<Tick>,
     /// It is granted nothing more.
     pub dismissed: bool,
@@ -42,6 +47,11 @@ impl Lease {
 
     pub fn is_suspect(&self, now: Tick) -> bool {
         now - self.heard > SUSPICION
+    }
+
+    /// Whether it renews, and yet should own nothing.
+    pub fn is_impugned(&self) -> bool {
+        self.accusers >= 2 || self.has_bad_disk
     }
 
     /// Whether it is wise to give the node shards.
@@ -68,7 +78,7 @@ impl Leader {
     }
 
     pub fn renew(&mut self, now: Tick, renewal: Renewal) -> Reply {
-        let Renewal { node, intent, applied, log_lag_ms, unreachable, load } = renewal;
+        let Renewal { node, intent, applied, log_lag_ms, unreachable, bad_disk, load } = renewal;
         let Some(lease) = self.leases.get_mut(&node) else { return Reply::Expired };
         if intent == Intent::Surrender {
             self.expire(node, "it gave its lease up");
@@ -82,6 +92,7 @@ impl Leader {
         lease.applied = lease.applied.max(applied);
         lease.log_lag = Duration::from_millis(log_lag_ms);
         lease.accuses = unreachable;
+        lease.has_bad_disk = bad_disk;
         let grant = Grant { inheriting: lease.inheriting.clone() };
         if let Some(load) = load {
             let is_first = !std::mem::replace(&mut lease.has_reported_load, true);
@@ -91,7 +102,7 @@ impl Leader {
             self.record(Change::Stand(node, Standing::Draining));
             self.schedule.hurry();
         }
-        if self.fails_alone(now, node) || self.has_drained(now, node) {
+        if self.fails_alone(now, node) || self.cannot_let_go(now, node) || self.has_drained(now, node) {
             self.leases.entry(node).and_modify(|lease| lease.dismissed = true);
             return Reply::GiveUp;
         }
@@ -108,13 +119,21 @@ impl Leader {
         leases.map(|lease| lease.applied).min().unwrap_or(self.state.version)
     }
 
+    /// The nodes that may not know of this term yet.
+    pub fn unheard(&self) -> Vec<Address> {
+        let unheard = self.state.map.live_nodes().filter(|node| !self.leases[&node.incarnation].has_spoken);
+        unheard.map(|node| node.address.clone()).collect()
+    }
+
     pub(super) fn expire_silent(&mut self, now: Tick) {
-        let wait = if flaw("early-expiry") { SUSPICION } else { EXPIRY };
-        let overdue = self.leases.iter().filter(|(_, lease)| now - lease.heard >= wait);
+        let least = if flaw("early-expiry") { SUSPICION } else { EXPIRY };
+        let wait = self.silences.patience(least);
+        let overdue = self.leases.iter().filter(|(_, lease)| now - lease.heard >= least);
         for node in overdue.map(|(node, _)| *node).collect::<Vec<_>>() {
-            // When a cut heals, the first node to be heard says nothing about the rest.
-            let had_its_chance = now - self.alone_at >= wait || self.has_restarted(now, node);
-            if had_its_chance && self.bucket_is_up(now, node) {
+            let Some(bucket_back) = self.bucket_up_since(now, node) else { continue };
+            // When a cut heals, the first node or bucket to be heard says nothing about the rest.
+            let chance_began = self.leases[&node].heard.max(self.alone_at).max(bucket_back);
+            if now - chance_began >= wait || self.has_restarted(now, node) {
                 self.expire(node, "its lease ran out");
             }
         }

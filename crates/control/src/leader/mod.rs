@@ -12,10 +12,15 @@ mod leases;
 mod placement;
 mod report;
 mod shards;
+mod sideline;
+mod strain;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use leasehold_bucket::BucketUrl;
 use leasehold_model::{
@@ -27,12 +32,16 @@ use self::{
     buckets::BucketWatch,
     leases::Lease,
     placement::{Balancer, Weights},
+    strain::Strain,
 };
 use crate::{
     Standing,
     state::{Batch, Change, State, Version},
     term::Term,
 };
+
+/// A release follows its recall within this time, and nodes have heard of the heir in as long again.
+const LONGEST_STEP: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Effect {
@@ -61,11 +70,16 @@ pub(crate) struct Leader {
     doubts: u32,
     /// The last time at which no node at all had been heard lately.
     alone_at: Tick,
+    /// Late renewals.
+    silences: Strain,
+    /// Those, and stalled logs, bad disks and peers' complaints.
+    ailments: Strain,
     weights: Weights,
     balancer: Balancer,
     /// How many tenants each group has once those that were sent to it are in the catalog.
     promised_tenants: BTreeMap<GroupId, usize>,
     schedule: shards::Schedule,
+    moving_until: Tick,
     shards_moved: u64,
     shards_failed_over: u64,
 }
@@ -84,10 +98,13 @@ impl Leader {
             buckets: BTreeMap::new(),
             doubts,
             alone_at: now,
+            silences: Strain::default(),
+            ailments: Strain::default(),
             weights: Weights::default(),
             balancer: Balancer::default(),
             promised_tenants: BTreeMap::new(),
             schedule: shards::Schedule::new(now),
+            moving_until: now,
             shards_moved: 0,
             shards_failed_over: 0,
         };
@@ -104,6 +121,11 @@ impl Leader {
 
     pub fn doubts(&self) -> u32 {
         self.doubts
+    }
+
+    /// Whether shards are changing hands, so that calls may be waiting on this leader.
+    pub fn is_moving(&self) -> bool {
+        self.last_tick < self.moving_until
     }
 
     pub fn unlogged(&self) -> usize {
@@ -124,9 +146,10 @@ impl Leader {
     /// To be called many times a second.
     pub fn tick(&mut self, now: Tick) {
         self.excuse_own_pause(now);
+        self.measure_strain(now);
         if self.hears_enough(now) {
             self.expire_silent(now);
-            self.judge_reachability(now);
+            self.judge_fitness(now);
             self.place(now);
         }
         self.probe_troubled_buckets(now);
@@ -157,6 +180,9 @@ impl Leader {
     }
 
     fn record(&mut self, change: Change) {
+        if matches!(change, Change::Recall(..) | Change::Vacate(..)) {
+            self.moving_until = self.last_tick + LONGEST_STEP;
+        }
         self.state.apply(&change).expect("only a transaction can conflict");
         self.unlogged.push(change);
     }

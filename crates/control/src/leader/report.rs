@@ -26,6 +26,7 @@ impl Leader {
                 shards,
                 load: load.into(),
                 log_lag_ms: lease.map_or(0, |lease| lease.log_lag.as_millis() as u64),
+                bad_disk: lease.is_some_and(|lease| lease.has_bad_disk),
             }
         };
         let tenants = self.tenants_by_group();

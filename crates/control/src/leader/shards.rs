@@ -127,7 +127,10 @@ impl Leader {
     }
 
     fn fleet(&self, now: Tick) -> Fleet<'_> {
-        Fleet::new(&self.state.map, &self.weights, |node| self.leases[&node].is_fit(now))
+        let any_good_disk = self.any_good_disk(now);
+        Fleet::new(&self.state.map, &self.weights, |node| {
+            self.leases[&node].is_fit(now) && !(self.leases[&node].has_bad_disk && any_good_disk)
+        })
     }
 
     /// Whether some nodes are likely to turn up in a moment.
@@ -174,8 +177,14 @@ impl Leader {
 
     /// Works out who would inherit from the suspects, and tells them with their next grant.
     fn warn_heirs(&mut self, now: Tick) {
+        // Starting processes for every node that is late would make a strained fleet later still.
+        let notice = EXPIRY - SUSPICION;
+        let (silence, lag) =
+            (self.silences.patience(EXPIRY) - notice, self.ailments.patience(EXPIRY) - notice);
         let is_lost = |node: Incarnation| {
-            self.leases.get(&node).is_none_or(|lease| lease.has_spoken && !lease.is_fit(now))
+            self.leases.get(&node).is_none_or(|lease| {
+                lease.has_spoken && (lease.dismissed || now - lease.heard > silence || lease.log_lag >= lag)
+            })
         };
         let lost: Vec<_> = self.state.map.nodes.keys().copied().filter(|node| is_lost(*node)).collect();
         let is_warm = |node: Incarnation, group| self.leases[&node].inheriting.contains(&group);

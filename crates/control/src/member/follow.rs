@@ -113,6 +113,7 @@ fn publish(shared: &Shared, state: &State) {
     if state.version <= applied {
         return;
     }
+    // The catalog goes first: storage erases inherited objects whose namespace it doesn't show.
     if state.catalog_version > applied {
         shared.catalog.send_replace(Arc::new(state.catalog.clone()));
     }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, persist};
 use leasehold_model::{Env, Incarnation};
-use leasehold_storage::Storage;
+use leasehold_storage::{Storage, erase_log};
 
 use super::{Shared, renew, shards, until, update};
 use crate::{
@@ -14,13 +14,22 @@ use crate::{
     wire::{Intent, Reply, Request},
 };
 
+/// How long a node that is leaving waits to take its log with it.
+const LAST_ERASURE: Duration = Duration::from_secs(2);
+
 pub(super) async fn run(shared: Arc<Shared>) {
     let bucket = match shared.buckets.named(shared.config.log_bucket.as_ref()) {
         Ok(bucket) => bucket,
         Err(cause) => return tracing::error!(%cause, "can't open the log bucket, so this node won't join"),
     };
+    let mut erasing = None;
     while *shared.wish.borrow() == Intent::Serve {
-        live(&shared, &bucket).await;
+        if let Some(ended) = live(&shared, &bucket).await {
+            erasing = Some(shared.env.task(erase_once_settled(shared.clone(), bucket.clone(), ended)));
+        }
+    }
+    if let Some(erasing) = erasing {
+        let _ = shared.env.timeout(LAST_ERASURE, erasing).await;
     }
     shared.has_left.send_replace(true);
     // With no renewals to send, nothing else would tell the link that its leader is well.
@@ -32,16 +41,26 @@ pub(super) async fn run(shared: Arc<Shared>) {
     }
 }
 
-async fn live(shared: &Arc<Shared>, bucket: &Bucket) {
-    let Some(incarnation) = join(shared, bucket).await else { return };
+/// A seal must stay for as long as its log's writer might wake, and only the writer can tell that
+/// it won't. So a node that outlives an incarnation clears up after it.
+async fn erase_once_settled(shared: Arc<Shared>, bucket: Bucket, ended: Incarnation) {
+    until(&shared.view, |view| !view.map.nodes.contains_key(&ended)).await;
+    let _ = persist(&shared.env, || erase_log(&shared.env, &bucket, ended)).await;
+}
+
+/// Returns the incarnation once it has stopped, if this node's map has ever shown it.
+async fn live(shared: &Arc<Shared>, bucket: &Bucket) -> Option<Incarnation> {
+    let incarnation = join(shared, bucket).await?;
     tracing::info!(%incarnation, "joined the cluster");
     let options = shared.config.storage.clone();
     let storage =
         Storage::start(shared.env.clone(), shared.buckets.clone(), bucket.clone(), incarnation, options);
     let _stop = Stop(shared, &storage);
+    let mut was_seen = false;
     let serve = async {
         // Renewals start at once, as the state may be large and slow to come.
         until(&shared.view, |view| view.map.nodes.contains_key(&incarnation)).await;
+        was_seen = true;
         shared.set_holder(Some(shards::Holder::new(incarnation, storage.clone())));
         tokio::select! {
             biased;
@@ -59,6 +78,7 @@ async fn live(shared: &Arc<Shared>, bucket: &Bucket) {
         tracing::warn!(%incarnation, "deposed; dropping every object");
         metrics::counter!("leasehold_node_deposed_total").increment(1);
     }
+    was_seen.then_some(incarnation)
 }
 
 /// Ends an incarnation, also when the member is dropped.

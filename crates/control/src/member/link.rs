@@ -1,4 +1,4 @@
-//! Finds the leader through the bucket, and carries requests to it.
+//! Finds the leader, by its own word or through the bucket, and carries requests to it.
 //!
 //! While renewals are granted the bucket is left alone, so a fleet at rest costs it nothing.
 
@@ -58,6 +58,18 @@ impl Link {
         self.leader.borrow().as_ref().map(|claim| claim.term).unwrap_or_default()
     }
 
+    /// Takes a claim that has won its term, unless a later one is known.
+    pub fn learn(&self, claim: Claim) {
+        self.leader.send_if_modified(|known| {
+            let is_news = known.as_ref().is_none_or(|known| known.term < claim.term);
+            if is_news {
+                tracing::info!(term = claim.term.0, address = %claim.address, "found the leader");
+                *known = Some(claim);
+            }
+            is_news
+        });
+    }
+
     /// Notes an answer that only a leader who can still save its log could give.
     pub fn answered(&self) {
         self.answers.send_replace(());
@@ -91,8 +103,7 @@ impl Link {
             let look = term::newer_than(&self.bucket, self.term());
             // A look may outlast the pause, but one on a dead connection must not stop the next.
             if let Ok(Ok(Some((_, Some(claim))))) = self.env.timeout(LONG_POLL, look).await {
-                tracing::info!(term = claim.term.0, address = %claim.address, "found the leader");
-                self.leader.send_replace(Some(claim));
+                self.learn(claim);
             }
             self.env.sleep(self.env.jitter(pause)).await;
             pause = (pause * 9 / 8).min(SLOWEST_SEARCH);

@@ -102,6 +102,7 @@ struct Shared {
     wish: watch::Sender<Intent>,
     has_left: watch::Sender<bool>,
     unreachable_peers: watch::Sender<Vec<Incarnation>>,
+    has_bad_disk: watch::Sender<bool>,
     before_release: OnceLock<Box<BeforeRelease>>,
 }
 
@@ -128,6 +129,7 @@ impl Member {
             wish: watch::Sender::new(Intent::Serve),
             has_left: watch::Sender::default(),
             unreachable_peers: watch::Sender::default(),
+            has_bad_disk: watch::Sender::default(),
             before_release: OnceLock::new(),
         });
         let searcher = shared.clone();
@@ -147,6 +149,12 @@ impl Member {
         prepare: impl Fn(Vec<ShardId>) -> BoxFuture<'static, Box<dyn Send>> + Send + Sync + 'static,
     ) {
         assert!(self.shared.before_release.set(Box::new(prepare)).is_ok(), "it is set once");
+    }
+
+    /// Says whether the disk is full or hung. While it is, the node's shards go to nodes whose
+    /// disks work, if there are any.
+    pub fn set_bad_disk(&self, is_bad: bool) {
+        update(&self.shared.has_bad_disk, is_bad);
     }
 
     /// Waits until the node has joined, and has the map and the catalog as they were then.
@@ -231,6 +239,10 @@ impl Member {
     pub async fn handle(&self, message: Bytes) -> Bytes {
         let reply = match Request::decode(&message) {
             Ok(Request::Ping) => Reply::Done,
+            Ok(Request::Leads(claim)) => {
+                self.shared.link.learn(claim);
+                Reply::Done
+            }
             Ok(Request::Follow { .. }) => match self.shared.link.relay(message).await {
                 Some(reply) => return reply,
                 None => Reply::NotLeader,

@@ -22,6 +22,8 @@ use crate::{
 
 /// Longer than the usual time between two answers.
 const UNANSWERED: Duration = Duration::from_millis(800);
+/// An answer that is too late to extend the lease still shows that this node can hear.
+const ANSWER_LIMIT: Duration = Duration::from_secs(10);
 /// How many shards a load report names.
 const HOT_SHARDS: usize = 16;
 
@@ -30,6 +32,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage) {
     let Shared { env, link, .. } = shared;
     let (mut leader, mut wish) = (link.leader.subscribe(), shared.wish.subscribe());
     let mut unreachable = shared.unreachable_peers.subscribe();
+    let mut bad_disk = shared.has_bad_disk.subscribe();
     let mut in_flight = FuturesUnordered::new();
     let (mut load_taken, mut last_answer) = (env.now(), env.now());
     let mut surrendered = false;
@@ -42,12 +45,13 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage) {
             applied: *shared.applied.borrow(),
             log_lag_ms: storage.health().failing_for.unwrap_or_default().as_millis() as u64,
             unreachable: unreachable.borrow().clone(),
+            bad_disk: *bad_disk.borrow(),
             load: load_is_due
                 .then(|| take_load(shared, node, storage, sent - std::mem::replace(&mut load_taken, sent))),
         };
         let is_deaf = sent - last_answer > UNANSWERED && !surrendered;
         let request = if is_deaf { Request::Hello } else { Request::Renew(renewal()) };
-        in_flight.push(async move { (sent, link.ask(&request, LEASE).await) });
+        in_flight.push(async move { (sent, link.ask(&request, ANSWER_LIMIT).await) });
         let mut next = pin!(env.sleep(RENEW_EVERY));
         loop {
             let (sent, reply) = tokio::select! {
@@ -60,6 +64,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage) {
                 }
                 _ = wish.changed() => break,
                 _ = unreachable.changed() => break,
+                _ = bad_disk.changed() => break,
             };
             let Ok(reply) = reply else { continue };
             last_answer = env.now();

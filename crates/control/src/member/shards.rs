@@ -97,7 +97,7 @@ pub(super) async fn release_recalled(shared: &Shared, node: Incarnation, storage
         until(&shared.view, |view| !recalled(view).is_empty()).await;
         let view = shared.view.borrow().clone();
         let held = recalled(&view);
-        if view.map.standing(node) != Some(Standing::Unreachable) {
+        if view.map.standing(node) != Some(Standing::Sidelined) {
             shared.env.sleep(WARM_UP).await;
         }
         // Released shards have no owner until the leader hears, so don't start without one.

@@ -36,8 +36,10 @@ pub struct Node {
 pub enum Standing {
     /// The only standing in which a node is given shards.
     Serving,
-    /// Its peers can't reach it. It hands its shards over, and serves again once they can.
-    Unreachable,
+    /// Its peers can't reach it, or its disk is full or hung. It hands its shards over, and serves
+    /// again once that has passed.
+    #[serde(rename = "unreachable")]
+    Sidelined,
     /// It hands its shards over, and then leaves.
     Draining,
     /// Its lease is over for good, and its log is being sealed.

@@ -125,7 +125,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let folders = ["objects", "services", "processes"].map(|name| settings.data.join(name));
     let outcome = tokio::select! {
         () = stop => Ok(()),
-        cause = disk::lost(folders) => Err(cause),
+        cause = disk::watch(folders, |is_bad| member.set_bad_disk(is_bad)) => Err(cause),
     };
     tokio::select! {
         () = drain(&member, &services, &ingress, &clients) => outcome,

@@ -13,7 +13,7 @@ use leasehold_model::Incarnation;
 
 pub use archive::{Archive, Finding, Progress};
 pub use estate::{Assignment, Estate, EstateId, inherit};
-pub use settle::settle;
+pub use settle::{erase_log, settle};
 pub use sweep::{Roots, SweepError, Swept, sweep};
 
 use crate::{format::FileId, packs::Files};

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use leasehold_bucket::{Backoff, Bucket, Buckets};
+use leasehold_bucket::{Backoff, Bucket, BucketError, Buckets};
 use leasehold_model::{Env, Epoch, Incarnation, ShardId};
 
 use super::{Estate, Home};
@@ -45,4 +45,11 @@ pub async fn settle(
     let id = new_file();
     home.files.write_manifest(bucket, &id, holdings.manifest.to_frame()).await;
     Estate::new(&id, &holdings.manifest)
+}
+
+/// Deletes an incarnation's log, seals and all. Only the process that was that incarnation may, once
+/// it has stopped its storage and the settlement is saved.
+pub async fn erase_log(env: &Env, bucket: &Bucket, incarnation: Incarnation) -> Result<(), BucketError> {
+    let files = Files::new(env.clone(), Buckets::new(bucket.clone()));
+    Home::new(&files, bucket, incarnation).log.erase().await
 }

@@ -150,7 +150,7 @@ async fn delete(
     let writers =
         BTreeSet::from_iter(garbage.iter().filter_map(|file| Some(FileId::parse_key(&file.key)?.0)));
     for settled in writers.into_iter().filter(|writer| !live.contains_key(writer)).collect::<Vec<_>>() {
-        Home::new(files, bucket, settled).log.seal().await.discard().await?;
+        Home::new(files, bucket, settled).log.keep_only_seals().await?;
     }
     bucket.delete(garbage.into_iter().map(|file| file.key).collect()).await
 }

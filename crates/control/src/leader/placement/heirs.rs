@@ -33,21 +33,21 @@ impl Fleet<'_> {
         self.bequeath(theirs.map(|run| run.0).collect(), is_warm)
     }
 
-    /// The next batch from each node that is draining, is unreachable, or holds a group outside its
+    /// The next batch from each node that is draining, is sidelined, or holds a group outside its
     /// home region. A shard with no heir is released all the same, if its owner is about to stop.
     pub fn evacuate(&mut self) -> Vec<(Span, Option<Incarnation>)> {
         let mut moves = Vec::new();
         for node in self.map.live_nodes() {
             let tally = &self.tallies[&node.incarnation];
-            let is_unreachable = node.standing == Standing::Unreachable;
-            if tally.is_releasing && !is_unreachable {
+            let is_sidelined = node.standing == Standing::Sidelined;
+            if tally.is_releasing && !is_sidelined {
                 continue;
             }
             let must_go = |group: GroupId| {
                 node.standing != Standing::Serving
                     || (!self.belongs(group, node) && self.fit.iter().any(|other| self.belongs(group, other)))
             };
-            let mut budget = if is_unreachable { f32::INFINITY } else { batch_load(tally) };
+            let mut budget = if is_sidelined { f32::INFINITY } else { batch_load(tally) };
             let mut batch = Vec::new();
             for (group, share) in tally.groups.iter().filter(|(group, _)| must_go(**group)) {
                 if !self.pool(*group).is_empty() {

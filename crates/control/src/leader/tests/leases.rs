@@ -123,3 +123,76 @@ fn a_silent_node_holds_a_deploy_up_for_no_longer_than_its_lease() {
     world.run(0.25);
     assert_eq!(world.leader.applied_everywhere(world.now), version);
 }
+
+#[test]
+fn many_nodes_that_fall_silent_together_are_given_longer() {
+    let mut world = World::with_tenants(30, 1);
+    (0..10).for_each(|node| world.actor(node).is_heard = false);
+    world.run(4.5);
+    assert!(world.actors.values().all(|actor| actor.inheriting.is_empty()));
+    (0..5).for_each(|node| world.actor(node).is_heard = true);
+    world.run(2.4);
+    assert_eq!(world.map().live_nodes().count(), 30);
+    world.run(0.2);
+    assert_eq!(world.map().live_nodes().count(), 25);
+    // Once that is forgotten, one silent node gets the usual time.
+    world.run(10.0);
+    world.actor(20).is_heard = false;
+    world.run(3.3);
+    assert_eq!(world.map().live_nodes().count(), 24);
+}
+
+#[test]
+fn many_logs_that_stall_together_are_given_longer() {
+    let mut world = World::with_tenants(30, 1);
+    (0..10).for_each(|node| world.actor(node).stalled_since = Some(world.now));
+    world.run(6.0);
+    assert_eq!(world.map().live_nodes().count(), 30);
+    world.run(2.0);
+    assert_eq!(world.map().live_nodes().count(), 20);
+}
+
+#[test]
+fn nodes_are_not_expired_the_moment_that_their_bucket_is_back() {
+    let mut world = World::with_tenants(6, 1);
+    world.bucket_is_up = false;
+    (0..2).for_each(|node| world.actor(node).is_heard = false);
+    world.run(30.0);
+    world.bucket_is_up = true;
+    world.run(2.0);
+    (0..2).for_each(|node| world.actor(node).is_heard = true);
+    world.run(10.0);
+    assert_eq!(world.map().live_nodes().count(), 6);
+}
+
+#[test]
+fn a_node_with_a_bad_disk_is_emptied_until_it_is_good() {
+    let mut world = World::with_tenants(2, 1);
+    world.actor(0).has_bad_disk = true;
+    world.run(2.0);
+    assert_eq!(world.owners(GroupId(0)), [World::nth(1)]);
+    world.run(60.0);
+    assert_eq!((world.shards_of(World::nth(0)), world.map().live_nodes().count()), (0, 2));
+    world.actor(0).has_bad_disk = false;
+    world.run(10.0);
+    assert!(world.shards_of(World::nth(0)) > 100);
+}
+
+#[test]
+fn a_node_whose_disk_keeps_it_from_releasing_is_sealed() {
+    let mut world = World::with_tenants(3, 1);
+    (world.actor(0).has_bad_disk, world.actor(0).can_release) = (true, false);
+    world.run(3.0);
+    assert_eq!(world.owners(GroupId(0)), [World::nth(1), World::nth(2)]);
+}
+
+#[test]
+fn when_every_disk_is_bad_nothing_moves_and_a_dead_node_still_has_heirs() {
+    let mut world = World::with_tenants(4, 1);
+    (0..4).for_each(|node| world.actor(node).has_bad_disk = true);
+    world.run(60.0);
+    assert_eq!((world.leader.shards_moved, world.map().serving_nodes().count()), (0, 4));
+    world.actor(0).is_heard = false;
+    world.run(3.3);
+    assert_eq!(world.owners(GroupId(0)), [1, 2, 3].map(World::nth));
+}

@@ -25,6 +25,8 @@ struct Actor {
     is_heard: bool,
     intent: Intent,
     stalled_since: Option<Tick>,
+    has_bad_disk: bool,
+    can_release: bool,
     accuses: Vec<Incarnation>,
     inheriting: Vec<GroupId>,
 }
@@ -86,7 +88,15 @@ impl World {
         let incarnation = node.incarnation;
         assert!(matches!(self.leader.join(self.now, self.leader.term, node), Reply::Done));
         let (accuses, inheriting) = Default::default();
-        let actor = Actor { is_heard: true, intent: Intent::Serve, stalled_since: None, accuses, inheriting };
+        let actor = Actor {
+            is_heard: true,
+            intent: Intent::Serve,
+            stalled_since: None,
+            has_bad_disk: false,
+            can_release: true,
+            accuses,
+            inheriting,
+        };
         self.actors.insert(incarnation, actor);
         incarnation
     }
@@ -160,6 +170,7 @@ impl World {
                 applied: self.leader.state.version,
                 log_lag_ms: actor.stalled_since.map_or(0, |since| (self.now - since).as_millis() as u64),
                 unreachable: actor.accuses.clone(),
+                bad_disk: actor.has_bad_disk,
                 load: loads.remove(&Some(*node)),
             };
             match self.leader.renew(self.now, renewal.clone()) {
@@ -176,7 +187,7 @@ impl World {
         let leaving: Vec<_> = self.map().runs().filter(|(_, holding)| holding.leaving).collect();
         for (span, holding) in leaving {
             let owner = holding.owner.unwrap();
-            if self.actors[&owner].is_heard {
+            if self.actors[&owner].is_heard && self.actors[&owner].can_release {
                 self.leader.released(self.now, owner, &Bequest(vec![(span, holding.epoch, None)]));
             }
         }

@@ -65,18 +65,19 @@ async fn a_local_disk_fills_up() {
     let owned = trial.registers_in(victim.process);
     let ballast = format!("/proc/{}/root{}", victim.pid, disk.join("ballast").display());
     let mut file = fs::File::create(&ballast).unwrap();
-    for _ in 0..80 {
+    trial.note("the disk is full");
+    let moved = trial.second() + 1 + 5;
+    for _ in 0..90 {
         while file.write_all(&[1; 4096]).is_ok() {}
         trial.run_for(0.1).await;
     }
+    assert_eq!(trial.registers_in(victim.process), Default::default());
     drop(file);
     fs::remove_file(ballast).unwrap();
     trial.note("there is room again");
-    let healed = trial.second() + 1 + 5;
-    trial.run_for(9.0).await;
-    let verdict = trial.finish().await;
-    verdict.is_correct().disturbed_only(&owned).is_flawless_from(healed);
-    assert!(verdict.since(0).all().failed_attempts > 0, "the full disk troubled nobody");
+    let is_back = async || (!trial.registers_in(victim.process).is_empty()).then_some(());
+    eventually("the node owns objects again", is_back).await;
+    trial.finish().await.is_correct().answers_within(5).disturbed_only(&owned).is_flawless_from(moved);
 }
 
 #[tokio::test(flavor = "multi_thread")]
