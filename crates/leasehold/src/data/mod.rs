@@ -40,7 +40,19 @@ impl Source {
         bucket.list("probes/").await.with_context(|| format!("cannot read {}", self.bucket))?;
         let saved = leasehold_control::read_saved(&env, &bucket).await?;
         let saved = saved.with_context(|| format!("no cluster has used {}", self.bucket))?;
-        Ok((saved.catalog, Archive::new(env, Buckets::new(bucket), saved.roots)))
+        let archive = Archive::new(env.clone(), Buckets::new(bucket.clone()), saved.roots);
+        let latest = move || {
+            let (env, bucket) = (env.clone(), bucket.clone());
+            async move {
+                let saved =
+                    leasehold_control::read_saved(&env, &bucket).await.map_err(|error| error.to_string());
+                let saved = saved.and_then(|saved| saved.ok_or("the cluster's state is gone".into()));
+                saved
+                    .map(|saved| saved.roots)
+                    .map_err(|cause| leasehold_storage::Fault::Damaged(cause.into()))
+            }
+        };
+        Ok((saved.catalog, archive.following(latest)))
     }
 }
 

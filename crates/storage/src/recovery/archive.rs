@@ -10,9 +10,10 @@ use std::{
     sync::Arc,
 };
 
-use futures::{StreamExt, stream};
-use leasehold_bucket::Buckets;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use leasehold_bucket::{BucketUrl, Buckets};
 use leasehold_model::{Env, Incarnation, ObjectKey, ShardId};
+use parking_lot::Mutex;
 
 use super::{
     Assignment, EstateId, Home, Roots,
@@ -77,7 +78,12 @@ enum Origin {
 pub struct Archive {
     files: Files,
     roots: Roots,
+    /// The log bucket of every owner that any roots have named.
+    homes: Mutex<BTreeMap<Incarnation, BucketUrl>>,
+    latest: Option<Box<LatestRoots>>,
 }
+
+type LatestRoots = dyn Fn() -> BoxFuture<'static, Result<Roots, Fault>> + Send + Sync;
 
 /// Takes the portions one at a time, so that only one node's index is in memory.
 struct Portions<'a> {
@@ -89,6 +95,33 @@ struct Portions<'a> {
 }
 
 impl Portions<'_> {
+    fn queue(&mut self, owner: Option<Incarnation>, assignment: Assignment) {
+        match owner {
+            Some(owner) => self.owners.entry(owner).or_default().push(assignment),
+            None => self.fall_back(assignment),
+        }
+    }
+
+    /// Queues again those of `shards` that have left `owner`, and returns the others. Its log no
+    /// longer names them, or is gone, which must not be taken for their never having been adopted.
+    async fn still_with(
+        &mut self,
+        owner: Incarnation,
+        shards: Vec<Assignment>,
+    ) -> Result<Vec<Assignment>, Fault> {
+        let Some(latest) = &self.archive.latest else { return Ok(shards) };
+        let roots = latest().await?;
+        self.archive.homes.lock().extend(roots.incarnations);
+        let mut staying = BTreeMap::from_iter(shards.into_iter().map(|held| (held.shard, held)));
+        for (now, assignment) in roots.shards {
+            if staying.get(&assignment.shard).is_some_and(|held| now != Some(owner) || *held != assignment) {
+                staying.remove(&assignment.shard);
+                self.queue(now, assignment);
+            }
+        }
+        Ok(staying.into_values().collect())
+    }
+
     fn fall_back(&mut self, Assignment { shard, epoch, source }: Assignment) {
         match source {
             Some(source) => drop(self.estates.entry(source).or_default().insert(shard, epoch)),
@@ -110,8 +143,11 @@ impl Portions<'_> {
             }
             Origin::Owner(owner, shards) => {
                 let home = self.archive.home(owner)?;
-                let assigned = shards.iter().map(|shard| (shard.shard, shard.epoch)).collect();
+                let mut assigned = Epochs::from_iter(shards.iter().map(|shard| (shard.shard, shard.epoch)));
                 let mut holdings = home.replay(home.current_end().await, &assigned).await?;
+                let shards = self.still_with(owner, shards).await?;
+                shards.iter().for_each(|shard| _ = assigned.remove(&shard.shard));
+                holdings.remove(&assigned);
                 let unadopted = shards.into_iter().filter(|shard| !holdings.holds(shard.shard, shard.epoch));
                 unadopted.for_each(|shard| self.fall_back(shard));
                 let faults;
@@ -162,22 +198,28 @@ impl Portion {
 
 impl Archive {
     pub fn new(env: Env, buckets: Buckets, roots: Roots) -> Self {
-        Self { files: Files::new(env, buckets), roots }
+        let homes = Mutex::new(roots.incarnations.iter().cloned().collect());
+        Self { files: Files::new(env, buckets), roots, homes, latest: None }
+    }
+
+    /// For a cluster that may be running: `latest` reads the roots again, to follow shards that move.
+    #[must_use]
+    pub fn following<F>(self, latest: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<Roots, Fault>> + Send + 'static,
+    {
+        Self { latest: Some(Box::new(move || latest().boxed())), ..self }
     }
 
     fn home(&self, owner: Incarnation) -> Result<Home, Fault> {
-        let url = self.roots.incarnations.iter().find(|(live, _)| *live == owner).map(|(_, url)| url);
-        Ok(Home::new(&self.files, &self.files.buckets.named(url)?, owner))
+        Ok(Home::new(&self.files, &self.files.buckets.named(self.homes.lock().get(&owner))?, owner))
     }
 
     fn portions(&self, wanted: impl Fn(ShardId) -> bool) -> Portions<'_> {
         let mut portions =
             Portions { archive: self, owners: BTreeMap::new(), estates: BTreeMap::new(), empty: 0 };
         for (owner, assignment) in self.roots.shards.iter().filter(|(_, a)| wanted(a.shard)).cloned() {
-            match owner {
-                Some(owner) => portions.owners.entry(owner).or_default().push(assignment),
-                None => portions.fall_back(assignment),
-            }
+            portions.queue(owner, assignment);
         }
         portions
     }

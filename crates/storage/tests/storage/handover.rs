@@ -118,3 +118,19 @@ async fn failover_costs_far_less_than_a_request_an_object() {
     println!("{requests} requests in {round_trips} round trips");
     assert!(requests < 600 && round_trips < 30.0, "{requests} requests in {round_trips} round trips");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_follows_shards_that_have_moved_since_it_was_opened() {
+    let world = World::new();
+    let (first, second) = (world.owner_of(1), world.join());
+    first.write(place(0, 1), b"saved").await;
+    let archive = world.archive();
+    world.hand_over(&first, &second, &shards(0..1)).await;
+    world.bury(&first).await;
+    first.storage.stop();
+    leasehold_storage::erase_log(&world.env, world.buckets.control(), first.id).await.unwrap();
+    let roots = world.roots();
+    let archive = archive.following(move || std::future::ready(Ok(roots.clone())));
+    let progress = archive.verify(|finding| panic!("{finding}"), drop).await.unwrap();
+    assert_eq!(progress.objects, 1);
+}
