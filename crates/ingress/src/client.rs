@@ -10,12 +10,13 @@ use http::{
     uri::{Authority, Scheme},
 };
 use ipnet::IpNet;
-use leasehold_runtime::CfBlob;
 
-use crate::{Connection, refusal::Refusal};
+use crate::{Connection, Locator, cf, location::is_location_header, refusal::Refusal};
 
 pub(crate) const RAY: HeaderName = HeaderName::from_static("cf-ray");
 const CONNECTING_IP: HeaderName = HeaderName::from_static("cf-connecting-ip");
+const COUNTRY: HeaderName = HeaderName::from_static("cf-ipcountry");
+const VISITOR: HeaderName = HeaderName::from_static("cf-visitor");
 const REAL_IP: HeaderName = HeaderName::from_static("x-real-ip");
 const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
 const FORWARDED_PROTO: HeaderName = HeaderName::from_static("x-forwarded-proto");
@@ -25,17 +26,18 @@ fn is_ours(name: &HeaderName) -> bool {
     let name = name.as_str();
     ["leasehold-", "x-leasehold-", "cf-connecting-", "cf-ip"].iter().any(|prefix| name.starts_with(prefix))
         || matches!(name, "cf-worker" | "cf-visitor" | "cf-pseudo-ipv4" | "true-client-ip")
+        || is_location_header(name)
 }
 
 pub(crate) struct Doorkeeper {
     trusted_proxies: Vec<IpNet>,
-    /// As JSON text.
+    locator: Locator,
     region: String,
 }
 
 impl Doorkeeper {
-    pub fn new(trusted_proxies: Vec<IpNet>, region: &str) -> Self {
-        Self { trusted_proxies, region: serde_json::Value::from(region).to_string() }
+    pub fn new(trusted_proxies: Vec<IpNet>, locator: Locator, region: &str) -> Self {
+        Self { trusted_proxies, locator, region: region.into() }
     }
 
     /// Gives the request an absolute URL, the platform's headers and its `cf` object.
@@ -48,17 +50,20 @@ impl Doorkeeper {
         let client = self.client_address(connection.peer, request.headers());
         let proxied = self.trusts(connection.peer);
         let told = request.headers().get(FORWARDED_PROTO).filter(|_| proxied);
-        let scheme =
-            if told.map_or(connection.tls, |proto| proto == "https") { Scheme::HTTPS } else { Scheme::HTTP };
-        let host = absolutize(request, scheme.clone()).ok_or(Refusal::BadTarget)?;
-
-        let protocol = match request.version() {
-            Version::HTTP_2 => "HTTP/2",
-            Version::HTTP_10 => "HTTP/1.0",
-            _ => "HTTP/1.1",
+        let is_secure = told.map_or(connection.tls.is_some(), |proto| proto == "https");
+        let (scheme, proto, visitor) = if is_secure {
+            (Scheme::HTTPS, "https", r#"{"scheme":"https"}"#)
+        } else {
+            (Scheme::HTTP, "http", r#"{"scheme":"http"}"#)
         };
-        let cf = format!(r#"{{"colo":{},"httpProtocol":"{protocol}","country":"XX","asn":0}}"#, self.region);
-        request.extensions_mut().insert(CfBlob(cf));
+        let host = absolutize(request, scheme).ok_or(Refusal::BadTarget)?;
+
+        let location = self.locator.locate(client, proxied.then_some(request.headers()));
+        let country = HeaderValue::from_str(location.country()).map_err(|_| Refusal::BadTarget)?;
+        let (asn, as_organization) = self.locator.network(client);
+        let known = cf::Client { colo: &self.region, asn, as_organization, location };
+        let cf = cf::describe(&known, connection.tls, request);
+        request.extensions_mut().insert(cf);
         *request.version_mut() = Version::HTTP_11;
 
         let headers = request.headers_mut();
@@ -75,10 +80,9 @@ impl Doorkeeper {
         headers.insert(RAY, ray);
         headers.insert(REAL_IP, address.clone());
         headers.insert(CONNECTING_IP, address);
-        headers.insert(
-            FORWARDED_PROTO,
-            HeaderValue::from_static(if scheme == Scheme::HTTPS { "https" } else { "http" }),
-        );
+        headers.insert(COUNTRY, country);
+        headers.insert(VISITOR, HeaderValue::from_static(visitor));
+        headers.insert(FORWARDED_PROTO, HeaderValue::from_static(proto));
         Ok(())
     }
 
@@ -136,8 +140,8 @@ mod tests {
             request = request.header(*name, *value);
         }
         let mut request = request.body(Body::empty()).unwrap();
-        let doorkeeper = Doorkeeper::new(vec!["10.0.0.0/8".parse().unwrap()], "east");
-        let connection = Connection { peer: peer.parse().unwrap(), tls: false };
+        let doorkeeper = Doorkeeper::new(vec!["10.0.0.0/8".parse().unwrap()], Locator::default(), "east");
+        let connection = Connection { peer: peer.parse().unwrap(), tls: None };
         doorkeeper.introduce(connection, HeaderValue::from_static("ray"), &mut request).unwrap();
         request
     }
@@ -167,6 +171,13 @@ mod tests {
         let request = introduced("10.0.0.1", &chain);
         assert_eq!(request.headers()["cf-connecting-ip"], "192.0.2.7");
         assert_eq!(request.uri().scheme_str(), Some("https"));
+    }
+
+    #[test]
+    fn a_proxy_that_may_pass_a_clients_own_location_on_is_not_believed() {
+        let request = introduced("10.0.0.1", &[("cf-ipcountry", "DE"), ("cf-timezone", "Europe/Berlin")]);
+        assert_eq!(request.headers()["cf-ipcountry"], "XX");
+        assert!(!request.headers().contains_key("cf-timezone"));
     }
 
     #[test]

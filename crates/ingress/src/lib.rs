@@ -3,11 +3,14 @@
 
 mod admission;
 mod certificates;
+mod cf;
 mod client;
+mod encoding;
 mod forward;
 mod homes;
 mod limits;
 mod listener;
+mod location;
 mod refusal;
 mod resolve;
 
@@ -23,12 +26,14 @@ use leasehold_peer::Peers;
 use leasehold_runtime::Runtimes;
 use leasehold_services::KvWrites;
 pub use listener::{Connection, Listeners};
+pub use location::{DatabaseError, Locator, SiteField};
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
 use crate::{
     admission::Admission,
     client::{Doorkeeper, RAY},
+    encoding::Accepted,
     forward::Forwarder,
     homes::Homes,
     refusal::Refusal,
@@ -45,6 +50,7 @@ pub struct Parts {
     pub base_domain: String,
     /// Clients whose `X-Forwarded-For` and `X-Forwarded-Proto` are believed.
     pub trusted_proxies: Vec<IpNet>,
+    pub locator: Locator,
 }
 
 pub struct Ingress {
@@ -64,7 +70,7 @@ pub struct Ingress {
 impl Ingress {
     pub fn new(parts: Parts) -> Arc<Self> {
         Arc::new(Self {
-            doorkeeper: Doorkeeper::new(parts.trusted_proxies, &parts.member.config().region),
+            doorkeeper: Doorkeeper::new(parts.trusted_proxies, parts.locator, &parts.member.config().region),
             admission: Admission::start(parts.runtimes.clone()),
             member: parts.member,
             runtimes: parts.runtimes,
@@ -87,6 +93,7 @@ impl Ingress {
         let id = format!("{:016x}", rand::random::<u64>());
         let ray = HeaderValue::try_from(&id).expect("hexadecimal is plain text");
         let (mut tenant, protocol) = (None, request.version());
+        let accepted = Accepted::by(request.headers());
         let answer = async {
             let overrun = limits::enforce(&mut request)?;
             self.doorkeeper.introduce(connection, ray.clone(), &mut request)?;
@@ -98,6 +105,7 @@ impl Ingress {
         let answer = answer.instrument(tracing::info_span!("request", id)).await;
         let refusal = answer.as_ref().err().copied();
         let mut response = answer.unwrap_or_else(IntoResponse::into_response);
+        accepted.apply(&mut response);
         response.headers_mut().insert(RAY, ray);
         if protocol == Version::HTTP_2 && refusal.is_none() {
             limits::drop_if_unread(&mut response);

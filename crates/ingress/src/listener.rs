@@ -34,7 +34,8 @@ const MAX_HEADER_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub struct Connection {
     pub peer: IpAddr,
-    pub tls: bool,
+    /// What the handshake agreed on, if there was one.
+    pub tls: Option<rustls::CipherSuite>,
 }
 
 /// All of a node's client-facing listeners.
@@ -82,7 +83,7 @@ impl Listeners {
         tokio::spawn(self.closing.clone().run_until_cancelled_owned(async move {
             while let Ok(place) = this.room.clone().acquire_owned().await {
                 let (stream, from) = leasehold_peer::accept(&listener).await;
-                let connection = Connection { peer: from.ip().to_canonical(), tls: tls.is_some() };
+                let connection = Connection { peer: from.ip().to_canonical(), tls: None };
                 let serve = this.clone().accepted(stream, connection, tls.clone(), handle.clone());
                 this.tasks.spawn(async move {
                     if let Err(error) = serve.await {
@@ -114,13 +115,14 @@ impl Listeners {
     {
         rustix::net::sockopt::set_tcp_user_timeout(&stream, STALLED_READER_TIMEOUT.as_millis() as u32)?;
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
-        let handle = move |request| handle(connection, request);
         match tls {
             Some(tls) => {
                 let stream = tokio::time::timeout(FIRST_REQUEST_TIMEOUT, tls.accept(stream)).await??;
-                Box::pin(self.converse(stream, handle)).await
+                let tls = stream.get_ref().1.negotiated_cipher_suite().map(|agreed| agreed.suite());
+                let connection = Connection { tls, ..connection };
+                Box::pin(self.converse(stream, move |request| handle(connection, request))).await
             }
-            None => self.converse(stream, handle).await,
+            None => self.converse(stream, move |request| handle(connection, request)).await,
         }
     }
 

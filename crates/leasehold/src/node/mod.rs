@@ -15,7 +15,7 @@ use leasehold_bucket::probe;
 use leasehold_calls::Calls;
 use leasehold_console::Console;
 use leasehold_control::{Member, NodeConfig};
-use leasehold_ingress::{Ingress, Listeners};
+use leasehold_ingress::{Ingress, Listeners, Locator};
 use leasehold_objects::Objects;
 use leasehold_peer::control_router;
 use leasehold_services::Services;
@@ -35,6 +35,7 @@ const JOIN_PATIENCE: Duration = Duration::from_secs(10);
 pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let metrics = record_metrics()?;
     let ports = Ports::bind(&settings)?;
+    let locator = Locator::new(settings.proxy_location, &settings.geoip_database, &settings.site)?;
     let _lock = lock_folder(&settings.data)?;
     let (process, peer_listener) = settings.process.start().await?;
     let addresses = ports.addresses(peer_listener.local_addr()?)?;
@@ -68,6 +69,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         kv_writes: services.kv_writes(),
         base_domain: settings.base_domain.clone(),
         trusted_proxies: settings.trusted_proxy.clone(),
+        locator,
     });
     let imports = crate::data::Imports { member: member.clone(), peers: peers.clone() };
     let scraped = metrics.clone();

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use leasehold_bucket::BucketUrl;
-use leasehold_ingress::IpNet;
+use leasehold_ingress::{IpNet, SiteField};
 use leasehold_model::Jurisdiction;
 
 use crate::process;
@@ -46,6 +46,15 @@ pub struct Arguments {
     /// A proxy whose X-Forwarded-For and X-Forwarded-Proto are believed; may be repeated
     #[arg(long, env = "LEASEHOLD_TRUSTED_PROXY", value_name = "CIDR", value_delimiter = ',')]
     pub trusted_proxy: Vec<IpNet>,
+    /// Trusted proxies set CF-IPCountry and the other location headers, and drop a client's own
+    #[arg(long, env = "LEASEHOLD_PROXY_LOCATION")]
+    pub proxy_location: bool,
+    /// A City, Country or ASN database in MaxMind's format, to locate clients; may be repeated
+    #[arg(long, env = "LEASEHOLD_GEOIP_DATABASE", value_name = "FILE", value_delimiter = ',')]
+    pub geoip_database: Vec<PathBuf>,
+    /// The location of clients that nothing else locates, such as country=DE; may be repeated
+    #[arg(long, env = "LEASEHOLD_SITE", value_name = "FIELD=VALUE", value_delimiter = ';')]
+    pub site: Vec<SiteField>,
     /// Let functions reach this private or loopback network; may be repeated
     #[arg(long, env = "LEASEHOLD_ALLOW_OUTBOUND", value_name = "CIDR", value_delimiter = ',')]
     pub allow_outbound: Vec<IpNet>,

@@ -35,9 +35,16 @@ async fn a_client_cannot_forge_who_it_is() {
     let cluster = Cluster::start(1).await;
     let app = cluster.deploy(Script::new("echo", ECHO)).await;
     let mut request = app.request(Method::GET, "/a?b=%20");
-    for name in
-        ["cf-connecting-ip", "x-real-ip", "x-forwarded-for", "cf-ray", "leasehold-envelope", "leasehold-cf"]
-    {
+    for name in [
+        "cf-connecting-ip",
+        "x-real-ip",
+        "x-forwarded-for",
+        "cf-ray",
+        "leasehold-envelope",
+        "leasehold-cf",
+        "cf-iplatitude",
+        "cf-region",
+    ] {
         request = request.header(name, "192.0.2.1");
     }
     let reply = Reply::to(request.header("x-forwarded-proto", "https")).await.ok();
@@ -47,6 +54,8 @@ async fn a_client_cannot_forge_who_it_is() {
     assert_eq!(seen["headers"]["cf-connecting-ip"], "127.0.0.1");
     assert_eq!(seen["headers"]["cf-ray"], reply.header("cf-ray").unwrap());
     assert_eq!(seen["cf"]["httpProtocol"], "HTTP/1.1");
+    assert_eq!((&seen["cf"]["latitude"], &seen["cf"]["tlsVersion"]), (&"0.00000".into(), &"".into()));
+    assert_eq!(seen["cf"]["tlsClientAuth"]["certPresented"], "0");
 }
 
 #[tokio::test]
@@ -140,6 +149,11 @@ async fn certificates_are_chosen_by_name_and_reloaded_live() {
     let seen: serde_json::Value = response.json().await.unwrap();
     assert_eq!((&seen["url"], &seen["bytes"]), (&url.as_str().into(), &4.into()));
     assert_eq!(seen["headers"]["cookie"], "a=1; b=2");
+    assert_eq!(
+        (&seen["cf"]["httpProtocol"], &seen["cf"]["tlsVersion"]),
+        (&"HTTP/2".into(), &"TLSv1.3".into())
+    );
+    assert!(seen["cf"]["tlsCipher"].as_str().unwrap().starts_with("AEAD-"), "{seen}");
     let unrouted = other.get(format!("https://other.example:{}/", address.port())).send().await.unwrap();
     assert_eq!(unrouted.status(), 404);
 

@@ -8,6 +8,7 @@ mod differential;
 mod faults;
 mod ingress;
 mod isolation;
+mod location;
 mod monitoring;
 mod objects;
 mod services;

@@ -3,6 +3,7 @@
 import { connect } from "cloudflare:sockets";
 import { Buffer } from "node:buffer";
 import zlib from "node:zlib";
+import { differs } from "../runner.js";
 
 /** Sends `head` and `body` as they are, and returns the first bytes that come back, or all of them. */
 async function exchange(front, head, body = "", { all = true } = {}) {
@@ -35,12 +36,15 @@ function parsed(text) {
 const ask = (head, body) => async ({ front }) => parsed(await exchange(front, head, body));
 const get = (path, ...headers) => ask([`GET ${path} HTTP/1.1`, ...headers]);
 
+/** The coding that the answer names, and its body once that is undone. */
 const decoded = (path, accepted) => async (addresses) => {
-  const { headers, body } = await get(path, `Accept-Encoding: ${accepted}`)(addresses);
+  const { headers, body } = await get(path, ...(accepted ? [`Accept-Encoding: ${accepted}`] : []))(addresses);
   const encoding = headers.find((line) => line.startsWith("content-encoding"))?.split(" ")[1];
   const decode = { gzip: zlib.gunzipSync, br: zlib.brotliDecompressSync }[encoding] ?? ((bytes) => bytes);
-  return [encoding, decode(Buffer.from(body, "latin1")).toString()];
+  const bytes = decode(Buffer.from(body, "latin1"));
+  return [encoding, bytes[0] === 0x1f ? "(gzip)" : bytes.toString("latin1")];
 };
+const plain = (path, accepted) => differs([undefined, "seat ".repeat(100)], decoded(path, accepted));
 
 export default {
   visitorTarget: get("/echo/a%2Fb//c/%E2%9C%93;x?q=a+b&q=%20|[]"),
@@ -62,7 +66,15 @@ export default {
   answerException: get("/throw"),
   answerGzip: decoded("/encoded/gzip", "gzip"),
   answerBrotli: decoded("/encoded/br", "gzip, br"),
-  answerGzipUnasked: decoded("/encoded/gzip", "identity"),
+  answerGzipUnasked: plain("/encoded/gzip", "identity"),
+  answerGzipToASilentClient: plain("/encodedByHand"),
+  answerBrotliUnasked: plain("/encoded/br", "gzip, br;q=0"),
+  answerDeflateUnasked: plain("/compressed/deflate", "br"),
+  answerEncodedTwice: decoded("/compressed/gzip", "gzip"),
+  answerEncodedAndEmpty: differs([undefined, ""], async (addresses) => {
+    const { headers, body } = await ask(["HEAD /encoded/gzip HTTP/1.1"])(addresses);
+    return [headers.find((line) => line.startsWith("content-encoding")), body];
+  }),
   answerEncodedByHand: decoded("/encodedByHand", "gzip"),
   async answerUpgrade({ front }) {
     const head = ["GET /socket HTTP/1.1", "Upgrade: websocket", "Connection: Upgrade", "Sec-WebSocket-Version: 13"];

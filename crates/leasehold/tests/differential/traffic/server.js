@@ -18,6 +18,9 @@ const routes = {
   manyHeaders: () => new Response("", { headers: Array.from({ length: 300 }, (_, n) => [`x-${n}`, "v".repeat(100)]) }),
   encoded: (_, encoding) => new Response(TEXT, { headers: { "content-encoding": encoding } }),
   encodedByHand: () => new Response(gzipSync(TEXT), { headers: { "content-encoding": "gzip" }, encodeBody: "manual" }),
+  // As hono's `compress()` does it.
+  compressed: (_, encoding) =>
+    new Response(new Blob([TEXT]).stream().pipeThrough(new CompressionStream(encoding)), { headers: { "content-encoding": encoding } }),
   redirect: () => new Response(null, { status: 307, headers: { location: "/echo?moved" } }),
   stream: (_, end) =>
     new Response(

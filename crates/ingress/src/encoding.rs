@@ -1,0 +1,142 @@
+//! A client gets no content coding that it didn't ask for.
+//!
+//! workerd encodes a body as its `Content-Encoding` says, whoever it is for, and code that passes
+//! an origin's answer on keeps that header. On Cloudflare the edge then decodes it where need be.
+
+use std::io;
+
+use async_compression::{
+    tokio::bufread::{BrotliDecoder, GzipDecoder, ZlibDecoder, ZstdDecoder},
+    zstd::DParameter,
+};
+use axum::body::{Body, HttpBody};
+use futures::TryStreamExt;
+use http::{
+    HeaderMap, HeaderValue, Response, StatusCode,
+    header::{ACCEPT_ENCODING, ACCEPT_RANGES, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LENGTH, ETAG, VARY},
+};
+use tokio::io::AsyncRead;
+use tokio_util::io::{ReaderStream, StreamReader};
+
+const CHUNK_BYTES: usize = 32 << 10;
+/// 8 MiB, the most that HTTP allows. It bounds what one body can make the node allocate.
+const ZSTD_WINDOW_LOG: u32 = 23;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Coding {
+    Gzip,
+    Brotli,
+    Deflate,
+    Zstd,
+}
+
+impl Coding {
+    const NAMES: [(&str, Self); 4] =
+        [("gzip", Self::Gzip), ("br", Self::Brotli), ("deflate", Self::Deflate), ("zstd", Self::Zstd)];
+
+    fn named(name: &str) -> Option<Self> {
+        Self::NAMES.iter().find(|(known, _)| known.eq_ignore_ascii_case(name.trim())).map(|(_, it)| *it)
+    }
+
+    fn decode(self, body: Body) -> Body {
+        let encoded = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
+        match self {
+            Self::Gzip => {
+                let mut decoder = GzipDecoder::new(encoded);
+                decoder.multiple_members(true);
+                streamed(decoder)
+            }
+            Self::Brotli => streamed(BrotliDecoder::new(encoded)),
+            Self::Deflate => streamed(ZlibDecoder::new(encoded)),
+            Self::Zstd => {
+                let mut decoder =
+                    ZstdDecoder::with_params(encoded, &[DParameter::window_log_max(ZSTD_WINDOW_LOG)]);
+                decoder.multiple_members(true);
+                streamed(decoder)
+            }
+        }
+    }
+}
+
+fn streamed(reader: impl AsyncRead + Send + 'static) -> Body {
+    Body::from_stream(ReaderStream::with_capacity(reader, CHUNK_BYTES))
+}
+
+/// A request's `Accept-Encoding`. As on Cloudflare, a client that sends none gets no coding.
+pub(crate) struct Accepted(Vec<HeaderValue>);
+
+impl Accepted {
+    pub fn by(request: &HeaderMap) -> Self {
+        Self(request.get_all(ACCEPT_ENCODING).iter().cloned().collect())
+    }
+
+    fn includes(&self, coding: Coding) -> bool {
+        let mut by_wildcard = false;
+        for item in items(&self.0) {
+            let (name, weight) = item.split_once(';').unwrap_or((item, ""));
+            let weight = weight.split_once('=').and_then(|(_, weight)| weight.trim().parse::<f32>().ok());
+            if Coding::named(name) == Some(coding) {
+                return weight != Some(0.0);
+            }
+            by_wildcard |= name.trim() == "*" && weight != Some(0.0);
+        }
+        by_wildcard
+    }
+
+    pub fn apply(&self, response: &mut Response<Body>) {
+        let mut codings = items(response.headers().get_all(CONTENT_ENCODING));
+        let (Some(coding), None) = (codings.next().and_then(Coding::named), codings.next()) else { return };
+        drop(codings);
+        let has = |name, item: &str| {
+            items(response.headers().get_all(name)).any(|it| it.eq_ignore_ascii_case(item))
+        };
+        // A range of encoded bytes can't be decoded.
+        if response.status() == StatusCode::PARTIAL_CONTENT
+            || has(CACHE_CONTROL, "no-transform")
+            || self.includes(coding)
+        {
+            return;
+        }
+        if !has(VARY, "accept-encoding") {
+            response.headers_mut().append(VARY, HeaderValue::from_static("Accept-Encoding"));
+        }
+        let headers = response.headers_mut();
+        for name in [CONTENT_ENCODING, CONTENT_LENGTH, ACCEPT_RANGES] {
+            headers.remove(name);
+        }
+        if let Some(strong) = headers.get_mut(ETAG).filter(|tag| tag.as_bytes().starts_with(b"\"")) {
+            *strong = HeaderValue::from_bytes(&[b"W/", strong.as_bytes()].concat()).expect("it was valid");
+        }
+        if !response.body().is_end_stream() {
+            *response.body_mut() = coding.decode(std::mem::take(response.body_mut()));
+        }
+    }
+}
+
+fn items<'a>(lines: impl IntoIterator<Item = &'a HeaderValue>) -> impl Iterator<Item = &'a str> {
+    lines.into_iter().flat_map(|line| line.to_str().unwrap_or_default().split(',')).map(str::trim)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn weights_and_wildcards_count() {
+        for (header, gzip) in [
+            ("br,GZIP", true),
+            ("gzip;q=0.001", true),
+            ("*", true),
+            ("", false),
+            ("br, identity", false),
+            ("*, gzip; q=0.0", false),
+            ("*;q=0", false),
+        ] {
+            assert_eq!(
+                Accepted(vec![HeaderValue::from_static(header)]).includes(Coding::Gzip),
+                gzip,
+                "{header}"
+            );
+        }
+    }
+}
