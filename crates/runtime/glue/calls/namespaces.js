@@ -200,6 +200,18 @@ export function digitsWithin(namespace, id) {
 }
 
 /**
+ * The id with these digits in which workerd itself knows the name. One in a jurisdiction has none.
+ * @param {string} namespace
+ * @param {string} hex
+ * @param {string} name
+ * @returns {DurableObjectId | undefined}
+ */
+export function namedId(namespace, hex, name) {
+  const id = native.idFromName(byId.get(namespace)?.native, name);
+  return native.hex(id) === hex ? id : undefined;
+}
+
+/**
  * Sends a request to the instance of an object in this very process.
  * @param {string} namespace
  * @param {string} hex

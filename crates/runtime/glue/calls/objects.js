@@ -4,7 +4,7 @@
 // construct others, for a stale alarm timer or a closing socket, and those are inert.
 
 import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, sealed, uncurry } from "leasehold:primordials";
-import { digitsWithin, fetchLocally, label, secrets } from "leasehold:namespaces";
+import { digitsWithin, fetchLocally, label, namedId, secrets } from "leasehold:namespaces";
 import { tagObjects } from "leasehold:stubs";
 
 /**
@@ -57,9 +57,29 @@ export function host(namespace, className, exported) {
       if (name === undefined && !hasBegun) void ctx.blockConcurrencyWhile(() => new Promise(() => {}));
       if (name === undefined) return obeying(ctx, inert());
       label(ctx.id, hex, name ?? undefined);
+      if (name !== null) nameFacets(ctx, namespace, hex, name);
       return obeying(ctx, construct(userClass, args));
     },
   });
+}
+
+/**
+ * A facet inherits its parent's id as workerd knows it, which is without a name. So it is started
+ * with an equal id that has one.
+ * @param {DurableObjectState} ctx
+ * @param {string} namespace
+ * @param {string} hex
+ * @param {string} name
+ */
+function nameFacets({ id, facets }, namespace, hex, name) {
+  if (!facets) return;
+  const native = facets.get;
+  /** @param {FacetStartupOptions} options */
+  const named = (options) =>
+    options?.class && (options.id ?? id) === id ? { class: options.class, id: namedId(namespace, hex, name) } : options;
+  /** @type {(facet: string, start: () => FacetStartupOptions | Promise<FacetStartupOptions>) => unknown} */
+  const get = (facet, start) => apply(native, facets, [facet, typeof start === "function" ? async () => named(await start()) : start]);
+  defineProperty(facets, "get", { value: get, writable: true, configurable: true });
 }
 
 function inert() {

@@ -94,6 +94,8 @@ export default {
     const facet = (name) => ctx.facets.get(name, () => ({ class: ctx.exports.Facet }));
     return [await facet("a").bump(), await facet("a").bump(), await facet("b").bump(), ctx.storage.kv.get("count")];
   }),
-  facetName: differs(undefined, remote(({ ctx }) => ctx.facets.get("a", () => ({ class: ctx.exports.Facet })).whoami())),
+  facetName: remote(({ ctx }) => ctx.facets.get("a", () => ({ class: ctx.exports.Facet })).whoami()),
+  facetWithItsParentsId: remote(({ ctx }) => ctx.facets.get("a", async () => ({ class: ctx.exports.Facet, id: ctx.id })).whoami()),
+  facetWithNoClass: remote(({ ctx }) => outcome(() => ctx.facets.get("a", () => ({})).whoami())),
   facetOfAClassWithANamespace: remote(({ ctx }) => ctx.facets.get("a", () => ({ class: ctx.exports.Unbound })).echo(1)),
 };
