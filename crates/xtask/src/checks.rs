@@ -40,10 +40,27 @@ pub fn lint() -> Result<()> {
     for project in find(Path::new("."), &["tsconfig.json", "jsconfig.json"])? {
         linters.push(node_tool("tsc", ["--project", &project.to_string_lossy()])?);
     }
+    let script = inline_script("examples/tickets/src/page.html")?;
+    let script = script.to_string_lossy();
+    linters.push(node_tool("oxlint", ["--deny-warnings", "--no-ignore", &script])?);
+    let mut types = node_tool("tsc", ["--ignoreConfig", "--noEmit", "--checkJs", "--strict", &script])?;
+    types.args(["--target", "esnext", "--module", "preserve", "--moduleDetection", "force"]);
+    linters.push(types);
     let failures: Vec<_> =
         linters.iter_mut().filter_map(|linter| run(linter).err()).map(|e| e.to_string()).collect();
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
+}
+
+/// Copies a page's script to a file, each line at the number that it had.
+fn inline_script(page: &str) -> Result<PathBuf> {
+    let text = fs::read_to_string(page)?;
+    let (before, rest) = text.split_once(r#"<script type="module">"#).context("the page has no script")?;
+    let (script, _) = rest.split_once("</script>").context("the script has no end")?;
+    let copy = env::current_exe()?
+        .with_file_name(Path::new(page).with_added_extension("js").file_name().context("a page")?);
+    fs::write(&copy, "\n".repeat(before.matches('\n').count()) + script)?;
+    Ok(copy)
 }
 
 /// Runs `npm ci` beside each lock file that has changed since it was last run there.
