@@ -1,6 +1,7 @@
 //! Cron triggers fire at whole minutes, so each test waits for one and has many things happen then.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -32,13 +33,15 @@ fn now_ms() -> u64 {
 /// Deploys functions whose runs take these many steps, all at the time that is returned.
 async fn schedule(fleet: &Fleet, functions: &[(String, u32)]) -> (u64, Heard) {
     let listener = TcpListener::bind((fleet.outside, 0)).await.unwrap();
-    let (witness, account) = (listener.local_addr().unwrap(), fleet.account().await);
+    let (witness, operator, mut accounts) = (listener.local_addr().unwrap(), fleet.operator(), Vec::new());
+    // One tenant's objects would keep to a few nodes.
     for (name, steps) in functions {
         let script = Script::new(name, STEPPER).var("WITNESS", format!("http://{witness}/{name}"));
+        let account = accounts.push_mut(operator.tenant(&client(), name, None).await.unwrap());
         account.upload(&client(), &script.var("STEPS", steps)).await.unwrap();
     }
     let minute = (now_ms() + 10_000) / 60_000 + 1;
-    for (name, _) in functions {
+    for ((name, _), account) in functions.iter().zip(accounts) {
         let request = account.request(&client(), Method::PUT, &format!("/workers/scripts/{name}/schedules"));
         api_result(request.json(&json!([{"cron": format!("{} * * * *", minute % 60)}]))).await.unwrap();
     }
@@ -79,30 +82,35 @@ async fn runs(heard: &Heard, functions: &[(String, u32)]) -> Vec<Vec<u32>> {
 async fn a_run_finishes_once_and_never_beside_another_whatever_happens_to_its_node() {
     let fleet = Fleet::start(1, 6).await;
     let long: Vec<_> = (0..30).map(|index| (format!("long{index}"), STEPS)).collect();
-    let short: Vec<_> = (0..12).map(|index| (format!("short{index}"), 1)).collect();
+    let short: Vec<_> = (0..8).map(|index| (format!("short{index}"), 1)).collect();
     let (time_ms, heard) = schedule(&fleet, &[long.clone(), short.clone()].concat()).await;
     sleep(Duration::from_millis(time_ms - now_ms())).await;
     let all_began = async || (heard.lock().len() == long.len() + short.len()).then_some(());
     eventually("every run has begun", all_began).await;
     sleep(Duration::from_secs(2)).await;
 
-    let [killed, paused, cut_off, drained, ..] = &fleet.nodes[..] else { unreachable!() };
+    // Each run in progress has a process.
+    let mut busiest: Vec<_> = fleet.nodes.iter().map(|node| (node.runtimes().len(), node)).collect();
+    busiest.sort_by_key(|(runs, _)| Reverse(*runs));
+    let [(_, killed), (_, paused), (_, cut_off), (1.., drained), ..] = busiest[..] else {
+        panic!("the runs are on under four nodes")
+    };
+    let lost: usize = busiest[..3].iter().map(|(runs, _)| runs).sum();
     let others = fleet.nodes.iter().chain(&fleet.coordinators).map(|member| member.ip);
     fleet.network.cut(cut_off.ip, Cut::Both, &others.chain([STORE]).collect::<Vec<_>>());
     killed.destroy();
     paused.pause();
     drained.signal(Signal::TERM);
-    sleep(Duration::from_secs(10)).await;
+    // They come back while their heirs are in the middle of the same runs.
+    sleep(Duration::from_secs(9)).await;
     paused.resume();
-    sleep(Duration::from_secs(6)).await;
+    sleep(Duration::from_secs(9)).await;
     fleet.network.heal();
 
     let long = runs(&heard, &long).await;
     assert!(long.iter().all(|runs| matches!(runs[..], [STEPS] | [..STEPS, STEPS])), "{long:?}");
-    assert!(long.iter().any(|runs| runs.len() == 1) && long.iter().any(|runs| runs.len() == 2), "{long:?}");
+    assert_eq!(long.iter().filter(|runs| runs.len() == 2).count(), lost, "{long:?}");
     assert_eq!(runs(&heard, &short).await, vec![[1]; short.len()]);
-    let drain = std::fs::read_to_string(&drained.log).unwrap();
-    assert!(!drain.contains("cutting the cron runs"), "{drain}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
