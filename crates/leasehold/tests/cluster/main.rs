@@ -4,6 +4,7 @@ mod apps;
 mod bad_input;
 mod calls;
 mod data;
+mod deploys;
 mod differential;
 mod faults;
 mod ingress;
