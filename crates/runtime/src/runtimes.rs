@@ -103,6 +103,13 @@ impl Runtimes {
         self.pool.lease(tenant, (version, Role::Requests { traced })).await
     }
 
+    /// Waits until the time that `waitUntil` is allowed has passed, for the requests answered so far.
+    pub async fn finish_afterwork(&self) {
+        while self.pool.may_have_afterwork() {
+            tokio::time::sleep(crate::watchdog::TICK).await;
+        }
+    }
+
     /// Whether a request would find a process running.
     pub fn is_warm(&self, version: VersionId) -> bool {
         self.pool.is_warm(version)

@@ -87,7 +87,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         env,
         member: member.clone(),
         bucket: buckets.control().clone(),
-        runtimes,
+        runtimes: runtimes.clone(),
         services: services.clone(),
         assets,
         peers,
@@ -129,8 +129,14 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         () = stop => Ok(()),
         cause = disk::watch(folders, |is_bad| member.set_bad_disk(is_bad)) => Err(cause),
     };
+    let leave = async {
+        drain(&member, &services, &ingress, &clients).await;
+        if !settings.dev {
+            _ = tokio::time::timeout(LAST_REQUESTS_PATIENCE, runtimes.finish_afterwork()).await;
+        }
+    };
     tokio::select! {
-        () = drain(&member, &services, &ingress, &clients) => outcome,
+        () = leave => outcome,
         () = stop_signal()? => outcome,
     }
 }

@@ -1,4 +1,4 @@
-//! A deploy is all or nothing, wherever the node that handles it dies.
+//! A deploy is all or nothing, wherever the node that handles it dies, and it cuts no work short.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -6,10 +6,10 @@ use std::{
 };
 
 use leasehold_testbed::{
-    Account, Fleet, Member, Script, Treatment, api_result, client, eventually, reqwest::Method,
+    Account, Fleet, Member, Script, Signal, Treatment, api_result, client, eventually, reqwest::Method,
 };
 use serde_json::{Value, json};
-use tokio::{sync::watch, time::sleep};
+use tokio::{net::TcpListener, sync::watch, time::sleep};
 
 const CODE: &str = r#"
     import { DurableObject } from "cloudflare:workers";
@@ -143,5 +143,24 @@ async fn a_node_dies_at_each_step_of_a_deploy_with_a_migration() {
         fleet.deploy(release(&fleet.account().await, number).await).await;
         assert_eq!(serving(&fleet, &mut count).await, number);
         fleet.replenish(1, 3).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn background_work_outlasts_a_deploy_and_a_drain() {
+    let fleet = Fleet::start(1, 1).await;
+    let witness = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let code = "export default { fetch(_, env, ctx) {
+        ctx.waitUntil(scheduler.wait(8000).then(() => fetch(env.WITNESS)));
+        return new Response();
+    } }";
+    let script =
+        Script::new("later", code).var("WITNESS", format!("http://{}/", witness.local_addr().unwrap()));
+    fleet.deploy(script).await.get("/").await.ok();
+    fleet.deploy(Script::new("later", "export default { fetch: () => new Response() }")).await;
+    fleet.nodes[0].signal(Signal::TERM);
+    tokio::select! {
+        () = fleet.nodes[0].ended() => panic!("the node left first"),
+        heard = witness.accept() => drop(heard.unwrap()),
     }
 }

@@ -91,14 +91,28 @@ impl Member {
         (self.life().in_flight.load(Relaxed) == 0 && idle >= self.afterwork).then_some(idle)
     }
 
+    /// Whether it may still be doing what it was asked to do after a response.
+    pub fn may_have_afterwork(&self) -> bool {
+        self.life().is_alive() && self.last_ended.lock().elapsed() < self.afterwork
+    }
+
     fn serves(&self) -> bool {
         self.life().is_alive() && !self.life().retired.load(Relaxed)
     }
 }
 
-/// workerd doesn't say when background work ends. But code that never names `waitUntil` has none.
+/// workerd doesn't say when background work ends. But to start any, code must name `waitUntil`: in
+/// so many letters, or as an obfuscator does, with escapes or by calling a method that it computes.
 fn may_wait_until(version: &Version) -> bool {
-    let names_it = |code: &[u8]| memmem::find(code, b"waitUntil").is_some();
+    const CALLS: [&str; 5] = ["](", "]?.(", "].call(", "].apply(", "].bind("];
+    const ESCAPES: [&str; 6] = [r"\u005", r"\u006", r"\u007", r"\x5", r"\x6", r"\x7"];
+    let names_it = |code: &[u8]| {
+        ["waitUntil"]
+            .iter()
+            .chain(&CALLS)
+            .chain(&ESCAPES)
+            .any(|sign| memmem::find(code, sign.as_bytes()).is_some())
+    };
     match &version.code {
         Code::Modules(modules) => modules.iter().any(|module| names_it(&module.content)),
         Code::ServiceWorker(script) => names_it(script.as_bytes()),

@@ -83,6 +83,10 @@ impl Pool {
         self.groups.read().get(&key).is_some_and(|group| group.lock().is_warm())
     }
 
+    pub fn may_have_afterwork(&self) -> bool {
+        self.groups().iter().any(|(_, group)| group.lock().members.iter().any(|it| it.may_have_afterwork()))
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.ledger.lock().used_bytes()
     }

@@ -129,6 +129,11 @@ async fn idle_functions_make_way_but_working_ones_stay() {
     let afterwork = bench.script(
         "export default { fetch(_, __, ctx) { ctx.waitUntil(scheduler.wait(25000)); return new Response() } }",
     );
+    let obfuscated = bench.script(
+        "export default { fetch(_, __, c) { c[atob('d2FpdFVudGls')](scheduler.wait(25000)); return new Response() } }",
+    );
+    let obfuscated = bench.deploy(obfuscated).await;
+    text(bench.try_get(obfuscated, "/").await.unwrap()).await;
     let (streaming, afterwork) = (bench.deploy(streaming).await, bench.deploy(afterwork).await);
     let _body = bench.try_get(streaming, "/").await.unwrap();
     text(bench.try_get(afterwork, "/").await.unwrap()).await;
@@ -140,7 +145,9 @@ async fn idle_functions_make_way_but_working_ones_stay() {
         versions.push(version);
     }
     let warm = |version| bench.runtimes.is_warm(version);
-    assert!(warm(streaming) && warm(afterwork) && warm(versions[19]) && !warm(versions[0]));
+    assert!(
+        warm(streaming) && warm(afterwork) && warm(obfuscated) && warm(versions[19]) && !warm(versions[0])
+    );
     assert!(!bench.runtimes.has_room());
     let pressure = bench.runtimes.memory_pressure();
     assert!((1.5..3.0).contains(&pressure), "22 processes of about 9 MB want {pressure} of the budget");
