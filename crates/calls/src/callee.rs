@@ -37,9 +37,9 @@ pub async fn serve(node: Arc<Node>, stream: impl AsyncRead + AsyncWrite) {
 async fn answer(node: Arc<Node>, trunk: Arc<Trunk>, line: Line, epoch: Epoch, call: ObjectCall) {
     let started = async {
         let call = call;
-        let mut first = line.receive().await.map_err(Miss::Failed)?;
+        let first = line.receive().await.map_err(Miss::Failed)?;
         node.member.hosting(call.shard, epoch).await?;
-        start(&node, &call, &mut first.frames).await
+        start(&node, &call, &first.frames).await
     };
     match started.await {
         Ok(attended) => {
@@ -60,7 +60,7 @@ pub struct Attended {
 }
 
 /// Starts a call on an object of this node. On an error, it has not run.
-pub async fn start(node: &Node, call: &ObjectCall, frames: &mut [u8]) -> Result<Attended, Miss<Failure>> {
+pub async fn start(node: &Arc<Node>, call: &ObjectCall, frames: &[u8]) -> Result<Attended, Miss<Failure>> {
     let key = call.key();
     let caller = if call.nested { Caller::Object } else { Caller::Outside };
     let visit =
@@ -73,9 +73,14 @@ pub async fn start(node: &Node, call: &ObjectCall, frames: &mut [u8]) -> Result<
                 Refusal::Unavailable(_) => Failure::new(Severity::Retryable, refusal.to_string()),
             })
         })?;
+    let switch = node.switches.to(node, visit.process().id(), visit.process().version());
+    let mut frames = tokio::select! {
+        biased;
+        frames = switch.import(frames) => frames.map_err(Miss::Failed)?,
+        () = visit.cut() => return Err(Miss::NotHere { epoch: node.member.epoch(call.shard) }),
+    };
     let recipient = Recipient::Object { class: visit.class(), id: key.id };
-    let object =
-        node.switches.to(visit.process()).dial(recipient, call.cf.as_deref(), frames, Some(visit.gate()));
+    let object = switch.dial(recipient, call.cf.as_deref(), &mut frames, Some(visit.gate()));
     Ok(Attended { object: object.map_err(Miss::Failed)?, visit })
 }
 

@@ -8,7 +8,7 @@ use std::{io, sync::Arc};
 
 use bytes::BytesMut;
 use leasehold_control::{Miss, Owner, RouteError};
-use leasehold_model::{Address as PeerAddress, Epoch, ObjectKey, ShardId, version::Binding};
+use leasehold_model::{Address as PeerAddress, Epoch, ObjectKey, ShardId};
 use leasehold_runtime::Origin;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -19,6 +19,8 @@ use crate::{
     Node,
     address::Address,
     callee::{self, Attended},
+    desk::Desk,
+    destination::Destination,
     failure::Failure,
     line::{Line, Verdict},
     order::Turn,
@@ -29,29 +31,32 @@ use crate::{
 
 pub async fn serve(node: Arc<Node>, origin: Origin, mut stream: UnixStream) {
     let Ok(unread) = skip_tunnel_request(&mut stream).await else { return };
+    let desk = Desk { node: node.clone(), process: origin.process, version: origin.version.clone() };
     let (gate, origin) = (origin.gate.clone(), Arc::new(origin));
     let order = node.orders.of(origin.process);
     let arrive = |line: Line, Arrival { address, cf, is_fetch }| {
-        let (node, origin) = (node.clone(), origin.clone());
-        match address {
-            Ok(Address::Object { stub, key, name }) => {
-                let turn = order.lock().join(stub);
-                tokio::spawn(async move {
-                    let failure = call_object(&node, &origin, &line, turn, key, name, cf).await;
-                    line.fail(failure);
-                });
+        let Address { place, target } = match address {
+            Ok(address) => address,
+            Err(failure) => return line.fail(failure),
+        };
+        let (node, origin, turn) = (node.clone(), origin.clone(), order.join(place));
+        match node.notary.check(&origin.version, target) {
+            Ok(Destination::Object { key, name }) => drop(tokio::spawn(async move {
+                let failure = call_object(&node, &origin, &line, turn, key, name, cf).await;
+                line.fail(failure);
+            })),
+            Ok(Destination::Service(service)) => drop(tokio::spawn(async move {
+                let (Ok(failure) | Err(failure)) =
+                    service::call(&node, &origin, &line, turn, service, cf, is_fetch).await;
+                line.fail(failure);
+            })),
+            Err(failure) => {
+                turn.pass();
+                line.fail(failure);
             }
-            Ok(Address::Service { binding }) => {
-                tokio::spawn(async move {
-                    let (Ok(failure) | Err(failure)) =
-                        service::call(&node, &origin, &line, &binding, cf, is_fetch).await;
-                    line.fail(failure);
-                });
-            }
-            Err(failure) => line.fail(failure),
         }
     };
-    Arc::new(Switch::default()).serve_caller(stream, unread, gate, arrive).await;
+    Switch::for_caller(desk).serve_caller(stream, unread, gate, arrive).await;
 }
 
 /// An `external` service asks for a tunnel before it speaks Cap'n Proto. A debug port doesn't.
@@ -75,7 +80,7 @@ enum Callee {
 
 /// Relays a call until it ends, and says what to tell whatever is still waiting on it.
 async fn call_object(
-    node: &Node,
+    node: &Arc<Node>,
     origin: &Origin,
     line: &Line,
     mut turn: Turn,
@@ -83,10 +88,16 @@ async fn call_object(
     name: Option<String>,
     cf: Option<String>,
 ) -> Failure {
+    let first = match line.receive().await {
+        Ok(first) => first,
+        Err(failure) => {
+            turn.pass();
+            return failure;
+        }
+    };
     let started = async {
-        let call = ObjectCall::new(shard_of(node, origin, key)?, key, name, cf, origin.gate.is_some());
-        let first = line.receive().await?;
         turn.wait().await?;
+        let call = ObjectCall::new(shard_of(node, origin, key)?, key, name, cf, origin.gate.is_some());
         Ok((call.shard, start(node, &call, &first.frames).await?))
     };
     let (shard, callee) = match started.await {
@@ -97,7 +108,7 @@ async fn call_object(
             return failure;
         }
     };
-    drop(turn);
+    drop((turn, first));
     match callee {
         Callee::Local(attended) => attended.relay(line).await,
         Callee::Remote(owner, epoch) => tokio::select! {
@@ -108,23 +119,18 @@ async fn call_object(
     }
 }
 
-/// The object's shard, if this function may call it. The tenant is known by the socket.
+/// The object's shard, if it is the caller's tenant's. That is known by the socket.
 fn shard_of(node: &Node, origin: &Origin, key: ObjectKey) -> Result<ShardId, Failure> {
-    let (catalog, version) = (node.member.catalog(), &origin.version);
-    let is_bound = version.classes.values().any(|class| class.namespace == key.namespace)
-        || version
-            .bindings
-            .values()
-            .any(|it| matches!(it, Binding::DurableObject(id) if *id == key.namespace));
-    let namespace = catalog.namespace(key.namespace).filter(|it| is_bound && it.tenant == origin.tenant);
+    let catalog = node.member.catalog();
+    let namespace = catalog.namespace(key.namespace).filter(|it| it.tenant == origin.tenant);
     let tenant = namespace.and_then(|namespace| catalog.tenant(namespace.tenant));
     tenant.map(|tenant| key.shard(tenant.group)).ok_or(Failure::GONE)
 }
 
-async fn start(node: &Node, call: &ObjectCall, frames: &[u8]) -> Result<Callee, Failure> {
+async fn start(node: &Arc<Node>, call: &ObjectCall, frames: &[u8]) -> Result<Callee, Failure> {
     let attempt = move |owner| async move {
         match owner {
-            Owner::Local(_) => callee::start(node, call, &mut frames.to_vec()).await.map(Callee::Local),
+            Owner::Local(_) => callee::start(node, call, frames).await.map(Callee::Local),
             Owner::Remote { address, epoch } => start_remotely(node, &address, epoch, call, frames).await,
         }
     };

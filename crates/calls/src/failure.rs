@@ -29,11 +29,13 @@ impl Failure {
     pub const RESET: Self = Self::retryable("Durable Object reset because it moved or its code was updated.");
     pub const UNAVAILABLE: Self = Self::retryable("Durable Object is unavailable for now.");
     pub const OVERLOADED: Self = Self::overloaded("Durable Object is overloaded. Too many requests queued.");
-    pub const GONE: Self = Self {
-        severity: Severity::Failed,
-        message: Cow::Borrowed("This Durable Object class has been deleted, or is not bound to this Worker."),
-    };
+    pub const GONE: Self =
+        Self::permanent("This Durable Object class has been deleted, or is not bound to this Worker.");
     pub const BACKLOG: Self = Self::overloaded("Too many calls or too much data are queued.");
+
+    pub const fn permanent(message: &'static str) -> Self {
+        Self { severity: Severity::Failed, message: Cow::Borrowed(message) }
+    }
 
     const fn retryable(message: &'static str) -> Self {
         Self { severity: Severity::Retryable, message: Cow::Borrowed(message) }

@@ -12,6 +12,8 @@
 mod address;
 mod callee;
 mod caller;
+mod desk;
+mod destination;
 mod failure;
 mod line;
 mod links;
@@ -35,6 +37,7 @@ use tokio::{
 };
 
 use crate::{
+    destination::Notary,
     links::{Switches, Trunks},
     order::Orders,
     service::Unanswered,
@@ -49,6 +52,7 @@ struct Node {
     objects: Objects,
     runtimes: Runtimes,
     assets: Assets,
+    notary: Notary,
     orders: Orders,
     switches: Switches,
     trunks: Trunks,
@@ -63,6 +67,7 @@ impl Calls {
             objects,
             runtimes,
             assets,
+            notary: Notary::default(),
             orders: Orders::default(),
             unanswered: Unanswered::default(),
             switches,

@@ -20,7 +20,7 @@ use leasehold_runtime::Gate;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{failure::Failure, outbox::Outbox};
+use crate::{desk::Desk, failure::Failure, outbox::Outbox};
 
 /// What the lines of one connection may have waiting. Past it, a line that is already behind
 /// fails as overloaded.
@@ -36,6 +36,8 @@ pub trait Carrier: Send + Sync {
     fn send(&self, line: LineId, frames: &mut [u8]);
     /// Ends a line. Whatever is still unanswered on it gets `failure`.
     fn close(&self, line: LineId, failure: &Failure);
+    /// Present if the connection leads to a process.
+    fn desk(&self) -> Option<&Desk>;
     fn outbox(&self) -> &Outbox;
 }
 
@@ -72,6 +74,13 @@ pub struct Batch {
 impl Batch {
     fn empty(backlog: Backlog) -> Self {
         Self { frames: BytesMut::new(), progress: Progress::Running, backlog }
+    }
+
+    fn replace(&mut self, frames: Option<BytesMut>) {
+        if let Some(frames) = frames {
+            self.backlog.0.fetch_add(frames.len(), Relaxed);
+            self.backlog.0.fetch_sub(std::mem::replace(&mut self.frames, frames).len(), Relaxed);
+        }
     }
 }
 
@@ -183,9 +192,33 @@ impl Line {
 
     /// The next frames, once they may leave their node.
     pub async fn receive(&self) -> Result<Batch, Failure> {
+        let mut batch = self.receive_as_sent().await?;
+        self.export(&mut batch).await?;
+        Ok(batch)
+    }
+
+    /// As [`Self::receive`], but with the process's own tokens for any stubs.
+    pub async fn receive_as_sent(&self) -> Result<Batch, Failure> {
         let batch = self.inbox.next().await?;
         self.pass().await?;
         Ok(batch)
+    }
+
+    async fn export(&self, batch: &mut Batch) -> Result<(), Failure> {
+        if let Some(desk) = self.carrier.desk() {
+            batch.replace(desk.export(&batch.frames).await?);
+        }
+        Ok(())
+    }
+
+    async fn hand_over(&self, batch: &mut Batch, to: &Self) -> Result<(), Failure> {
+        self.export(batch).await?;
+        if let Some(desk) = to.carrier.desk() {
+            batch.replace(desk.import(&batch.frames).await?);
+        }
+        to.carrier.outbox().room().await;
+        to.carrier.send(to.id, &mut batch.frames);
+        Ok(())
     }
 
     fn pass(&self) -> impl Future<Output = Result<(), Failure>> + Unpin + use<> {
@@ -213,8 +246,9 @@ impl Line {
                     let (Some((mut batch, _)), Some(Ok(()))) = (held.pop_front(), passed) else {
                         return Failure::RESET;
                     };
-                    to.carrier.outbox().room().await;
-                    to.carrier.send(to.id, &mut batch.frames);
+                    if let Err(failure) = self.hand_over(&mut batch, to).await {
+                        return failure;
+                    }
                     sent(batch.progress);
                 }
                 next = self.inbox.next(), if is_open => match next {

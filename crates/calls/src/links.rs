@@ -8,36 +8,32 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use leasehold_model::Address;
+use leasehold_model::{Address, version::Version};
 use leasehold_peer::Peers;
-use leasehold_runtime::{Process, ProcessId};
+use leasehold_runtime::ProcessId;
 use parking_lot::Mutex;
 
-use crate::{switch::Switch, trunk::Trunk};
+use crate::{Node, desk::Desk, switch::Switch, trunk::Trunk};
 
 #[derive(Default)]
-pub struct Switches(Arc<Mutex<HashMap<ProcessId, Arc<Switch>>>>);
+pub struct Switches(Mutex<HashMap<ProcessId, Arc<Switch>>>);
 
 impl Switches {
     /// The switch can be dialled at once. Its lines fail if the process turns out to be gone.
-    pub fn to(&self, process: &Process) -> Arc<Switch> {
+    pub fn to(&self, node: &Arc<Node>, process: ProcessId, version: &Arc<Version>) -> Arc<Switch> {
         let connect = || {
-            let (switch, switches, process) = (Switch::for_callee(), self.0.clone(), process.clone());
-            let serving = switch.clone();
+            let switch = Switch::for_callee(Desk { node: node.clone(), process, version: version.clone() });
+            let (node, serving) = (node.clone(), switch.clone());
             tokio::spawn(async move {
-                let (id, events, stream) =
-                    (process.id(), process.events(), process.connect_debug_port().await);
-                // A process lives for as long as anyone holds it.
-                drop(process);
-                match stream {
-                    Ok(stream) => serving.serve_callee(stream, events).await,
+                match node.runtimes.connect_debug_port(process).await {
+                    Ok((stream, events)) => serving.serve_callee(stream, events).await,
                     Err(_) => serving.disconnect(),
                 }
-                switches.lock().remove(&id);
+                node.switches.0.lock().remove(&process);
             });
             switch
         };
-        self.0.lock().entry(process.id()).or_insert_with(connect).clone()
+        self.0.lock().entry(process).or_insert_with(connect).clone()
     }
 }
 

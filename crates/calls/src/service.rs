@@ -1,6 +1,4 @@
 //! Calls on service bindings. They run on the caller's node, in a process of the stateless pool.
-//!
-//! The target and its props come from the caller's version, so a function can choose neither.
 
 use std::sync::Arc;
 
@@ -8,18 +6,16 @@ use axum::response::IntoResponse;
 use foldhash::HashMap;
 use http::StatusCode;
 use leasehold_assets::Routed;
-use leasehold_model::{
-    TenantId,
-    catalog::Tenant,
-    version::{Binding, Version},
-};
+use leasehold_model::{TenantId, catalog::Tenant, version::Version};
 use leasehold_runtime::{Origin, Request, Response, RunError, config::channel_service};
 use parking_lot::Mutex;
 
 use crate::{
     Node,
+    destination::Service,
     failure::{Failure, Severity},
     line::{Line, Progress},
+    order::Turn,
     wire::workerd::Recipient,
 };
 
@@ -50,35 +46,34 @@ impl Drop for Counted<'_> {
 
 /// Relays a call until it ends. Either way it gives what to tell whatever still waits on it.
 pub async fn call(
-    node: &Node,
+    node: &Arc<Node>,
     origin: &Origin,
     line: &Line,
-    binding: &str,
+    mut turn: Turn,
+    Service { function, entrypoint, props, binding }: Service,
     cf: Option<String>,
     is_fetch: bool,
 ) -> Result<Failure, Failure> {
-    let found = origin.version.bindings.iter().enumerate().find(|(_, (name, _))| *name == binding);
-    let Some((position, (_, Binding::Service { function, entrypoint, props }))) = found else {
-        return Err(Failure::failed("This Worker has no such service binding."));
-    };
-    let mut first = line.receive().await?;
-    let (tenant, target) = target(node, origin, function).await?;
+    let first = line.receive().await;
+    turn.wait().await?;
+    let (first, (tenant, target)) = (first?, target(node, origin, &function).await?);
     let mut counted = Some(node.unanswered.count(&tenant)?);
 
-    // Assets are served by the node, which speaks HTTP only as HTTP. A process of the caller's own
+    // Assets are served by the node, which speaks HTTP only as HTTP. A process that has the binding
     // turns the call into that, and sends it to `fetch_with_assets`.
-    let channel = channel_service(&position.to_string());
-    let (version, recipient) = if is_fetch && entrypoint.is_none() && target.assets.is_some() {
-        (origin.version.id, Recipient::Service(&channel))
-    } else {
-        (target.id, Recipient::Entrypoint { name: entrypoint.as_deref(), props: props.as_deref() })
+    let through_assets = binding.filter(|_| is_fetch && entrypoint.is_none() && target.assets.is_some());
+    let channel = through_assets.map(|(version, position)| (version, channel_service(&position.to_string())));
+    let (version, recipient) = match &channel {
+        Some((version, channel)) => (*version, Recipient::Service(channel)),
+        None => (target.id, Recipient::Entrypoint { name: entrypoint.as_deref(), props: props.as_ref() }),
     };
     let lease = node.runtimes.lease(&tenant, version).await.map_err(|error| {
         let severity = if let RunError::Script(_) = error { Severity::Failed } else { Severity::Retryable };
         Failure::new(severity, error.to_string())
     })?;
-    let callee = node.switches.to(lease.process()).dial(recipient, cf.as_deref(), &mut first.frames, None)?;
-    drop(first);
+    let switch = node.switches.to(node, lease.process().id(), lease.process().version());
+    let callee = switch.dial(recipient, cf.as_deref(), &mut switch.import(&first.frames).await?, None)?;
+    drop((turn, first));
     Ok(line.join(&callee, |progress| drop(counted.take_if(|_| progress > Progress::Running))).await)
 }
 

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use crate::{
+    desk::Desk,
     failure::Failure,
     line::{Backlog, Carrier, Inbox, Line, LineId, Progress, Verdict},
     outbox::Outbox,
@@ -236,6 +237,10 @@ impl Carrier for Trunk {
         if self.end(line, failure.clone()).is_some() {
             self.write(&Record::Close(line, Some(failure.clone()).filter(|it| *it != Failure::LOST)), &[]);
         }
+    }
+
+    fn desk(&self) -> Option<&Desk> {
+        None
     }
 
     fn outbox(&self) -> &Outbox {

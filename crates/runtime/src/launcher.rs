@@ -73,6 +73,10 @@ impl Launcher {
         self.lives.lock().len()
     }
 
+    pub fn life(&self, id: ProcessId) -> Option<Arc<Life>> {
+        self.lives.lock().get(&id).cloned()
+    }
+
     pub fn lives(&self) -> Vec<Arc<Life>> {
         self.lives.lock().values().filter(|life| life.is_alive()).cloned().collect()
     }

@@ -89,6 +89,7 @@ pub(crate) struct Life {
     pub child: Child,
     /// Set once the code has loaded.
     pub socket: OnceLock<Arc<Listening>>,
+    pub debug_port: OnceLock<Listening>,
     /// The first cause wins, so a process that we kill isn't reported as a crash.
     pub exit: OnceLock<Exit>,
     pub exited: CancellationToken,
@@ -148,6 +149,7 @@ impl Life {
             version,
             child,
             socket: OnceLock::new(),
+            debug_port: OnceLock::new(),
             exit: OnceLock::new(),
             exited,
             turns: 0.into(),

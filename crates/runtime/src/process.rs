@@ -11,11 +11,11 @@ use std::{
 use axum::body::Body;
 use bytes::Bytes;
 use hyper::body::Incoming;
+use leasehold_model::version::Version;
 use serde::de::DeserializeOwned;
-use tokio::net::UnixStream;
 
 use crate::{
-    EventCount, Exit, Gate, ProcessId, Request, RunError,
+    Exit, Gate, ProcessId, Request, RunError,
     config::{DEBUG_SOCKET, HTTP_SOCKET},
     connections::{Connection, Connections, Listening, ReadFirst},
     life::Life,
@@ -43,7 +43,6 @@ pub struct Process(Arc<Running>);
 struct Running {
     life: KillOnDrop,
     connections: Connections,
-    debug_port: Listening,
 }
 
 pub(crate) struct KillOnDrop(pub Arc<Life>);
@@ -58,7 +57,8 @@ impl Process {
     pub(crate) fn new(life: KillOnDrop, folder: &File) -> io::Result<Self> {
         let socket = Arc::new(Listening::open(folder, HTTP_SOCKET)?);
         let connections = Connections::new(life.0.socket.get_or_init(|| socket).clone());
-        Ok(Self(Arc::new(Running { life, connections, debug_port: Listening::open(folder, DEBUG_SOCKET)? })))
+        let _ = life.0.debug_port.set(Listening::open(folder, DEBUG_SOCKET)?);
+        Ok(Self(Arc::new(Running { life, connections })))
     }
 
     pub fn id(&self) -> ProcessId {
@@ -69,14 +69,8 @@ impl Process {
         self.life().child.pid()
     }
 
-    /// The stream is not gated, and gives full access to the process.
-    pub async fn connect_debug_port(&self) -> io::Result<UnixStream> {
-        self.0.debug_port.connect().await
-    }
-
-    /// Whoever writes to the debug port counts that here, or busy objects are taken for loops.
-    pub fn events(&self) -> EventCount {
-        self.life().events.clone()
+    pub fn version(&self) -> &Arc<Version> {
+        &self.life().version
     }
 
     /// Tells the watchdog how many objects share the process's CPU time, and how often one's alarm

@@ -12,11 +12,12 @@ use leasehold_model::{
     version::{Code, Version},
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::UnixStream;
 
 use crate::{
-    Backend, ClusterHosts, Lease, ObjectHost, Options, Process, Request, Response, RunError, Tail, Versions,
-    config::Role, egress::Network, launcher::Launcher, pool::Pool, relay::relay, sandbox::Sandbox,
-    supervisor::supervise,
+    Backend, ClusterHosts, EventCount, Lease, ObjectHost, Options, Process, ProcessId, Request, Response,
+    RunError, Tail, Versions, config::Role, egress::Network, launcher::Launcher, pool::Pool, relay::relay,
+    sandbox::Sandbox, supervisor::supervise,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -108,6 +109,13 @@ impl Runtimes {
         while self.pool.may_have_afterwork() {
             tokio::time::sleep(crate::watchdog::TICK).await;
         }
+    }
+
+    /// The stream is not gated, and gives full access to the process. Writes to it must be counted,
+    /// or busy objects are taken for loops.
+    pub async fn connect_debug_port(&self, process: ProcessId) -> io::Result<(UnixStream, EventCount)> {
+        let life = self.pool.launcher.life(process).ok_or(io::ErrorKind::NotFound)?;
+        Ok((life.debug_port.get().ok_or(io::ErrorKind::NotFound)?.connect().await?, life.events.clone()))
     }
 
     /// Whether a request would find a process running.

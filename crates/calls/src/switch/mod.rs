@@ -22,6 +22,7 @@ pub use reception::{Arrival, Reception};
 use table::Table;
 
 use crate::{
+    desk::Desk,
     failure::Failure,
     line::{Carrier, Line, LineId},
     outbox::Outbox,
@@ -30,18 +31,28 @@ use crate::{
 
 const READ_BYTES: usize = 32 << 10;
 
-#[derive(Default)]
 pub struct Switch {
     table: Mutex<Table>,
     outbox: Outbox,
+    desk: Desk,
 }
 
 impl Switch {
+    /// A switch for a connection that a process made for its stubs.
+    pub fn for_caller(desk: Desk) -> Arc<Self> {
+        Arc::new(Self { table: Mutex::default(), outbox: Outbox::default(), desk })
+    }
+
     /// A switch for a process's debug port.
-    pub fn for_callee() -> Arc<Self> {
-        let switch = Self::default();
+    pub fn for_callee(desk: Desk) -> Arc<Self> {
+        let switch = Self::for_caller(desk);
         switch.outbox.append(|out| build::bootstrap(out, table::DEBUG_PORT));
-        Arc::new(switch)
+        switch
+    }
+
+    /// A caller's first frames, as [`Self::dial`] must be given them.
+    pub async fn import(&self, frames: &[u8]) -> Result<BytesMut, Failure> {
+        Ok(self.desk.import(frames).await?.unwrap_or_else(|| frames.into()))
     }
 
     /// Starts an event in the process and queues the caller's first frames for it. Events start
@@ -170,6 +181,10 @@ impl Carrier for Switch {
 
     fn close(&self, line: LineId, failure: &Failure) {
         self.edit(|table, out| table.close(line, failure, out));
+    }
+
+    fn desk(&self) -> Option<&Desk> {
+        Some(&self.desk)
     }
 
     fn outbox(&self) -> &Outbox {

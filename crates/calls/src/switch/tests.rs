@@ -17,8 +17,7 @@ use crate::{
     },
 };
 
-/// Where the flags and `sendResultsTo` lie in a call that the builder wrote.
-const FLAGS_AT: usize = 48;
+/// Where `sendResultsTo` lies in a call that the builder wrote.
 const RESULTS_TO_AT: usize = 38;
 /// Where the kind of outcome lies in a `Return` that the builder wrote.
 const OUTCOME_AT: usize = 38;
@@ -26,10 +25,9 @@ const OUTCOME_AT: usize = 38;
 /// A call that expects a `Return`, and may export a capability.
 fn call(question: u32, on: Pipelined, method: (u64, u16), export: Option<u32>) -> BytesMut {
     let mut out = BytesMut::new();
-    let (mut builder, [_, caps]) = build::call(&mut out, question, on, method);
+    let (mut builder, [_, caps]) = build::question(&mut out, question, on, method);
     export.into_iter().for_each(|export| builder.export(caps, export));
     drop(builder);
-    out[FLAGS_AT] = 0;
     out
 }
 

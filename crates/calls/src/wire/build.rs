@@ -35,9 +35,7 @@ impl<'a> Builder<'a> {
     pub fn structure<const POINTERS: usize>(&mut self, slot: Slot, data: &[u64]) -> [Slot; POINTERS] {
         self.point(slot, 0, data.len() as u64 | (POINTERS as u64) << 16);
         data.iter().for_each(|word| self.out.put_u64_le(*word));
-        let first = self.out.len();
-        self.out.put_bytes(0, POINTERS * WORD);
-        std::array::from_fn(|index| Slot(first + index * WORD))
+        self.slots()
     }
 
     pub fn text(&mut self, slot: Slot, text: &str) {
@@ -46,12 +44,24 @@ impl<'a> Builder<'a> {
         self.out.put_bytes(0, WORD - text.len() % WORD);
     }
 
-    /// A list of one struct, which has one word of data and `POINTERS` null pointers.
-    fn single<const POINTERS: usize>(&mut self, slot: Slot, data: u64) {
+    pub fn bytes(&mut self, slot: Slot, bytes: &[u8]) {
+        self.point(slot, 1, 2 | (bytes.len() as u64) << 3);
+        self.out.put_slice(bytes);
+        self.out.put_bytes(0, bytes.len().next_multiple_of(WORD) - bytes.len());
+    }
+
+    /// A list of one struct, which has one word of data.
+    pub fn single<const POINTERS: usize>(&mut self, slot: Slot, data: u64) -> [Slot; POINTERS] {
         self.point(slot, 1, 7 | (1 + POINTERS as u64) << 3);
         self.out.put_u64_le(1 << 2 | 1 << 32 | (POINTERS as u64) << 48);
         self.out.put_u64_le(data);
+        self.slots()
+    }
+
+    fn slots<const POINTERS: usize>(&mut self) -> [Slot; POINTERS] {
+        let first = self.out.len();
         self.out.put_bytes(0, POINTERS * WORD);
+        std::array::from_fn(|index| Slot(first + index * WORD))
     }
 
     fn exception(&mut self, slot: Slot, failure: &Failure) {
@@ -90,15 +100,30 @@ pub enum Pipelined {
 
 /// Starts a call that is only there to be pipelined on, so that no `Return` comes back.
 /// Returns the places for its parameters and their capabilities.
-pub fn call(
+pub fn call(out: &mut BytesMut, id: u32, target: Pipelined, method: (u64, u16)) -> (Builder<'_>, [Slot; 2]) {
+    const ONLY_PROMISE_PIPELINE: u64 = 1 << 2;
+    start_call(out, id, target, method, ONLY_PROMISE_PIPELINE)
+}
+
+/// As [`call`], but for one that is answered.
+pub fn question(
+    out: &mut BytesMut,
+    id: u32,
+    target: Pipelined,
+    method: (u64, u16),
+) -> (Builder<'_>, [Slot; 2]) {
+    start_call(out, id, target, method, 0)
+}
+
+fn start_call(
     out: &mut BytesMut,
     question: u32,
     target: Pipelined,
     (interface, method): (u64, u16),
+    flags: u64,
 ) -> (Builder<'_>, [Slot; 2]) {
-    const ONLY_PROMISE_PIPELINE: u64 = 1 << 2;
     let (mut builder, body) = Builder::new(out, tag::CALL);
-    let data = [u64::from(question) | u64::from(method) << 32, interface, ONLY_PROMISE_PIPELINE];
+    let data = [u64::from(question) | u64::from(method) << 32, interface, flags];
     let [target_slot, payload, _third_party] = builder.structure(body, &data);
     let [promised] = builder.structure(target_slot, &[1 << 32]);
     let (Pipelined::Bootstrap(earlier) | Pipelined::Result(earlier)) = target;

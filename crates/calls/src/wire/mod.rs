@@ -2,12 +2,13 @@
 //! each one names, and the few messages that the node writes itself.
 //!
 //! Payloads are never decoded or copied piece by piece. A message is passed on as the bytes that
-//! workerd wrote, with its ids overwritten in place, so errors keep their details and values of
+//! workerd wrote, with only its ids and the tokens of stubs changed, so errors keep their details and values of
 //! types that we have never heard of arrive whole. Every byte is tenant input.
 
 pub mod build;
 mod message;
 mod pointer;
+pub mod values;
 pub mod workerd;
 
 pub use message::{Call, Cap, Id, Message, Reference, Return};

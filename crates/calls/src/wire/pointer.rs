@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use bytes::{BufMut, BytesMut};
+
 use super::Malformed;
 
 pub const WORD: usize = 8;
@@ -51,6 +53,34 @@ impl<'a> Frames<'a> {
     pub fn pop(&mut self) -> Result<Option<&'a mut [u8]>, Malformed> {
         Ok(frame_length(self.0)?.and_then(|length| self.0.split_off_mut(..length)))
     }
+}
+
+/// The whole frames that some bytes start with.
+pub fn frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || bytes.split_off(..frame_length(bytes).ok()??))
+}
+
+/// Copies a frame, and makes the pointer at each position lead to new bytes, in a further segment.
+pub fn repoint(frame: &[u8], edits: &[(usize, &[u8])], out: &mut BytesMut) -> Result<(), Malformed> {
+    let segments = read_count(frame, 0).ok_or(Malformed)? + 1;
+    let (start, old_header) = (out.len(), header_length(segments));
+    let words: usize = edits.iter().map(|(_, bytes)| 1 + bytes.len().div_ceil(WORD)).sum();
+    out.put_u32_le(segments as u32);
+    out.put_slice(&frame[4..4 + 4 * segments]);
+    out.put_u32_le(words as u32);
+    out.resize(start + header_length(segments + 1), 0);
+    let body = out.len();
+    out.put_slice(&frame[old_header..]);
+    let segment = out.len();
+    for (at, bytes) in edits {
+        let landing = ((out.len() - segment) / WORD) as u64;
+        let far = FAR | landing << 3 | (segments as u64) << 32;
+        out[body + at - old_header..][..WORD].copy_from_slice(&far.to_le_bytes());
+        out.put_u64_le(LIST | BYTE_ELEMENTS << 32 | (bytes.len() as u64) << 35);
+        out.put_slice(bytes);
+        out.put_bytes(0, bytes.len().next_multiple_of(WORD) - bytes.len());
+    }
+    frame_length(&out[start..]).map(drop)
 }
 
 /// A place in a frame, and the end points of the segment that it must stay within.
@@ -126,9 +156,13 @@ impl<'a> Place<'a> {
             .then_some((pointee, (tag >> 35) as usize))
     }
 
-    fn text(self) -> Option<&'a str> {
+    fn bytes(self) -> Option<&'a [u8]> {
         let (Pointee { place, .. }, length) = self.list(BYTE_ELEMENTS)?;
-        let bytes = &self.frame[place.span(length)?];
+        Some(&self.frame[place.span(length)?])
+    }
+
+    fn text(self) -> Option<&'a str> {
+        let bytes = self.bytes()?;
         str::from_utf8(bytes.strip_suffix(b"\0").unwrap_or(bytes)).ok()
     }
 }
@@ -184,6 +218,14 @@ impl<'a> Struct<'a> {
 
     fn pointer(self, index: usize) -> Option<Place<'a>> {
         (index < self.pointers).then(|| self.place.skip((self.data_words + index) as isize))?
+    }
+
+    pub fn pointer_position(self, index: usize) -> Option<usize> {
+        self.pointer(index).map(|place| place.at)
+    }
+
+    pub fn bytes(self, index: usize) -> Option<&'a [u8]> {
+        self.pointer(index)?.bytes()
     }
 
     pub fn child(self, index: usize) -> Option<Self> {

@@ -22,6 +22,7 @@ use super::{
     build::{self, Pipelined},
     pointer::{Struct, WORD},
 };
+use crate::destination::Props;
 
 type Method = (u64, u16);
 
@@ -75,10 +76,9 @@ pub enum Recipient<'a> {
         class: &'a str,
         id: ObjectId,
     },
-    /// `props` is JSON text.
     Entrypoint {
         name: Option<&'a str>,
-        props: Option<&'a str>,
+        props: Option<&'a Props>,
     },
     /// One of the process's services other than the function.
     Service(&'a str),
@@ -100,10 +100,18 @@ pub fn get_stub(out: &mut BytesMut, question: u32, debug_port: u32, to: Recipien
             if let Some(name) = name {
                 call.text(second, name);
             }
-            if let Some(props) = props {
-                const JSON: u64 = 1;
-                let [text] = call.structure(third, &[JSON]);
-                call.text(text, props);
+            const JSON: u64 = 1;
+            const CLONED: u64 = 2;
+            match props {
+                Some(Props::Json(json)) => {
+                    let [slot] = call.structure(third, &[JSON]);
+                    call.text(slot, json);
+                }
+                Some(Props::Cloned(bytes)) => {
+                    let [slot] = call.structure(third, &[CLONED]);
+                    call.bytes(slot, bytes);
+                }
+                None => {}
             }
         }
     }

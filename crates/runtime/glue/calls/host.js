@@ -1,3 +1,3 @@
-// The one module of the call path that a function's own modules can import. Its entry module does.
+// What the entry module of a process that hosts objects imports. Internal modules are closed to it.
 
 export { host, orders } from "leasehold:objects";

@@ -7,7 +7,7 @@
 
 import { hmac, sha256 } from "leasehold:digest";
 import { create, defineProperty, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
-import { connectStubs, objectStub } from "leasehold:stubs";
+import { NOTHING, connectStubs, objectStub } from "leasehold:stubs";
 
 /**
  * @typedef {object} Namespace
@@ -58,7 +58,7 @@ export function setUp(bindings) {
   }
   Object.assign(prototype, methods);
   if (Object.hasOwn(prototype, "getExisting")) prototype.getExisting = methods.get;
-  return {};
+  return NOTHING;
 }
 
 /** @param {object} namespace */

@@ -5,7 +5,7 @@
 
 import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, sealed, uncurry } from "leasehold:primordials";
 import { digitsWithin, fetchLocally, label, namedId, secrets } from "leasehold:namespaces";
-import { tagObjects } from "leasehold:stubs";
+import { tagObjects } from "leasehold:ways";
 
 /**
  * @typedef {object} Order
@@ -146,7 +146,7 @@ async function obey({ do: order, namespace, id, name }) {
   }
 }
 
-/** The entrypoint that the node posts orders to. User code can see it too, in `ctx.exports`. */
+/** The entrypoint that the node posts orders to. */
 export const orders = {
   /**
    * @param {Request} request

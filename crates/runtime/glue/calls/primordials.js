@@ -4,7 +4,7 @@
 // looks a method up on a value that it must keep to itself.
 
 export const { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor } = Reflect;
-export const { create, getPrototypeOf } = Object;
+export const { create, getPrototypeOf, setPrototypeOf } = Object;
 
 /**
  * Turns a method into a function that takes its receiver first.

@@ -4,93 +4,71 @@
 // workerd does all the serializing, so values, streams, callbacks and errors behave as they do
 // natively. The glue only chooses the connection.
 
-import workers from "cloudflare-internal:workers";
-import { apply, defineProperty, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
+import { addressOf, remoteProperty, send } from "leasehold:lanes";
+import { apply, defineProperty, deleteProperty, getPrototypeOf, setPrototypeOf } from "leasehold:primordials";
+import { fetcher, fitsGateway, gateway, openWays } from "leasehold:ways";
 
-/** Connections that are remembered at once. When there are more, all are forgotten. */
-const MAX_CONNECTIONS = 4096;
-/** The longest WebSocket event timeout that workerd accepts. Tags lie just below it. */
-const LAST_TAG = 604_800_000;
-const TAGS = 1_000_000;
-
-/** @typedef {{ address: string, isService: boolean, fetcher: any }} Route */
+/** @typedef {import("leasehold:lanes").Route & { isOrdered: boolean }} StubRoute */
 const ROUTE = Symbol("route");
 
-/** @type {NodeBindings} */
-let node;
-/** @type {Map<number, DebugPortClient>} */
-const connections = sealed(new Map());
-/** Names the object that is running, or gives 0 outside of one. */
-let runningObject = () => 0;
-let isGatewayOpen = false;
+let isConnected = false;
 let stubs = 0;
+/** @type {Exports | undefined} */
+let ownExports;
+/** @type {Exports["__leasehold_stub"]} */
+let proxies;
 
-/** A stub is an `RpcTarget`, which is what lets it be passed on in a call. */
-class Fetcher extends workers.RpcTarget {
-  /** @param {string} address */
-  constructor(address, isService = true) {
-    super();
-    defineProperty(this, ROUTE, { value: { address, isService, fetcher: undefined } });
-  }
-}
+/** These give stubs their prototypes, and their names in logs. */
+class Fetcher {}
+class DurableObject extends Fetcher {}
 
-class DurableObject extends Fetcher {
-  name;
-  id;
-
-  /**
-   * @param {string} address
-   * @param {DurableObjectId} id
-   * @param {string | undefined} name
-   */
-  constructor(address, id, name) {
-    super(address, false);
-    this.name = name;
-    this.id = id;
-  }
-}
+/** The value of a binding that is made only for its effect. */
+export const NOTHING = {};
 
 /** @param {NodeBindings} bindings */
 export function connectStubs(bindings) {
-  if (node) return;
-  node = bindings;
+  if (isConnected) return NOTHING;
+  isConnected = true;
+  openWays(bindings);
   for (const { name, prototype } of [Fetcher, DurableObject]) {
     defineProperty(prototype, Symbol.toStringTag, { value: name, configurable: true });
   }
   // `fetch`, and whatever else a native stub has under this compatibility date.
-  const native = getPrototypeOf(node.gateway);
+  const native = getPrototypeOf(bindings.gateway);
   for (const key of Object.getOwnPropertyNames(native)) {
     if (key === "constructor") continue;
     const method = native[key];
     const { [key]: value } = {
       /** @param {unknown[]} args */
       [key](...args) {
-        return apply(method, fetcherOf(routeOf(this)), args);
+        const route = routeOf(this);
+        const call = (/** @type {unknown} */ stub) => apply(method, stub, args);
+        return route.isOrdered ? send(route, call) : call(fetcher(addressOf(route.target)));
       },
     };
     defineProperty(Fetcher.prototype, key, { value, writable: true, configurable: true });
   }
   // Any other name is a remote method or property.
-  const wildcard = new Proxy(workers.RpcTarget.prototype, {
-    get: (target, key, stub) => (isRemote(key) && stub[ROUTE] ? remoteProperty(stub[ROUTE], key) : target[key]),
+  const wildcard = new Proxy(native, {
+    get: (target, key, stub) => (isRemote(key) && stub[ROUTE] ? remote(stub[ROUTE], key) : target[key]),
     has: (target, key) => isRemote(key) || key in target,
     getPrototypeOf: (target) => target,
   });
-  Object.setPrototypeOf(Fetcher.prototype, wildcard);
+  setPrototypeOf(Fetcher.prototype, wildcard);
+  return NOTHING;
 }
 
 /**
- * workerd calls `dup` on what it passes on, if there is one.
  * @param {string | symbol} key
  * @returns {key is string}
  */
 function isRemote(key) {
-  return typeof key === "string" && key !== "then" && key !== "dup" && !(key in Object.prototype);
+  return typeof key === "string" && key !== "then" && !(key in Object.prototype);
 }
 
 /**
  * @param {any} stub
- * @returns {Route}
+ * @returns {StubRoute}
  */
 function routeOf(stub) {
   const route = stub?.[ROUTE];
@@ -99,57 +77,52 @@ function routeOf(stub) {
 }
 
 /**
- * RPC goes over the process's one lasting connection, with the address as the first name in the
- * method's path. The node takes it off again.
- *
- * workerd can't send a `fetch` that way. So a stub that has made one stays on that connection,
- * which keeps its calls in order.
- * @param {Route} route
+ * @param {StubRoute} route
  * @param {string} key
  */
-function remoteProperty(route, key) {
-  // A path has `catch` and `finally` of its own.
-  const isPlain = key !== "catch" && key !== "finally";
-  const viaGateway = isPlain && !route.fetcher && (route.isService || isGatewayOpen || openGateway());
-  return viaGateway ? node.gateway[route.address]?.[key] : fetcherOf(route)[key];
-}
-
-/** Calls that wait for the gateway to connect lose their order, so one that means nothing goes first. */
-function openGateway() {
-  const opened = () => (isGatewayOpen = true);
-  node.gateway.nowhere?.nothing().then(opened, opened);
-  return false;
-}
-
-/** @param {Route} route */
-function fetcherOf(route) {
-  // A service binding outlives the requests that use it.
-  return route.isService ? fetcher(route.address) : (route.fetcher ??= fetcher(route.address));
+function remote(route, key) {
+  if (route.isOrdered) return remoteProperty(route, key);
+  return (fitsGateway(key) ? gateway : fetcher)(addressOf(route.target))?.[key];
 }
 
 /**
- * A native stub for `address`.
+ * Makes calls on `stub` go straight to the node.
  *
- * A connection belongs to the request or object that opened it, and only closes with it. An
- * object lives long, so it must keep to one.
- * @param {string} address
- * @returns {any}
+ * Where it can be, `stub` is a native stub for a proxy (see passing.js). That is all that workerd
+ * sees of it, and so it is what arrives when the stub is passed on.
+ * @param {any} stub
+ * @param {typeof Fetcher} kind
+ * @param {string} target
  */
-function fetcher(address) {
-  const owner = runningObject();
-  const known = connections.get(owner);
-  if (known) {
-    try {
-      return known.getEntrypoint(address);
-    } catch {
-      // It belongs to another request, or to an earlier instance of this object.
-    }
-  }
-  if (connections.size >= MAX_CONNECTIONS) connections.clear();
-  const connection = node.debugPort.connect(node.address);
-  connections.set(owner, connection);
-  return connection.getEntrypoint(address);
+function direct(stub, kind, target) {
+  // A service binding is shared by all requests, and leads to no one instance.
+  defineProperty(stub, ROUTE, { value: { target, lane: undefined, isOrdered: kind === DurableObject } });
+  setPrototypeOf(stub, kind.prototype);
+  return stub;
 }
+
+/**
+ * Takes the glue's entrypoints out of `ctx.exports`, once workerd has put them there.
+ * @param {Exports | undefined} exports
+ */
+export function claimExports(exports) {
+  ownExports ??= exports;
+  if (proxies || !ownExports?.__leasehold_stub) return;
+  proxies = ownExports.__leasehold_stub;
+  for (const name of ["__leasehold_stub", "__leasehold_orders", "__leasehold_loaded"]) deleteProperty(ownExports, name);
+}
+
+/**
+ * It gives nothing where there is no `ctx.exports` to be had, as in a service-worker script.
+ * @param {ProxyProps} props
+ */
+export function proxyStub(props) {
+  claimExports(undefined);
+  return proxies?.({ props });
+}
+
+/** @param {unknown} value */
+const field = (value) => ({ value, writable: true, enumerable: true, configurable: true });
 
 /**
  * @param {string} namespace
@@ -158,47 +131,18 @@ function fetcher(address) {
  */
 export function objectStub(namespace, id, hex) {
   const { name } = id;
-  const address = `object ${++stubs} ${namespace} ${hex}`;
-  return new DurableObject(name === undefined ? address : `${address} ${name}`, id, name);
+  const target = name === undefined ? `object ${namespace} ${hex}` : `object ${namespace} ${hex} ${name}`;
+  const stub = proxyStub({ target, stub: ++stubs }) ?? {};
+  defineProperty(stub, "name", field(name));
+  defineProperty(stub, "id", field(id));
+  return direct(stub, DurableObject, target);
 }
 
 /**
  * The wrapped binding that stands for a service binding.
- * @param {NodeBindings & { binding: string }} bindings
+ * @param {NodeBindings & { target: string, proxy?: object }} bindings
  */
 export function serviceStub(bindings) {
   connectStubs(bindings);
-  return new Fetcher(`service ${bindings.binding}`);
-}
-
-let isTagging = false;
-
-/**
- * Starts telling objects apart.
- *
- * workerd has no way to ask which object is running. But the WebSocket event timeout is read from
- * and written to the running object, whichever `ctx` is used, so an object that has set none is
- * given one of its own as a tag.
- * @param {DurableObjectState} anyContext
- */
-export function tagObjects(anyContext) {
-  if (isTagging) return;
-  isTagging = true;
-  const prototype = getPrototypeOf(anyContext);
-  const read = uncurry(prototype.getHibernatableWebSocketEventTimeout);
-  const write = uncurry(prototype.setHibernatableWebSocketEventTimeout);
-  let tags = 0;
-  runningObject = () => {
-    try {
-      if (read(anyContext) === null) write(anyContext, LAST_TAG - 1 - (tags++ % TAGS));
-      return read(anyContext);
-    } catch {
-      // A stateless entrypoint is running, called through `ctx.exports`.
-      return 0;
-    }
-  };
-  prototype.getHibernatableWebSocketEventTimeout = function getHibernatableWebSocketEventTimeout() {
-    const timeout = read(this);
-    return timeout < LAST_TAG && timeout >= LAST_TAG - TAGS ? null : timeout;
-  };
+  return direct(bindings.proxy ?? {}, Fetcher, bindings.target);
 }

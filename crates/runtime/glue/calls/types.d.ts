@@ -20,6 +20,26 @@ type SetupBindings = NodeBindings & {
 } & Record<string, any>;
 
 declare module "cloudflare-internal:workers" {
-  const workers: { RpcTarget: { new (): object; prototype: any } };
+  const workers: { WorkerEntrypoint: { new (ctx: unknown, env: unknown): object; prototype: any } };
   export default workers;
+}
+
+/** What a proxy stands for. `stub` tells apart the stubs that have the same target. */
+interface ProxyProps {
+  target: string;
+  stub?: number;
+  /** Set when the node itself is the caller. */
+  desk?: boolean;
+}
+
+interface Exports {
+  __leasehold_stub?: (options: { props: ProxyProps }) => object;
+}
+
+declare module "cloudflare-internal:env" {
+  const current: {
+    getCurrentEnv(): Record<string, unknown> | undefined;
+    getCurrentExports(): Exports | undefined;
+  };
+  export default current;
 }

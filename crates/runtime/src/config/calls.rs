@@ -1,5 +1,5 @@
-//! What the call path adds to a process's configuration: stubs that lead to the node, and in a
-//! process that hosts objects, an entry module that wraps their classes. See `glue/calls`.
+//! What the call path adds to a process's configuration: stubs that lead to the node, and an entry
+//! module that adds the glue's entrypoints and wraps the classes of objects. See `glue/calls`.
 
 use std::collections::BTreeMap;
 
@@ -16,20 +16,30 @@ use super::{
 
 /// The entrypoint that takes [`Order`](crate::Order)s.
 const ORDERS: &str = "__leasehold_orders";
+/// The entrypoint behind stubs that are passed on.
+pub const STUB_PROXY: &str = "__leasehold_stub";
+/// From this compatibility date on, `ctx.exports` needs no flag.
+const EXPORTS_DATE: &str = "2025-11-17";
 /// The service that carries all of a process's RPC to its node, over one connection.
 const GATEWAY: &str = "gateway";
 
+const ENTRY_MODULE: &str = "leasehold:entry";
 const HOST_MODULE: &str = "leasehold:host";
 const STUBS_MODULE: &str = "leasehold:stubs";
 const NAMESPACES_MODULE: &str = "leasehold:namespaces";
 /// Each imports only those before it.
-const CALLER_MODULES: [(&str, &str); 4] = [
+const CALLER_MODULES: [(&str, &str); 6] = [
     ("leasehold:primordials", include_str!("../../glue/calls/primordials.js")),
     ("leasehold:digest", include_str!("../../glue/calls/digest.js")),
+    ("leasehold:ways", include_str!("../../glue/calls/ways.js")),
+    ("leasehold:lanes", include_str!("../../glue/calls/lanes.js")),
     (STUBS_MODULE, include_str!("../../glue/calls/stubs.js")),
     (NAMESPACES_MODULE, include_str!("../../glue/calls/namespaces.js")),
 ];
-const HOST_MODULES: [(&str, &str); 2] = [
+/// What only modules use.
+const CALLEE_MODULES: [(&str, &str); 4] = [
+    ("leasehold:passing", include_str!("../../glue/calls/passing.js")),
+    (ENTRY_MODULE, include_str!("../../glue/calls/entry.js")),
     ("leasehold:objects", include_str!("../../glue/calls/objects.js")),
     (HOST_MODULE, include_str!("../../glue/calls/host.js")),
 ];
@@ -46,6 +56,7 @@ struct Maker {
 pub(super) fn wire(worker: &mut Worker, config: &mut Config, version: &Version, role: Role) {
     let [orders_secret, objects_secret] = [(); 2].map(|()| hex::encode(rand::random::<[u8; 16]>()));
     let classes = declare_namespaces(worker, version);
+    let has_modules = matches!(worker.source, Source::Modules(_));
     let mut makers = Vec::new();
     if !classes.is_empty() {
         makers.push(set_up(&classes, json!({ "orders": orders_secret, "objects": objects_secret })));
@@ -55,12 +66,17 @@ pub(super) fn wire(worker: &mut Worker, config: &mut Config, version: &Version, 
             Binding::DurableObject(id) => {
                 worker.bindings.push((name.clone(), native_namespace(&classes[id])))
             }
-            Binding::Service { .. } => makers.push(service_stub(name)),
+            Binding::Service { .. } => makers.push(service_stub(name, has_modules)),
             _ => {}
         }
     }
     if makers.is_empty() {
-        return;
+        if !has_modules {
+            return;
+        }
+        // It has no stubs of its own, but it may be passed some.
+        let arguments = ways_to_the_node();
+        makers.push(Maker { binding: None, module: STUBS_MODULE, function: "connectStubs", arguments });
     }
 
     let gateway = External {
@@ -73,8 +89,8 @@ pub(super) fn wire(worker: &mut Worker, config: &mut Config, version: &Version, 
         Source::Modules(_) => run_as_bindings(makers, worker, config, version),
         Source::ServiceWorker(script) => run_as_prelude(makers, script, &mut worker.bindings),
     }
+    add_entry_module(worker, version, role);
     if role == Role::Objects {
-        wrap_classes(worker, version);
         let database = version.classes.values().any(|class| class.namespace.0 == version.id.0);
         let props = Some(json!({ "secret": orders_secret, "database": database }).to_string());
         config.serve(Target { props, ..Target::entrypoint(FUNCTION, ORDERS) });
@@ -119,9 +135,14 @@ fn ways_to_the_node() -> Vec<(String, Value)> {
     ]
 }
 
-fn service_stub(binding: &str) -> Maker {
-    let mut arguments = ways_to_the_node();
-    arguments.push(("binding".into(), Value::Text(binding.into())));
+fn service_stub(binding: &str, can_be_passed: bool) -> Maker {
+    let (mut arguments, target) = (ways_to_the_node(), format!("service {binding}"));
+    if can_be_passed {
+        let props = Some(json!({ "target": target }).to_string());
+        let proxy = Target { props, ..Target::entrypoint(FUNCTION, STUB_PROXY) };
+        arguments.push(("proxy".into(), Value::Service(proxy)));
+    }
+    arguments.push(("target".into(), Value::Text(target)));
     Maker { binding: Some(binding.into()), module: STUBS_MODULE, function: "serviceStub", arguments }
 }
 
@@ -139,8 +160,9 @@ fn set_up(classes: &BTreeMap<NamespaceId, String>, secrets: serde_json::Value) -
 }
 
 fn run_as_bindings(makers: Vec<Maker>, worker: &mut Worker, config: &mut Config, version: &Version) {
-    config.extensions.extend(CALLER_MODULES.into_iter().chain(HOST_MODULES).map(|(name, source)| {
-        Extension { name: name.into(), internal: name != HOST_MODULE, source: source.into() }
+    config.extensions.extend(CALLER_MODULES.into_iter().chain(CALLEE_MODULES).map(|(name, source)| {
+        let internal = ![ENTRY_MODULE, HOST_MODULE].contains(&name);
+        Extension { name: name.into(), internal, source: source.into() }
     }));
     for Maker { binding, module, function, arguments } in makers {
         let value =
@@ -175,7 +197,7 @@ fn run_as_prelude(makers: Vec<Maker>, script: &mut String, globals: &mut Vec<(St
     }
     let is_strict = ["'use strict'", "\"use strict\""].iter().any(|it| script.trim_start().starts_with(it));
     let prelude = format!(
-        "{directive}(() => {{ 'use strict'; const workers = {{ RpcTarget: Object }}; {code} \
+        "{directive}(() => {{ 'use strict'; {code} \
          const take = (name) => {{ const value = globalThis[name]; delete globalThis[name]; return value; }}; \
          {calls} }})();",
         directive = if is_strict { "'use strict';" } else { "" },
@@ -184,23 +206,34 @@ fn run_as_prelude(makers: Vec<Maker>, script: &mut String, globals: &mut Vec<(St
     script.insert_str(0, &prelude);
 }
 
-/// Puts a module in front of the main one, which exports the same with the classes wrapped.
-fn wrap_classes(worker: &mut Worker, version: &Version) {
+/// Puts a module in front of the main one, which exports the same and the glue's entrypoints. Where
+/// objects run, it wraps their classes.
+fn add_entry_module(worker: &mut Worker, version: &Version, role: Role) {
     let Source::Modules(modules) = &mut worker.source else { return };
     let main = json!(format!("./{}", modules[0].name));
-    let mut entry = format!(
-        "import {{ host, orders }} from '{HOST_MODULE}';
-         import * as main from {main};
+    let mut entry = format!("import {{ StubProxy, offer }} from '{ENTRY_MODULE}';");
+    if role == Role::Objects {
+        entry += &format!("import {{ host, orders }} from '{HOST_MODULE}'; export {{ orders as {ORDERS} }};");
+        for (index, (name, class)) in version.classes.iter().enumerate() {
+            let (name, namespace) = (json!(name), class.namespace);
+            entry += &format!(
+                "const class{index} = host('{namespace}', {name}, main[{name}]);
+                 export {{ class{index} as {name} }};"
+            );
+        }
+    }
+    entry += &format!(
+        "import * as main from {main};
          export * from {main};
          export default main.default ?? {{}};
-         export {{ orders as {ORDERS} }};"
+         export {{ StubProxy as {STUB_PROXY} }};
+         export const __leasehold_loaded = offer(main);"
     );
-    for (index, (name, class)) in version.classes.iter().enumerate() {
-        let (name, namespace) = (json!(name), class.namespace);
-        entry += &format!(
-            "const class{index} = host('{namespace}', {name}, main[{name}]);
-             export {{ class{index} as {name} }};"
-        );
-    }
     modules.insert(0, es_module("__leasehold_entry.js", entry));
+
+    // The glue makes its stubs through `ctx.exports`.
+    worker.flags.retain(|flag| !["enable_ctx_exports", "disable_ctx_exports"].contains(&flag.as_str()));
+    if worker.compatibility_date.as_str() < EXPORTS_DATE {
+        worker.flags.push("enable_ctx_exports".into());
+    }
 }

@@ -8,6 +8,7 @@ mod wire;
 use std::path::Path;
 
 use bytes::Bytes;
+pub use calls::STUB_PROXY;
 use leasehold_model::{
     catalog::Limits,
     version::{Binding, Code, Module, ModuleKind, Version},

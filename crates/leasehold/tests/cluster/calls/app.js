@@ -1,6 +1,6 @@
 // /NAME/METHOD/ARGUMENT calls a method of the room NAME, and /NAME/socket joins it.
 
-import { DurableObject } from "cloudflare:workers";
+import { DurableObject, WorkerEntrypoint } from "cloudflare:workers";
 
 const UPGRADE = { headers: { upgrade: "websocket" } };
 const times = (count, make) => Array.from({ length: count }, (_, i) => make(i));
@@ -53,6 +53,17 @@ export class Room extends DurableObject {
     return this.heard;
   }
 
+  keep(stubs) {
+    this.kept = stubs;
+  }
+
+  async useKept() {
+    const [room, badge] = this.kept;
+    const { webSocket } = await room.fetch("http://room/", UPGRADE);
+    webSocket.accept();
+    return [(await room.about()).name, await badge.holder()];
+  }
+
   // Accepts only the number after the last.
   next(number) {
     const last = this.ctx.storage.kv.get("last") ?? 0;
@@ -62,19 +73,28 @@ export class Room extends DurableObject {
   }
 }
 
+export class Badge extends WorkerEntrypoint {
+  holder() {
+    return this.ctx.props.holder;
+  }
+}
+
 const scripts = {
+  callNothing: () => null,
+  give: (room, _, env, ctx) =>
+    room.keep([env.ROOMS.getByName(`${room.name}'s friend`), ctx.exports.Badge({ props: { holder: room.name } })]),
   burst: (room, after) => Promise.all(times(40, (i) => room.next(after + 1 + i))).then((all) => all.pop()),
   inEurope: (room, _, env) => env.ROOMS.jurisdiction("eu").getByName(room.name).about(),
 };
 
 export default {
-  async fetch(request, env) {
+  async fetch(request, env, ctx) {
     const [, name, method, argument] = new URL(request.url).pathname.split("/");
     const room = env.ROOMS.getByName(name);
     if (method === "socket") return room.fetch(request);
     const value = argument && JSON.parse(argument);
     try {
-      return Response.json((await (scripts[method] ? scripts[method](room, value, env) : room[method](value))) ?? null);
+      return Response.json((await (scripts[method] ? scripts[method](room, value, env, ctx) : room[method](value))) ?? null);
     } catch (error) {
       return Response.json({ ...error, message: error.message }, { status: 500 });
     }

@@ -41,6 +41,20 @@ async fn calls_on_one_stub_keep_their_order_while_their_object_moves() {
 }
 
 #[tokio::test]
+async fn stubs_that_were_passed_on_work_after_their_sender_has_gone() {
+    let (cluster, app) = start(1).await;
+    app.get("/a/callNothing").await.ok();
+    let senders = cluster.node(0).process.runtimes();
+    app.get("/a/give").await.ok();
+    assert!(!senders.is_empty());
+    for sender in senders {
+        sender.kill();
+        sender.ended().await;
+    }
+    assert_eq!(app.get("/a/useKept").await.ok().json(), json!(["a's friend", "a"]));
+}
+
+#[tokio::test]
 async fn stubs_that_an_object_makes_and_drops_leave_no_connections() {
     let (cluster, app) = start(1).await;
     let descriptors = || cluster.node(0).process.family().iter().map(|it| it.descriptors()).sum::<usize>();
@@ -71,7 +85,10 @@ fn prying() -> Script {
 async fn patched_built_ins_never_see_the_debug_port_or_the_native_get() {
     let cluster = Cluster::start(1).await;
     let nothing = json!({ "looked": true, "found": 0 });
-    assert_eq!(cluster.deploy(prying()).await.get("/").await.ok().json(), json!([nothing, nothing, 403]));
+    assert_eq!(
+        cluster.deploy(prying()).await.get("/").await.ok().json(),
+        json!([nothing, nothing, ["Room", "default"]])
+    );
 }
 
 #[tokio::test]
@@ -81,10 +98,11 @@ async fn a_forged_address_reaches_nothing_that_the_function_is_not_bound_to() {
     let rooms = api_result(listing).await.unwrap()[0]["id"].as_str().unwrap().to_owned();
     let app = cluster.deploy(prying()).await;
     for (address, refusal) in [
-        (format!("object 1 {rooms} {}", "0".repeat(64)), "is not bound to this Worker"),
-        (format!("object 1 {} {}", "0".repeat(32), "0".repeat(64)), "is not bound to this Worker"),
+        (format!("object {rooms} {}", "0".repeat(64)), "is not bound to this Worker"),
+        (format!("object {} {}", "0".repeat(32), "0".repeat(64)), "is not bound to this Worker"),
         ("service rooms".into(), "no such service binding"),
         ("service ROOMS".into(), "no such service binding"),
+        (format!("passed {}", "A".repeat(80)), "no valid address"),
         ("function".into(), "no valid address"),
     ] {
         let answer = app.post("/", address).await.ok().text();

@@ -64,9 +64,8 @@ export class Room extends DurableObject {
     return exercise(this.env);
   }
 
-  async order() {
-    const orders = this.ctx.exports.__leasehold_orders({ props: { secret: "a guess" } });
-    return (await orders.fetch("http://glue/", { method: "POST", body: "[]" })).status;
+  exported() {
+    return Object.keys(this.ctx.exports).sort();
   }
 }
 
@@ -75,10 +74,10 @@ export default {
     const address = await request.text();
     const room = env.ROOMS.getByName("own");
     if (address) {
-      room[Object.getOwnPropertySymbols(room)[0]].address = address;
+      room[Object.getOwnPropertySymbols(room)[0]].target = address;
       return new Response(await room.about().then(() => "reached", ({ message }) => message));
     }
     spy(env);
-    return Response.json([await exercise(env), await room.exercise(), await room.order()]);
+    return Response.json([await exercise(env), await room.exercise(), await room.exported()]);
   },
 };

@@ -1,9 +1,16 @@
 // Calls between functions: service bindings, and bindings to another function's class.
 
+import { WorkerEntrypoint } from "cloudflare:workers";
 import { outcome, suite } from "../runner.js";
 
 const legacy = (question) => async ({ env, name }) =>
   (await env.LEGACY.fetch(`https://legacy.example/${question}/${name}`)).json();
+
+export class Own extends WorkerEntrypoint {
+  props() {
+    return this.ctx.props;
+  }
+}
 
 export default suite({
   serviceFetch: async ({ env }) => {
@@ -27,6 +34,10 @@ export default suite({
   serviceMissingMethod: ({ env }) => outcome(() => env.SEATS.absent()),
   serviceStreams: async ({ env }) => new Response(await env.SEATS.shout(new Response("quiet").body)).text(),
   servicePassedOn: ({ env }) => env.BARE.use(env.SEATS),
+  servicePassedOnAndBack: async ({ env }) => (await env.BARE.echo(env.SEATS)).props(),
+  serviceReturnsAnEntrypoint: async ({ env }) => (await env.SEATS.forRow(7)).props(),
+  entrypointPassedToAService: ({ env, ctx }) => env.BARE.use(ctx.exports.Own({ props: { of: "the caller" } })),
+  stubPassedToAFunctionWithNoBinding: ({ env, name }) => env.UNBOUND.add(env.TALLIES.getByName(name)),
   serviceWaitUntil: async ({ env, name }) => {
     const [, before] = await env.SEATS.add(name);
     await env.SEATS.addLater(name);

@@ -1,4 +1,4 @@
-# The three projects of this suite, for stock workerd.
+# The projects of this suite, for stock workerd.
 
 using Workerd = import "/workerd/workerd.capnp";
 
@@ -12,6 +12,7 @@ const config :Workerd.Config = (
         (name = "CALLEE", service = "callee"),
         (name = "SEATS", service = (name = "callee", entrypoint = "Seats", props = (json = "{\"venue\":\"hall\",\"rows\":[1,2]}"))),
         (name = "BARE", service = (name = "callee", entrypoint = "Seats")),
+        (name = "UNBOUND", service = "unbound"),
         (name = "LEGACY", service = "legacy"),
         (name = "TALLIES", durableObjectNamespace = (className = "Tally", serviceName = "callee")),
       ],
@@ -25,6 +26,10 @@ const config :Workerd.Config = (
       ],
       durableObjectNamespaces = [(className = "Tally", uniqueKey = "tally", enableSql = true)],
       durableObjectStorage = (inMemory = void),
+    )),
+    (name = "unbound", worker = (
+      modules = [(name = "index.js", esModule = embed "unbound/index.js")],
+      compatibilityDate = "2024-06-01",
     )),
     (name = "legacy", worker = (
       serviceWorkerScript = embed "legacy/index.js",

@@ -15,6 +15,8 @@ export function remote(action, run) {
   };
 }
 
+export const friend = (self) => self.env.PROBES.getByName(`${self.ctx.id.name} friend`);
+
 export class Counter extends RpcTarget {
   #count = 0;
   #onDispose;
@@ -136,6 +138,14 @@ export class Mute extends DurableObject {}
 export class Greeter extends WorkerEntrypoint {
   greet() {
     return `hello ${this.ctx.props.who}`;
+  }
+
+  props() {
+    return this.ctx.props;
+  }
+
+  use(stub) {
+    return stub.whoami();
   }
 
   async visit(name) {

@@ -2,6 +2,8 @@ import { suite } from "../runner.js";
 import fetches from "./fetch.js";
 import ids from "./ids.js";
 import lifecycle from "./lifecycle.js";
+import order from "./order.js";
+import passing from "./passing.js";
 import rpc from "./rpc.js";
 import sockets from "./sockets.js";
 import streams from "./streams.js";
@@ -10,4 +12,4 @@ import stubs from "./stubs.js";
 export { Broken, Facet, Greeter, Mute, OldStore, Plain, Probe, Unbound } from "./classes.js";
 export { Sockets } from "./sockets.js";
 
-export default suite({ ...fetches, ...ids, ...lifecycle, ...rpc, ...sockets, ...streams, ...stubs });
+export default suite({ ...fetches, ...ids, ...lifecycle, ...order, ...passing, ...rpc, ...sockets, ...streams, ...stubs });

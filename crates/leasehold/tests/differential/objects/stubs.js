@@ -1,9 +1,8 @@
-// Stubs as values: their shape, passing them on, and using them inside objects.
+// Stubs as values: their shape, and using them inside objects.
 
-import { differs, outcome } from "../runner.js";
-import { remote } from "./classes.js";
-
-const friend = (self) => self.env.PROBES.getByName(`${self.ctx.id.name} friend`);
+import { RpcTarget, ServiceStub } from "cloudflare:workers";
+import { outcome } from "../runner.js";
+import { friend, remote } from "./classes.js";
 
 export default {
   stubShape: remote(null, async ({ stub, env, name }) => [
@@ -21,24 +20,6 @@ export default {
   }),
   stubBehindAProxy: remote(null, ({ stub }) => new Proxy(stub, {}).echo("through")),
   stubLogged: remote(null, ({ stub }) => console.log(stub)),
-  stubPassedOn: remote((_, other) => other.whoami(), ({ env, act }) => act(env.PROBES.getByName("passed"))),
-  stubPassedOnAndFetched: remote(
-    async (_, other) => (await other.fetch("https://plain.example/")).status,
-    ({ env, act, name }) => act(env.PLAIN.getByName(name)),
-  ),
-  stubPassedOnForASocket: differs(false, remote(
-    async (_, other) => (await other.fetch("https://sockets.example/plain", { headers: { upgrade: "websocket" } })).status,
-    async ({ env, act, name }) => "returned" in (await outcome(() => act(env.SOCKETS.getByName(name)))),
-  )),
-  stubReturned: remote(friend, async ({ act }) => (await act()).whoami()),
-  stubReturnedAndPipelined: remote(friend, ({ act }) => act().whoami()),
-  stubPassedOnAndKept: differs(false, remote(
-    (self, other) => (other ? void (self.kept = other) : self.kept.whoami()),
-    async ({ env, act }) => {
-      await act(env.PROBES.getByName("kept"));
-      return "returned" in (await outcome(act));
-    },
-  )),
   objectCallsObject: remote((self) => friend(self).whoami()),
   objectCallsItself: remote((self) => self.env.PROBES.get(self.ctx.id).whoami()),
   objectFetchesObjects: remote(async (self) => {
@@ -62,9 +43,7 @@ export default {
     await ctx.exports.Greeter({ props: { who: "object" } }).greet(),
     await ctx.exports.Greeter.visit("from an entrypoint"),
   ]),
-  entrypointPassedOn: differs(false, remote(
-    (_, greeter) => greeter.greet(),
-    async ({ ctx, act }) => "returned" in (await outcome(() => act(ctx.exports.Greeter({ props: { who: "you" } })))),
-  )),
+  stubClasses: remote(null, ({ stub }) => [stub instanceof ServiceStub, stub instanceof RpcTarget]),
+  methodNamedDup: remote(null, ({ stub }) => outcome(() => stub.dup())),
   relativeUrl: ({ env, name }) => outcome(() => env.PLAIN.getByName(name).fetch("/")),
 };

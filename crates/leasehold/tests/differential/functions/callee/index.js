@@ -68,6 +68,14 @@ export class Seats extends WorkerEntrypoint {
     return service.props();
   }
 
+  echo(value) {
+    return value;
+  }
+
+  forRow(row) {
+    return this.ctx.exports.Seats({ props: { row } });
+  }
+
   addLater(name) {
     this.ctx.waitUntil(scheduler.wait(100).then(() => this.add(name)));
   }

@@ -1,0 +1,108 @@
+// Keeps the calls on one stub in order. crates/calls/src/order.rs is the other end.
+//
+// A run of RPCs that take the same way reaches the node in order, and is a lane. workerd keeps no
+// order between those and a `fetch`, so each `fetch` is a lane of its own. Every lane names the
+// one before it, and the node waits for that to end.
+
+import { fetcher, fitsGateway, gateway } from "leasehold:ways";
+
+/** Longer than the node holds a call, and shorter than it remembers a lane. */
+const RECENT_MS = 15_000;
+
+const { now } = Date;
+const ignore = () => {};
+let lanes = 0;
+let isGatewayOpen = false;
+
+/**
+ * @typedef {object} Lane
+ * @property {number} id
+ * @property {number} after The lane that must end before this one starts, or 0.
+ * @property {number} began
+ * @property {(address: string, route: Route) => any} [way] What its RPCs take, if more may follow.
+ */
+
+/**
+ * @typedef {object} Route
+ * @property {string} target
+ * @property {Lane | undefined} lane The latest, unless all its calls are known to have started.
+ */
+
+/** @param {Lane} lane */
+const isRecent = (lane) => now() - lane.began < RECENT_MS;
+
+/**
+ * As crates/calls/src/address.rs reads it. A call in no lane keeps no order.
+ * @param {string} target
+ * @param {Lane} [lane]
+ */
+export function addressOf(target, lane, isLast = false) {
+  return lane ? `${lane.id} ${lane.after && isRecent(lane) ? lane.after : 0} ${isLast} ${target}` : `0 0 false ${target}`;
+}
+
+/** @param {Lane} [lane] */
+const endOf = (lane) => addressOf("nowhere", lane, true);
+
+/**
+ * Ends a route's lane and starts the next.
+ * @param {Route} route
+ * @param {Lane["way"]} way
+ */
+function change(route, way) {
+  const last = route.lane;
+  last?.way?.(endOf(last), route)?.nothing?.().then(ignore, ignore);
+  const after = last && (last.way || isRecent(last)) ? last.id : 0;
+  return (route.lane = { id: ++lanes, after, began: now(), way });
+}
+
+/** Calls that wait for the gateway to connect lose their order, so one that means nothing goes first. */
+function openGateway() {
+  const opened = () => (isGatewayOpen = true);
+  gateway(endOf())?.nothing().then(opened, opened);
+  return false;
+}
+
+/**
+ * A remote method or property. It may be called any number of times, or never.
+ * @param {Route} route
+ * @param {string} key
+ */
+export function remoteProperty(route, key) {
+  const way = fitsGateway(key) && (isGatewayOpen || openGateway()) ? gateway : fetcher;
+  const lane = route.lane?.way === way ? route.lane : change(route, way);
+  return way(addressOf(route.target, lane), route)?.[key];
+}
+
+/**
+ * The address for exactly one call.
+ * @param {Route} route
+ */
+export function alone(route) {
+  return addressOf(route.target, change(route, undefined), true);
+}
+
+/**
+ * Makes a `fetch`, or another call that isn't RPC.
+ * @param {Route} route
+ * @param {(stub: any) => any} call
+ * @param {boolean} [isProxy]
+ */
+export function send(route, call, isProxy) {
+  const stub = fetcher(alone(route), route, isProxy);
+  const { lane } = route;
+  /** The call may not have been sent, as when its URL is invalid. Its lane must end all the same. */
+  const failed = (/** @type {unknown} */ error) => {
+    fetcher(endOf(lane), route, isProxy).fetch("http://nowhere/").then(ignore, ignore);
+    throw error;
+  };
+  const answered = (/** @type {unknown} */ answer) => {
+    if (route.lane === lane) route.lane = undefined;
+    return answer;
+  };
+  try {
+    const result = call(stub);
+    return result.then ? result.then(answered, failed) : result;
+  } catch (error) {
+    return failed(error);
+  }
+}
