@@ -2,6 +2,7 @@
 //! data. Every answer is checked, and one wrong answer ends the benchmark with no figures.
 
 mod counters;
+mod features;
 mod on_sale;
 mod restore;
 mod rig;
@@ -53,6 +54,8 @@ enum Measure {
     Neighbours,
     /// Each operation of KV, R2, Queues, D1 and the cache, small and large (only when named)
     Services,
+    /// WebSockets, alarms, large rows, cold objects, assets, deploys and large bodies (only when named)
+    Features,
 }
 
 #[derive(clap::Args)]
@@ -162,6 +165,7 @@ impl Bench {
             Measure::Scaling => scaling::series(contender).await,
             Measure::Density => tenants::density(contender, rate).await,
             Measure::Neighbours => tenants::neighbours(contender).await,
+            Measure::Features => features::each_feature(contender).await,
             Measure::Services => services::each_operation(contender, self.only.as_deref()).await,
             Measure::RestoreOnTwo => restore::drill(contender, 1, 2).await,
         }
