@@ -14,7 +14,7 @@ const MAX_FIXED_REDIRECTS: usize = 2000;
 const MAX_PATTERNS: usize = 100;
 
 fn lines(text: &str) -> impl Iterator<Item = &str> {
-    (text.trim_start_matches('\u{feff}').lines().map(str::trim))
+    (text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim))
         .filter(|line| !line.is_empty() && !line.starts_with('#') && line.len() <= MAX_LINE_BYTES)
 }
 
