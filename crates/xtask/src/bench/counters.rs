@@ -56,12 +56,15 @@ pub async fn idle(contender: &Contender) -> Result<Vec<Figure>> {
     puts.sort_by(f64::total_cmp);
     let mut figures = vec![("store put p50 ms".into(), median(&puts).unwrap_or(f64::NAN))];
     let window = contender.window(1, 3);
-    for (name, counters) in
-        [("idle write", Counters::zipf(1, 0.0, 1.0)), ("new object", Counters::once_each(u64::MAX))]
-    {
+    // A read takes the same way as a write, less the put.
+    for (name, counters) in [
+        ("idle read", Counters::zipf(1, 0.0, 0.0)),
+        ("idle write", Counters::zipf(1, 0.0, 1.0)),
+        ("new object", Counters::once_each(u64::MAX)),
+    ] {
         let load = Load::start(rig.options(Pace::Clients { count: 1, pause: IDLE_PAUSE }), counters).await?;
         let (summary, _) = rig.run(load, &window).await?;
-        figures.push((format!("{name} p50 ms"), summary.during(window.clone()).writes.quantile_ms(0.5)));
+        figures.push((format!("{name} p50 ms"), summary.during(window.clone()).all().quantile_ms(0.5)));
     }
     Ok(figures)
 }

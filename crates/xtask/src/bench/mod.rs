@@ -11,6 +11,7 @@ mod services;
 mod table;
 mod tenants;
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -28,7 +29,9 @@ enum Measure {
     OnSale,
     /// On-sale write latency with 20 ms added to each store request
     SlowStore,
-    /// The longest stall when a node dies in an on-sale
+    /// p99.9 over a minute at three quarters of the on-sale's peak, through folds and evictions
+    Tail,
+    /// The longest stall, and p99.9, when a node dies at the on-sale's peak
     Failover,
     /// Flat-out writes over 1,000 objects, Zipf 0.99
     Writes,
@@ -36,7 +39,7 @@ enum Measure {
     Hot,
     /// Flat-out reads of 1,000 warm objects
     Reads,
-    /// One write on an idle cluster, and the first write to a new object
+    /// One read and one write on an idle cluster, and the first write to a new object
     Idle,
     /// Flat-out stateless requests
     Hello,
@@ -74,6 +77,12 @@ pub struct Bench {
     /// Run the on-sale or the density load at this many requests a second, with no search
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    /// Take these as the on-sale's peaks so far, in requests a second, one for each system in turn
+    #[arg(long, value_name = "RATES", value_delimiter = ',', value_parser = clap::value_parser!(u32).range(1..))]
+    peaks: Vec<u32>,
+    /// Print the course of each on-sale, a line for every so many seconds
+    #[arg(long, value_name = "SECONDS")]
+    timeline: Option<NonZeroUsize>,
     /// Of the services, measure only this one
     #[arg(long, value_parser = services::NAMES)]
     only: Option<String>,
@@ -111,15 +120,16 @@ impl Bench {
         cores.clients.iter().for_each(|core| clients.set(*core));
         sched_setaffinity(None, &clients)?;
 
-        let contender = |(name, system)| Contender {
+        let contender = |(column, (name, system)): (usize, _)| Contender {
             name,
             system,
             cores: cores.clone(),
             short: self.short,
             seconds: self.seconds,
-            peak_rate: None,
+            timeline: self.timeline.map(usize::from),
+            peak_rate: self.peaks.get(column).copied().map(f64::from),
         };
-        let mut contenders: Vec<_> = systems.into_iter().map(contender).collect();
+        let mut contenders: Vec<_> = systems.into_iter().enumerate().map(contender).collect();
         let table = tokio::runtime::Runtime::new()?.block_on(self.measure_all(&mut contenders))?;
         println!("{table}");
         Ok(())
@@ -150,6 +160,7 @@ impl Bench {
         match measure {
             Measure::OnSale => on_sale::peak(contender, rate).await,
             Measure::SlowStore => on_sale::with_slow_store(contender, rate).await,
+            Measure::Tail => on_sale::tail(contender, rate).await,
             Measure::Failover => on_sale::failover(contender, rate).await,
             Measure::Writes => {
                 counters::flat_out(contender, "zipf writes", Counters::zipf(1000, 0.99, 1.0)).await

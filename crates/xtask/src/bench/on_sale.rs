@@ -1,38 +1,55 @@
 //! The main job, open loop.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_check::workload::OnSale;
-use leasehold_check::{Load, Options, Pace, apps};
+use leasehold_check::{Load, Options, Pace, Summary, apps};
 
-use super::rig::{Contender, Rig, checked};
+use super::rig::{Contender, Cost, Rig, checked};
 use super::table::Figure;
 
 const LIMIT_MS: f64 = 100.0;
 const LOWEST_RATE: f64 = 30.0;
 /// The search ends when a rate that passed and one that failed are this close.
-const PRECISION: f64 = 1.15;
+const PRECISION: f64 = 1.05;
 /// Carts begin to expire, and to leave memory, after 10 s.
 const WARM_UP_SECONDS: u64 = 12;
 const SECONDS: u64 = 10;
+/// Idle carts are handed back to storage after 48 s, and the log is folded and merged many times.
+const TAIL_SECONDS: u64 = 60;
+/// The tail is measured at this share of the peak.
+const TAIL_LOAD: f64 = 0.75;
 
 /// Clients give up soon, so that a rate that is too high doesn't take long to fail.
 fn impatient(rig: &Rig, rate: f64) -> Options {
     Options { patience: Duration::from_secs(3), auditors: 64, ..rig.options(Pace::Rate(rate)) }
 }
 
-/// One run on a new cluster. Gives its figures, and whether it kept within the limit.
+/// One run on a new cluster.
+async fn run(
+    contender: &Contender,
+    rate: f64,
+    delay: Option<Duration>,
+    window: &Range<usize>,
+) -> Result<(Summary, Cost)> {
+    let rig = contender.start(apps::tickets("tickets"), delay).await?;
+    let (summary, cost) =
+        rig.run(Load::start(impatient(&rig, rate), OnSale::default()).await?, window).await?;
+    contender.show(&summary);
+    Ok((summary, cost))
+}
+
+/// The figures of one run, and whether it kept within the limit.
 async fn attempt(
     contender: &Contender,
     rate: f64,
     delay: Option<Duration>,
     name: &str,
 ) -> Result<(Vec<Figure>, bool)> {
-    let rig = contender.start(apps::tickets("tickets"), delay).await?;
     let window = contender.window(WARM_UP_SECONDS, SECONDS);
-    let (summary, cost) =
-        rig.run(Load::start(impatient(&rig, rate), OnSale::default()).await?, &window).await?;
+    let (summary, cost) = run(contender, rate, delay, &window).await?;
     let writes = summary.during(window.clone()).writes;
     let (saved, p99) = (writes.accepted as f64 / window.len() as f64, writes.quantile_ms(0.99));
     eprintln!("    at {rate:.0} requests/s: {saved:.0} saved writes/s, write p99 {p99:.1} ms");
@@ -42,6 +59,7 @@ async fn attempt(
         ("write p99 ms", p99),
         ("write p99.9 ms", writes.quantile_ms(0.999)),
         ("CPU us/request", cost.cpu_micros),
+        ("store requests/s", cost.store_requests * cost.answers_per_second),
     ];
     Ok((figures.map(|(row, value)| (format!("{name} {row}"), value)).into(), p99 <= LIMIT_MS))
 }
@@ -72,7 +90,7 @@ pub async fn peak(contender: &mut Contender, fixed_rate: Option<f64>) -> Result<
     }
     let (mut rate, mut stride) = match contender.peak_rate {
         Some(rate) => (rate, PRECISION),
-        None => (estimate(contender).await?, PRECISION * PRECISION),
+        None => (estimate(contender).await?, PRECISION.powi(4)),
     };
     let (mut passed, mut failed) = (None, None);
     loop {
@@ -90,7 +108,7 @@ pub async fn peak(contender: &mut Contender, fixed_rate: Option<f64>) -> Result<
             (None, _) if rate < LOWEST_RATE => return Ok(vec![("on-sale saved writes/s".into(), 0.0)]),
             (None, _) => rate / stride,
         };
-        stride = PRECISION * PRECISION;
+        stride = (stride * stride).min(PRECISION.powi(4));
     }
 }
 
@@ -99,6 +117,20 @@ pub async fn with_slow_store(contender: &Contender, rate: Option<f64>) -> Result
         attempt(contender, rate.unwrap_or(600.0), Some(Duration::from_millis(20)), "slow store").await?;
     figures.retain(|(row, _)| row.contains("p50") || row.contains("p99 "));
     Ok(figures)
+}
+
+/// A long run below the peak, where the slowest requests come from the system's chores.
+pub async fn tail(contender: &Contender, rate: Option<f64>) -> Result<Vec<Figure>> {
+    let rate = rate.or(contender.peak_rate.map(|peak| peak * TAIL_LOAD)).unwrap_or(300.0);
+    let window = contender.window(WARM_UP_SECONDS, TAIL_SECONDS);
+    let tallies = run(contender, rate, None, &window).await?.0.during(window);
+    Ok(vec![
+        ("tail requests/s".into(), rate),
+        ("tail write p50 ms".into(), tallies.writes.quantile_ms(0.5)),
+        ("tail write p99 ms".into(), tallies.writes.quantile_ms(0.99)),
+        ("tail write p99.9 ms".into(), tallies.writes.quantile_ms(0.999)),
+        ("tail read p99.9 ms".into(), tallies.reads.quantile_ms(0.999)),
+    ])
 }
 
 /// At the peak, if that has been found.
@@ -112,7 +144,13 @@ pub async fn failover(contender: &Contender, rate: Option<f64>) -> Result<Vec<Fi
     rig.nodes.iter().max_by_key(|node| node.descriptors()).expect("a node").kill();
     load.run_until(Duration::from_secs(14)).await;
     let summary = checked(load).await?;
-    let failed = summary.during(..).all().failed;
+    contender.show(&summary);
+    let (failed, after) = (summary.during(..).all().failed, summary.during(8..).writes);
     let stall = if failed > 0 { f64::INFINITY } else { summary.stalls[0].length.as_secs_f64() };
-    Ok(vec![("failover requests/s".into(), rate), ("failover longest stall s".into(), stall)])
+    Ok(vec![
+        ("failover requests/s".into(), rate),
+        ("failover longest stall s".into(), stall),
+        ("failover write p50 ms".into(), after.quantile_ms(0.5)),
+        ("failover write p99.9 ms".into(), after.quantile_ms(0.999)),
+    ])
 }

@@ -50,6 +50,7 @@ pub struct Contender {
     pub cores: Cores,
     pub short: bool,
     pub seconds: Option<u64>,
+    pub timeline: Option<usize>,
     /// The on-sale's highest rate in the last round.
     pub peak_rate: Option<f64>,
 }
@@ -69,6 +70,13 @@ impl Contender {
     pub fn window(&self, warm_up: u64, length: u64) -> Range<usize> {
         let shrink = |seconds: u64| if self.short { seconds.div_ceil(3) } else { seconds };
         shrink(warm_up) as usize..(shrink(warm_up) + self.seconds.unwrap_or(shrink(length))) as usize
+    }
+
+    /// Prints a run's course, if that was asked for.
+    pub fn show(&self, summary: &Summary) {
+        if let Some(step) = self.timeline {
+            eprint!("{}", summary.timeline(step));
+        }
     }
 
     /// With no process yet but the store.
