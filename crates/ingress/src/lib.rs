@@ -14,7 +14,7 @@ mod location;
 mod refusal;
 mod resolve;
 
-use std::{sync::Arc, time::Instant};
+use std::{pin::pin, sync::Arc, time::Instant};
 
 use axum::{body::Body, response::IntoResponse};
 pub use certificates::{CertificateError, tls_acceptor};
@@ -135,12 +135,17 @@ impl Ingress {
     async fn dispatch(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
         // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it.
-        let stays = request.headers().contains_key(UPGRADE) || self.runtimes.is_warm(target.version);
-        if !stays {
-            for home in self.homes.elsewhere(&self.member, &target, &self.runtimes) {
-                if self.forwarder.answers(&home.address).await {
-                    return self.forwarder.send(&home.address, &target, request).await;
-                }
+        if request.headers().contains_key(UPGRADE) || self.runtimes.is_warm(target.version) {
+            return self.run_here(target, request).await;
+        }
+        // Rare steps are boxed, here and below, since every request's future is copied several times.
+        Box::pin(self.run_at_home(target, request)).await
+    }
+
+    async fn run_at_home(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
+        for home in self.homes.elsewhere(&self.member, &target, &self.runtimes) {
+            if self.forwarder.answers(&home.address).await {
+                return self.forwarder.send(&home.address, &target, request).await;
             }
         }
         self.run_here(target, request).await
@@ -148,18 +153,22 @@ impl Ingress {
 
     async fn run_here(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
         let Target { tenant, function, version } = target;
-        let run = async {
+        let run = pin!(async {
             let code = self.runtimes.versions().get(version).await.map_err(|error| {
                 tracing::warn!(%version, %error, "could not load a function's code");
                 Refusal::CodeUnavailable
             })?;
-            Ok(match self.assets.route(&code, request).await {
+            let routed = match code.assets {
+                Some(_) => Box::pin(self.assets.route(&code, request)).await,
+                None => Routed::Function(request),
+            };
+            Ok(match routed {
                 Routed::Served(response) => response,
                 Routed::Function(request) => {
                     self.runtimes.fetch(&tenant, version, request).await.into_response()
                 }
             })
-        };
+        });
         self.admission.admit(&tenant, function, run).await?
     }
 }

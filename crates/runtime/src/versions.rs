@@ -59,6 +59,14 @@ impl Versions {
 
     /// Callers that ask at the same time share one read.
     pub async fn get(&self, id: VersionId) -> Result<Arc<Version>, VersionError> {
+        match self.cache.get(&id).await {
+            Some(version) => Ok(version),
+            // Boxed, since this future is part of every request's.
+            None => Box::pin(self.read(id)).await,
+        }
+    }
+
+    async fn read(&self, id: VersionId) -> Result<Arc<Version>, VersionError> {
         let read = async {
             let (secret, key) = (self.secret.clone(), key(id));
             let file = patiently(id, || self.bucket.get(&key)).await?;

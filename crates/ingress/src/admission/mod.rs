@@ -6,7 +6,6 @@ mod processors;
 
 use std::{
     collections::HashMap,
-    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -80,7 +79,7 @@ impl Admission {
         &self,
         tenant: &Tenant,
         function: FunctionId,
-        work: impl Future<Output = T>,
+        mut work: impl Future<Output = T> + Unpin,
     ) -> Result<T, Refusal> {
         let (mut turn, hold) = self.arrive(function)?;
         if let Some(awaited) = &mut turn.awaited {
@@ -93,7 +92,6 @@ impl Admission {
         }
         let mut counted = self.count(tenant, function)?;
         let start = Instant::now();
-        let mut work = pin!(work);
         let early = tokio::time::timeout(hold, &mut work).await;
         drop(turn);
         let answer = match early {
