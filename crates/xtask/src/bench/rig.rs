@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
 use leasehold_check::workload::Workload;
 use leasehold_check::{Load, Options, Pace, Script, Summary};
 use leasehold_runtime::Tools;
@@ -214,29 +215,32 @@ impl Rig {
     }
 
     pub async fn run<W: Workload>(&self, load: Load<W>, window: &Range<usize>) -> Result<(Summary, Cost)> {
-        measure(load, window, &self.fleet, || self.cpu_seconds()).await
+        measure(vec![load], window, &self.fleet, || self.cpu_seconds()).await
     }
 }
 
-/// Runs a load to the end of the window, checks it, and gives what each answer in the window cost.
+/// Runs loads to the end of the window, checks them, and gives what each answer in the window cost.
 pub async fn measure<W: Workload>(
-    load: Load<W>,
+    loads: Vec<Load<W>>,
     window: &Range<usize>,
     fleet: &Fleet,
     cpu_seconds: impl Fn() -> f64,
 ) -> Result<(Summary, Cost)> {
     let mut readings = Vec::new();
     for second in [window.start, window.end] {
-        load.run_until(Duration::from_secs(second as u64)).await;
+        join_all(loads.iter().map(|load| load.run_until(Duration::from_secs(second as u64)))).await;
         readings.push((cpu_seconds(), fleet.minio.requests().await as f64));
     }
-    let answers = window.clone().map(|second| load.answers_in(second)).sum::<u64>() as f64;
+    let each_second = loads.iter().flat_map(|load| window.clone().map(|second| load.answers_in(second)));
+    let answers = each_second.sum::<u64>() as f64;
     let cost = Cost {
         answers_per_second: answers / window.len() as f64,
         cpu_micros: (readings[1].0 - readings[0].0) * 1e6 / answers,
         store_requests: (readings[1].1 - readings[0].1) / answers,
     };
-    Ok((checked(load).await?, cost))
+    let mut summary = Summary::default();
+    try_join_all(loads.into_iter().map(checked)).await?.into_iter().for_each(|part| summary.merge(part));
+    Ok((summary, cost))
 }
 
 pub struct Cost {

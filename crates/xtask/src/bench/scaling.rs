@@ -1,12 +1,13 @@
 //! Whether a core does as much in a large cluster as in a small one, under a flat-out on-sale.
 //!
-//! Each node has a core of its own while there are enough, and beyond that nodes share them. Tenants,
-//! clients and the budget of puts grow with the cores, so perfect scaling is the same rate for each core.
+//! Each node has a core of its own while there are enough, and beyond that nodes share them. Each core
+//! brings its own tenants, crowd and budget of puts, so perfect scaling is the same rate for each core.
+//! One crowd for all would measure its hottest object, whose load would grow with the cluster.
 
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use leasehold_check::workload::OnSale;
 use leasehold_check::{Load, Options, Pace, apps};
 use leasehold_testbed::{Fleet, client};
@@ -46,35 +47,37 @@ async fn flat_out(contender: &Contender, nodes: usize) -> Result<[(&'static str,
     fleet.ready().await;
 
     let hosts = open_shops(&fleet, cores.len() * TENANTS_A_CORE).await?;
-    let pace = Pace::Clients { count: cores.len() * CLIENTS_A_CORE, pause: Duration::ZERO };
-    let options = Options {
-        timeout: Duration::from_secs(10),
-        auditors: 256,
-        ..Options::new(fleet.addresses(), hosts, pace)
+    let crowd = |hosts: &[String]| {
+        let pace = Pace::Clients { count: CLIENTS_A_CORE, pause: Duration::ZERO };
+        let options = Options::new(fleet.addresses(), hosts.into(), pace);
+        let mut on_sale = OnSale::default();
+        (on_sale.events, on_sale.audit_every) = (4, 10);
+        Load::start(Options { timeout: Duration::from_secs(10), ..options }, on_sale)
     };
-    let mut on_sale = OnSale::default();
-    (on_sale.events, on_sale.audit_every) = (4, 10);
+    let crowds = try_join_all(hosts.chunks(TENANTS_A_CORE * FUNCTIONS_A_TENANT).map(crowd)).await?;
     let window = contender.window(WARM_UP_SECONDS, SECONDS);
     let cpu_seconds = || fleet.nodes.iter().map(|node| node.process.cpu_seconds()).sum();
-    let (summary, cost) = measure(Load::start(options, on_sale).await?, &window, &fleet, cpu_seconds).await?;
+    let (summary, cost) = measure(crowds, &window, &fleet, cpu_seconds).await?;
     Ok([
         ("requests/s", cost.answers_per_second),
         ("requests/s a core", cost.answers_per_second / cores.len() as f64),
         ("saved writes/s", summary.during(window.clone()).writes.accepted as f64 / window.len() as f64),
         ("CPU us/request", cost.cpu_micros),
         ("store requests/s", cost.store_requests * cost.answers_per_second),
-        ("requests given up", summary.during(..).all().failed as f64),
+        ("failed attempts", summary.during(..).all().failed_attempts as f64),
         ("nodes expired", fleet.expiries() as f64),
     ])
 }
 
-/// Gives the functions' hosts, each tenant's first before any tenant's second.
+/// Gives the functions' hosts, a tenant's together.
 async fn open_shops(fleet: &Fleet, tenants: usize) -> Result<Vec<String>> {
-    let (operator, client) = (fleet.operator(), client());
-    let shops = stream::iter(0..tenants * FUNCTIONS_A_TENANT).map(async |number| {
-        let (tenant, name) = (format!("shop{}", number % tenants), format!("tickets{}", number / tenants));
-        operator.tenant(&client, &tenant, None).await?.upload(&client, &apps::tickets(&name)).await?;
-        Ok(format!("{name}.{tenant}.localhost"))
-    });
-    shops.buffered(TENANTS_A_CORE).try_collect().await
+    let (operator, client, mut hosts) = (fleet.operator(), client(), Vec::new());
+    for tenant in (0..tenants).map(|number| format!("shop{number}")) {
+        let account = operator.tenant(&client, &tenant, None).await?;
+        for name in (0..FUNCTIONS_A_TENANT).map(|number| format!("tickets{number}")) {
+            account.upload(&client, &apps::tickets(&name)).await?;
+            hosts.push(format!("{name}.{tenant}.localhost"));
+        }
+    }
+    Ok(hosts)
 }
