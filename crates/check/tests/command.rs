@@ -48,3 +48,11 @@ async fn a_wrong_history_exits_with_1_and_an_unusable_one_with_2() {
         assert_eq!(check(&folder, &format!("verify {file}")).await.0, Some(2));
     }
 }
+
+#[tokio::test]
+async fn a_share_or_a_skew_that_is_out_of_range_is_refused() {
+    let folder = Scratch::default();
+    for flag in ["counters --writes=2", "counters --skew=NaN", "on-sale --event-skew=-1"] {
+        assert_eq!(check(&folder, &format!("{flag} --nodes 127.0.0.1:1")).await.0, Some(2), "{flag}");
+    }
+}

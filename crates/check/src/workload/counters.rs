@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use super::{Workload, read, request_for, write_afresh, zipf};
+use super::{Workload, read, request_for, up_to, write_afresh, zipf};
 use crate::balancer::Request;
 use crate::history::{Breach, Call, Entry, Outcome, Seen};
 use crate::session::{Due, ObjectNumber, Session};
@@ -14,10 +14,10 @@ pub struct Counters {
     #[arg(long, default_value_t = 1000)]
     pub objects: u64,
     /// The exponent of the Zipf distribution over counters; 0 is uniform
-    #[arg(long, default_value_t = 0.99)]
+    #[arg(long, default_value_t = 0.99, value_parser = up_to::<10>)]
     skew: f64,
     /// The share of requests that write
-    #[arg(long, default_value_t = 1.0)]
+    #[arg(long, default_value_t = 1.0, value_parser = up_to::<1>)]
     writes: f64,
     /// Write to each counter once, in turn
     #[arg(long)]

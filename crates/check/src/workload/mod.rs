@@ -54,6 +54,12 @@ pub trait Workload: Send + Sync + 'static {
     ) -> impl Future<Output = anyhow::Result<Vec<Entry>>> + Send;
 }
 
+/// Parses a flag whose number must be from 0 to `MOST`.
+fn up_to<const MOST: u8>(text: &str) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| (0.0..=MOST.into()).contains(number));
+    number.ok_or_else(|| format!("it must be a number from 0 to {MOST}"))
+}
+
 /// Draws from `0..count`, with the chance of the nth falling as n to the power `-skew`.
 fn zipf(count: u64, skew: f64) -> u64 {
     let ranks = Zipf::new(count as f64, skew).expect("a count above zero and a skew of zero or more");

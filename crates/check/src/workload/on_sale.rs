@@ -12,7 +12,7 @@ use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::seat_ledger::{self, Action, Part, SECTION_SEATS, drawing, key_of};
-use super::{Workload, paged_ledger, read, zipf};
+use super::{Workload, paged_ledger, read, up_to, zipf};
 use crate::balancer::Request;
 use crate::history::{Call, Entry, Key, Micros, Outcome, Seen};
 use crate::session::{Due, Exchange, Kind, ObjectNumber, Session};
@@ -26,10 +26,10 @@ pub struct OnSale {
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     pub events: u64,
     /// The exponent of the Zipf distribution over a function's seat maps
-    #[arg(long, default_value_t = 1.2)]
+    #[arg(long, default_value_t = 1.2, value_parser = up_to::<10>)]
     pub event_skew: f64,
     /// The exponent of the Zipf distribution over functions
-    #[arg(long, default_value_t = 0.99)]
+    #[arg(long, default_value_t = 0.99, value_parser = up_to::<10>)]
     pub host_skew: f64,
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=120))]
     pub hold_seconds: u32,
