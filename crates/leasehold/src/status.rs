@@ -59,7 +59,7 @@ fn print(status: &Status, figures: &Figures) {
         [
             node.name.clone(),
             node.region.clone(),
-            format!("{:?}", node.standing).to_lowercase(),
+            json!(node.standing).as_str().unwrap_or_default().into(),
             if node.standing == Standing::Expired {
                 "over".into()
             } else {
