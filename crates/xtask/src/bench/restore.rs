@@ -1,7 +1,8 @@
 //! A node with 6,000 objects dies with its disk, and every object's client keeps asking for it.
 //!
 //! The node is alone in its tenants' home region, which is how it comes to own them all. Its heirs have
-//! thus run none of their objects before.
+//! thus run none of their objects before. Two tenants give it two groups, or 512 shards: the least that
+//! it can own in this way and still have 400.
 
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,7 @@ use super::rig::{Contender, System, checked};
 use super::table::Figure;
 
 const OBJECTS: usize = 6_000;
-const FUNCTIONS_A_TENANT: usize = 17;
+const FUNCTIONS_A_TENANT: usize = 50;
 
 /// Nine in ten are small, and one in a hundred has a megabyte.
 fn padding(object: usize) -> usize {
@@ -69,6 +70,13 @@ pub async fn drill(contender: &Contender, functions: usize, heirs: usize) -> Res
     let others = Load::start(options, Counters::zipf(100, 0.0, 1.0 / 6.0)).await?;
     others.run_until(Duration::from_secs(6)).await;
 
+    let usage = || {
+        let heirs = &fleet.nodes[1..];
+        let processes: usize = heirs.iter().map(|heir| heir.runtimes().len()).sum();
+        (heirs.iter().map(|heir| heir.cpu_seconds()).sum::<f64>(), processes as f64)
+    };
+    let before = usage();
+    eprintln!("  killing the node");
     let (requests, death) = (fleet.minio.requests().await, Instant::now());
     fleet.nodes[0].kill();
     let read = |object| {
@@ -80,6 +88,7 @@ pub async fn drill(contender: &Contender, functions: usize, heirs: usize) -> Res
     let (states, mut times): (Vec<_>, Vec<_>) =
         future::try_join_all((0..OBJECTS).map(read)).await?.into_iter().unzip();
     let requests = fleet.minio.requests().await - requests;
+    let after = usage();
     ensure!(states == saved, "an object came back with another state");
     let others = checked(others).await?;
 
@@ -89,6 +98,8 @@ pub async fn drill(contender: &Contender, functions: usize, heirs: usize) -> Res
         ("median answer s", times[OBJECTS / 2].as_secs_f64()),
         ("last answer s", times[OBJECTS - 1].as_secs_f64()),
         ("store requests/object", requests as f64 / OBJECTS as f64),
+        ("heirs' CPU s", after.0 - before.0),
+        ("processes started", after.1 - before.1),
         ("others' p99 before ms", others.during(2..6).all().quantile_ms(0.99)),
         ("others' p99 during ms", others.during(6..).all().quantile_ms(0.99)),
     ];
