@@ -263,3 +263,13 @@ unsafe extern "C" fn epoll_wait(fd: c_int, events: *mut c_void, capacity: c_int,
     }
     syscall(sys::EPOLL_PWAIT, fd, events, capacity, timeout_ms, 0_usize, 0_usize) as c_int
 }
+
+/// workerd calls this at start if any library has it, and this one's libgcc does. The first stack
+/// trace would then sort all of workerd's unwind entries, for 90 ms, and ignore its ready-made index.
+#[unsafe(no_mangle)]
+extern "C" fn __register_frame_info(_entries: *const c_void, _record: *mut c_void) {}
+
+#[unsafe(no_mangle)]
+extern "C" fn __deregister_frame_info(_entries: *const c_void) -> *mut c_void {
+    std::ptr::null_mut()
+}
