@@ -248,6 +248,10 @@ impl Host {
         self.process.wait().await.as_ref().map_err(Clone::clone)
     }
 
+    pub fn is_starting(&self) -> bool {
+        !self.process.initialized()
+    }
+
     /// Takes no more calls, and ends once those in flight have.
     pub fn retire(&self) {
         self.retired.cancel();

@@ -2,7 +2,8 @@
 //!
 //! workerd runs on one thread, and opening an object takes it about a millisecond. So a function
 //! has one process while that keeps up, and up to one a core when it doesn't: under a stream of
-//! new objects, or when a failover brings thousands at once.
+//! new objects, or when a failover brings thousands at once. When many functions are behind, the
+//! cores are what they lack, and more processes would only add their starts to the work.
 
 use std::{
     collections::HashMap,
@@ -83,21 +84,23 @@ impl Pool {
 
     pub fn seat(&self, storage: &Storage, tenant: &Arc<Tenant>, version: &Arc<Version>) -> io::Result<Seat> {
         let mut all = self.hosts.lock();
-        let hosts = all.entry(version.id).or_default();
         // A node has one storage at a time, and an earlier one is deposed before the next starts.
-        hosts.retain(|host| !host.is_retired() && !host.storage.is_deposed());
-        let now = Instant::now();
+        all.entry(version.id).or_default().retain(|host| !host.is_retired() && !host.storage.is_deposed());
+        let (hosts, now) = (&all[&version.id], Instant::now());
         let crowding = |host: &Host| host.instances.load(Relaxed).saturating_sub(CROWDED);
         let wait = |host: &Host| host.backlog.clear_at().saturating_duration_since(now + NEGLIGIBLE);
-        let can_grow = || {
-            let roomy = hosts.iter().filter(|host| crowding(host) == 0).count();
-            roomy < self.cores && hosts.len() < MAX_PROCESSES && self.launcher.runtimes.has_room()
+        let has_spare_core = || {
+            let is_behind =
+                |host: &&Arc<Host>| crowding(host) == 0 && (host.is_starting() || !wait(host).is_zero());
+            all.values().flatten().filter(is_behind).nth(self.cores - 1).is_none()
         };
+        let wants_another = |best: &Host| crowding(best) > 0 || wait(best) > START_COST && has_spare_core();
+        let can_grow = || hosts.len() < MAX_PROCESSES && self.launcher.runtimes.has_room();
         let host = match hosts.iter().min_by_key(|host| (crowding(host), wait(host))) {
-            Some(best) if crowding(best) == 0 && wait(best) <= START_COST || !can_grow() => best.clone(),
+            Some(best) if !wants_another(best) || !can_grow() => best.clone(),
             _ => {
                 let host = Host::start(&self.launcher, storage.clone(), tenant.clone(), version.clone())?;
-                hosts.push(host.clone());
+                all.entry(version.id).or_default().push(host.clone());
                 host
             }
         };
