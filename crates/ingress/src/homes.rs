@@ -3,6 +3,9 @@
 //! A process costs megabytes, so 300 nodes can't each run 30,000 functions. Every node ranks the
 //! nodes of the tenant's group in the same order for a function, and uses as many of the first as
 //! the function's traffic needs. No node tells another what it runs.
+//!
+//! The region's other nodes rank next. Otherwise, when a group's nodes are lost, every node that a
+//! request enters would start its function, just when the heirs need their cores.
 
 use std::{
     collections::HashMap,
@@ -10,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use leasehold_control::{Member, Node};
+use leasehold_control::{Member, Node, Standing};
 use leasehold_model::FunctionId;
 use leasehold_runtime::Runtimes;
 use parking_lot::Mutex;
@@ -48,14 +51,22 @@ impl Homes {
         let near_its_objects = nodes.iter().any(|node| node.region == member.config().region);
         let earns_process = near_its_objects && rate >= RATE_FOR_OWN_PROCESS;
         let costs_little = nodes.iter().any(is_here) && runtimes.process_count() < FEW_PROCESSES;
-        if nodes.is_empty() || runtimes.has_room() && (earns_process || costs_little) {
+        if runtimes.has_room() && (earns_process || costs_little) {
             return Vec::new();
         }
         // By name, so that a node keeps its functions across a restart.
         let seed = xxh3_64_with_seed(&target.function.0, 0);
-        nodes.sort_by_cached_key(|node| xxh3_64_with_seed(node.name.as_bytes(), seed));
-        let homes = ((rate * cluster_nodes as f64 / RATE_PER_HOME) as usize + 1).min(nodes.len());
-        if nodes[..homes].iter().any(is_here) {
+        let rank = |node: &Arc<Node>| xxh3_64_with_seed(node.name.as_bytes(), seed);
+        nodes.sort_by_cached_key(rank);
+        let homes = ((rate * cluster_nodes as f64 / RATE_PER_HOME) as usize + 1).min(nodes.len().max(1));
+        if nodes.len() < TRIES {
+            let mut others = member.nodes();
+            others.retain(|node| node.region == member.config().region && node.standing == Standing::Serving);
+            others.retain(|other| nodes.iter().all(|node| node.incarnation != other.incarnation));
+            others.sort_by_cached_key(rank);
+            nodes.extend(others);
+        }
+        if nodes.is_empty() || nodes[..homes].iter().any(is_here) {
             return Vec::new();
         }
         nodes.swap(0, rand::random_range(..homes));
