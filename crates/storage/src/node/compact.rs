@@ -180,6 +180,7 @@ async fn merge(node: &Node, view: &View, window: Range<usize>) -> bool {
         node.compaction.damaged.lock().extend(named.map(|input| (FileId::clone(&input.pack.id), now)));
     }
     let result = merged.map(|merged| node.holdings.write().replace(inputs, merged));
+    inputs.iter().for_each(|input| node.files.forget(&input.pack.id));
     node.compaction.busy.lock().retain(|id| inputs.iter().all(|input| *input.pack.id != *id));
     result.inspect_err(|cause| tracing::error!(%cause, "could not merge packs")).is_ok()
 }

@@ -38,9 +38,14 @@ impl Files {
         self.cache.age();
     }
 
+    /// Drops a file's blocks from the cache.
+    pub fn forget(&self, file: &FileId) {
+        self.cache.evict(file);
+    }
+
     /// Reports bad bytes at `offset`, and forgets them in case the file is put right.
     pub fn damaged(&self, file: &FileId, offset: u64, cause: impl fmt::Display) -> Fault {
-        self.cache.evict(file);
+        self.forget(file);
         Fault::damaged(&file.key(offset / PART_BYTES), cause)
     }
 
