@@ -97,7 +97,7 @@ impl Files {
                 let database =
                     Database::open(place, &mut self.disk).inspect_err(|_| _ = self.closed.insert(name))?;
                 if name.file != ALARM_LIST {
-                    self.ring.publish(Tag::Found, &name, database.length() / PAGE as u64, &[]);
+                    self.ring.publish(Tag::Found, &name, database.length().div_ceil(PAGE as u64), &[]);
                 }
                 database
             }

@@ -44,7 +44,7 @@ pub(crate) enum Seen {
 }
 
 impl Sighting {
-    /// The file's length. A missing file has no pages.
+    /// The file's length, rounded up to whole pages. A missing file has none.
     pub fn pages(count: u32) -> Self {
         Self(Seen::Pages(count))
     }

@@ -56,7 +56,9 @@ impl Image {
     pub fn matches(&self, suffix: &str, Sighting(seen): Sighting) -> bool {
         let file = self.files.get(suffix);
         match seen {
-            Seen::Pages(count) => file.map_or(0, |file| file.length) == offset(count),
+            Seen::Pages(count) => {
+                file.map_or(0, |file| file.length.div_ceil(PAGE_BYTES as u64)) == u64::from(count)
+            }
             Seen::Page { index, hash } => {
                 file.and_then(|file| file.hashes.get(&index)).unwrap_or(&0) == &hash
             }

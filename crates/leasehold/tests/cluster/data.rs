@@ -13,12 +13,22 @@ const NOTES: &str = r#"
 import { DurableObject } from "cloudflare:workers";
 export class Notes extends DurableObject {
   async fetch(request) {
+    if (request.url.endsWith("?tally")) {
+      return this.ctx.facets.get("tally", () => ({ class: this.ctx.exports.Tally })).fetch(request);
+    }
     const { sql } = this.ctx.storage, text = await request.text();
     sql.exec("CREATE TABLE IF NOT EXISTS notes (text)");
     if (text) sql.exec("INSERT INTO notes VALUES (?)", text);
     return Response.json(sql.exec("SELECT text FROM notes").toArray().map((row) => row.text));
   }
   alarm() { this.ctx.storage.sql.exec("INSERT INTO notes VALUES (?)", `woke as ${this.ctx.id.name}`); }
+}
+export class Tally extends DurableObject {
+  fetch() {
+    const count = (this.ctx.storage.kv.get("count") ?? 0) + 1;
+    this.ctx.storage.kv.put("count", count);
+    return Response.json(count);
+  }
 }
 export default {
   fetch: (request, env) => env.NOTES.getByName(new URL(request.url).pathname.slice(1)).fetch(request),
@@ -29,7 +39,7 @@ export default {
 const WRANGLERS_ALICE: &str = "8a1de938f7601a73f303b2cf1352ac9488e0a0f249876784dc65b737b9450cba";
 
 fn notes(function: &str) -> Script {
-    Script::new(function, NOTES).object("NOTES", "Notes")
+    Script::new(function, NOTES).set("compatibility_date", json!("2026-12-01")).object("NOTES", "Notes")
 }
 
 fn text(path: &Path) -> &str {
@@ -79,6 +89,7 @@ async fn a_class_is_exported_and_imported_into_another() {
     for name in &names {
         old.post(&format!("/{name}"), name.clone()).await.ok();
     }
+    assert_eq!(read(&old, "user5?tally").await, 1);
     let out = cluster.scratch.join("out");
     fails(on_bucket(&cluster, &["export", text(&out), "--namespace=Notes"]), "\"old/Notes\"");
     succeeds(on_bucket(&cluster, &["export", text(&out), "--namespace=old/Notes"]), "12 objects");
@@ -86,6 +97,10 @@ async fn a_class_is_exported_and_imported_into_another() {
 
     new.post("/user3", "in the way").await.ok();
     let folder = only_child(&out);
+    // As workerd leaves it, a facets' index is not a whole number of pages.
+    let mut files = std::fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
+    let index = files.find(|path| path.extension().is_some_and(|end| end == "facets")).unwrap();
+    std::fs::File::options().write(true).open(index).unwrap().set_len(100).unwrap();
     fails(cluster.run(&["import", text(&folder), "--namespace=new/Notes"]).await, "1 of 12");
     assert_eq!(read(&new, "user3").await, json!(["in the way"]));
     succeeds(
@@ -95,6 +110,7 @@ async fn a_class_is_exported_and_imported_into_another() {
     for name in &names {
         assert_eq!(new.post(&format!("/{name}"), "more").await.ok().json(), json!([name, "more"]));
     }
+    assert_eq!(read(&new, "user5?tally").await, 2);
     succeeds(cluster.run(&["accept-loss", "--yes"]).await, ": 0.");
 
     cluster.process().family().into_iter().for_each(|process| process.kill());
