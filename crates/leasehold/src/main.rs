@@ -13,12 +13,16 @@ mod status;
 mod table;
 mod tenant;
 
-use std::process::ExitCode;
+use std::{process::ExitCode, time::Duration};
 
 use clap::Subcommand;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// How long a thread for blocking work waits for more. Tokio gives such threads work in turn, so a
+/// longer wait lets a trickle keep a burst's threads alive for good, each with megabytes of heap.
+const SPARE_THREAD: Duration = Duration::from_millis(200);
 
 /// A self-hosted cluster that runs Cloudflare Workers unchanged
 #[derive(clap::Parser)]
@@ -78,7 +82,10 @@ async fn run(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     let outcome = config_file::parse::<Cli>().and_then(|cli| {
-        let runtime = tokio::runtime::Runtime::new()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .enable_all()
+            .thread_keep_alive(SPARE_THREAD)
+            .build()?;
         let outcome = runtime.block_on(run(cli.command));
         // A request to a store that is down must not keep the process from ending.
         runtime.shutdown_background();
