@@ -71,7 +71,11 @@ fn request() -> Request {
         log_lag_ms: 600,
         unreachable: vec![NODE],
         bad_disk: false,
-        load: Some(Load { hot: vec![(ShardId(5), 2.5)], groups: [(GroupId(0), 1.0)].into() }),
+        load: Some(Load {
+            hot: vec![(ShardId(5), 2.5)],
+            groups: [(GroupId(0), 1.0)].into(),
+            ..Load::default()
+        }),
     })
 }
 

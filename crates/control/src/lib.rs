@@ -32,6 +32,7 @@ pub use member::{
 pub use state::{CatalogVersion, Node, Span, Standing};
 pub use status::{GroupStatus, NodeStatus, ShardRun, Status};
 pub use timing::{EXPIRY, LEASE};
+pub use wire::Usage;
 
 /// Overwritten to find out whether a bucket takes writes. Nothing reads it.
 const WRITE_TEST_KEY: &str = "control/write-test";

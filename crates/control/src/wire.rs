@@ -110,6 +110,17 @@ pub(crate) struct Load {
     pub hot: Vec<(ShardId, f32)>,
     /// For each group that it has shards of, all the others added up.
     pub groups: BTreeMap<GroupId, f32>,
+    #[serde(default)]
+    pub usage: Usage,
+}
+
+/// What a node's shards cost beside their calls.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// The memory that the functions used in the last 30 s need, as a share of the node's budget.
+    pub memory: f32,
+    /// The WebSockets and streams that a move would cut, for each shard that has any.
+    pub sockets: Vec<(ShardId, u32)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -232,6 +232,25 @@ impl Fleet {
         self.app(&script.name)
     }
 
+    /// The leader's view of the cluster, as `/operator/status` gives it.
+    pub async fn status(&self) -> serde_json::Value {
+        let Operator { api_url, api_token } = self.operator();
+        eventually("a coordinator answers", async || {
+            let request = client().get(format!("{api_url}/operator/status")).bearer_auth(&api_token);
+            Some(crate::api_result(request).await.ok()?["coordinator"].take())
+                .filter(|status| !status.is_null())
+        })
+        .await
+    }
+
+    /// The sum of one of a process's metrics over its labels.
+    pub async fn metric(&self, member: &Member, name: &str) -> f64 {
+        let request = client().get(format!("http://{}/metrics", member.admin));
+        let text = crate::Reply::to(request.bearer_auth(self.operator().api_token)).await.ok().text();
+        let samples = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+        samples.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+    }
+
     /// How many times a coordinator has declared a node dead.
     pub fn expiries(&self) -> usize {
         let logs =

@@ -49,6 +49,12 @@ impl Minio {
         Self { child, scratch, address }
     }
 
+    /// Makes another bucket, and returns its URL.
+    pub fn add_bucket(&self, name: &str) -> String {
+        std::fs::create_dir_all(self.scratch.join("data").join(name)).expect("creating a bucket");
+        format!("s3://{name}/cluster")
+    }
+
     pub fn process(&self) -> Process {
         self.child.process
     }

@@ -1,17 +1,21 @@
-//! A network that can be cut. Each process has a loopback address of its own, dials from it, and is
+//! A network that can be cut or slowed. Each process has a loopback address of its own, dials from it, and is
 //! reached through a relay.
 //!
 //! A cut holds bytes and closes nothing, as a lost link does. What was held arrives once it heals.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Stands for the store in a cut.
@@ -37,7 +41,21 @@ pub(crate) struct Flow {
 }
 
 #[derive(Clone, Default)]
-pub struct Network(watch::Sender<HashSet<Flow>>);
+pub struct Network {
+    blocked: watch::Sender<HashSet<Flow>>,
+    /// By their two ends, in order.
+    links: Arc<Mutex<HashMap<[IpAddr; 2], Link>>>,
+}
+
+#[derive(Default)]
+struct Link {
+    round_trip: Duration,
+    bytes: u64,
+}
+
+fn ends(one: IpAddr, other: IpAddr) -> [IpAddr; 2] {
+    [one.min(other), one.max(other)]
+}
 
 impl Network {
     /// Adds a cut between one process and each of some others.
@@ -53,16 +71,41 @@ impl Network {
                 Cut::Dialing => &[asks, hears],
                 Cut::Answering => &[is_asked, answers],
             };
-            self.0.send_modify(|blocked| blocked.extend(flows));
+            self.blocked.send_modify(|blocked| blocked.extend(flows));
         }
     }
 
     pub fn heal(&self) {
-        self.0.send_modify(HashSet::clear);
+        self.blocked.send_modify(HashSet::clear);
     }
 
-    pub(crate) async fn open(&self, flow: Flow) {
-        let _ = self.0.subscribe().wait_for(|blocked| !blocked.contains(&flow)).await;
+    pub fn set_round_trip(&self, one: IpAddr, other: IpAddr, time: Duration) {
+        self.links.lock().entry(ends(one, other)).or_default().round_trip = time;
+    }
+
+    /// How much has been sent between two processes, or a process and a bucket, both ways.
+    pub fn bytes_between(&self, one: IpAddr, other: IpAddr) -> u64 {
+        self.links.lock().get(&ends(one, other)).map_or(0, |link| link.bytes)
+    }
+
+    /// Counts some bytes, and says when they arrive if that is not at once.
+    pub(crate) fn send(&self, flow: Flow, bytes: usize) -> Option<Instant> {
+        let mut links = self.links.lock();
+        let link = links.entry(ends(flow.caller, flow.callee)).or_default();
+        link.bytes += bytes as u64;
+        (!link.round_trip.is_zero()).then(|| Instant::now() + link.round_trip / 2)
+    }
+
+    /// Waits until what was sent has arrived.
+    pub(crate) async fn arrival(&self, flow: Flow, due: Option<Instant>) {
+        if let Some(due) = due {
+            sleep_until(due).await;
+        }
+        self.open(flow).await;
+    }
+
+    async fn open(&self, flow: Flow) {
+        let _ = self.blocked.subscribe().wait_for(|blocked| !blocked.contains(&flow)).await;
     }
 
     /// Relays to `target` until the handle is dropped, and gives the address to dial in its place.
@@ -92,15 +135,26 @@ impl Network {
     }
 
     async fn pump(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, flow: Flow) -> io::Result<()> {
-        let mut buffer = vec![0; 64 * 1024];
-        loop {
-            // A reset is passed on as a close, and a cut hides either.
-            let length = from.read(&mut buffer).await.unwrap_or(0);
-            self.open(flow).await;
-            if length == 0 {
-                return to.shutdown().await;
+        let (wire, mut travelling) = mpsc::channel(64);
+        let read = async move {
+            let mut buffer = vec![0; 64 * 1024];
+            loop {
+                // A reset is passed on as a close, and a cut hides either.
+                let length = from.read(&mut buffer).await.unwrap_or(0);
+                if wire.send((self.send(flow, length), buffer[..length].to_vec())).await.is_err()
+                    || length == 0
+                {
+                    return Ok(());
+                }
             }
-            to.write_all(&buffer[..length]).await?;
-        }
+        };
+        let write = async move {
+            while let Some((due, bytes)) = travelling.recv().await {
+                self.arrival(flow, due).await;
+                to.write_all(&bytes).await?;
+            }
+            to.shutdown().await
+        };
+        tokio::try_join!(read, write).map(drop)
     }
 }

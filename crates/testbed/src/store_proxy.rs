@@ -3,6 +3,7 @@
 //! A request that has been read is carried out even if its sender gives up or dies, which is how a put
 //! comes to land late.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -54,6 +55,8 @@ pub struct StoreProxy {
     store: SocketAddr,
     network: Network,
     rule: Arc<RwLock<Rule>>,
+    /// The buckets that the network knows by an address other than [`STORE`].
+    places: Arc<RwLock<HashMap<String, IpAddr>>>,
     slowest: Arc<AtomicU64>,
     client: Client<HttpConnector, Full<Bytes>>,
 }
@@ -67,6 +70,7 @@ impl StoreProxy {
             store,
             network,
             client,
+            places: Arc::default(),
             slowest: Arc::default(),
             rule: Arc::new(RwLock::new(Box::new(|_| Treatment::Pass))),
         }
@@ -75,6 +79,11 @@ impl StoreProxy {
     /// Decides what happens to each request from now on.
     pub fn treat(&self, rule: impl Fn(&StoreRequest) -> Treatment + Send + Sync + 'static) {
         *self.rule.write() = Box::new(rule);
+    }
+
+    /// Gives a bucket an address of its own, by which it can be cut off or be far away.
+    pub fn place(&self, bucket: &str) -> IpAddr {
+        *self.places.write().entry(bucket.into()).or_insert_with(crate::own_ip)
     }
 
     pub fn heal(&self) {
@@ -113,10 +122,12 @@ impl StoreProxy {
             path: head.uri.path(),
             conditional,
         });
+        let bucket = head.uri.path().split('/').nth(1).unwrap_or_default();
+        let callee = self.places.read().get(bucket).copied().unwrap_or(STORE);
         let request = Request::from_parts(head, Full::new(body.collect().await?.to_bytes()));
-        let flow = Flow { caller: sender, callee: STORE, replies: false };
+        let flow = Flow { caller: sender, callee, replies: false };
         let response = tokio::spawn(self.clone().carry_out(request, treatment, flow)).await?;
-        self.network.open(Flow { replies: true, ..flow }).await;
+        self.network.arrival(Flow { replies: true, ..flow }, self.network.send(flow, 0)).await;
         match treatment {
             Treatment::LandAndReject(status) => Ok(rejection(status)),
             Treatment::LandInSilence => std::future::pending().await,
@@ -135,7 +146,8 @@ impl StoreProxy {
         treatment: Treatment,
         flow: Flow,
     ) -> Result<Response<Full<Bytes>>, Error> {
-        self.network.open(flow).await;
+        let length = hyper::body::Body::size_hint(request.body()).lower() as usize;
+        self.network.arrival(flow, self.network.send(flow, length)).await;
         let travel = async || {
             if let Treatment::Delay(delay) = treatment {
                 // The runtime's timers would round each half up to the next millisecond.

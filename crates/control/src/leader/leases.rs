@@ -97,6 +97,7 @@ impl Leader {
         if let Some(load) = load {
             let is_first = !std::mem::replace(&mut lease.has_reported_load, true);
             self.weights.report(&self.state.map, node, &load, is_first);
+            self.usages.report(now, node, &load.usage);
         }
         if intent == Intent::Drain && self.state.map.standing(node) != Some(Standing::Draining) {
             self.record(Change::Stand(node, Standing::Draining));
@@ -142,6 +143,7 @@ impl Leader {
     fn expire(&mut self, node: Incarnation, reason: &str) {
         tracing::info!(name = self.state.map.nodes[&node].name, incarnation = %node, reason, "expiring a node");
         self.leases.remove(&node);
+        self.usages.forget(node);
         self.expired.insert(node);
         self.record(Change::Stand(node, Standing::Expired));
         self.settle(node);

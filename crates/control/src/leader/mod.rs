@@ -31,7 +31,7 @@ use leasehold_model::{
 use self::{
     buckets::BucketWatch,
     leases::Lease,
-    placement::{Balancer, Weights},
+    placement::{Balancer, Usages, Weights},
     strain::Strain,
 };
 use crate::{
@@ -75,6 +75,7 @@ pub(crate) struct Leader {
     /// Those, and stalled logs, bad disks and peers' complaints.
     ailments: Strain,
     weights: Weights,
+    usages: Usages,
     balancer: Balancer,
     /// How many tenants each group has once those that were sent to it are in the catalog.
     promised_tenants: BTreeMap<GroupId, usize>,
@@ -101,6 +102,7 @@ impl Leader {
             silences: Strain::default(),
             ailments: Strain::default(),
             weights: Weights::default(),
+            usages: Usages::default(),
             balancer: Balancer::default(),
             promised_tenants: BTreeMap::new(),
             schedule: shards::Schedule::new(now),

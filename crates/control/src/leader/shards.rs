@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use leasehold_model::{Epoch, Incarnation, Tick};
 
-use super::{Effect, Leader, placement::Fleet};
+use super::{
+    Effect, Leader,
+    placement::{Fleet, Relief},
+};
 use crate::{EXPIRY, Span, Standing, state::Change, timing::SUSPICION, wire::Bequest};
 
 const ROUND: Duration = Duration::from_millis(500);
@@ -128,7 +131,7 @@ impl Leader {
 
     fn fleet(&self, now: Tick) -> Fleet<'_> {
         let any_good_disk = self.any_good_disk(now);
-        Fleet::new(&self.state.map, &self.weights, |node| {
+        Fleet::new(&self.state.map, &self.weights, &self.usages, |node| {
             self.leases[&node].is_fit(now) && !(self.leases[&node].has_bad_disk && any_good_disk)
         })
     }
@@ -164,11 +167,20 @@ impl Leader {
         self.warn_heirs(now);
         let mut balancer = std::mem::take(&mut self.balancer);
         let mut fleet = self.fleet(now);
-        let mut moves = fleet.evacuate();
+        let (mut moves, mut reliefs) = (fleet.evacuate(), Vec::new());
         if now >= self.schedule.settling.until.max(self.schedule.loads_known) {
+            reliefs = fleet.relieve();
             moves.extend(balancer.plan(&mut fleet).into_iter().map(|(span, heir)| (span, Some(heir))));
         }
         self.balancer = balancer;
+        for Relief { donor, taker, spans } in reliefs {
+            tracing::info!(
+                name = self.state.map.nodes[&donor].name,
+                "relieving a node that is short of memory"
+            );
+            [donor, taker].into_iter().for_each(|node| self.usages.outdate(now, node));
+            moves.extend(spans.into_iter().map(|span| (span, Some(taker))));
+        }
         for (span, heir) in moves {
             self.shards_moved += u64::from(span.count());
             self.record(Change::Recall(span, heir));

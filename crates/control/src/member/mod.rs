@@ -37,7 +37,7 @@ use crate::{
     Node, Span, Standing,
     state::{Map, Version},
     timing::SUSPICION,
-    wire::{Intent, Reply, Request},
+    wire::{Intent, Reply, Request, Usage},
 };
 use leasehold_model::record::Record;
 
@@ -104,6 +104,7 @@ struct Shared {
     unreachable_peers: watch::Sender<Vec<Incarnation>>,
     has_bad_disk: watch::Sender<bool>,
     before_release: OnceLock<Box<BeforeRelease>>,
+    usage: OnceLock<Box<dyn Fn() -> Usage + Send + Sync>>,
 }
 
 /// It stops once every clone is dropped.
@@ -131,6 +132,7 @@ impl Member {
             unreachable_peers: watch::Sender::default(),
             has_bad_disk: watch::Sender::default(),
             before_release: OnceLock::new(),
+            usage: OnceLock::new(),
         });
         let searcher = shared.clone();
         let tasks = [
@@ -149,6 +151,11 @@ impl Member {
         prepare: impl Fn(Vec<ShardId>) -> BoxFuture<'static, Box<dyn Send>> + Send + Sync + 'static,
     ) {
         assert!(self.shared.before_release.set(Box::new(prepare)).is_ok(), "it is set once");
+    }
+
+    /// Has `measure` called every two seconds, for placement.
+    pub fn report_usage(&self, measure: impl Fn() -> Usage + Send + Sync + 'static) {
+        assert!(self.shared.usage.set(Box::new(measure)).is_ok(), "it is set once");
     }
 
     /// Says whether the disk is full or hung. While it is, the node's shards go to nodes whose

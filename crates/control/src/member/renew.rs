@@ -24,8 +24,9 @@ use crate::{
 const UNANSWERED: Duration = Duration::from_millis(800);
 /// An answer that is too late to extend the lease still shows that this node can hear.
 const ANSWER_LIMIT: Duration = Duration::from_secs(10);
-/// How many shards a load report names.
+/// How many shards a load report names for their calls, and for their sockets.
 const HOT_SHARDS: usize = 16;
+const CROWDED_SHARDS: usize = 512;
 
 /// Returns once the leader says that the incarnation is over.
 pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage) {
@@ -101,7 +102,10 @@ fn take_load(shared: &Shared, node: Incarnation, storage: &Storage, period: Dura
     for (shard, rate) in hot.drain(hot.len().min(HOT_SHARDS)..) {
         *groups.entry(shard.group()).or_default() += rate;
     }
-    Load { hot, groups }
+    let mut usage = shared.usage.get().map(|measure| measure()).unwrap_or_default();
+    usage.sockets.sort_by_key(|(_, sockets)| std::cmp::Reverse(*sockets));
+    usage.sockets.truncate(CROWDED_SHARDS);
+    Load { hot, groups, usage }
 }
 
 impl Shared {

@@ -14,7 +14,7 @@ use leasehold_assets::Assets;
 use leasehold_bucket::probe;
 use leasehold_calls::Calls;
 use leasehold_console::Console;
-use leasehold_control::{Member, NodeConfig};
+use leasehold_control::{Member, NodeConfig, Usage};
 use leasehold_ingress::{Ingress, Listeners, Locator};
 use leasehold_objects::Objects;
 use leasehold_peer::control_router;
@@ -46,6 +46,10 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let Process { env, buckets, secret, peers, .. } = process;
     let objects = leasehold_objects::Options::new(settings.data.join("objects"));
     let objects = Objects::start(member.clone(), runtimes.clone(), objects).await?;
+    member.report_usage({
+        let (runtimes, objects) = (runtimes.clone(), objects.clone());
+        move || Usage { memory: runtimes.memory_pressure(), sockets: objects.sockets_by_shard() }
+    });
     let assets = Assets::new(buckets.control().clone(), ASSET_CACHE_BYTES);
     let calls = Calls::new(member.clone(), peers.clone(), objects.clone(), runtimes.clone(), assets.clone());
     let services = Services::new(

@@ -12,6 +12,7 @@ mod isolation;
 mod location;
 mod monitoring;
 mod objects;
+mod placement;
 mod services;
 mod tenants;
 mod tickets;

@@ -64,7 +64,7 @@ impl Balancer {
                 let tally = &fleet.tallies[node];
                 let (weight, shards) = (tally.weight / level.weight, tally.shards as f32 / level.shards);
                 let margin = |started: &BTreeSet<_>| if started.contains(node) { CLOSE } else { FAR };
-                if weight.max(shards) < 1.0 - margin(&before.filling) {
+                if weight.max(shards) < 1.0 - margin(&before.filling) && !fleet.usages.is_cramped(*node) {
                     self.filling.insert(*node);
                 }
                 let excess = if load(tally) > BUSY { weight } else { weight.min(shards) };
@@ -105,7 +105,8 @@ impl Balancer {
             .map(|node| (*node, batch_load(&fleet.tallies[node])))
             .collect();
         let mut openings = openings(fleet);
-        for &taker in takers {
+        let usages = fleet.usages;
+        for &taker in takers.iter().filter(|taker| !usages.is_cramped(**taker)) {
             let is_filling = self.filling.contains(&taker);
             let mut gifts = 0;
             while gifts < DONORS {
@@ -219,16 +220,22 @@ impl Fleet<'_> {
         let (weights, hottest) = (self.weights, self.hottest(donor));
         let (mut donor_weight, mut taker_weight) = (self.tallies[&donor].weight, self.tallies[&taker].weight);
         let room = most.saturating_sub(self.tallies[&taker].shards) as usize;
+        let (usages, shards) =
+            (self.usages, self.easiest_first(donor, &self.tallies[&donor].groups[&group].movable));
         let tally = self.tally(donor);
+        let socket_limit = usages.socket_limit(donor, tally.shards);
         let share = tally.groups.get_mut(&group).expect("the donor offered this group");
         let (mut going, mut staying) = (Vec::new(), Vec::new());
-        for shard in share.movable.iter().flat_map(|span| span.shards()) {
-            let load = weights.load(shard);
+        for shard in shards {
+            let (load, sockets) = (weights.load(shard), usages.sockets(donor, shard));
             let weight = IDLE + load;
-            let fits = donor_weight - weight >= floor && taker_weight + weight <= level;
+            let fits = donor_weight - weight >= floor
+                && taker_weight + weight <= level
+                && sockets.count <= socket_limit;
             // Two hot shards on one node must part even if neither fits, when that clearly helps.
             let parts = going.is_empty()
                 && load > BUSY / 2.0
+                && !sockets.are_joining
                 && taker_weight + weight < donor_weight * (1.0 - FAR / 2.0);
             if (fits || parts) && Some(shard) != hottest && *budget > 0.0 && going.len() < room {
                 going.push(shard);
@@ -239,6 +246,8 @@ impl Fleet<'_> {
                 staying.push(shard);
             }
         }
+        going.sort();
+        staying.sort();
         share.movable = Span::gather(staying);
         share.weight -= tally.weight - donor_weight;
         share.shards -= going.len() as u32;

@@ -84,7 +84,8 @@ impl Fleet<'_> {
                 self.tallies[node].weight - head_start * f32::from(advantages)
             };
             let had_turn = |node| heirs.len() < HEIRS && heirs.contains(&node);
-            pool.sort_by(|a, b| had_turn(*a).cmp(&had_turn(*b)).then(rank(a).total_cmp(&rank(b))));
+            let last = |node| (self.usages.is_cramped(node), had_turn(node));
+            pool.sort_by(|a, b| last(*a).cmp(&last(*b)).then(rank(a).total_cmp(&rank(b))));
             let is_new = shards.len() == GroupId::SHARDS as usize;
             let parts = if pool.len() <= HEIRS
                 || (is_new && pool.len() <= QUIET_WIDTH && self.map.homes.len() == 1)

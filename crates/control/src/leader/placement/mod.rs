@@ -5,13 +5,15 @@
 
 mod balance;
 mod heirs;
+mod relief;
+mod usage;
 mod weights;
 
 use std::collections::BTreeMap;
 
-use leasehold_model::{GroupId, Incarnation};
+use leasehold_model::{GroupId, Incarnation, ShardId};
 
-pub(super) use self::{balance::Balancer, weights::Weights};
+pub(super) use self::{balance::Balancer, relief::Relief, usage::Usages, weights::Weights};
 use crate::{Node, Span, Standing, state::Map};
 
 /// What a node will own once the moves that are under way are done.
@@ -37,17 +39,23 @@ struct Share {
 pub(super) struct Fleet<'a> {
     map: &'a Map,
     weights: &'a Weights,
+    usages: &'a Usages,
     tallies: BTreeMap<Incarnation, Tally>,
     /// The nodes that may be given shards.
     fit: Vec<&'a Node>,
 }
 
 impl<'a> Fleet<'a> {
-    pub fn new(map: &'a Map, weights: &'a Weights, is_fit: impl Fn(Incarnation) -> bool) -> Self {
+    pub fn new(
+        map: &'a Map,
+        weights: &'a Weights,
+        usages: &'a Usages,
+        is_fit: impl Fn(Incarnation) -> bool,
+    ) -> Self {
         let fit = map.nodes.values().map(|node| &**node);
         let fit = fit.filter(|node| node.standing == Standing::Serving && is_fit(node.incarnation)).collect();
         let tallies = map.nodes.keys().map(|node| (*node, Tally::default())).collect();
-        let mut fleet = Self { map, weights, tallies, fit };
+        let mut fleet = Self { map, weights, usages, tallies, fit };
         for (span, holding) in map.runs() {
             let Some(owner) = holding.owner else { continue };
             if holding.leaving {
@@ -75,6 +83,14 @@ impl<'a> Fleet<'a> {
         share.weight += weight;
         share.shards += span.count();
         share
+    }
+
+    /// A node's shards, from those with the fewest sockets. It goes by order of magnitude, so that
+    /// neighbours still move together.
+    fn easiest_first(&self, node: Incarnation, spans: &[Span]) -> Vec<ShardId> {
+        let mut shards = Vec::from_iter(spans.iter().flat_map(|span| span.shards()));
+        shards.sort_by_key(|shard| self.usages.sockets(node, *shard).count.checked_ilog10());
+        shards
     }
 
     fn runs_group(&self, node: Incarnation, group: GroupId) -> bool {

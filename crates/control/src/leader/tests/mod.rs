@@ -38,6 +38,8 @@ struct World {
     actors: BTreeMap<Incarnation, Actor>,
     joined: u64,
     loads: BTreeMap<ShardId, f32>,
+    sockets: BTreeMap<ShardId, u32>,
+    memory: BTreeMap<Incarnation, f32>,
     bucket_is_up: bool,
     resignations: u32,
 }
@@ -46,9 +48,19 @@ impl World {
     fn new(nodes: usize) -> Self {
         let now = Tick(Duration::from_secs(1000));
         let leader = Leader::new(now, Term(1), State::default(), 0);
-        let (actors, loads) = Default::default();
-        let mut world =
-            Self { leader, now, steps: 0, actors, joined: 0, loads, bucket_is_up: true, resignations: 0 };
+        let (actors, loads, sockets, memory) = Default::default();
+        let mut world = Self {
+            leader,
+            now,
+            steps: 0,
+            actors,
+            joined: 0,
+            loads,
+            sockets,
+            memory,
+            bucket_is_up: true,
+            resignations: 0,
+        };
         world.join("a", nodes);
         world.run(0.5);
         world
@@ -156,6 +168,11 @@ impl World {
             for (span, holding) in self.map().runs() {
                 let load = loads.entry(holding.owner).or_default();
                 load.groups.insert(span.group(), 0.0);
+                load.usage.memory =
+                    holding.owner.and_then(|owner| self.memory.get(&owner).copied()).unwrap_or(0.0);
+                load.usage
+                    .sockets
+                    .extend(span.shards().filter_map(|shard| Some((shard, *self.sockets.get(&shard)?))));
                 load.hot.extend(
                     self.loads
                         .range(span.first()..=span.shards().next_back().unwrap())

@@ -192,3 +192,61 @@ fn a_jurisdictions_shards_wait_rather_than_leave_it() {
     world.settle(10.0);
     assert_eq!(world.owners(group), []);
 }
+
+#[test]
+fn a_room_stays_where_it_is_while_a_crowd_joins_it() {
+    let mut world = World::with_tenants(2, 1);
+    let (hot, room) = (ShardId(10), ShardId(0));
+    let home = world.map().holdings.get(room);
+    world.loads = [(hot, 3000.0), (room, 1000.0)].into();
+    for second in 1..=20 {
+        world.sockets.insert(room, 1000 * second);
+        world.run(1.0);
+    }
+    assert_eq!(world.map().holdings.get(room), home);
+    assert!(world.leader.shards_moved > 100, "its neighbours went instead");
+}
+
+#[test]
+fn a_new_node_takes_the_shards_with_the_fewest_sockets_and_fills_even_if_all_have_many() {
+    for quiet_sockets in [0, 500] {
+        let mut world = World::with_tenants(2, 1);
+        let sockets = |shard: ShardId| if shard.0.is_multiple_of(8) { 5000 } else { quiet_sockets };
+        world.sockets = GroupId(0).shards().map(|shard| (shard, sockets(shard))).collect();
+        world.run(4.0);
+        let new = world.join("a", 1)[0];
+        world.settle(10.0);
+        let taken = Vec::from_iter(world.map().runs_of(new).flat_map(|(span, _)| span.shards()));
+        assert!(taken.len() > 80 && taken.iter().all(|shard| sockets(*shard) == quiet_sockets));
+    }
+}
+
+#[test]
+fn a_node_whose_functions_outgrow_its_memory_is_relieved_and_stays_so() {
+    let mut world = World::with_tenants(60, 480);
+    let crowded = Vec::from_iter(world.map().runs_of(World::nth(0)).map(|(span, _)| span.group()).take(2));
+    world.loads = crowded.iter().flat_map(|group| group.shards()).map(|shard| (shard, 1.0)).collect();
+    world.run(2.0);
+    // Half of a group's shards hold objects of far more than half of its functions.
+    let need = |world: &World, node: Incarnation| {
+        let mut shares = BTreeMap::<GroupId, u32>::new();
+        world
+            .map()
+            .runs_of(node)
+            .for_each(|(span, _)| *shares.entry(span.group()).or_default() += span.count());
+        let whole = |group| if crowded.contains(group) { 0.9 } else { 0.03 };
+        shares.iter().map(|(group, shards)| whole(group) * (*shards as f32 / 256.0).sqrt()).sum::<f32>()
+    };
+    let nodes = Vec::from_iter(world.actors.keys().copied());
+    let mut history = Vec::new();
+    for _ in 0..40 {
+        history.push(Vec::from_iter(nodes.iter().map(|node| need(&world, *node))));
+        let lately =
+            |index: usize| history.iter().rev().take(5).map(|needs| needs[index]).fold(0.0, f32::max);
+        world.memory = nodes.iter().enumerate().map(|(index, node)| (*node, lately(index))).collect();
+        world.run(6.0);
+    }
+    let worst = |needs: &Vec<f32>| needs.iter().copied().fold(0.0, f32::max);
+    assert!(worst(&history[0]) > 1.4 && history[3..].iter().all(|needs| worst(needs) < 1.0));
+    assert!(world.leader.shards_moved <= 256);
+}

@@ -1,0 +1,70 @@
+//! Placement heeds what nodes report beside their calls.
+
+use std::time::Duration;
+
+use futures::{SinkExt, StreamExt, future::join_all};
+use leasehold_testbed::{Fleet, Launch, Script, eventually, tungstenite::Message};
+
+const ROOMS: &str = r#"
+import { DurableObject } from "cloudflare:workers";
+export class Room extends DurableObject {
+  fetch(request) {
+    if (!request.headers.has("upgrade")) return new Response("here");
+    const [client, server] = Object.values(new WebSocketPair());
+    this.ctx.acceptWebSocket(server);
+    return new Response(null, { status: 101, webSocket: client });
+  }
+  webSocketMessage(socket, message) { socket.send(message); }
+}
+export default { fetch: (request, env) => env.ROOMS.getByName(new URL(request.url).pathname).fetch(request) };
+"#;
+
+fn rooms(name: &str) -> Script {
+    Script::new(name, ROOMS).object("ROOMS", "Room")
+}
+
+async fn shards_of(fleet: &Fleet, name: &str) -> Option<u64> {
+    fleet.status().await["nodes"].as_array()?.iter().find(|node| node["name"] == name)?["shards"].as_u64()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_node_takes_its_share_and_cuts_no_crowded_room() {
+    let mut fleet = Fleet::start(1, 1).await;
+    let app = fleet.deploy(rooms("rooms")).await;
+    let paths = Vec::from_iter((0..12 * 40).map(|number| format!("/{}", number % 12)));
+    let mut sockets = Vec::new();
+    for paths in paths.chunks(24) {
+        sockets.extend(join_all(paths.iter().map(|path| app.websocket(path))).await);
+    }
+    // Nodes report every two seconds.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    fleet.replenish(1, 2).await;
+    eventually("the new node has its share", async || {
+        (shards_of(&fleet, "node1").await? > 120).then_some(())
+    })
+    .await;
+    for socket in &mut sockets {
+        socket.send(Message::text("still here")).await.unwrap();
+        assert_eq!(socket.next().await.unwrap().unwrap(), Message::text("still here"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_functions_outgrow_its_memory_is_relieved() {
+    let small = Launch::default().env("LEASEHOLD_MEMORY_BUDGET_MB", 200);
+    let fleet = Fleet::start_with(1, vec![small, Launch::default()]).await;
+    let mut apps = Vec::new();
+    for number in 0..20 {
+        apps.push(fleet.deploy(rooms(&format!("rooms{number}"))).await.via(1));
+    }
+    assert_eq!(shards_of(&fleet, "node0").await, Some(128));
+    eventually("the small node owns less", async || {
+        for app in &apps {
+            join_all((0..4).map(async |room| app.get_when_served(&format!("/{room}")).await)).await;
+        }
+        (shards_of(&fleet, "node0").await? < 128).then_some(())
+    })
+    .await;
+    let log = std::fs::read_to_string(&fleet.coordinators[0].log).unwrap();
+    assert!(log.contains(r#"short of memory name="node0""#));
+}
