@@ -25,8 +25,6 @@ use crate::{
 
 /// How long a leader's log may stand still.
 const PATIENCE: Duration = Duration::from_millis(1300);
-/// The same during a hand-over, if the leader doesn't answer either.
-const SHORT_PATIENCE: Duration = Duration::from_millis(200);
 
 /// Calls the leader again and again, until it is dropped.
 struct Pulse {
@@ -61,6 +59,7 @@ pub(super) struct Standby<'a> {
     leader: Option<Address>,
     /// While that leader is moving shards.
     pulse: Option<Pulse>,
+    short_patience: Duration,
     last_slot: Option<Slot>,
     has_resigned: bool,
     /// Since when every look has shown the same.
@@ -80,6 +79,7 @@ impl<'a> Standby<'a> {
             term,
             leader: None,
             pulse: None,
+            short_patience: PATIENCE,
             was_mine,
             last_slot,
             has_resigned,
@@ -118,9 +118,9 @@ impl<'a> Standby<'a> {
         let last_slot = slots.last().copied();
         if let Some(slot) = last_slot.filter(|_| last_slot != self.last_slot) {
             let entry = log.payload(slot).await.ok().and_then(|payload| Entry::decode(&payload).ok());
-            let Entry { resigned, moving, .. } = entry.unwrap_or_default();
-            self.has_resigned = resigned;
-            self.pulse = self.leader.clone().filter(|_| moving).map(|leader| {
+            let Entry { resigned, patience, .. } = entry.unwrap_or_default();
+            (self.has_resigned, self.short_patience) = (resigned, patience.unwrap_or(PATIENCE));
+            self.pulse = self.leader.clone().filter(|_| patience.is_some()).map(|leader| {
                 self.pulse.take().unwrap_or_else(|| Pulse::take(env.clone(), transport.clone(), leader))
             });
             (self.last_slot, self.still_since, self.stillborn) = (last_slot, None, 0);
@@ -133,7 +133,7 @@ impl<'a> Standby<'a> {
         let still = now - *self.still_since.get_or_insert(now);
         let silence = self.pulse.as_ref().map(|pulse| now - *pulse.last_answer.lock());
         self.term == Term::default()
-            || silence.is_some_and(|silence| still.min(silence) >= SHORT_PATIENCE)
+            || silence.is_some_and(|silence| still.min(silence) >= self.short_patience)
             || (self.has_resigned && !self.was_mine)
             || still >= PATIENCE * (1 << self.stillborn.min(5)) + 2 * latency
     }

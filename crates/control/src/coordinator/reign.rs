@@ -181,9 +181,9 @@ impl Reign {
     /// Returns the last slot sent, and whether shards are moving.
     fn append(&self, resigned: bool) -> (Slot, bool) {
         let mut core = self.core.lock();
-        let (version, moving) = (core.leader.state().version, core.leader.is_moving());
+        let (version, patience) = (core.leader.state().version, core.leader.short_patience());
         let (base, doubts) = (Some(core.base), core.leader.doubts());
-        let mut entry = Entry { base, doubts, version: Some(version), moving, ..Entry::default() };
+        let mut entry = Entry { base, doubts, version: Some(version), patience, ..Entry::default() };
         if let Some(batch) = core.leader.take_batch() {
             let bytes = batch.encode();
             let slot = self.writer.append(Entry { batch: Some(bytes.clone()), ..entry.clone() }.encode());
@@ -192,7 +192,7 @@ impl Reign {
         }
         let slot = self.writer.append(Entry { resigned, ..entry }.encode());
         core.logged = (core.leader.state().clone(), slot.next());
-        (slot, moving)
+        (slot, patience.is_some())
     }
 
     async fn publish_saved(&self) -> Deposed {

@@ -10,6 +10,8 @@
 //! No one file is needed. A snapshot is written twice, and so is a batch: the entry after it echoes
 //! it, and nothing is acted on until both are saved.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use leasehold_bucket::Bucket;
 use leasehold_log::Log;
@@ -37,9 +39,9 @@ pub(crate) struct Entry {
     /// The version after this entry. `None` if the leader is of a release that writes no echoes.
     #[serde(default)]
     pub version: Option<Version>,
-    /// Shards are being handed over, so standbys should watch closely.
-    #[serde(default)]
-    pub moving: bool,
+    /// Shards are being handed over, so standbys should take over after so short a silence.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patience: Option<Duration>,
 }
 
 /// The state is this term's snapshot of `version`, and then the batches from `slot` on.

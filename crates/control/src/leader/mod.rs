@@ -125,9 +125,12 @@ impl Leader {
         self.doubts
     }
 
-    /// Whether shards are changing hands, so that calls may be waiting on this leader.
-    pub fn is_moving(&self) -> bool {
-        self.last_tick < self.moving_until
+    /// How soon to replace this leader if it falls silent, while calls may be waiting on it for a
+    /// hand-over. A takeover has every node connect anew, so a large fleet waits longer, and a
+    /// strained one is not hurried at all.
+    pub fn short_patience(&self) -> Option<Duration> {
+        let patience = Duration::from_millis(200 + self.leases.len() as u64 / 2);
+        (self.last_tick < self.moving_until && !self.silences.is_high()).then_some(patience)
     }
 
     pub fn unlogged(&self) -> usize {

@@ -38,6 +38,10 @@ struct Case {
 }
 
 impl Strain {
+    pub fn is_high(&self) -> bool {
+        self.is_high
+    }
+
     /// How long to wait before acting on what would usually take `usual`.
     pub fn patience(&self, usual: Duration) -> Duration {
         if self.is_high { PATIENCE } else { usual }
