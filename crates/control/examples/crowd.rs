@@ -1,28 +1,38 @@
 //! Measures the control plane at scale: a crowd of members in this process, with no tenant load,
-//! against two coordinator processes, over real sockets and TLS.
+//! against three coordinator processes, over real sockets and TLS.
 //!
 //!     cargo run --release -p leasehold-control --example crowd -- --bucket file:///tmp/empty
 
 use std::{
     collections::BTreeSet,
     convert::Infallible,
-    sync::{Arc, OnceLock},
+    ops::Range,
+    process::Stdio,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use leasehold_bucket::{BucketUrl, Buckets};
-use leasehold_control::{Coordinator, CoordinatorConfig, Member, Miss, NodeConfig, Status};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
+use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, Store};
+use leasehold_control::{Coordinator, CoordinatorConfig, Member, Miss, NodeConfig, Owner, Status};
 use leasehold_model::{
     Address, CallError, Env, GroupId, Jurisdiction, ShardId, TenantId, Transport,
     catalog::{Edit, Tenant, Transaction},
 };
 use leasehold_peer::{Peers, Secret, control_router, serve};
 use parking_lot::RwLock;
-use tokio::{net::TcpListener, process::Command, time::sleep};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    net::TcpListener,
+    process::{Child, Command},
+    time::sleep,
+};
 
 #[derive(Parser)]
 struct Arguments {
@@ -32,6 +42,9 @@ struct Arguments {
     /// The last sixth of them join once the others own every shard
     #[arg(long, default_value_t = 1000)]
     nodes: usize,
+    /// How long to measure at rest. It should hold a sweep, which comes every 0.3 s for each node
+    #[arg(long, default_value_t = 330)]
+    seconds: u64,
     /// Makes this process a coordinator with that secret
     #[arg(long, env = "CROWD_SECRET", hide = true)]
     coordinator: Option<String>,
@@ -39,12 +52,14 @@ struct Arguments {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { bucket, nodes, coordinator } = Arguments::parse();
-    let buckets = Buckets::new(bucket.open()?);
+    let Arguments { bucket, nodes, seconds, coordinator } = Arguments::parse();
+    let buckets = Buckets::new(Bucket::new(bucket.clone(), Arc::new(Counted(bucket.open()?))));
     let text = coordinator.clone().unwrap_or_else(Secret::generate);
     let secret: Secret = text.parse()?;
     if coordinator.is_some() {
+        tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
         let (listener, address) = listen().await?;
+        println!("{address}");
         let coordinator = Coordinator::start(
             Env::system(),
             buckets,
@@ -53,17 +68,28 @@ async fn main() -> Result<()> {
         );
         let handle = move |message| {
             let coordinator = coordinator.clone();
-            async move { coordinator.handle(message).await }
+            async move {
+                if message == COUNT {
+                    REQUESTS.load(Relaxed).to_string().into()
+                } else {
+                    coordinator.handle(message).await
+                }
+            }
         };
         serve(listener, secret, control_router(handle), drop).await;
         return Ok(());
     }
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(["--bucket", &bucket.to_string()]).env("CROWD_SECRET", text).kill_on_drop(true);
-    let mut leader = command.spawn()?;
+    command
+        .args(["--bucket", &bucket.to_string()])
+        .env("CROWD_SECRET", text)
+        .kill_on_drop(true)
+        .stdout(Stdio::piped());
+    let (mut leader, _) = start_coordinator(&mut command).await?;
     let mut crowd = Vec::new();
     grow(&mut crowd, nodes * 5 / 6, &buckets, &secret).await?;
-    let standby = command.spawn()?;
+    let mut coordinators =
+        vec![start_coordinator(&mut command).await?, start_coordinator(&mut command).await?];
     let asker = crowd[0].clone();
     open_every_group(&asker).await?;
     let before = at_rest(&asker).await?;
@@ -79,6 +105,7 @@ async fn main() -> Result<()> {
         }
     };
     leader.kill().await?;
+    coordinators.push(start_coordinator(&mut command).await?);
     let after = at_rest(&asker).await?;
     let kept = after.nodes.iter().filter(|node| members.contains(&node.node.incarnation)).count();
     println!("killed the leader with {moving} shards moving; at rest after {:.1?}", began.elapsed());
@@ -91,23 +118,98 @@ async fn main() -> Result<()> {
         ShardId::COUNT as usize * (nodes - nodes * 5 / 6) / nodes
     );
 
-    let pid = standby.id().context("the standby has gone")?;
-    let (busy, began) = (cpu_seconds(pid)?, Instant::now());
-    sleep(Duration::from_secs(30)).await;
-    println!("the leader at rest: {:.2} cores", (cpu_seconds(pid)? - busy) / began.elapsed().as_secs_f64());
-
     let mut times = Vec::new();
-    for number in 1000..1020 {
-        let began = Instant::now();
-        let mut catalogs: Vec<_> = crowd.iter().map(Member::watch_catalog).collect();
-        add_tenant(&asker, number, GroupId(0)).await?;
-        join_all(catalogs.iter_mut().map(|catalog| catalog.changed())).await;
-        times.push(began.elapsed());
-        sleep(Duration::from_millis(300)).await;
+    for _ in 0..11 {
+        times.push(time_a_release(&crowd.pop().context("too few nodes")?, &crowd).await?);
     }
     times.sort();
-    println!("a change reaches every node: median {:.0?}, slowest {:.0?}", times[10], times[19]);
+    println!("a release is in every node's map: median {:.0?}, slowest of 11 {:.0?}", times[5], times[10]);
+    grow(&mut crowd, nodes, &buckets, &secret).await?;
+
+    let (status, peers) = (at_rest(&asker).await?, Peers::new(&secret, None));
+    let leader = coordinators.iter().find(|(_, address)| *address == status.leader);
+    let pid = leader.and_then(|(process, _)| process.id()).context("the leader has gone")?;
+    let totals = async || {
+        let mut requests = REQUESTS.load(Relaxed) as f64;
+        for (_, address) in &coordinators {
+            requests += str::from_utf8(&peers.call(address, COUNT.into()).await?)?.parse::<f64>()?;
+        }
+        anyhow::Ok([cpu_seconds(pid)?, requests])
+    };
+    let before = totals().await?;
+    sleep(Duration::from_secs(seconds)).await;
+    let after = totals().await?;
+    let [cores, requests] = [0, 1].map(|index| (after[index] - before[index]) / seconds as f64);
+    println!("{} nodes at rest: the leader takes {cores:.2} cores", status.nodes.len());
+    println!("all processes make {requests:.1} store requests a second");
+    ensure!(asker.status().await?.version == status.version, "the cluster did not stay at rest");
     Ok(())
+}
+
+async fn start_coordinator(command: &mut Command) -> Result<(Child, Address)> {
+    let mut child = command.spawn()?;
+    let mut lines = BufReader::new(child.stdout.take().context("its output is piped")?).lines();
+    Ok((child, lines.next_line().await?.context("a coordinator did not start")?.as_str().into()))
+}
+
+/// Drains a node, and times its first release from when it is saved until all others have heard.
+async fn time_a_release(leaver: &Member, others: &[Member]) -> Result<Duration> {
+    struct Released(Arc<OnceLock<Instant>>);
+    impl Drop for Released {
+        fn drop(&mut self) {
+            self.0.get_or_init(Instant::now);
+        }
+    }
+    let released = Arc::new(OnceLock::new());
+    let noted = released.clone();
+    leaver.before_release(move |_| std::future::ready(Box::new(Released(noted.clone())) as _).boxed());
+    let mut shards = (0..ShardId::COUNT).map(ShardId);
+    let shard =
+        shards.find(|shard| matches!(leaver.owner(*shard), Some(Owner::Local(_)))).context("no shard")?;
+    let epoch = leaver.epoch(shard);
+    let heard = join_all(others.iter().map(|other| other.deposed(shard, epoch))).map(|_| Instant::now());
+    let (heard, drained) = tokio::join!(heard, leaver.drain());
+    drained?;
+    Ok(heard - *released.get().context("nothing was released")?)
+}
+
+/// Asks a coordinator process for its [`REQUESTS`].
+const COUNT: &str = "count";
+static REQUESTS: AtomicU64 = AtomicU64::new(0);
+
+struct Counted(Bucket);
+
+impl Counted {
+    fn bucket(&self) -> &Bucket {
+        REQUESTS.fetch_add(1, Relaxed);
+        &self.0
+    }
+}
+
+#[async_trait::async_trait]
+impl Store for Counted {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        match range {
+            Some(range) => self.bucket().get_range(key, range).await,
+            None => self.bucket().get(key).await,
+        }
+    }
+
+    async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        self.bucket().put(key, content).await
+    }
+
+    async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        self.bucket().create(key, content).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
+        self.bucket().list(prefix).await
+    }
+
+    async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
+        self.bucket().delete(keys).await
+    }
 }
 
 static MEMBERS: RwLock<BTreeSet<Address>> = RwLock::new(BTreeSet::new());
