@@ -140,7 +140,7 @@ impl Member {
         let env = &self.shared.env;
         let mut deadline = None;
         let mut pause = FIRST_RETRY;
-        let mut refused_at = None;
+        let (mut refused_at, mut redirects) = (None, 0u32);
         loop {
             let view = self.shared.view.borrow().clone();
             let holding = view.map.holdings.get(shard);
@@ -168,6 +168,10 @@ impl Member {
                     Err(Miss::NotSent) => {}
                     Err(Miss::NotHere { epoch: known }) => {
                         metrics::counter!("leasehold_calls_redirected_total").increment(1);
+                        redirects += 1;
+                        if redirects == 2 {
+                            metrics::counter!("leasehold_calls_redirected_twice_total").increment(1);
+                        }
                         refused_at = Some(epoch);
                         if known > epoch {
                             self.view_until(CATCH_UP, |view| view.epoch(shard) >= known).await;

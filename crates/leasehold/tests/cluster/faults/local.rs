@@ -77,6 +77,7 @@ async fn a_local_disk_fills_up() {
     trial.note("there is room again");
     let is_back = async || (!trial.registers_in(victim.process).is_empty()).then_some(());
     eventually("the node owns objects again", is_back).await;
+    trial.run_for(4.0).await;
     trial.finish().await.is_correct().answers_within(5).disturbed_only(&owned).is_flawless_from(moved);
 }
 

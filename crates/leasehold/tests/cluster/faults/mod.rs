@@ -9,6 +9,7 @@ mod local;
 mod moves;
 mod nodes;
 mod overload;
+mod regions;
 mod restarts;
 mod services;
 mod store;
