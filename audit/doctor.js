@@ -1,6 +1,7 @@
 // Forges one breach at a time in a sound record, to show that the rules would have caught it.
 
 import { breaches } from "./rules.js";
+import { calm } from "./timing.js";
 
 const confirmed = (events, store, action) => events.filter((event) => event.ok && event.store === store && event.action === action);
 const sameKey = (a, b) => a.host === b.host && a.key === b.key;
@@ -20,8 +21,53 @@ function forget(events, type, call) {
   for (const event of events) if (event.type === type && event.token === call.token) event.type = "forgotten";
 }
 
+/** Has a second run of a job begin between the first two steps of a real one, or begin after it in calm. */
+function rerun(events, kind, place) {
+  const first = events.findLast((event) => event.kind === kind && event.step === 0 && !event.mixed && events.some(({ walker, step }) => walker === event.walker && step === 5));
+  if (place === "beside") return events.push({ ...first, walker: "forged", end: first.end + 1 });
+  events.push({ type: "fault", start: -1e9, end: -1e9 }, ...[1, 2].map((end) => ({ ...first, job: "forged", walker: `forged ${end}`, end: end - 1e6 })));
+}
+
+/** Adds two prompt puts in calm, and a get through another node that still gives the first 1.1 s later. */
+function lag(events) {
+  const call = { ...confirmed(events, "kv", "put")[0], key: "forged", mixed: false };
+  const at = (ms) => ({ start: ms - 1e6, end: ms + 1 - 1e6 });
+  events.push({ ...call, token: "a", ...at(0) }, { ...call, token: "b", ...at(10) }, { ...call, action: "get", node: "other", value: "a", ...at(1111) });
+}
+
+const latest = (events, test) => events.findLast((event) => event.ok && !event.mixed && !event.final && test(event));
+
 const FORGERIES = [
-  ...["sql", "pairs", "d1", "swap"].flatMap((store) => [
+  ...["passed", "door", "lent"].map((by) => [`a stub that was passed on (${by}) reaches another object`, "never written", (events) => {
+    latest(events, (call) => call.by === by).key = longest(events, "pairs").key;
+  }]),
+  ["a call overtakes the one before it", "calls out of order", (events) => {
+    const second = latest(events, (call) => call.index === 1 && events.some(({ ok, burst, index }) => ok && burst === call.burst && index === 0));
+    const { tokens } = confirmed(events, second.store, "dump").find((dump) => sameKey(dump, second));
+    tokens.reverse();
+  }],
+  ["an alarm runs twice at once", "two runs at once", (events) => rerun(events, "alarm", "beside")],
+  ["a cron runs twice at once", "two runs at once", (events) => rerun(events, "cron", "beside")],
+  ["a cron runs twice in calm", "cron repeated in calm", (events) => rerun(events, "cron", "after")],
+  ["a message with no retries is lost", "message never came", (events) => forget(events, "message", latest(events, (call) => call.fate === "once"))],
+  ["a KV get is 1.1 s old in calm", "stale", lag],
+  ["a KV get misses its own node's write", "stale on the writer's node", (events) => {
+    lag(events);
+    Object.assign(events.at(-1), { node: events.at(-2).node, start: events.at(-2).end + 1 });
+  }],
+  ["an altered byte is served", "seen, then lost", (events) => (latest(events, (call) => call.store === "sql" && call.action === "read").last = "torn")],
+  ["a request that got 503 ran", "refused but ran", (events) => (latest(events, (call) => call.store === "sql" && call.action === "append").error = "HTTP 503")],
+  ["a function fails in calm", "failed in calm", (events) => {
+    Object.assign(confirmed(events, "plain", "ping").find(calm(events)), { ok: false, error: "HTTP 502", mixed: false });
+  }],
+  ["an object's error isn't retryable", "not retryable", (events) => {
+    Object.assign(latest(events, (call) => call.store === "sql" && call.action === "read"), { ok: false, error: "internal error" });
+  }],
+  ["an object is out of reach for 16 s", "stalled", (events) => {
+    const read = latest(events, (call) => call.store === "sql" && call.action === "read");
+    for (let index = 0; index < 2000; index++) events.push({ ...read, store: "forged", start: index * 8 - 1e6, end: 16_000 - 1e6 });
+  }],
+  ...["sql", "pairs", "facet", "d1", "swap"].flatMap((store) => [
     [`${store}: a confirmed write is lost`, "seen, then lost", (events) => {
       const dump = longest(events, store);
       dump.tokens.length = lastAppend(events, dump).n - 1;
@@ -52,13 +98,18 @@ const FORGERIES = [
   ["old code answers", "old code", (events) => events.push({ type: "deploy", ok: true, host: events[0].host, version: Infinity, end: 0 })],
 ];
 
-/** Yields each forgery's name, and whether the rule that it breaks then found more than before. */
+/** Yields each forgery's name, and whether the rule that it breaks then found more than before: null if the record lacks what it needs. */
 export function* forgeries(events) {
   const before = [...breaches(events)];
   const count = (found, rule) => found.filter(([broken]) => broken === rule).length;
   for (const [name, rule, forge] of FORGERIES) {
     const copy = events.map((event) => ({ ...event, tokens: event.tokens?.slice() }));
-    forge(copy);
+    try {
+      forge(copy);
+    } catch {
+      yield [name, null];
+      continue;
+    }
     yield [name, count([...breaches(copy)], rule) > count(before, rule)];
   }
 }

@@ -1,10 +1,11 @@
 // Faults that overlap. Each leaves the cluster whole again, and takes the rig, its nodes in a random order, and its coordinators.
 
 import { once } from "node:events";
-import { readdirSync, rmSync } from "node:fs";
+import { closeSync, openSync, readdirSync, readFileSync, rmSync, writeSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { send } from "./client.js";
 import { descendants, signal } from "./rig.js";
+import { pick } from "./workload.js";
 
 const runtimes = (node) => descendants(node.child.pid).filter(({ name }) => name.startsWith("workerd")).map(({ pid }) => pid);
 const both = (...faults) => Promise.all(faults);
@@ -17,12 +18,13 @@ async function pause(pids, ms) {
 }
 
 async function cut(rig, pairs, ms) {
-  for (const pair of pairs) rig.cuts.add(pair);
+  await rig.sever(pairs);
   await sleep(ms);
-  for (const pair of pairs) rig.cuts.delete(pair);
+  await rig.mend(pairs);
 }
 
-const between = (some, others) => some.flatMap((a) => others.flatMap((b) => [`${a.ip} ${b.ip}`, `${b.ip} ${a.ip}`]));
+const from = (some, others) => some.flatMap((a) => others.map((b) => `${a.ip} ${b.ip}`));
+const between = (some, others) => [...from(some, others), ...from(others, some)];
 const STORE = { ip: "store" };
 
 async function store(rig, treat, ms) {
@@ -44,7 +46,85 @@ async function drain(rig, node) {
   await rig.start(node);
 }
 
+async function loseDisk(rig, node) {
+  const ended = once(node.child, "exit");
+  rmSync(node.data, { recursive: true, maxRetries: 20 });
+  await Promise.race([ended, sleep(40_000)]);
+  await crash(rig, node, 0);
+}
+
+/** Calls `change` with each local database of a node that still exists, and a way to write into it in place. */
+function tamper(node, change) {
+  for (let attempt = 0; ; attempt++) {
+    try {
+      for (const name of readdirSync(node.data, { recursive: true }).filter((file) => file.endsWith(".sqlite"))) {
+        const path = `${node.data}/${name}`;
+        const file = openSync(path, "r+");
+        change(path, readFileSync(file), (bytes, at) => writeSync(file, bytes, 0, bytes.length, at));
+        closeSync(file);
+      }
+      return;
+    } catch (error) {
+      if (error.code !== "ENOENT" || attempt === 20) throw error;
+    }
+  }
+}
+
+/** Restarts each process in turn on the rig's binary, while nodes die and pause. */
+export async function upgrade(rig, nodes, coordinators) {
+  for (const [index, member] of [...nodes, ...coordinators].entries()) {
+    await drain(rig, member);
+    await sleep(6000);
+    // An old node's shards go to new ones, and a new one's to old ones.
+    if (index === 1) for (const node of [nodes[0], nodes[3]]) await pause(rig.family(node), 6000).then(() => sleep(8000));
+  }
+}
+
+/** These break what the promise of 15 s assumes. */
+export const UNBOUNDED = /MinIO is killed|everything is killed/;
+
+/** These need a disk for each node. */
+export const DISK_FAULTS = {
+  "a disk is full": async (rig, [a]) => {
+    for (const end = Date.now() + 20_000; Date.now() < end; await sleep(100)) await rig.fill(a, true);
+    await rig.fill(a, false);
+  },
+  "a disk hangs": async (rig, [a]) => {
+    await rig.freeze(a, true);
+    await sleep(22_000);
+    await rig.freeze(a, false);
+  },
+};
+
 export const FAULTS = {
+  "a node loses power for 20 s": (rig, [a]) => crash(rig, a, 20_000),
+  "a node hears nothing for 20 s": (rig, [a]) => cut(rig, from([...rig.members, STORE], [a]), 20_000),
+  "no other process hears a node for 20 s": (rig, [a]) => cut(rig, from([a], rig.members), 20_000),
+  "one node can't reach another for 20 s": (rig, [a, b]) => cut(rig, from([a], [b]), 20_000),
+  "a node is cut off from the store for 20 s": (rig, [a]) => cut(rig, between([a], [STORE]), 20_000),
+  "bytes change in two nodes' local files": async (_rig, [a, b]) => {
+    for (const node of [a, b]) {
+      tamper(node, (_path, bytes, write) => {
+        const tokens = [...bytes.toString("latin1").matchAll(/[0-9a-f]{8}-\d/g)];
+        for (let count = 0; count < Math.min(50, tokens.length); count++) write(Buffer.from("X"), pick(tokens).index);
+      });
+    }
+    await sleep(10_000);
+  },
+  "a disk forgets its last writes": async (_rig, [a]) => {
+    const before = new Map();
+    tamper(a, (path, bytes) => before.set(path, bytes));
+    await sleep(4000);
+    tamper(a, (path, bytes, write) => before.has(path) && write(before.get(path).subarray(0, bytes.length), 0));
+    await sleep(10_000);
+  },
+  "a control file is damaged, and the coordinators die with a node": async (rig, [a], coordinators) => {
+    await both(...coordinators.map((member) => rig.kill(member)));
+    const kind = pick(["/terms/", "/snapshots/", "/logs/"]);
+    rig.damaged = pick(rig.controlFiles.filter((path) => path.includes(kind)).slice(kind === "/terms/" ? -1 : -2));
+    console.log(`          ${rig.damaged}`);
+    await both(...coordinators.map((member) => rig.start(member)), crash(rig, a, 12_000));
+  },
   "puts land after their sender died": (rig, [a]) =>
     both(store(rig, (member) => (member === a ? { before: 2000 + Math.random() * 4000 } : {}), 1500), after(1400, () => crash(rig, a, 500))),
   "a node without the store's answers is paused while its runtimes go on": (rig, [a]) =>
@@ -69,21 +149,14 @@ export const FAULTS = {
   "pauses of about one lease": async (rig, [a, b]) => {
     for (const node of [a, b, a]) await pause([node.child.pid], 2700 + Math.random() * 1000);
   },
-  "sleeping objects' files vanish": async (rig, nodes) => {
-    for (const { name } of nodes) {
-      const folder = `${rig.folder}/${name}/objects`;
-      for (const file of readdirSync(folder, { recursive: true })) if (file.endsWith(".sqlite")) rmSync(`${folder}/${file}`, { force: true });
-    }
+  "sleeping objects' files vanish": async (_rig, nodes) => {
+    for (const node of nodes) tamper(node, (path) => path.includes("/objects/") && rmSync(path, { force: true }));
     await sleep(10_000);
   },
   "objects exhaust the heap that they share": (_rig, nodes) =>
     both(...nodes.map(({ address }, index) => after(index * 1500, () => send(address, { host: "audit.two.localhost", store: "cell", action: "exhaust", key: `greedy ${index}` })))),
-  "a node loses its disk and lives": async (rig, [a]) => {
-    const ended = once(a.child, "exit");
-    rmSync(`${rig.folder}/${a.name}`, { recursive: true, maxRetries: 20 });
-    await Promise.race([ended, sleep(40_000)]);
-    await crash(rig, a, 0);
-  },
+  "a node loses its disk and lives": (rig, [a]) => loseDisk(rig, a),
+  "two nodes lose their disks as crons begin": (rig, [a, b]) => after(61_000 - (Date.now() % 60_000), () => both(loseDisk(rig, a), loseDisk(rig, b))),
   "a node sleeps through the clean-up of its log, and wakes with only the store": (rig, [a]) =>
     both(pause(rig.family(a), 70_000), cut(rig, between([a], rig.members), 75_000)),
   "MinIO is killed, and a node with it": async (rig, [a]) => {

@@ -1,20 +1,28 @@
 // The whole audit on one machine: starts a cluster, records under faults, and checks. Needs `minio` on PATH.
 
-import { spawn } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { appendFileSync, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
-import { FAULTS } from "./faults.js";
+import { DISK_FAULTS, FAULTS, UNBOUNDED, upgrade } from "./faults.js";
+import { Hosts } from "./hosts.js";
 import { descendants, Rig, signal } from "./rig.js";
 
 const text = (fallback) => ({ type: "string", default: fallback });
-const { values: settings } = parseArgs({ options: { binary: text("target/debug/leasehold"), seconds: text("300"), rate: text("150"), faults: text("."), keep: { type: "boolean" } } });
+const flag = { type: "boolean" };
+const options = { binary: text("target/debug/leasehold"), "upgrade-from": text(""), seconds: text("300"), rate: text("200"), faults: text("."), part: text("1/1"), namespaces: flag, keep: flag };
+const { values: settings } = parseArgs({ options });
+// Its hosts, bridge and mounts are out of everyone else's sight, and end with it.
+if (settings.namespaces && !process.env.AUDIT_UNSHARED) {
+  process.exit(spawnSync("unshare", ["--net", "--mount", ...process.argv], { stdio: "inherit", env: { ...process.env, AUDIT_UNSHARED: "1" } }).status ?? 1);
+}
+const CALM_MS = 20_000;
 const [binary, here, folder] = [resolve(settings.binary), fileURLToPath(new URL(".", import.meta.url)), mkdtempSync(`${tmpdir()}/leasehold-audit-`)];
-const rig = new Rig(binary, folder);
+const rig = new (settings.namespaces ? Hosts : Rig)(resolve(settings["upgrade-from"] || binary), folder);
 const shuffled = (items) => items.map((item) => [Math.random(), item]).sort((a, b) => a[0] - b[0]).map(([, item]) => item);
 const all = (role) => rig.members.filter((member) => member.role === role);
 
@@ -27,13 +35,14 @@ async function run(program, args, output = "ignore") {
 }
 
 console.log(`Starting in ${folder}`);
+await rig.prepare();
 await rig.startStore();
 await Promise.all(["coordinator", "coordinator", "node", "node", "node", "node"].map((role) => rig.add(role)));
 const [cluster, record, tenants] = [`${folder}/cluster.json`, `${folder}/record.jsonl`, ["one", "two"]];
-await run(binary, ["cluster-file", cluster, `--admin-url=http://${all("node")[0].admin}`]);
+await run(rig.binary, ["cluster-file", cluster, `--admin-url=http://${all("node")[0].admin}`]);
 for (const tenant of tenants) {
-  await run(binary, ["tenant", "create", tenant, `--cluster=${cluster}`]);
-  await run(binary, ["deploy", `${here}worker`, `--tenant=${tenant}`, `--cluster=${cluster}`]);
+  await run(rig.binary, ["tenant", "create", tenant, `--cluster=${cluster}`]);
+  await run(rig.binary, ["deploy", `${here}worker`, `--tenant=${tenant}`, `--cluster=${cluster}`]);
 }
 
 const recorder = spawn(process.execPath, [
@@ -45,23 +54,40 @@ const recorder = spawn(process.execPath, [
   `--witness=${rig.witness}`,
   `--out=${record}`,
   '--deploy="$BINARY" deploy "$WORKER" --tenant=one -- --var "VERSION:$VERSION"',
-], { stdio: ["ignore", "pipe", "inherit"], env: { ...process.env, BINARY: binary, WORKER: `${here}worker`, LEASEHOLD_CLUSTER: cluster } });
+], { stdio: ["ignore", "pipe", "inherit"], env: { ...process.env, BINARY: rig.binary, WORKER: `${here}worker`, LEASEHOLD_CLUSTER: cluster } });
 const recorded = once(recorder, "exit");
 await Promise.race([once(recorder.stdout, "data"), recorded]);
 
 const start = performance.now();
 const elapsed = () => (performance.now() - start) / 1000;
-const chosen = Object.keys(FAULTS).filter((name) => new RegExp(settings.faults).test(name));
-for (let left = []; (await sleep(5000), chosen.length && elapsed() < settings.seconds - 10); ) {
-  if (!left.length) left = shuffled(chosen);
-  const [name, nodes] = [left.pop(), shuffled(all("node"))];
+const notes = [];
+async function inflict(name, fault) {
+  const [nodes, from] = [shuffled(all("node")), Date.now()];
   console.log(`${elapsed().toFixed(1).padStart(6)} s  ${name} (${nodes[0].name}, ${nodes[1].name})`);
-  await FAULTS[name](rig, nodes, shuffled(all("coordinator")));
+  await fault(rig, nodes, shuffled(all("coordinator")));
+  notes.push({ type: "fault", name, from, to: Date.now(), unbounded: UNBOUNDED.test(name), upgrade: fault === upgrade });
   const ended = rig.members.find((member) => !rig.family(member).length);
   if (ended) throw new Error(`${ended.name} ended by itself; its log is in ${folder}`);
 }
+
+await sleep(CALM_MS);
+if (rig.binary !== binary) {
+  rig.binary = binary;
+  await inflict("a rolling upgrade", upgrade);
+}
+const faults = { ...FAULTS, ...(settings.namespaces && DISK_FAULTS) };
+const [part, parts] = settings.part.split("/").map(Number);
+const chosen = Object.keys(faults).filter((name, index) => new RegExp(settings.faults).test(name) && index % parts === part - 1);
+for (let left = []; (await sleep(5000), chosen.length && elapsed() < settings.seconds - 10); ) {
+  if (!left.length) left = shuffled(chosen);
+  const name = left.pop();
+  await inflict(name, faults[name]);
+}
+console.log(`Faults not reached: ${chosen.filter((name) => !notes.some((note) => note.name === name)).join("; ") || "none"}`);
 await recorded;
+appendFileSync(record, notes.map((note) => `${JSON.stringify(note)}\n`).join(""));
 for (const member of [...rig.members, { child: rig.minio }]) await rig.kill(member);
+await rig.close();
 await run(process.execPath, [`${here}check.js`, record, "--doctor"], "inherit");
 if (!settings.keep) rmSync(folder, { recursive: true, maxRetries: 20 });
 process.exit(0);

@@ -21,6 +21,7 @@ const USAGE = `node audit/record.js --nodes HOST:PORT,... --out FILE
 const IN_FLIGHT_PER_NODE = 300;
 const SINKS = 8;
 const SOCKETS = 6;
+const WALKERS = 6;
 
 const text = (fallback) => ({ type: "string", default: fallback });
 const options = { nodes: text(""), out: text(""), hosts: text("audit.dev.localhost"), seconds: text("120"), rate: text("200"), patience: text("180"), witness: text(""), deploy: text("") };
@@ -45,10 +46,11 @@ const complete = (call) => ({ ...call, run, token: `${run}-${tokens++}` });
 async function perform(node, call) {
   const start = now();
   inFlight.set(node, inFlight.get(node) + 1);
-  const answer = await send(node, call);
+  const parts = call.ways?.map((by, index) => ({ ...call, ways: undefined, action: "append", by, token: `${call.token}.${index}`, burst: call.token, index }));
+  const answer = await send(node, { ...call, parts });
   inFlight.set(node, inFlight.get(node) - 1);
-  const { facts, ...rest } = answer;
-  note({ type: "call", ...call, node, start, end: now(), ...rest });
+  const { facts, answers, ...rest } = answer;
+  for (const [index, part] of (parts ?? [call]).entries()) note({ type: "call", ...part, node, start, end: now(), ...(answers?.[index] ?? rest) });
   for (const fact of facts ?? []) note({ ...fact, host: call.host, end: now() });
   return answer;
 }
@@ -128,7 +130,7 @@ async function collect() {
 }
 
 async function readEverything() {
-  const finals = { sql: ["dump"], pairs: ["dump"], d1: ["dump"], swap: ["dump"], cell: ["get"], kv: ["list", "get"], r2: ["list", "get"] };
+  const finals = { sql: ["dump"], pairs: ["dump"], facet: ["dump"], d1: ["dump"], swap: ["dump"], cell: ["get"], kv: ["list", "get"], r2: ["list", "get"] };
   const keys = new Map(events.filter(({ store, key }) => key && store in finals).map(({ host, store, key }) => [host + key, { host, store, key }]));
   const reads = [...keys.values()].flatMap((key) => finals[key.store].map((action) => ({ ...key, action })));
   await Promise.all(Array.from({ length: 16 }, async () => {
@@ -147,7 +149,13 @@ for (const host of hosts) {
   console.error(`${host} does not answer: ${events.at(-1).error}`);
   process.exit(1);
 }
-const draw = workload(run, settings.witness ? await listenForOutbound() : undefined);
+const witness = settings.witness ? await listenForOutbound() : undefined;
+const draw = workload(run, witness);
+for (const host of witness ? hosts : []) {
+  const walking = { host, store: "walker", witness, until: Date.now() + settings.seconds * 1000 };
+  await insist({ ...walking, action: "witness" });
+  for (let index = 0; index < WALKERS; index++) await insist({ ...walking, action: "begin", job: `${run}/${index}` });
+}
 note({ type: "start", run, hosts, seconds: Number(settings.seconds), end: now(), date: new Date().toISOString() });
 console.log("Recording");
 for (const host of hosts) for (let index = 0; index < SOCKETS; index++) subscribe(host, `${run}/sql/${index * 3}.`);

@@ -1,23 +1,23 @@
 // The promises, as rules over a record. Each yields `[rule, evidence]` for every breach.
 //
 // A call that failed may have taken effect at any later time, unless it was refused.
+//
+// A call that is marked `mixed` may have met a node of 0.1.0, which promised less.
+
+import { groups } from "./groups.js";
+import { availability, calm, overlaps } from "./timing.js";
 
 /** The `cacheTtl` that the Worker reads KV with. */
 const KV_STALENESS_MS = 30_000;
+const KV_CALM_STALENESS_MS = 1000;
 /** Between the clocks of two nodes. */
 const CLOCK_SKEW_MS = 1000;
-const LOGS = ["sql", "pairs", "d1", "swap"];
+const LOGS = ["sql", "pairs", "facet", "d1", "swap"];
 const REGISTERS = ["cell", "kv", "r2"];
 /** The errors that the manual says mean "did not run". */
 const NOT_RUN = /Too many requests queued|The request was not run|too many requests are waiting|the service is unavailable; try again/;
 
-export function groups(items, keyOf) {
-  const found = new Map();
-  for (const item of items) (found.get(keyOf(item)) ?? found.set(keyOf(item), []).get(keyOf(item))).push(item);
-  return found;
-}
-
-const refused = (call) => call.refused || NOT_RUN.test(call.error ?? "");
+const refused = (call) => call.refused || NOT_RUN.test(call.error ?? "") || (!call.mixed && call.error?.startsWith("HTTP 503"));
 const byKey = (events) => groups(events, (event) => `${event.host} ${event.key ?? event.log}`).values();
 
 /** Saved, one writer, linearizable, at most once, and the gate. */
@@ -49,6 +49,13 @@ function* log(events) {
     if (reach(call) < newest.n) yield ["stale", { call, newest }];
   }
 
+  const bursts = groups(appends.values(), (append) => append.burst);
+  const ran = [...appends.values()].filter((append) => append.burst && places.has(append.token));
+  for (const parts of groups(ran, (part) => part.burst).values()) {
+    if (parts[0].mixed && bursts.get(parts[0].burst).some((part) => part.by !== parts[0].by)) continue;
+    if (parts.some((part, index) => index && places.get(part.token) < places.get(parts[index - 1].token))) yield ["calls out of order", parts];
+  }
+
   for (const frames of groups(views.filter((view) => view.by === "socket"), (view) => view.socket).values()) {
     for (let index = 1; index < frames.length; index++) {
       if (frames[index].n !== frames[index - 1].n + 1) yield ["frames skipped or reordered", frames.slice(index - 1, index + 1)];
@@ -60,9 +67,9 @@ function* log(events) {
  * Values are unique, so each must have been current from the first end to the last start among its write and its
  * reads, and two such spans can't overlap. A cached read counts as having started as early as its staleness allows.
  */
-function* register(events) {
+function* register(events, isPrompt) {
   const cached = (read) => read.store === "kv" && read.action === "get";
-  const from = (read) => read.start - (cached(read) ? KV_STALENESS_MS : 0);
+  const from = (read) => read.start - (cached(read) ? (isPrompt(read) ? KV_CALM_STALENESS_MS : KV_STALENESS_MS) : 0);
   const ended = (write) => (write.ok ? write.end : Infinity);
   const writes = events.filter((event) => ["put", "remove"].includes(event.action) && !refused(event));
   const spans = new Map(writes.map((write) => [write.token, { write, firstEnd: ended(write), lastStart: write.start }]));
@@ -89,7 +96,7 @@ function* register(events) {
     const written = read.value === null ? emptied : spans.get(read.value)?.firstEnd;
     const missed = read.value === null && puts.find((put) => put.lastStart > emptied && put.firstEnd < from(read));
     if (missed) yield ["seen, then lost", { read, write: missed.write }];
-    const own = cached(read) && writes.find((write) => write.node === read.node && write.start > written && ended(write) < read.start);
+    const own = cached(read) && !read.mixed && writes.find((write) => write.node === read.node && !write.mixed && write.start > written && ended(write) < read.start);
     if (own) yield ["stale on the writer's node", { read, write: own }];
   }
 }
@@ -98,7 +105,8 @@ function* register(events) {
 export function owed(events) {
   const done = (event) => (event.type === "alarm" ? `${event.token} ${event.rounds}` : `${event.token} ${event.dead}`);
   const shown = new Set(events.filter((event) => event.type === "alarm" || event.type === "message").map(done));
-  return events.filter(({ ok, action, token, rounds, cancel, fate }) => {
+  return events.filter(({ ok, action, token, rounds, cancel, fate, mixed }) => {
+    if (fate === "once" && mixed) return false;
     if (ok && action === "send") return !shown.has(`${token} true`) && (fate === "poison" || !shown.has(`${token} false`));
     return ok && action === "arm" && !cancel && Array.from({ length: rounds }).some((_, round) => !shown.has(`${token} ${round + 1}`));
   });
@@ -140,7 +148,12 @@ export function* breaches(events) {
   if (!events.some((event) => event.type === "end")) yield ["incomplete record", {}];
   for (const event of events) if (event.type === "unreadable") yield ["unreadable", event];
   for (const group of byKey(events.filter((event) => LOGS.includes(event.store) || event.type === "sighting"))) yield* log(group);
-  for (const group of byKey(events.filter((event) => event.type === "call" && REGISTERS.includes(event.store) && event.key))) yield* register(group);
+  // KV is fresh in calm, unless this machine is so busy that some owner took a second to answer.
+  const [isCalm, slow] = [calm(events), events.filter(({ store, start, end }) => store === "kv" && end - start > KV_CALM_STALENESS_MS)];
+  const isPrompt = (read) => isCalm(read) && !slow.some((call) => call.host === read.host && call.start < read.end && read.start < call.end);
+  for (const group of byKey(events.filter((event) => event.type === "call" && REGISTERS.includes(event.store) && event.key))) yield* register(group, isPrompt);
+  yield* overlaps(events);
+  yield* availability(events);
   yield* deliveries(events);
   yield* deploys(events);
 }

@@ -20,7 +20,10 @@ export function workload(run, witness) {
   };
   const ways = witness ? [...WAYS_OUT, "outbound", "outbound"] : WAYS_OUT;
   const mix = [
-    [30, log("sql", 300, ways)],
+    [34, log("sql", 300, [...ways, "passed", "door", "lent"])],
+    [2, (store = pick(["sql", "pairs"])) => ({ store, key: key(store, 60), size: 50, action: "burst", ways: Array.from({ length: 6 }, () => pick(["reply", "fetch"])) })],
+    [4, log("facet", 12, ["reply"])],
+    [14, () => ({ store: "kv", action: chance(0.08) ? "put" : "get", key: `${run}/kv/hot.`, size: 50 })],
     [12, log("pairs", 60, ways)],
     [5, log("d1", 4, ["reply"])],
     [5, log("swap", 12, ["reply"])],
@@ -28,7 +31,7 @@ export function workload(run, witness) {
     [12, register("kv", 200, ["get", "list"], 4_300_000)],
     [12, register("r2", 200, ["get", "get", "list"], 5_300_000)],
     [3, () => ({ store: "timer", action: "arm", ...pick(TIMERS) })],
-    [8, () => ({ store: "queue", action: "send", fate: pick(["ack", "ack", "ack", "retry", "poison"]), delay: pick([0, 0, 0, 5000]) })],
+    [10, () => ({ store: "queue", action: "send", fate: pick(["ack", "ack", "ack", "retry", "poison", "once", "once", "once"]), delay: pick([0, 0, 0, 5000]) })],
     [3, () => ({ store: "plain", action: "ping" })],
   ].flatMap(([weight, draw]) => Array(weight).fill(draw));
   return () => pick(mix)();

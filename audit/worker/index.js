@@ -1,24 +1,40 @@
 // Carries out one call from the recorder, and never retries it.
 
 import { author, body } from "./bodies.js";
-import { report } from "./objects.js";
+import { report, walk } from "./objects.js";
 
-export { Cell, PairLog, Sink, SqlLog, Timer } from "./objects.js";
+export { Cell, Door, FacetLog, PairLog, Relay, Sink, SqlLog, Timer, Walker } from "./objects.js";
 
 const PART = 5 * 1024 * 1024;
 const TABLE = "CREATE TABLE IF NOT EXISTS log (key TEXT, n INTEGER, token TEXT, PRIMARY KEY (key, n))";
 const HEAD = "SELECT n, token AS last FROM log WHERE key = ? ORDER BY n DESC LIMIT 1";
 
-function objectLog(namespace) {
+const failure = (error) => ({ error: String(error.message), retryable: error.retryable, overloaded: error.overloaded, refused: error.refused });
+
+async function inHeader(stub, call) {
+  return (await stub.fetch("http://log/", { headers: { call: JSON.stringify(call) } })).json();
+}
+
+function objectLog(namespace, env, ctx) {
   return {
     read: ({ key }) => namespace.getByName(key).read(),
     dump: async ({ key }) => ({ tokens: await namespace.getByName(key).dump() }),
     async append(call) {
       const stub = namespace.getByName(call.key);
+      const relay = () => env.RELAYS.getByName(String(Math.floor(Math.random() * 8)));
+      if (call.by === "passed") return relay().use(stub, call);
+      if (call.by === "door") return relay().use(ctx.exports.Door({ props: { key: call.key } }), call);
+      if (call.by === "lent") return (await relay().lend(call.key)).append(call);
       if (call.by !== "fetch" && call.by !== "stream") return stub.append(call);
       const text = await (await stub.fetch("http://log/", { method: "POST", body: JSON.stringify(call) })).text();
       if (!text) throw new Error("a stream ended cleanly, but early");
       return JSON.parse(text);
+    },
+    // Many appends on one stub, with no wait between them.
+    async burst({ key, parts }) {
+      const stub = namespace.getByName(key);
+      const made = parts.map((part) => (part.by === "fetch" ? inHeader(stub, part) : stub.append(part)));
+      return { answers: await Promise.all(made.map((answer) => answer.then((view) => ({ ok: true, ...view }), failure))) };
     },
   };
 }
@@ -28,8 +44,9 @@ async function r2Log(env, key) {
   return { etag: file?.etag, tokens: file ? (await file.json()).tokens : [] };
 }
 
-const stores = (env) => ({
-  sql: objectLog(env.SQL),
+const stores = (env, ctx) => ({
+  sql: objectLog(env.SQL, env, ctx),
+  facet: objectLog(env.FACETS),
   pairs: objectLog(env.PAIRS),
   d1: {
     read: async ({ key }) => (await env.D1.prepare(HEAD).bind(key).first()) ?? { n: 0, last: null },
@@ -94,9 +111,13 @@ const stores = (env) => ({
     },
   },
   timer: { arm: (call) => env.TIMERS.getByName(call.token).arm(call) },
+  walker: {
+    begin: (call) => env.WALKERS.getByName(call.job).begin(call),
+    witness: (call) => env.R2.put("witness", JSON.stringify(call)).then(() => {}),
+  },
   queue: {
     async send({ run, token, fate, delay }) {
-      await env.JOBS.send({ run, fate, due: Date.now() + delay, fact: { type: "message", token } }, { delaySeconds: delay / 1000 });
+      await (fate === "once" ? env.ONCE : env.JOBS).send({ run, fate, due: Date.now() + delay, fact: { type: "message", token } }, { delaySeconds: delay / 1000 });
     },
   },
   sink: { facts: async ({ key, n }) => ({ facts: await env.SINKS.getByName(key).after(n) }) },
@@ -104,20 +125,22 @@ const stores = (env) => ({
 });
 
 export default {
-  async fetch(request, env) {
+  async fetch(request, env, ctx) {
     if (request.headers.get("Upgrade")) return env.SQL.getByName(new URL(request.url).pathname.slice(1)).fetch(request);
     const call = await request.json();
     try {
-      return Response.json({ ok: true, ...(await stores(env)[call.store][call.action](call)), front: env.VERSION });
+      return Response.json({ ok: true, ...(await stores(env, ctx)[call.store][call.action](call)), front: env.VERSION });
     } catch (error) {
       const [, view] = /^view (.*)/.exec(error.message) ?? [];
       if (view) return Response.json({ ok: true, ...JSON.parse(view), front: env.VERSION });
-      return Response.json({ error: String(error.message), retryable: error.retryable, refused: error.refused });
+      return Response.json(failure(error));
     }
   },
 
   async scheduled({ scheduledTime }, env) {
     await env.SINKS.getByName("cron").add({ type: "cron", at: scheduledTime });
+    const call = await (await env.R2.get("witness"))?.json();
+    if (call && Date.now() < call.until) await walk(call, "cron", scheduledTime, 60);
   },
 
   async queue(batch, env) {
@@ -125,7 +148,9 @@ export default {
     const consume = async (message) => {
       const { run, fate, due, fact } = message.body;
       if (!dead && (fate === "poison" || (fate === "retry" && message.attempts === 1))) return message.retry();
-      await report(env, run, { ...fact, dead, late: due && Date.now() - due });
+      // With no retries the handler never fails, and is slow enough for faults to catch it.
+      if (fate === "once") await scheduler.wait(500);
+      await report(env, run, { ...fact, dead, late: due && Date.now() - due }, fate === "once" ? Infinity : undefined);
       message.ack();
     };
     await Promise.all(batch.messages.map(consume));

@@ -1,18 +1,18 @@
 // The objects under audit. A log is a list of unique tokens, and a view of it is its length and last token.
 
-import { DurableObject } from "cloudflare:workers";
+import { DurableObject, WorkerEntrypoint } from "cloudflare:workers";
 import { author, body } from "./bodies.js";
 
 const SINKS = 8;
 const ROW_BYTES = 500_000;
 
 /** Saves a fact in an object of its own, where the recorder finds it at the end. */
-export async function report(env, run, fact) {
+export async function report(env, run, fact, attempts = 60) {
   for (let attempt = 0; ; attempt++) {
     try {
       return await env.SINKS.getByName(`${run}/${Math.floor(Math.random() * SINKS)}`).add(fact);
     } catch (error) {
-      if (attempt === 60) throw error;
+      if (attempt === attempts) throw error;
       await scheduler.wait(500);
     }
   }
@@ -65,7 +65,8 @@ class Log extends DurableObject {
       this.ctx.acceptWebSocket(server);
       return new Response(null, { status: 101, webSocket: client });
     }
-    const call = await request.json();
+    // A call in a header is appended as it arrives, with no wait for a body.
+    const call = request.headers.has("call") ? JSON.parse(request.headers.get("call")) : await request.json();
     if (call.by !== "stream") return Response.json(await this.append(call));
     // The write comes after the headers have left.
     const { readable, writable } = new IdentityTransformStream();
@@ -138,6 +139,75 @@ export class PairLog extends Log {
 
   async dump() {
     return [...(await this.ctx.storage.list({ prefix: "entry/" })).values()];
+  }
+}
+
+/** A log in a facet. */
+export class FacetLog extends DurableObject {
+  #log = () => this.ctx.facets.get("log", () => ({ class: this.ctx.exports.SqlLog }));
+
+  append(call) {
+    return this.#log().append(call);
+  }
+
+  read() {
+    return this.#log().read();
+  }
+
+  dump() {
+    return this.#log().dump();
+  }
+}
+
+/** Leads to the log that its props name. */
+export class Door extends WorkerEntrypoint {
+  append(call) {
+    return this.env.SQL.getByName(this.ctx.props.key).append(call);
+  }
+}
+
+/** Appends through the first stub that it was given for a log, until that fails. */
+export class Relay extends DurableObject {
+  kept = new Map();
+
+  async use(stub, call) {
+    const name = `${call.by} ${call.key}`;
+    if (!this.kept.has(name)) this.kept.set(name, stub);
+    try {
+      return await this.kept.get(name).append(call);
+    } catch (error) {
+      this.kept.delete(name);
+      throw error;
+    }
+  }
+
+  lend(key) {
+    return this.env.SQL.getByName(key);
+  }
+}
+
+/** Tells the witness of each step of one run of a job, and carries on whatever happens. */
+export async function walk({ witness, host }, kind, job, steps) {
+  const walker = crypto.randomUUID();
+  for (let step = 0; step < steps; step++) {
+    const fact = { type: "step", host, kind, job, walker, step };
+    await fetch(witness, { method: "POST", body: JSON.stringify(fact) }).then((response) => response.text()).catch(() => {});
+    await scheduler.wait(400);
+  }
+}
+
+/** Is nearly always inside its alarm, which outlasts a failover. */
+export class Walker extends DurableObject {
+  async begin(call) {
+    await this.ctx.storage.put("call", call);
+    await this.ctx.storage.setAlarm(Date.now());
+  }
+
+  async alarm() {
+    const call = await this.ctx.storage.get("call");
+    if (Date.now() > call.until) return;
+    await walk(call, "alarm", call.job, 30);
+    await this.ctx.storage.setAlarm(Date.now());
   }
 }
 

@@ -1,0 +1,79 @@
+// The rules about time and failure. Those that speak of calm apply only to a record that lists its faults.
+
+import { groups } from "./groups.js";
+
+const MAX_STALL_MS = 15_000;
+/** How long after a fault the cluster counts as calm again. */
+const RECOVERY_MS = 15_000;
+const OBJECTS = ["sql", "pairs", "facet", "cell", "timer"];
+/** What the manual says an object throws when its heap or its disk is full. */
+const EXHAUSTED = /exceeded memory limit|SQLITE_FULL/;
+
+const faultsOf = (events) => events.filter((event) => event.type === "fault");
+const meets = (span, other, margin = 0) => (span.start ?? span.end) < other.end + margin && other.start < span.end;
+
+/** Puts faults on the recorder's clock, and marks what came before the end of an upgrade. */
+export function align(events) {
+  const { date, end } = events.find((event) => event.type === "start") ?? {};
+  const offset = end - Date.parse(date);
+  for (const fault of faultsOf(events)) Object.assign(fault, { start: fault.from + offset, end: fault.to + offset });
+  const upgrade = faultsOf(events).find((fault) => fault.upgrade);
+  for (const event of events) event.mixed = (event.start ?? event.end) < upgrade?.end;
+}
+
+export function calm(events) {
+  const faults = faultsOf(events);
+  return (span) => faults.length > 0 && !faults.some((fault) => meets(span, fault, RECOVERY_MS));
+}
+
+/** Each wait from a call to a busy key until the next success of any call to it. */
+export function stalls(calls) {
+  const found = [];
+  const seconds = calls.reduce((last, call) => Math.max(last, call.start), 0) / 1000;
+  for (const group of groups(calls, (call) => `${call.host} ${call.store} ${call.key}`).values()) {
+    // A key that is seldom called says little about when it came back.
+    if (group.length < seconds) continue;
+    const ends = group.filter((call) => call.ok).map((call) => call.end).sort((a, b) => a - b);
+    let [next, last] = [0, -1];
+    for (const { start, key, store } of group.sort((a, b) => a.start - b.start)) {
+      while (ends[next] < start) next++;
+      const end = ends[next] ?? group.at(-1).start;
+      if (next !== last) found.push({ ms: end - start, start, end, key: key ?? store });
+      last = next;
+    }
+  }
+  return found;
+}
+
+export function* availability(events) {
+  const calls = events.filter((event) => event.type === "call" && event.end && !event.final);
+  const [faults, isCalm, deploys] = [faultsOf(events), calm(events), events.filter((event) => event.type === "deploy")];
+  for (const stall of faults.length ? stalls(calls) : []) {
+    if (stall.ms > MAX_STALL_MS && !faults.some((fault) => fault.unbounded && meets(stall, fault))) yield ["stalled", stall];
+  }
+  for (const call of calls.filter(({ error, mixed }) => error && !mixed)) {
+    const isObject = OBJECTS.includes(call.store);
+    // A stream that breaks has no way to say that it is retryable.
+    if (isObject && !call.transport && !call.retryable && !call.overloaded && call.by !== "stream" && !EXHAUSTED.test(call.error)) yield ["not retryable", call];
+    const isReset = isObject && deploys.some((deploy) => deploy.host === call.host && meets(call, deploy));
+    if (isCalm(call) && !isReset && call.error !== "the condition failed") yield ["failed in calm", call];
+  }
+}
+
+/**
+ * A run waits for the witness to answer each step. So one step of an old run may be on its way when a new run begins, but a
+ * second was taken after that.
+ */
+export function* overlaps(events) {
+  const isCalm = calm(events);
+  const steps = events.filter(({ type, kind, mixed }) => type === "step" && !(mixed && kind === "cron")).sort((a, b) => a.end - b.end);
+  for (const job of groups(steps, (step) => `${step.host} ${step.job}`).values()) {
+    const runs = [...groups(job, (step) => step.walker).values()];
+    for (const [index, run] of runs.slice(0, -1).entries()) {
+      const [next] = runs[index + 1];
+      const late = run.filter((step) => step.end > next.end);
+      if (late.length > 1) yield ["two runs at once", { next, late: late.slice(0, 2), count: late.length }];
+      if (next.kind === "cron" && isCalm({ start: run[0].end, end: next.end })) yield ["cron repeated in calm", { first: run[0], next }];
+    }
+  }
+}
