@@ -2,7 +2,6 @@
 //! its assets if it can be, and otherwise run here or on a node where the function is warm.
 
 mod admission;
-mod affinity;
 mod certificates;
 mod cf;
 mod client;
@@ -46,7 +45,6 @@ pub struct Parts {
     pub peers: Peers,
     pub runtimes: Runtimes,
     pub assets: Assets,
-    pub objects: leasehold_objects::Objects,
     pub kv_writes: KvWrites,
     /// Functions answer at `<function>.<tenant>.<base domain>`.
     pub base_domain: String,
@@ -63,7 +61,6 @@ pub struct Ingress {
     doorkeeper: Doorkeeper,
     admission: Admission,
     homes: Homes,
-    affinity: affinity::Affinity,
     forwarder: Forwarder,
     /// Requests from other nodes that have no answer yet.
     forwarded: TaskTracker,
@@ -79,7 +76,6 @@ impl Ingress {
             runtimes: parts.runtimes,
             assets: parts.assets,
             base_domain: parts.base_domain.to_ascii_lowercase(),
-            affinity: affinity::Affinity::new(parts.objects),
             homes: Homes::default(),
             forwarder: Forwarder::new(parts.peers, parts.kv_writes),
             forwarded: TaskTracker::new(),
@@ -137,11 +133,6 @@ impl Ingress {
     }
 
     async fn dispatch(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
-        if let Some(owner) = self.likely_owner(&target, &request)
-            && self.forwarder.answers(&owner).await
-        {
-            return self.forwarder.send(&owner, &target, request).await;
-        }
         // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it.
         if request.headers().contains_key(UPGRADE) || self.runtimes.is_warm(target.version) {
@@ -161,7 +152,7 @@ impl Ingress {
     }
 
     async fn run_here(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
-        let (tenant, function, version) = (target.tenant.clone(), target.function, target.version);
+        let Target { tenant, function, version } = target;
         let run = pin!(async {
             let code = self.runtimes.versions().get(version).await.map_err(|error| {
                 tracing::warn!(%version, %error, "could not load a function's code");
@@ -173,7 +164,9 @@ impl Ingress {
             };
             Ok(match routed {
                 Routed::Served(response) => response,
-                Routed::Function(request) => self.run_near(&target, request).await,
+                Routed::Function(request) => {
+                    self.runtimes.fetch(&tenant, version, request).await.into_response()
+                }
             })
         });
         self.admission.admit(&tenant, function, run).await?

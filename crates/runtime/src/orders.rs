@@ -32,13 +32,6 @@ impl Process {
         Ok(response.map(axum::body::Body::new))
     }
 
-    /// Runs the `fetch` handler beside an object, which it may call natively. The answer is not gated.
-    pub async fn fetch_beside(&self, key: ObjectKey, mut request: Request) -> Result<Response, RunError> {
-        crate::relay::address(&mut request);
-        self.life().events.add();
-        self.fetch_database(key, request).await
-    }
-
     /// Carries out orders, and says for each what went wrong. Grants and revocations take effect in
     /// the order given, and the rest run side by side. The answer is not gated.
     pub async fn order(&self, orders: &[Order]) -> Result<Vec<Result<(), String>>, RunError> {

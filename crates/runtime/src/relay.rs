@@ -46,7 +46,7 @@ pub(crate) async fn splice(one: OnUpgrade, other: OnUpgrade, guard: impl Send) {
 }
 
 /// Puts the request in the form that workerd's socket takes: a whole URL, and `cf` in a header.
-pub(crate) fn address(request: &mut Request) {
+fn address(request: &mut Request) {
     *request.version_mut() = http::Version::HTTP_11;
     match (request.uri().authority(), request.headers().get(HOST)) {
         (Some(authority), None) => {

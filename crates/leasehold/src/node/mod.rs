@@ -70,7 +70,6 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         peers: peers.clone(),
         runtimes: runtimes.clone(),
         assets: assets.clone(),
-        objects: objects.clone(),
         kv_writes: services.kv_writes(),
         base_domain: settings.base_domain.clone(),
         trusted_proxies: settings.trusted_proxy.clone(),

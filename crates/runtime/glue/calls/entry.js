@@ -1,4 +1,3 @@
 // What every function's entry module imports. Internal modules are closed to it.
 
 export { StubProxy, offer } from "leasehold:passing";
-export { learning } from "leasehold:stubs";

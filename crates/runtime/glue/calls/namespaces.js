@@ -222,8 +222,3 @@ export function fetchLocally(namespace, hex, url) {
   const binding = byId.get(namespace)?.native;
   return native.fetch(native.get(binding, native.idFromString(binding, hex)), url);
 }
-
-/** @param {DurableObjectId} id @param {string} namespace */
-export function localStub(id, namespace) {
-  return native.get(byId.get(namespace)?.native, id);
-}

@@ -4,8 +4,7 @@
 // construct others, for a stale alarm timer or a closing socket, and those are inert.
 
 import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, sealed, uncurry } from "leasehold:primordials";
-import { digitsWithin, fetchLocally, label, localStub, namedId, secrets } from "leasehold:namespaces";
-import { runBeside } from "leasehold:stubs";
+import { digitsWithin, fetchLocally, label, namedId, secrets } from "leasehold:namespaces";
 import { tagObjects } from "leasehold:ways";
 
 /**
@@ -151,16 +150,14 @@ async function obey({ do: order, namespace, id, name }) {
 export const orders = {
   /**
    * @param {Request} request
-   * @param {unknown} env
+   * @param {unknown} _env
    * @param {ExecutionContext<{ secret?: unknown, database?: boolean }>} ctx
    */
-  async fetch(request, env, ctx) {
+  async fetch(request, _env, ctx) {
     if (ctx.props.secret !== secrets.orders) return new Response(null, { status: 403 });
     // Only a D1 database's process, which runs no tenant's JavaScript, takes requests this way.
     const object = ctx.props.database ? request.headers.get("leasehold-object")?.split("/") : undefined;
     if (object) return fetchLocally(object[0], object[1], request);
-    const visited = request.headers.get("leasehold-object");
-    if (visited) return runBeside(visited, localStub, request, env, ctx);
     const body = readText(request);
     // Without this, `await` would let whatever user code put on `Promise.prototype` choose the orders.
     defineProperty(body, "constructor", promiseConstructor);

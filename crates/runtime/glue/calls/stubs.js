@@ -8,7 +8,7 @@ import { addressOf, remoteProperty, send } from "leasehold:lanes";
 import { apply, defineProperty, deleteProperty, getPrototypeOf, setPrototypeOf } from "leasehold:primordials";
 import { fetcher, fitsGateway, gateway, openWays } from "leasehold:ways";
 
-/** @typedef {import("leasehold:lanes").Route & { isOrdered: boolean, local?: any }} StubRoute */
+/** @typedef {import("leasehold:lanes").Route & { isOrdered: boolean }} StubRoute */
 const ROUTE = Symbol("route");
 
 let isConnected = false;
@@ -43,7 +43,6 @@ export function connectStubs(bindings) {
       [key](...args) {
         const route = routeOf(this);
         const call = (/** @type {unknown} */ stub) => apply(method, stub, args);
-        if (route.local) return call(route.local);
         return route.isOrdered ? send(route, call) : call(fetcher(addressOf(route.target)));
       },
     };
@@ -82,7 +81,6 @@ function routeOf(stub) {
  * @param {string} key
  */
 function remote(route, key) {
-  if (route.local) return route.local[key];
   if (route.isOrdered) return remoteProperty(route, key);
   return (fitsGateway(key) ? gateway : fetcher)(addressOf(route.target))?.[key];
 }
@@ -137,10 +135,7 @@ export function objectStub(namespace, id, hex) {
   const stub = proxyStub({ target, stub: ++stubs }) ?? {};
   defineProperty(stub, "name", field(name));
   defineProperty(stub, "id", field(id));
-  direct(stub, DurableObject, target);
-  called?.push(`${namespace}/${hex}`);
-  if (beside?.object === `${namespace}/${hex}`) routeOf(stub).local = beside.make(id, namespace);
-  return stub;
+  return direct(stub, DurableObject, target);
 }
 
 /**
@@ -150,54 +145,4 @@ export function objectStub(namespace, id, hex) {
 export function serviceStub(bindings) {
   connectStubs(bindings);
   return direct(bindings.proxy ?? {}, Fetcher, bindings.target);
-}
-
-// An experiment. Only the stubs that a handler makes before it first awaits are seen.
-
-/** @type {string[] | undefined} */
-let called;
-/** @type {{ object: string, make: Function } | undefined} */
-let beside;
-/** @type {any} */
-let handler;
-
-/**
- * Makes a default export say which object it called, when it is asked to.
- * @param {any} exported
- */
-export function learning(exported) {
-  handler = exported;
-  if (typeof exported?.fetch !== "function") return exported;
-  /** @type {(request: Request, ...rest: unknown[]) => unknown} */
-  const fetch = (request, ...rest) => (request.headers.has("leasehold-learn") ? learn : run)(request, ...rest);
-  return { ...exported, fetch };
-}
-
-/** @param {unknown[]} args */
-const run = (...args) => handler.fetch(...args);
-
-/** @param {unknown[]} args */
-async function learn(...args) {
-  const seen = (called = /** @type {string[]} */ ([]));
-  const answer = run(...args);
-  called = undefined;
-  const response = await answer;
-  if (seen.length !== 1 || response.webSocket) return response;
-  const copy = new Response(response.body, response);
-  copy.headers.set("leasehold-learn", seen[0]);
-  return copy;
-}
-
-/**
- * @param {string} object
- * @param {Function} make
- * @param {unknown[]} args
- */
-export function runBeside(object, make, ...args) {
-  beside = { object, make };
-  try {
-    return run(...args);
-  } finally {
-    beside = undefined;
-  }
 }

@@ -211,7 +211,7 @@ fn run_as_prelude(makers: Vec<Maker>, script: &mut String, globals: &mut Vec<(St
 fn add_entry_module(worker: &mut Worker, version: &Version, role: Role) {
     let Source::Modules(modules) = &mut worker.source else { return };
     let main = json!(format!("./{}", modules[0].name));
-    let mut entry = format!("import {{ StubProxy, learning, offer }} from '{ENTRY_MODULE}';");
+    let mut entry = format!("import {{ StubProxy, offer }} from '{ENTRY_MODULE}';");
     if role == Role::Objects {
         entry += &format!("import {{ host, orders }} from '{HOST_MODULE}'; export {{ orders as {ORDERS} }};");
         for (index, (name, class)) in version.classes.iter().enumerate() {
@@ -225,7 +225,7 @@ fn add_entry_module(worker: &mut Worker, version: &Version, role: Role) {
     entry += &format!(
         "import * as main from {main};
          export * from {main};
-         export default learning(main.default) ?? {{}};
+         export default main.default ?? {{}};
          export {{ StubProxy as {STUB_PROXY} }};
          export const __leasehold_loaded = offer(main);"
     );
