@@ -15,7 +15,8 @@ use tokio::{net::TcpListener, time::sleep};
 
 const STEPS: u32 = 40;
 /// Tells a witness outside the cluster of each step, and carries on whatever happens.
-const STEPPER: &str = "export default { async scheduled({ scheduledTime }, env) {
+const STEPPER: &str = "export default { async scheduled({ cron, scheduledTime }, env) {
+    if (cron !== `${new Date(scheduledTime).getUTCMinutes()} * * * *`) throw new Error(cron);
     const run = crypto.randomUUID();
     for (let step = 0; step < env.STEPS; step++) {
         await fetch(`${env.WITNESS}/${scheduledTime}/${run}/${step}`).catch(() => {});
