@@ -30,3 +30,10 @@ file keeps its whole pack. Wrangler took 18.8 s to send those 20,000 files, on a
 
 An upload keeps no state in a node, so each of its requests can reach a different one. A receipt's name holds its count of files,
 which lets all but the last requests see from one listing that the upload is not yet complete.
+
+## A page's first load
+
+`cargo xtask bench features` showed a node's first request for a 2 KiB asset at 2.5 ms against the peer's 0.33, which has its files on
+disk. Each file was a read of the bucket, and on S3 a page of a hundred files would pay for a hundred. Now a miss reads the small files
+that start in the same 256 KiB of the pack, and keeps that stretch for 10 s. Only files that are asked for enter the lasting cache.
+Caching whole stretches for good was rejected: a pack is in the order of its hashes, so a large site's neighbours are strangers.

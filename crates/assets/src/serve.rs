@@ -54,7 +54,7 @@ impl Assets {
         let mut response = match answer {
             Answer::Empty(status) => status.into_response(),
             Answer::Redirect(status, location) => (status, [(header::LOCATION, location)]).into_response(),
-            Answer::File(file, status) => match self.file(file, status, head).await {
+            Answer::File(file, status) => match self.file(site, file, status, head).await {
                 Ok(response) => response,
                 Err(error) => return failure(&error),
             },
@@ -71,6 +71,7 @@ impl Assets {
 
     async fn file(
         &self,
+        site: &Site,
         file: &File,
         status: StatusCode,
         head: &Parts,
@@ -84,7 +85,7 @@ impl Assets {
         } else if head.method == Method::HEAD {
             (status, [(header::CONTENT_LENGTH, file.length)]).into_response()
         } else {
-            (status, Body::from(self.content(file).await?)).into_response()
+            (status, Body::from(self.content(site, file).await?)).into_response()
         };
         let shared =
             !head.headers.contains_key(header::AUTHORIZATION) && !head.headers.contains_key(header::RANGE);

@@ -1,5 +1,7 @@
 //! Decides, with no I/O, what one version's assets answer to a request, or that its function does.
 
+use std::{collections::HashMap, ops::Range, sync::Arc};
+
 use http::{Method, StatusCode};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use url::Url;
@@ -23,6 +25,14 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'(')
     .remove(b')');
 
+/// Small files that start within the same this many bytes of a pack are read together.
+const STRETCH_BYTES: u64 = 256 << 10;
+
+/// The stretch that a file belongs to, if it is small.
+fn stretch_of(file: &File) -> Option<(Arc<str>, u64)> {
+    (1..STRETCH_BYTES).contains(&file.length).then(|| (file.pack.clone(), file.offset / STRETCH_BYTES))
+}
+
 pub enum Answer<'a> {
     File(&'a File, StatusCode),
     Redirect(StatusCode, String),
@@ -36,12 +46,18 @@ pub struct Site {
     redirects: Redirects,
     /// With no slash at its end, so empty for the root.
     base: String,
+    stretches: HashMap<(Arc<str>, u64), Range<u64>>,
 }
 
 impl Site {
     pub fn new(manifest: Manifest) -> Self {
-        let config = &manifest.config;
+        let (config, mut stretches) = (&manifest.config, HashMap::new());
+        for (stretch, file) in manifest.files.values().filter_map(|file| Some((stretch_of(file)?, file))) {
+            let range = stretches.entry(stretch).or_insert(file.offset..file.offset);
+            *range = range.start.min(file.offset)..range.end.max(file.offset.saturating_add(file.length));
+        }
         Self {
+            stretches,
             headers: Headers::parse(config.headers.as_deref().unwrap_or_default()),
             redirects: Redirects::parse(
                 config.redirects.as_deref().unwrap_or_default(),
@@ -53,6 +69,11 @@ impl Site {
                 .collect(),
             manifest,
         }
+    }
+
+    /// The bytes of its pack that hold a small file and its neighbours.
+    pub fn stretch_around(&self, file: &File) -> Option<Range<u64>> {
+        self.stretches.get(&stretch_of(file)?).cloned()
     }
 
     /// About how much memory it takes.

@@ -233,6 +233,16 @@ async fn a_second_upload_asks_only_for_what_changed() {
 }
 
 #[tokio::test]
+async fn one_read_fetches_a_small_files_neighbours() {
+    let site =
+        Deployed::new(&["/a.txt", "/bb.txt", "/c.txt"], json!({"_redirects": "# Old\r/b /bb.txt 200"})).await;
+    site.expect(&[("/b", "200 /bb.txt")]).await;
+    let keys = site.assets.needed_by(site.manifest()).await.unwrap();
+    site.assets.bucket.delete(keys.iter().map(ToString::to_string).collect()).await.unwrap();
+    site.expect(&[("/a.txt", "200 /a.txt"), ("/c.txt", "200 /c.txt")]).await;
+}
+
+#[tokio::test]
 async fn a_damaged_pack_is_never_served() {
     let site = Deployed::new(&["/a.txt"], json!({})).await;
     let keys = site.assets.needed_by(site.manifest()).await.unwrap();
