@@ -20,6 +20,7 @@ use leasehold_model::ObjectKey;
 use leasehold_runtime::Order;
 use leasehold_storage::OpenObject;
 use metrics::{counter, gauge};
+use rustix::fs::{StatVfs, statvfs};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -40,6 +41,10 @@ const CALL_GRACE: Duration = Duration::from_millis(400);
 const IDLE_CHECK: Duration = Duration::from_secs(12);
 /// An idle object keeps its files this long, in case it is called again.
 const IDLE_CHECKS_KEPT: u32 = 3;
+/// A large one is costly to restore. It stays a check longer for each MiB, up to an hour.
+const MOST_CHECKS_FOR_SIZE: u64 = 300;
+/// That needs this much of the disk to be free.
+const SPARE_DISK_BYTES: u64 = 4 << 30;
 /// It keeps them for an alarm that is this near, or is being retried.
 const ALARM_HORIZON: Duration = Duration::from_secs(600);
 
@@ -114,12 +119,18 @@ impl<'a> Stay<'a> {
             idle_checks =
                 if used || self.host().intake().is_running(self.key()) { 0 } else { idle_checks + 1 };
             let worth_keeping = self.object.size() > 0 && !node.is_crowded();
-            if idle_checks > 0 && !(worth_keeping && (idle_checks < IDLE_CHECKS_KEPT || self.alarm_is_near()))
-            {
+            if idle_checks > 0 && !(worth_keeping && (self.may_linger(idle_checks) || self.alarm_is_near())) {
                 self.grant.begin_leaving(&mut state);
             }
         }
         Ok(())
+    }
+
+    fn may_linger(&self, idle_checks: u32) -> bool {
+        let Some(further) = idle_checks.checked_sub(IDLE_CHECKS_KEPT) else { return true };
+        let has_room = |disk: StatVfs| disk.f_bavail * disk.f_frsize > SPARE_DISK_BYTES;
+        u64::from(further) < (self.object.size() >> 20).min(MOST_CHECKS_FOR_SIZE)
+            && statvfs(self.host().folder.path()).is_ok_and(has_room)
     }
 
     fn alarm_is_near(&self) -> bool {

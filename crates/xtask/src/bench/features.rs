@@ -20,7 +20,7 @@ const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 /// Requests in flight, where a measure has many.
 const CLIENTS: usize = 48;
-/// By then Leasehold has dropped an idle object's files, and must fetch it from the bucket.
+/// By then Leasehold has dropped a small idle object's files, and must fetch it from the bucket.
 const COLD_AFTER: Duration = Duration::from_secs(65);
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -178,7 +178,7 @@ impl Session {
         let times =
             each(rows.len(), 1, async |turn| self.expect(turn, &rows[turn].0, None, &rows[turn].1).await)
                 .await?;
-        self.record_median(format!("first read of a cold object of {tag}, ms"), times);
+        self.record_median(format!("read an object of {tag} after a minute idle, ms"), times);
         Ok(())
     }
 
