@@ -7,6 +7,7 @@
 use std::{io, sync::Arc};
 
 use bytes::BytesMut;
+use leasehold_annex::Held;
 use leasehold_control::{Miss, Owner, RouteError};
 use leasehold_model::{Address as PeerAddress, Epoch, ObjectKey, ShardId};
 use leasehold_runtime::Origin;
@@ -29,7 +30,7 @@ use crate::{
     trunk::ObjectCall,
 };
 
-pub async fn serve(node: Arc<Node>, origin: Origin, mut stream: UnixStream) {
+pub async fn serve(node: Arc<Node>, origin: Origin, mut stream: Held<UnixStream>) {
     let Ok(unread) = skip_tunnel_request(&mut stream).await else { return };
     let desk = Desk { node: node.clone(), process: origin.process, version: origin.version.clone() };
     let (gate, origin) = (origin.gate.clone(), Arc::new(origin));
@@ -60,7 +61,7 @@ pub async fn serve(node: Arc<Node>, origin: Origin, mut stream: UnixStream) {
 }
 
 /// An `external` service asks for a tunnel before it speaks Cap'n Proto. A debug port doesn't.
-async fn skip_tunnel_request(stream: &mut UnixStream) -> io::Result<BytesMut> {
+async fn skip_tunnel_request(stream: &mut Held<UnixStream>) -> io::Result<BytesMut> {
     const REQUEST: &[u8] = b"CONNECT node HTTP/1.1\r\n\r\n";
     // A debug port's first frame is longer than this.
     let mut start = [0; REQUEST.len()];

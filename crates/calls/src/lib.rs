@@ -26,6 +26,7 @@ mod wire;
 
 use std::sync::Arc;
 
+use leasehold_annex::Held;
 use leasehold_assets::Assets;
 use leasehold_control::Member;
 use leasehold_objects::Objects;
@@ -76,7 +77,7 @@ impl Calls {
     }
 
     /// Serves a connection that a process made for its stubs, until it closes.
-    pub async fn serve_stub(&self, origin: Origin, stream: UnixStream) {
+    pub async fn serve_stub(&self, origin: Origin, stream: Held<UnixStream>) {
         caller::serve(self.0.clone(), origin, stream).await;
     }
 

@@ -1,5 +1,5 @@
 //! Accepts clients over HTTP/1.1 and HTTP/2, with or without TLS. A slow or silent client holds
-//! one connection for a bounded time, and connections are bounded by the descriptors there are.
+//! one connection for a bounded time, and connections are bounded in number, WebSockets included.
 
 use std::{convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
@@ -10,11 +10,10 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto,
 };
-use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::{Notify, Semaphore},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -61,11 +60,11 @@ impl Default for Listeners {
             .keep_alive_interval(IDLE_TIMEOUT)
             .max_concurrent_streams(MAX_STREAMS)
             .max_header_list_size(head_bytes as u32);
-        // The other half is for objects' files, runtime processes, peers and the store.
-        let connections = getrlimit(Resource::Nofile).current.map_or(1 << 20, |limit| limit.min(1 << 21) / 2);
+        // A client may need two more connections, to and from its function.
+        let connections = leasehold_annex::capacity() / 3;
         Self {
             http: Arc::new(http),
-            room: Arc::new(Semaphore::new(connections as usize)),
+            room: Arc::new(Semaphore::new(connections)),
             closing: CancellationToken::new(),
             tasks: TaskTracker::new(),
         }
@@ -84,12 +83,11 @@ impl Listeners {
             while let Ok(place) = this.room.clone().acquire_owned().await {
                 let (stream, from) = leasehold_peer::accept(&listener).await;
                 let connection = Connection { peer: from.ip().to_canonical(), tls: None };
-                let serve = this.clone().accepted(stream, connection, tls.clone(), handle.clone());
+                let serve = this.clone().accepted(stream, place, connection, tls.clone(), handle.clone());
                 this.tasks.spawn(async move {
                     if let Err(error) = serve.await {
                         tracing::trace!(%from, %error, "a client connection failed");
                     }
-                    drop(place);
                 });
             }
         }));
@@ -105,6 +103,7 @@ impl Listeners {
     async fn accepted<H, F>(
         self,
         stream: TcpStream,
+        place: OwnedSemaphorePermit,
         connection: Connection,
         tls: Option<TlsAcceptor>,
         handle: H,
@@ -115,6 +114,7 @@ impl Listeners {
     {
         rustix::net::sockopt::set_tcp_user_timeout(&stream, STALLED_READER_TIMEOUT.as_millis() as u32)?;
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+        let stream = leasehold_annex::hold(stream).await?.with(place);
         match tls {
             Some(tls) => {
                 let stream = tokio::time::timeout(FIRST_REQUEST_TIMEOUT, tls.accept(stream)).await??;

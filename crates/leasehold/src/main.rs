@@ -60,6 +60,9 @@ enum Command {
     AcceptLoss(data::accept_loss::Arguments),
     /// Write the cluster file that the other commands take as --cluster
     ClusterFile(cluster_file::Arguments),
+    /// Hold connections for the node that started this process
+    #[command(hide = true, name = leasehold_annex::COMMAND)]
+    Annex,
 }
 
 async fn run(command: Command) -> anyhow::Result<()> {
@@ -76,6 +79,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Export(arguments) => data::export::run(arguments).await,
         Command::Import(arguments) => data::import::run(arguments).await,
         Command::AcceptLoss(arguments) => data::accept_loss::run(arguments).await,
+        Command::Annex => Ok(leasehold_annex::serve().await?),
         Command::ClusterFile(arguments) => cluster_file::run(arguments),
     }
 }

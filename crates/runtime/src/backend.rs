@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use leasehold_annex::Held;
 use leasehold_model::{
     TenantId,
     version::{Binding, Version},
@@ -31,5 +32,5 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Serves a connection to [`STUB_ADDRESS`](crate::config::STUB_ADDRESS) until it closes. The
     /// stream is not gated: only the callee can tell which object a message comes from.
-    async fn stub(&self, origin: Origin, stream: UnixStream);
+    async fn stub(&self, origin: Origin, stream: Held<UnixStream>);
 }

@@ -97,7 +97,9 @@ impl Connections {
                 RunError::failed(error)
             }
         };
-        while let Some(mut connection) = self.take() {
+        // A WebSocket keeps its connection for good, so it gets one that counts against the node's descriptors.
+        let is_socket = request.headers().contains_key(http::header::UPGRADE);
+        while !is_socket && let Some(mut connection) = self.take() {
             match connection.sender.try_send_request(request).await {
                 Ok(response) => return Ok((response, Connection { answered: Instant::now(), ..connection })),
                 Err(mut error) => match error.take_message() {
@@ -106,7 +108,7 @@ impl Connections {
                 },
             }
         }
-        let mut connection = self.open().await.map_err(RunError::not_started)?;
+        let mut connection = self.open(is_socket).await.map_err(RunError::not_started)?;
         let response = connection.sender.send_request(request).await;
         let response = response.map_err(|error| broken(&connection, error))?;
         Ok((response, Connection { answered: Instant::now(), ..connection }))
@@ -129,8 +131,10 @@ impl Connections {
         Some(idle.remove(newest)).filter(Connection::is_fresh)
     }
 
-    async fn open(&self) -> io::Result<Connection> {
-        let stream = AnswerFirst::new(self.socket.connect().await?);
+    async fn open(&self, is_socket: bool) -> io::Result<Connection> {
+        let stream = self.socket.connect().await?;
+        let stream =
+            AnswerFirst::new(if is_socket { leasehold_annex::hold(stream).await? } else { stream.into() });
         let left_unread = stream.left_unread.clone();
         let handshake = Builder::new().max_headers(MOST_HEADERS).handshake(TokioIo::new(stream));
         let (sender, connection) = handshake.await.map_err(io::Error::other)?;

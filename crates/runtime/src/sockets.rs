@@ -38,8 +38,7 @@ use crate::{
 /// that one function can't use up the node's descriptors.
 const MOST_CONNECTIONS: usize = 8192;
 
-/// Each WebSocket that a function passes on to an object keeps a connection to the stub socket, and
-/// two more of the node's descriptors.
+/// Each WebSocket that a function passes on to an object keeps a connection to the stub socket.
 fn most_stub_connections() -> usize {
     let descriptors = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
     descriptors.map_or(u64::MAX, |limit| limit / 3).min(65_536) as usize
@@ -99,7 +98,9 @@ struct Sockets {
 
 impl Sockets {
     async fn serve_stub(self: Arc<Self>, stream: UnixStream) {
-        if let Some(backend) = self.launcher.backend.get() {
+        if let Some(backend) = self.launcher.backend.get()
+            && let Ok(stream) = leasehold_annex::hold(stream).await
+        {
             backend.stub(self.origin.clone(), stream).await;
         }
     }

@@ -11,12 +11,14 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use std::{io, sync::Arc};
+use std::{io, pin::Pin, sync::Arc};
 
 use bytes::{Buf, BytesMut};
+use leasehold_annex::Held;
 use leasehold_runtime::{EventCount, Gate};
 use parking_lot::Mutex;
-use tokio::net::{UnixStream, unix::ReadHalf};
+use tokio::{io::AsyncRead, net::UnixStream};
+use tokio_util::io::poll_read_buf;
 
 pub use reception::{Arrival, Reception};
 use table::Table;
@@ -79,7 +81,7 @@ impl Switch {
 
     /// Carries a callee's lines until the connection ends.
     pub async fn serve_callee(&self, stream: UnixStream, events: EventCount) {
-        self.serve(stream, events, BytesMut::new(), |frames| {
+        self.serve(stream.into(), events, BytesMut::new(), |frames| {
             self.take(frames, |table, message, frame, out| {
                 table.receive(table.line_of(message), false, message, frame, out)
             })
@@ -91,7 +93,7 @@ impl Switch {
     /// `unread` is what has been read from the stream already.
     pub async fn serve_caller(
         self: &Arc<Self>,
-        stream: UnixStream,
+        stream: Held<UnixStream>,
         unread: BytesMut,
         gate: Option<Arc<dyn Gate>>,
         mut arrive: impl FnMut(Line, Arrival),
@@ -124,12 +126,12 @@ impl Switch {
 
     async fn serve(
         &self,
-        mut stream: UnixStream,
+        stream: Held<UnixStream>,
         events: EventCount,
         unread: BytesMut,
         take: impl FnMut(&mut Frames) -> Result<(), Malformed>,
     ) {
-        let (reader, writer) = stream.split();
+        let (reader, writer) = tokio::io::split(stream);
         let ended = tokio::select! {
             biased;
             ended = self.read(reader, unread, take) => ended,
@@ -148,7 +150,7 @@ impl Switch {
 
     async fn read(
         &self,
-        reader: ReadHalf<'_>,
+        mut reader: impl AsyncRead + Unpin,
         mut buffer: BytesMut,
         mut take: impl FnMut(&mut Frames) -> Result<(), Malformed>,
     ) -> io::Result<()> {
@@ -157,18 +159,19 @@ impl Switch {
             take(&mut frames).map_err(io::Error::other)?;
             let left = frames.0.len();
             buffer.advance(buffer.len() - left);
-            if buffer.is_empty() {
-                // A node holds tens of thousands of idle connections, one for each WebSocket.
-                buffer = BytesMut::new();
-            }
             self.outbox.room().await;
-            reader.readable().await?;
             let frame = wire::frame_length(&buffer).map_err(io::Error::other)?.unwrap_or(0);
-            buffer.reserve(frame.saturating_sub(left).max(READ_BYTES));
-            match reader.try_read_buf(&mut buffer) {
-                Ok(0) => return Ok(()),
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
-                _ => {}
+            let read = std::future::poll_fn(|cx| {
+                buffer.reserve(frame.saturating_sub(left).max(READ_BYTES));
+                let read = poll_read_buf(Pin::new(&mut reader), cx, &mut buffer);
+                if buffer.is_empty() {
+                    // A node holds tens of thousands of idle connections, one for each WebSocket.
+                    buffer = BytesMut::new();
+                }
+                read
+            });
+            if read.await? == 0 {
+                return Ok(());
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Sends what a runtime process asks of its node to the part that serves it.
 
+use leasehold_annex::Held;
 use leasehold_assets::Assets;
 use leasehold_calls::Calls;
 use leasehold_model::version::Binding;
@@ -27,7 +28,7 @@ impl Backend for Bindings {
         self.services.cache(origin, request).await
     }
 
-    async fn stub(&self, origin: Origin, stream: UnixStream) {
+    async fn stub(&self, origin: Origin, stream: Held<UnixStream>) {
         self.calls.serve_stub(origin, stream).await;
     }
 }

@@ -22,6 +22,10 @@ use crate::{Process, RunError, life::Life};
 /// How long `waitUntil` may go on after a response.
 const WAIT_UNTIL_TIME: Duration = Duration::from_secs(30);
 
+/// A process with this many requests in flight gets no more. They are WebSockets, as a rule, and each
+/// takes 90 KB and two descriptors there, so more would run it into its limits.
+const FULL_REQUESTS: u32 = 2500;
+
 /// With each process this busy, the function gets another.
 const HOT_PERCENT: u32 = 75;
 
@@ -97,7 +101,11 @@ impl Member {
     }
 
     fn serves(&self) -> bool {
-        self.life().is_alive() && !self.life().retired.load(Relaxed)
+        self.life().is_alive() && !self.life().retired.load(Relaxed) && !self.is_full()
+    }
+
+    fn is_full(&self) -> bool {
+        self.life().in_flight.load(Relaxed) >= FULL_REQUESTS
     }
 }
 
@@ -142,9 +150,11 @@ impl Group {
         Some(Lease(member.clone()))
     }
 
-    /// The processes beyond the first that may be computing.
+    /// The processes beyond the first that may be computing. A full one is taken to be waiting.
     pub fn extras(&self) -> usize {
-        let busy = |member: &&Arc<Member>| member.serves() || member.life().in_flight.load(Relaxed) > 0;
+        let busy = |member: &&Arc<Member>| {
+            member.serves() || (member.life().in_flight.load(Relaxed) > 0 && !member.is_full())
+        };
         (self.members.iter().filter(busy).count() + usize::from(self.starting.is_some())).saturating_sub(1)
     }
 

@@ -34,7 +34,7 @@ impl Backend for Echo {
         ([("cf-cache-status", "HIT")], request.uri().to_string()).into_response()
     }
 
-    async fn stub(&self, _: Origin, _: UnixStream) {}
+    async fn stub(&self, _: Origin, _: leasehold_annex::Held<UnixStream>) {}
 }
 
 impl Bench {

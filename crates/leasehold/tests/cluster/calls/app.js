@@ -37,22 +37,6 @@ export class Room extends DurableObject {
     return count;
   }
 
-  // Holds sockets to the room "stadium", and counts what they hear.
-  heard = 0;
-  async attend(count) {
-    for (let left = count; left > 0; left -= 50) {
-      const joins = times(50, () => this.env.STADIUMS.getByName("stadium").fetch("http://room/", UPGRADE));
-      for (const { webSocket } of await Promise.all(joins)) {
-        webSocket.accept();
-        webSocket.addEventListener("message", () => this.heard++);
-      }
-    }
-  }
-
-  hearing() {
-    return this.heard;
-  }
-
   keep(stubs) {
     this.kept = stubs;
   }

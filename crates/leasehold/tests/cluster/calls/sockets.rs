@@ -1,9 +1,14 @@
 //! WebSockets from real clients to objects.
 
+use std::process::Stdio;
+
 use futures::{SinkExt, StreamExt, stream};
-use leasehold_testbed::{WebSocket, eventually, tungstenite::Message};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use leasehold_testbed::{Fleet, Launch, Process, Reply, WebSocket, eventually, tools, tungstenite::Message};
 use serde_json::Value;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+};
 
 use super::*;
 
@@ -49,52 +54,63 @@ async fn the_sockets_of_a_paused_owner_close_while_others_answer() {
     }
 }
 
-/// The other ends are held by objects of ten other functions, which needs no descriptors.
-/// There is one node, since a second would take the busy shard and so close its sockets.
+/// The clients are in two processes, since one may have no more than 20,000 descriptors.
 #[tokio::test]
-async fn one_object_holds_twenty_thousand_sockets() {
-    const CROWDS: usize = 10;
+async fn one_node_holds_twenty_thousand_clients_of_one_object() {
     let (cluster, app) = start(1).await;
-    let rooms = json!({
-        "type": "durable_object_namespace", "name": "STADIUMS", "class_name": "Room", "script_name": "rooms",
-    });
-    let mut crowds = Vec::new();
-    for crowd in 0..CROWDS {
-        let script = Script::new(&format!("crowd-{crowd}"), include_str!("app.js")).object("ROOMS", "Room");
-        crowds.push(cluster.deploy(script.binding(rooms.clone())).await);
-    }
-    join_all(
-        crowds.iter().map(async |crowd| crowd.get(&format!("/all/attend/{}", MANY / CROWDS)).await.ok()),
-    )
-    .await;
-    assert_eq!(app.get("/stadium/about").await.ok().json()["sockets"], MANY);
+    let node = cluster.node(0).process;
+    app.get("/stadium/about").await.ok();
+    let (descriptors_before, bytes_before) = (node.descriptors(), node.memory_bytes());
+    let fallback = format!("{}/operator/tenants/dev/fallback/rooms", cluster.account.api_url);
+    api_result(client().put(fallback).bearer_auth(&cluster.account.api_token)).await.unwrap();
 
-    app.get("/stadium/announce/1").await.ok();
-    for crowd in crowds {
-        let heard = async || (crowd.get("/all/hearing").await.json() == MANY / CROWDS).then_some(());
-        eventually("every socket has heard", heard).await;
-    }
+    let mut crowds = [(); 2].map(|()| {
+        let mut command = Command::new(tools::node24());
+        command.arg(tools::repository("crates/leasehold/tests/cluster/calls/crowd.js"));
+        command.args([format!("ws://{}/stadium/socket", app.address()), (MANY / 2).to_string()]);
+        let mut crowd = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        (BufReader::new(crowd.stdout.take().unwrap()).lines(), crowd)
+    });
+    let mut all_say = async |expected: &str| {
+        for (lines, _) in &mut crowds {
+            assert_eq!(lines.next_line().await.unwrap().as_deref(), Some(expected));
+        }
+    };
+    all_say("joined").await;
+    assert_eq!(app.get("/stadium/about").await.ok().json()["sockets"], MANY);
+    let megabytes: Vec<_> = node.family().iter().map(|process| process.memory_bytes() >> 20).collect();
+    let each = (node.memory_bytes() - bytes_before) / MANY as u64;
+    println!("{each} bytes a socket; {megabytes:?} MiB in all, then by process");
+
+    app.get("/stadium/announce/7").await.ok();
+    all_say("heard 7").await;
+    all_say("answered 20").await;
+    let freed = async || (node.descriptors() < descriptors_before + 300).then_some(());
+    eventually("the node has closed them", freed).await;
 }
 
-/// A client's socket takes three of its node's descriptors, so a low limit on them lowers the count.
-#[tokio::test]
-async fn one_node_holds_as_many_clients_as_its_descriptors_allow() {
-    let limit = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit }).unwrap();
-    let count = limit.map_or(MANY, |limit| MANY.min((limit as usize - 1000) / 3));
-    let (cluster, app) = start(1).await;
-    app.get("/0/about").await.ok();
-    let node = cluster.node(0).process;
-    let descriptors_before = node.descriptors();
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes() {
+    let wrapper = ["prlimit", "--nofile=1000"].map(String::from).to_vec();
+    let fleet = Fleet::start_with(1, vec![Launch { wrapper, ..Launch::default() }]).await;
+    let app = fleet.deploy(rooms()).await;
+    let mirror =
+        fleet.deploy(Script::new("mirror", "export default { fetch: (it) => new Response(it.body) }")).await;
+    let join = async |_| app.websocket("/hall/socket").await;
+    let mut sockets: Vec<_> = stream::iter(0..300).map(join).buffered(8).collect().await;
 
-    let join = async |client| app.websocket(&format!("/{}/socket", client % 10)).await;
-    let mut sockets: Vec<_> = stream::iter(0..count).map(join).buffer_unordered(32).collect().await;
-    let megabytes: Vec<_> = node.family().iter().map(|process| process.memory_bytes() >> 20).collect();
-    println!("with {count} sockets, the node has {megabytes:?} MiB: in all, then by runtime process");
-    let answers = stream::iter(&mut sockets).map(ask).buffer_unordered(32);
-    assert_eq!(answers.filter_map(async |answer| answer).count().await, count);
+    // The node closes this connection as soon as it has written the end of the answer.
+    let body: Vec<_> = (0..2_000_000u32).flat_map(u32::to_le_bytes).collect();
+    let echo = mirror.request(Method::POST, "/").header("connection", "close").body(body.clone());
+    assert!(Reply::to(echo).await.ok().body == body);
+    assert!(join_all(sockets.iter_mut().map(ask)).await.iter().all(Option::is_some));
 
-    drop(sockets);
-    let freed = async || (node.descriptors() < descriptors_before + 100).then_some(());
-    eventually("the node has closed them", freed).await;
+    let is_annex = |process: &Process| {
+        std::fs::read(format!("/proc/{}/cmdline", process.pid))
+            .is_ok_and(|line| line == b"leasehold\0annex\0")
+    };
+    fleet.nodes[0].family().into_iter().filter(is_annex).for_each(Process::kill);
+    let answers = join_all(sockets.iter_mut().map(ask)).await;
+    assert!(answers[0].is_some() && answers[299].is_none(), "only the later sockets were lent");
+    assert!(ask(&mut join(0).await).await.is_some());
 }

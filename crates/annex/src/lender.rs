@@ -1,0 +1,133 @@
+//! The node's side. A descriptor goes to an annex with a number, and a `CONNECT` to that number
+//! then opens its stream.
+
+use std::{
+    io::{self, IoSlice},
+    mem::MaybeUninit,
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::net as blocking,
+    },
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use http_body_util::Empty;
+use hyper::{
+    client::conn::http2::{Builder, SendRequest},
+    upgrade::Upgraded,
+};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use tokio::{
+    io::{AsyncWriteExt, Interest},
+    net::{UnixDatagram, UnixStream},
+    process::Command,
+    sync::{Mutex, OwnedSemaphorePermit, Semaphore},
+};
+
+use crate::{COMMAND, CONNECTION_WINDOW_BYTES, MOST_ANNEXES, STREAM_WINDOW_BYTES, annex_capacity};
+
+/// How long what was written to a connection may take to leave, once that has been dropped.
+const LINGER: Duration = Duration::from_secs(30);
+
+static ANNEXES: Mutex<Vec<Arc<Annex>>> = Mutex::const_new(Vec::new());
+
+struct Annex {
+    streams: SendRequest<Empty<Bytes>>,
+    descriptors: UnixDatagram,
+    room: Arc<Semaphore>,
+    last_number: AtomicU64,
+}
+
+pub(crate) struct Lent(Option<(TokioIo<Upgraded>, OwnedSemaphorePermit)>);
+
+impl Lent {
+    pub fn stream(&mut self) -> &mut TokioIo<Upgraded> {
+        &mut self.0.as_mut().expect("only `drop` takes it").0
+    }
+}
+
+impl Drop for Lent {
+    /// Dropping a stream would reset it, and so lose what the annex has yet to pass on.
+    fn drop(&mut self) {
+        if let (Some((mut stream, place)), Ok(tokio)) = (self.0.take(), tokio::runtime::Handle::try_current())
+        {
+            tokio.spawn(async move {
+                let close = async {
+                    stream.shutdown().await?;
+                    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+                };
+                _ = tokio::time::timeout(LINGER, close).await;
+                drop(place);
+            });
+        }
+    }
+}
+
+pub(crate) async fn lend(stream: impl AsFd) -> io::Result<Lent> {
+    let (annex, place) = find_room().await?;
+    let number = annex.last_number.fetch_add(1, Relaxed);
+    let descriptor = stream.as_fd();
+    annex.descriptors.async_io(Interest::WRITABLE, || send(&annex.descriptors, number, descriptor)).await?;
+    drop(stream);
+    let request = http::Request::connect(number.to_string()).body(Empty::new()).map_err(io::Error::other)?;
+    let response = annex.streams.clone().send_request(request).await.map_err(io::Error::other)?;
+    let upgraded = hyper::upgrade::on(response).await.map_err(io::Error::other)?;
+    Ok(Lent(Some((TokioIo::new(upgraded), place))))
+}
+
+fn send(socket: &UnixDatagram, number: u64, descriptor: BorrowedFd) -> io::Result<usize> {
+    let (descriptors, mut space) = ([descriptor], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&descriptors));
+    Ok(sendmsg(socket, &[IoSlice::new(&number.to_le_bytes())], &mut control, SendFlags::NOSIGNAL)?)
+}
+
+async fn find_room() -> io::Result<(Arc<Annex>, OwnedSemaphorePermit)> {
+    let mut annexes = ANNEXES.lock().await;
+    annexes.retain(|annex| !annex.streams.is_closed());
+    let room = |annex: &Arc<Annex>| Some((annex.clone(), annex.room.clone().try_acquire_owned().ok()?));
+    let mut found = annexes.iter().find_map(room);
+    if found.is_none() && annexes.len() < MOST_ANNEXES {
+        found = room(annexes.push_mut(Annex::start().await?.into()));
+    }
+    found.ok_or_else(|| io::Error::other("the node holds as many connections as it can"))
+}
+
+impl Annex {
+    /// It ends when its connection does, and so with this process.
+    async fn start() -> io::Result<Self> {
+        let (streams, their_streams) = UnixStream::pair()?;
+        let (descriptors, their_descriptors) = blocking::UnixDatagram::pair()?;
+        descriptors.set_nonblocking(true)?;
+        // This path leads to the running program even after an upgrade has replaced its file.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("leasehold").arg(COMMAND).env_clear();
+        // A Ctrl-C is for the node, which needs its connections while it drains.
+        command.process_group(0);
+        command.stdin(OwnedFd::from(their_streams.into_std()?)).stdout(OwnedFd::from(their_descriptors));
+        let mut child = command.spawn()?;
+        drop(command);
+        let (streams, connection) = Builder::new(TokioExecutor::new())
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .handshake(TokioIo::new(streams))
+            .await
+            .map_err(io::Error::other)?;
+        tracing::warn!(
+            "short of descriptors, so lending connections to an annex; a higher limit would be faster"
+        );
+        tokio::spawn(async move {
+            let (ended, status) = (connection.await, child.wait().await);
+            tracing::warn!(?ended, ?status, "an annex ended, and its connections with it");
+        });
+        let (descriptors, room) =
+            (UnixDatagram::from_std(descriptors)?, Semaphore::new(annex_capacity()).into());
+        Ok(Self { streams, descriptors, room, last_number: 0.into() })
+    }
+}

@@ -1,0 +1,34 @@
+# Twenty thousand sockets on a node
+
+## The problem
+
+A client's WebSocket to an object is three connections on the node that it came in at: the client's, one to the function's process,
+and one from that process's stub. With a hard limit of 20,000 descriptors, a test could show 6,333 sockets. Reading the code for
+this turned up two more faults, which no limit would have cured:
+
+- An upgraded connection gave its place at the door back, so sockets could take every descriptor, those that objects' files and the
+  store need included.
+- All of a function's sockets went to one process, at 90 KB each, and the watchdog kills a stateless process at 640 MB. That is
+  about 7,000 sockets. We worked this out and did not run it.
+
+## Options
+
+| Option | Descriptors a socket, in the node | Why not |
+| --- | --- | --- |
+| Tell operators to raise the limit | 3 | The unit file does. It leaves both faults, and a claim that we couldn't run |
+| After the upgrade, join the client straight to the object | 1 | The node can't tell whether the function passed the object's socket on or accepted it itself, short of wrapping every handler. It would also have to turn frames into Cap'n Proto calls. And one each is still too many |
+| Hand the client's and the function's descriptors to a helper that copies between them | 1 | A TLS session can't be handed over |
+| Park idle descriptors in a helper, and fetch them back for each read or write | 0 while idle | One broadcast wants them all back at once |
+| **Lend a descriptor for good, and relay its bytes over one HTTP/2 connection** | 0 past a threshold | A further copy, for lent connections alone |
+
+Only the last was built. HTTP/2's `CONNECT` brings the framing and the flow control for each stream, so the annex has no protocol
+of its own but a number that pairs a descriptor with its stream. It sits below TLS and HTTP, so the three places that use it changed
+by a line or two. The second option would still be worth having: it would halve a socket's memory.
+
+## Measured
+
+20,000 clients of one object on one node, dev build: 225 KB a socket. The node had 10,088 descriptors, three annexes had 50,000
+between them, and the function had eight processes of 250 MB. The object's process had 1.2 GB.
+
+The first version of the test had every client ask the room a question, and never ended. The room's answer counted its sockets, which
+made 400 million steps.
