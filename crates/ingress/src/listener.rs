@@ -4,6 +4,7 @@
 use std::{convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::body::Body;
+use futures::FutureExt;
 use http::{Request, Response};
 use hyper::service::service_fn;
 use hyper_util::{
@@ -144,7 +145,10 @@ impl Listeners {
         let mut conversation = pin!(self.http.serve_connection_with_upgrades(TokioIo::new(stream), service));
         let silent_or_closing = async {
             tokio::time::timeout(FIRST_REQUEST_TIMEOUT, spoke.notified()).await?;
-            self.closing.cancelled().await;
+            // HTTP/2 has no limit of its own on a client that answers pings and asks for nothing.
+            while tokio::time::timeout(IDLE_TIMEOUT, self.closing.cancelled()).await.is_err()
+                && spoke.notified().now_or_never().is_some()
+            {}
             io::Result::Ok(())
         };
         tokio::select! {
@@ -154,5 +158,29 @@ impl Listeners {
         }
         conversation.as_mut().graceful_shutdown();
         conversation.await.map_err(io::Error::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper::client::conn::http2;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_http2_client_is_kept_while_it_asks_and_no_longer() {
+        let (ours, theirs) = tokio::io::duplex(4096);
+        let answer = async |_| Response::new(Body::empty());
+        tokio::spawn(async move { Listeners::default().converse(ours, answer).await });
+        let (mut client, connection) =
+            http2::handshake(TokioExecutor::new(), TokioIo::new(theirs)).await.unwrap();
+        let connection = tokio::spawn(connection);
+        for _ in 0..10 {
+            client.send_request(Request::get("http://a/").body(Body::empty()).unwrap()).await.unwrap();
+            sleep(IDLE_TIMEOUT - Duration::from_secs(1)).await;
+        }
+        let deadline = Instant::now() + 2 * IDLE_TIMEOUT;
+        assert!(tokio::time::timeout_at(deadline, connection).await.is_ok(), "it is still open");
     }
 }
