@@ -118,6 +118,15 @@ impl Runtimes {
         Ok((life.debug_port.get().ok_or(io::ErrorKind::NotFound)?.connect().await?, life.events.clone()))
     }
 
+    /// Kills these tenants' stateless processes, with the sockets and streams that they serve.
+    pub fn stop_tenants(&self, is_barred: impl Fn(TenantId) -> bool) {
+        for life in self.pool.launcher.lives() {
+            if !life.hosts_objects() && is_barred(life.version.tenant) {
+                life.kill(crate::Exit::Stopped);
+            }
+        }
+    }
+
     /// Whether a request would find a process running.
     pub fn is_warm(&self, version: VersionId) -> bool {
         self.pool.is_warm(version)

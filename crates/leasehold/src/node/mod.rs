@@ -43,6 +43,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let runtimes = runtimes::start(&settings, &process).await?;
     let member = join(&settings, &process).await?;
     runtimes.set_cluster(machines::source(member.clone(), process.buckets.control().clone()).await);
+    tokio::spawn(runtimes::stop_barred_tenants(member.clone(), runtimes.clone()));
     let Process { env, buckets, secret, peers, .. } = process;
     let objects = leasehold_objects::Options::new(settings.data.join("objects"));
     let objects = Objects::start(member.clone(), runtimes.clone(), objects).await?;

@@ -2,8 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures::future::join_all;
-use leasehold_testbed::{Account, Cluster, Reply, Script, api_result, client, eventually, reqwest::Method};
+use futures::{StreamExt, future::join_all};
+use leasehold_testbed::{
+    Account, Cluster, PATIENCE, Reply, Script, api_result, client, eventually, reqwest::Method,
+};
 use serde_json::{Value, json};
 
 use crate::wrangler::answering;
@@ -210,6 +212,28 @@ async fn a_tenant_is_limited_suspended_and_deleted() {
     .await;
     let heir = create_tenant(&cluster, "acme").await;
     assert_eq!(result(&heir, "GET /workers/scripts", Value::Null).await, json!([]));
+}
+
+#[tokio::test]
+async fn the_sockets_of_a_suspended_or_deleted_tenant_close() {
+    const SOCKET: &str = "export default { fetch() {
+        const [client, server] = Object.values(new WebSocketPair());
+        server.accept();
+        setInterval(() => server.send('still here'), 100);
+        return new Response(null, { status: 101, webSocket: client });
+    } }";
+    let cluster = Cluster::start(1).await;
+    let mut bystander = cluster.deploy(Script::new("talk", SOCKET)).await.websocket("/").await;
+    for action in ["suspend", "delete"] {
+        create_tenant(&cluster, action).await.upload(&client(), &Script::new("talk", SOCKET)).await.unwrap();
+        let mut socket = cluster.host(&format!("talk.{action}.localhost")).websocket("/").await;
+        succeed(&cluster, &["tenant", action, action]).await;
+        let closed = async { while let Some(Ok(_)) = socket.next().await {} };
+        tokio::select! {
+            closed = tokio::time::timeout(PATIENCE, closed) => closed.expect("the socket is still open"),
+            () = async { while let Some(Ok(_)) = bystander.next().await {} } => panic!("another's socket closed"),
+        }
+    }
 }
 
 #[tokio::test]
