@@ -51,6 +51,7 @@ impl Runtimes {
         options.dir = options.dir.canonicalize()?;
         options.workerd = options.workerd.canonicalize()?;
 
+        crate::sandbox::hurry_node();
         let network = Arc::new(Network::new(&options)?);
         let sandbox = Sandbox::new(&options.workerd, &options.dir)?;
         let mut launcher = Launcher::new(options.clone(), Some(sandbox), network.clone());

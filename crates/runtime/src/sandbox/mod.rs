@@ -5,6 +5,7 @@
 //! needs no privilege and no other program.
 
 mod child;
+mod facts;
 mod filter;
 mod spawn;
 mod view;
@@ -19,7 +20,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-pub(crate) use child::{Child, Status};
+pub(crate) use child::{Child, Status, hurry_node};
 use rustix::process::{getegid, geteuid};
 
 use self::{spawn::Confinement, view::View};
@@ -44,6 +45,7 @@ pub(crate) struct Sandbox {
     /// An empty folder, on which each process mounts its own root.
     root: PathBuf,
     libraries: Vec<PathBuf>,
+    facts: PathBuf,
     filter: seccompiler::BpfProgram,
     /// Whether processes run as [`NOBODY`] outside their namespace, rather than as the node's user.
     gives_up_root: bool,
@@ -55,7 +57,8 @@ impl Sandbox {
         fs::create_dir(&root)?;
         // The root of a rootless container may have no other user to become, and is none outside.
         let gives_up_root = geteuid().is_root() && lchown(&root, Some(NOBODY), Some(NOBODY)).is_ok();
-        Ok(Self { root, libraries: view::libraries(program)?, filter: filter::compile()?, gives_up_root })
+        let facts = facts::write(dir)?;
+        Ok(Self { root, facts, libraries: view::libraries(program)?, filter: filter::compile()?, gives_up_root })
     }
 
     fn confine(&self, launch: &mut Launch) -> io::Result<Confinement> {
@@ -66,6 +69,7 @@ impl Sandbox {
         for device in ["/dev/null", "/dev/urandom"].map(Path::new) {
             view.show(device, device)?;
         }
+        if std::env::var_os("NOFACTS").is_none() { view.show(&self.facts, Path::new(facts::PLACE))?; }
         view.show(&launch.program, Path::new("/workerd"))?;
         view.lend(&launch.folder, Path::new("/sockets"))?;
         if let Some(data) = &launch.data {

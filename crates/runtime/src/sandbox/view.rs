@@ -43,9 +43,9 @@ impl View {
         Self { root: root.to_owned(), root_name, folders: Vec::new(), mounts: Vec::new() }
     }
 
-    /// Adds a file, which can be read and run.
+    /// Adds a file or folder, which can be read and run.
     pub fn show(&mut self, file: &Path, at: &Path) -> io::Result<()> {
-        self.add(file, at, true, MountFlags::RDONLY)
+        self.add(file, at, !file.is_dir(), MountFlags::RDONLY)
     }
 
     /// Adds a folder, which can be written, but from which nothing can be run.
