@@ -25,6 +25,7 @@ mod output;
 mod pool;
 mod probe;
 mod process;
+mod program;
 mod relay;
 mod runtimes;
 mod sandbox;
@@ -51,7 +52,7 @@ pub use relay::CfBlob;
 pub use runtimes::{Runtimes, StartError};
 pub use tail::Tail;
 pub use tools::{InstallError, Tools, WORKERD_VERSION, WRANGLER_VERSION, quiet_wrangler};
-pub use versions::{VersionError, Versions};
+pub use versions::{Neighbours, VersionError, Versions};
 
 pub type Request = http::Request<axum::body::Body>;
 pub type Response = http::Response<axum::body::Body>;

@@ -51,6 +51,11 @@ impl Runtimes {
         options.dir = options.dir.canonicalize()?;
         options.workerd = options.workerd.canonicalize()?;
 
+        let workerd = options.workerd.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || crate::program::load(&workerd)).await {
+            tracing::debug!(%error, "workerd stays in small pages");
+        }
+
         crate::sandbox::hurry_node();
         let network = Arc::new(Network::new(&options)?);
         let sandbox = Sandbox::new(&options.workerd, &options.dir)?;

@@ -130,6 +130,7 @@ fn install(package: &str, folder: &Path, file: &Path) -> Result<(), InstallError
     fs::rename(scratch.keep(), folder).map_err(unwritable)?;
     // Whatever the umask: a sandbox may run it as another user.
     fs::set_permissions(file, fs::Permissions::from_mode(0o755)).map_err(unwritable)?;
+    crate::program::unload(file).map_err(unwritable)?;
     eprintln!("Installed {package}");
     Ok(())
 }

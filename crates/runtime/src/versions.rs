@@ -1,5 +1,5 @@
 //! Functions' code and secrets, encrypted in the bucket. A version never changes, so a cached copy
-//! is never stale.
+//! is never stale. A node asks its [`Neighbours`] before the bucket, whose store the leases depend on.
 //!
 //! The file `versions/<id>`:
 //!
@@ -11,18 +11,34 @@
 //!
 //! The seal is also the checksum. It covers the file's name, so one version can't pose as another.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
+use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, persist};
 use leasehold_model::{
     Env, VersionId,
     version::{Binding, Code, Version},
 };
 use leasehold_peer::Secret;
+use metrics::counter;
 use moka::future::Cache;
+use tokio::sync::Semaphore;
 
 const HEADER: &[u8] = b"LHVN\x01";
 const CACHE_BYTES: u64 = 256 << 20;
+/// More reads of the bucket than these wait.
+const READS_AT_ONCE: usize = 8;
+const STORE_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Other nodes, which may spare this one a read of the bucket.
+#[async_trait::async_trait]
+pub trait Neighbours: Send + Sync + 'static {
+    /// What [`Versions::file`] gives on one of them, if it answers promptly.
+    async fn file(&self, id: VersionId) -> Option<Bytes>;
+}
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum VersionError {
@@ -39,19 +55,24 @@ pub struct Versions {
     bucket: Bucket,
     secret: Secret,
     cache: Cache<VersionId, Arc<Version>>,
+    neighbours: Arc<OnceLock<Box<dyn Neighbours>>>,
+    reads: Arc<Semaphore>,
 }
 
 impl Versions {
     pub fn new(bucket: Bucket, secret: &Secret) -> Self {
         let cache = Cache::builder().max_capacity(CACHE_BYTES).weigher(|_, version: &Arc<_>| weight(version));
-        Self { bucket, secret: secret.clone(), cache: cache.build() }
+        let reads = Semaphore::new(READS_AT_ONCE).into();
+        Self { bucket, secret: secret.clone(), cache: cache.build(), neighbours: Arc::default(), reads }
+    }
+
+    pub fn set_neighbours(&self, neighbours: impl Neighbours) {
+        assert!(self.neighbours.set(Box::new(neighbours)).is_ok(), "the neighbours are set once");
     }
 
     pub async fn put(&self, version: &Version) -> Result<(), VersionError> {
-        let (secret, version) = (self.secret.clone(), Arc::new(version.clone()));
-        let copy = version.clone();
-        let file = bytes::Bytes::from(Env::system().offload(move || encode(&secret, &copy)).await);
-        let key = key(version.id);
+        let version = Arc::new(version.clone());
+        let (key, file) = (key(version.id), self.encode(version.clone()).await);
         patiently(version.id, || self.bucket.put(&key, file.clone())).await?;
         self.cache.insert(version.id, version).await;
         Ok(())
@@ -68,12 +89,45 @@ impl Versions {
 
     async fn read(&self, id: VersionId) -> Result<Arc<Version>, VersionError> {
         let read = async {
-            let (secret, key) = (self.secret.clone(), key(id));
-            let file = patiently(id, || self.bucket.get(&key)).await?;
-            let version = Env::system().offload(move || decode(&secret, id, &file)).await;
-            version.map(Arc::new).ok_or(VersionError::Corrupt(id))
+            if let Some(neighbours) = self.neighbours.get()
+                && let Some(file) = neighbours.file(id).await
+                && let Ok(version) = self.decode(id, file).await
+            {
+                counter!("leasehold_runtime_code_reads_total", "from" => "node").increment(1);
+                return Ok(version);
+            }
+            self.read_bucket(id).await
         };
         self.cache.try_get_with(id, read).await.map_err(Arc::unwrap_or_clone)
+    }
+
+    /// The version as it is stored, for another node.
+    pub async fn file(&self, id: VersionId) -> Result<Bytes, VersionError> {
+        let version =
+            self.cache.try_get_with(id, self.read_bucket(id)).await.map_err(Arc::unwrap_or_clone)?;
+        Ok(self.encode(version).await)
+    }
+
+    async fn read_bucket(&self, id: VersionId) -> Result<Arc<Version>, VersionError> {
+        let key = key(id);
+        let read = || async {
+            let _turn = self.reads.acquire().await;
+            self.bucket.get(&key).await
+        };
+        let file = patiently(id, read).await?;
+        counter!("leasehold_runtime_code_reads_total", "from" => "bucket").increment(1);
+        self.decode(id, file).await
+    }
+
+    async fn encode(&self, version: Arc<Version>) -> Bytes {
+        let secret = self.secret.clone();
+        Env::system().offload(move || encode(&secret, &version)).await.into()
+    }
+
+    async fn decode(&self, id: VersionId, file: Bytes) -> Result<Arc<Version>, VersionError> {
+        let secret = self.secret.clone();
+        let version = Env::system().offload(move || decode(&secret, id, &file)).await;
+        version.map(Arc::new).ok_or(VersionError::Corrupt(id))
     }
 
     pub async fn delete(&self, id: VersionId) -> Result<(), VersionError> {
@@ -88,7 +142,7 @@ where
     F: Future<Output = Result<T, BucketError>>,
 {
     let env = Env::system();
-    match env.timeout(Duration::from_secs(20), persist(&env, attempt)).await {
+    match env.timeout(STORE_PATIENCE, persist(&env, attempt)).await {
         Ok(Ok(value)) => Ok(value),
         Ok(Err(BucketError::NotFound)) => Err(VersionError::NotFound(id)),
         Ok(Err(error)) => Err(VersionError::Unavailable(error.to_string())),

@@ -1,6 +1,7 @@
 //! `leasehold node`: puts a node's parts together, and takes them down in order.
 
 mod backend;
+mod code;
 mod disk;
 mod machines;
 mod ports;
@@ -44,6 +45,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let member = join(&settings, &process).await?;
     runtimes.set_cluster(machines::source(member.clone(), process.buckets.control().clone()).await);
     tokio::spawn(runtimes::stop_barred_tenants(member.clone(), runtimes.clone()));
+    let versions = runtimes.versions().clone();
+    versions.set_neighbours(code::Keepers::new(member.clone(), process.peers.clone()));
     let Process { env, buckets, secret, peers, .. } = process;
     let objects = leasehold_objects::Options::new(settings.data.join("objects"));
     let objects = Objects::start(member.clone(), runtimes.clone(), objects).await?;
@@ -107,6 +110,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     });
     let peer_routes = peer_routes
         .merge(ingress.peer_router())
+        .merge(code::peer_router(versions))
         .merge(services.router())
         .merge(api.peer_router())
         .merge(console.peer_router())

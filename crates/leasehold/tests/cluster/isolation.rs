@@ -1,14 +1,24 @@
 //! Functions' processes on real nodes: what they cost, what they can reach, and how they end.
 
-use std::time::Duration;
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
+use leasehold_peer::{Peers, Secret};
 use leasehold_testbed::{
-    Cluster, Dev, Fleet, Launch, Minio, Process, Script, Signal, Treatment, eventually, own_ip,
+    Cluster, Dev, Fleet, Launch, Minio, Process, Script, Signal, Treatment, client, eventually, own_ip,
     reqwest::{Body, Method},
 };
 use serde_json::json;
 use tokio::{io::AsyncReadExt, net::TcpListener, time::timeout};
+
+use crate::tenants::create_tenant;
 
 const UNRULY: &str = r#"
     import { connect } from "cloudflare:sockets";
@@ -218,5 +228,74 @@ async fn a_strict_umask_keeps_no_object_from_its_restored_files() {
     let fleet = Fleet::start_with(1, vec![Launch { wrapper, ..Launch::default() }]).await;
     for (script, count) in [(unruly("app"), 1), (unruly("app").again(), 2)] {
         assert_eq!(fleet.deploy(script).await.get_when_served("/add").await.json(), count);
+    }
+}
+
+#[tokio::test]
+async fn two_tenants_that_use_the_same_names_share_nothing() {
+    let code = "import { DurableObject } from 'cloudflare:workers';
+        export class Safe extends DurableObject {
+          swap(next) { const { kv } = this.ctx.storage, last = kv.get('it'); kv.put('it', next); return last ?? null }
+        }
+        export default { async fetch(request, { SAFES, WHO }) {
+          const id = new URL(request.url).searchParams.get('id'), page = 'https://example.com/page';
+          try { if (id) return Response.json(await SAFES.get(SAFES.idFromString(id)).swap(WHO)) }
+          catch { return Response.json('refused') }
+          const seen = [await SAFES.getByName('one').swap(WHO)];
+          for (const cache of [caches.default, await caches.open('named')]) {
+            seen.push(await (await cache.match(page))?.text() ?? null);
+            await cache.put(page, new Response(WHO, { headers: { 'cache-control': 'max-age=600' } }));
+          }
+          return Response.json({ seen, id: SAFES.idFromName('one').toString() });
+        } }";
+    let cluster = Cluster::start(1).await;
+    let mut apps = Vec::new();
+    for who in ["one", "other"] {
+        let script = Script::new("app", code).object("SAFES", "Safe").var("WHO", who);
+        create_tenant(&cluster, who).await.upload(&client(), &script).await.unwrap();
+        let app = cluster.host(&format!("app.{who}.localhost"));
+        assert_eq!(app.get_when_served("/").await.json()["seen"], json!([null, null, null]));
+        apps.push(app);
+    }
+    let id = apps[0].get("/").await.json()["id"].take();
+    assert_eq!(apps[1].get(&format!("/?id={}", id.as_str().unwrap())).await.json(), "refused");
+    assert_eq!(apps[0].get("/").await.json()["seen"], json!(["one", "one", "one"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_is_read_from_the_bucket_once_however_many_nodes_run_it() {
+    let fleet = Fleet::start(1, 4).await;
+    let reads = Arc::new(AtomicUsize::new(0));
+    let counted = reads.clone();
+    fleet.store.treat(move |request| {
+        counted.fetch_add(
+            (request.method == Method::GET && request.path.contains("/versions/")).into(),
+            Relaxed,
+        );
+        Treatment::Pass
+    });
+    let app = fleet.deploy(unruly("app")).await;
+    let mut isolates = HashSet::new();
+    for node in 0..4 {
+        // A WebSocket runs where it comes in.
+        let request = app.via(node).request(Method::GET, "/isolate").header("upgrade", "websocket");
+        isolates.insert(request.send().await.unwrap().error_for_status().unwrap().text().await.unwrap());
+    }
+    assert_eq!(isolates.len(), 4);
+    assert!(reads.load(Relaxed) <= 1, "{reads:?}");
+}
+
+#[tokio::test]
+async fn a_node_and_a_coordinator_answer_only_those_who_hold_the_secret() {
+    let direct = Launch { direct: true, ..Launch::default() };
+    let fleet = Fleet::start_with(1, vec![direct]).await;
+    let stranger = Peers::new(&Secret::generate().parse().unwrap(), None);
+    for member in [&fleet.nodes[0], &fleet.coordinators[0]] {
+        let announced = std::fs::read(member.log.with_extension("json")).unwrap();
+        let announced: serde_json::Value = serde_json::from_slice(&announced).unwrap();
+        let address = announced["peer_listen"].as_str().unwrap();
+        assert!(client().get(format!("http://{address}/ingress/ready")).send().await.is_err());
+        let refusal = stranger.reach(&address.into()).await.unwrap_err().to_string();
+        assert!(refusal.contains("secret"), "{refusal}");
     }
 }

@@ -26,9 +26,6 @@ use crate::{RunError, Versions, config::Role, launcher::Launcher, life::NEW_PROC
 /// How long a cold request waits for memory before it is refused.
 const ROOM_TIME: Duration = Duration::from_secs(2);
 
-/// How long it waits behind other starts.
-const TURN_TIME: Duration = Duration::from_secs(10);
-
 /// A function that was used this recently counts toward the memory that the node wants.
 const IN_USE: Duration = Duration::from_secs(30);
 
@@ -170,16 +167,13 @@ impl Pool {
         };
         room?;
         let start = async {
-            if asked.elapsed() > TURN_TIME {
-                return Err(RunError::not_started("too many functions are starting"));
-            }
             self.wait_for_room(ROOM_TIME / 10, |ledger| ledger.starting += 1).await?;
             let started = self.launcher.start_now(tenant, version, role, None).await;
             let mut ledger = self.ledger.lock();
             (ledger.starting, ledger.unmeasured) = (ledger.starting - 1, ledger.unmeasured + 1);
             started.map(Member::new)
         };
-        self.launcher.starts.in_turn(tenant.id, start).await
+        self.launcher.starts.for_visitor(tenant.id, start).await
     }
 
     async fn wait_for_room(&self, limit: Duration, take: impl FnOnce(&mut Ledger)) -> Result<(), RunError> {

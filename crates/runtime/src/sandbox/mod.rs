@@ -58,7 +58,13 @@ impl Sandbox {
         // The root of a rootless container may have no other user to become, and is none outside.
         let gives_up_root = geteuid().is_root() && lchown(&root, Some(NOBODY), Some(NOBODY)).is_ok();
         let facts = facts::write(dir)?;
-        Ok(Self { root, facts, libraries: view::libraries(program)?, filter: filter::compile()?, gives_up_root })
+        Ok(Self {
+            root,
+            facts,
+            libraries: view::libraries(program)?,
+            filter: filter::compile()?,
+            gives_up_root,
+        })
     }
 
     fn confine(&self, launch: &mut Launch) -> io::Result<Confinement> {
@@ -69,7 +75,9 @@ impl Sandbox {
         for device in ["/dev/null", "/dev/urandom"].map(Path::new) {
             view.show(device, device)?;
         }
-        if std::env::var_os("NOFACTS").is_none() { view.show(&self.facts, Path::new(facts::PLACE))?; }
+        if std::env::var_os("NOFACTS").is_none() {
+            view.show(&self.facts, Path::new(facts::PLACE))?;
+        }
         view.show(&launch.program, Path::new("/workerd"))?;
         view.lend(&launch.folder, Path::new("/sockets"))?;
         if let Some(data) = &launch.data {

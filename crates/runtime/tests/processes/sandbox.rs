@@ -34,7 +34,8 @@ async fn a_process_has_no_privilege_network_or_view() {
 
     for mount in read("mounts").lines() {
         let [_, path, _, options, ..] = mount.split(' ').collect::<Vec<_>>()[..] else { panic!("{mount}") };
-        let expected = ["/", "/workerd", "/sockets", "/dev/null", "/dev/urandom"].contains(&path);
+        let expected = ["/", "/workerd", "/sockets", "/dev/null", "/dev/urandom", "/sys/devices/system/cpu"]
+            .contains(&path);
         assert!(expected || path.contains(".so"), "{mount}");
         assert_eq!(options.starts_with("rw"), path == "/sockets", "{mount}");
     }
@@ -61,8 +62,8 @@ async fn an_ended_process_is_replaced_and_leaves_no_files() {
     assert_eq!(bench.get(version, "/").await, "hello");
 
     let dir = fs::read_dir(&bench.dir).unwrap().next().unwrap().unwrap().path();
-    // The mount point of the sandboxes, and the one process's sockets.
-    while fs::read_dir(&dir).unwrap().count() != 2 {
+    // The mount point of the sandboxes, the facts that they are shown, and the one process's sockets.
+    while fs::read_dir(&dir).unwrap().count() != 3 {
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     }
 }

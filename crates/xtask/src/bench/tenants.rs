@@ -125,6 +125,11 @@ pub async fn density(contender: &Contender, rate: Option<f64>) -> Result<Vec<Fig
     let hosts = site.deploy("tenant", TENANTS / shrink, FUNCTIONS / shrink).await?;
     let deploys_per_second = hosts.len() as f64 / began.elapsed().as_secs_f64();
 
+    // An upload is answered once every node serves it.
+    let began = Instant::now();
+    site.deploy("late", 1, 1).await?;
+    let deploy_millis = began.elapsed().as_secs_f64() * 1e3;
+
     let (rate, window) = (rate.unwrap_or(300.0), contender.window(30, 60));
     let ranks = Zipf::new(hosts.len() as f64, 1.0)?;
     let host = || hosts[ranks.sample(&mut rand::rng()) as usize - 1].as_str();
@@ -135,6 +140,7 @@ pub async fn density(contender: &Contender, rate: Option<f64>) -> Result<Vec<Fig
     let figures = [
         ("functions", hosts.len() as f64),
         ("deploys/s", deploys_per_second),
+        ("a new tenant's first deploy ms", deploy_millis),
         ("requests/s", rate),
         ("failed %", share(answers.iter().filter(|answer| answer.is_none()).count())),
         ("cold %", share(answers.iter().flatten().filter(|answer| answer.cold).count())),

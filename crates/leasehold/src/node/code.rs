@@ -1,0 +1,78 @@
+//! Passes functions' code between the nodes of a region, so that the bucket is read once for all.
+//!
+//! Every node ranks them alike for a version, and asks the first. That one keeps the version in its
+//! cache, whether or not it runs it. If it doesn't answer, the bucket does.
+
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Router,
+    body::{Body, Bytes, to_bytes},
+    extract::{Path, State},
+    http::{Request, StatusCode},
+    routing::get,
+};
+use leasehold_control::{Member, Standing};
+use leasehold_model::{Address, VersionId};
+use leasehold_peer::Peers;
+use leasehold_runtime::{Neighbours, Versions};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const PATH: &str = "/code";
+/// It includes the other node's read of the bucket.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// How long a node that didn't answer is passed over.
+const SHUNNED: Duration = Duration::from_secs(5);
+const MAX_FILE_BYTES: usize = 256 << 20;
+
+pub struct Keepers {
+    member: Member,
+    peers: Peers,
+    silent: Mutex<HashMap<Address, Instant>>,
+}
+
+impl Keepers {
+    pub fn new(member: Member, peers: Peers) -> Self {
+        Self { member, peers, silent: Mutex::default() }
+    }
+
+    fn of(&self, id: VersionId) -> Option<Address> {
+        let mut silent = self.silent.lock();
+        silent.retain(|_, since| since.elapsed() < SHUNNED);
+        let (seed, region) = (xxh3_64_with_seed(&id.0, 0), &self.member.config().region);
+        let keeper = (self.member.nodes().into_iter())
+            .filter(|node| node.region == *region && node.standing == Standing::Serving)
+            .filter(|node| !silent.contains_key(&node.address))
+            .min_by_key(|node| xxh3_64_with_seed(node.address.0.as_bytes(), seed))?;
+        (keeper.address != *self.member.address()).then(|| keeper.address.clone())
+    }
+}
+
+#[async_trait::async_trait]
+impl Neighbours for Keepers {
+    async fn file(&self, id: VersionId) -> Option<Bytes> {
+        let keeper = self.of(id)?;
+        let request = Request::get(format!("{PATH}/{id}")).body(Body::empty()).ok()?;
+        let ask = async {
+            let response = self.peers.request(&keeper, request).await.ok()?;
+            Some((response.status(), to_bytes(response.into_body(), MAX_FILE_BYTES).await.ok()?))
+        };
+        let Ok(Some((status, file))) = timeout(PATIENCE, ask).await else {
+            self.silent.lock().insert(keeper, Instant::now());
+            return None;
+        };
+        status.is_success().then_some(file)
+    }
+}
+
+pub fn peer_router(versions: Versions) -> Router {
+    let file = async |State(versions): State<Versions>, Path(id): Path<VersionId>| {
+        versions.file(id).await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
+    };
+    Router::new().route(&format!("{PATH}/{{id}}"), get(file)).with_state(versions)
+}
