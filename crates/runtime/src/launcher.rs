@@ -4,10 +4,12 @@ use std::{
     collections::{HashMap, HashSet},
     fs,
     io::{self, Seek, Write},
+    num::NonZero,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    thread::available_parallelism,
     time::{Duration, Instant},
 };
 
@@ -40,7 +42,7 @@ pub(crate) struct Launcher {
     pub backend: OnceLock<Arc<dyn Backend>>,
     pub network: Arc<Network>,
     pub tails: Tails,
-    pub fairness: Fairness,
+    pub fairness: Arc<Fairness>,
     /// The compatibility flags that workerd has accepted without `--experimental`.
     pub stable_flags: Mutex<HashSet<String>>,
     sandbox: Option<Arc<Sandbox>>,
@@ -51,15 +53,16 @@ pub(crate) struct Launcher {
 
 impl Launcher {
     pub fn new(options: Options, sandbox: Option<Sandbox>, network: Arc<Network>) -> Arc<Self> {
+        let fairness = Arc::new(Fairness::default());
         Arc::new(Self {
             options,
             backend: OnceLock::new(),
             network,
             tails: Tails::default(),
-            fairness: Fairness::default(),
             sandbox: sandbox.map(Arc::new),
             stable_flags: Mutex::default(),
-            starts: Starts::default(),
+            starts: Starts::new(available_parallelism().map_or(1, NonZero::get), fairness.clone()),
+            fairness,
             last_id: 0.into(),
             lives: Mutex::default(),
         })
@@ -204,6 +207,9 @@ impl Launcher {
         let status = life.child.wait().await;
         let exit = life.exit.get_or_init(|| Exit::Crashed(status.to_string()));
         self.lives.lock().remove(&life.id);
+        if *exit != Exit::Stopped || life.idle_ticks.load(Relaxed) == 0 {
+            self.fairness.charge(life.version.tenant, life.unexamined_cpu());
+        }
         gauge!("leasehold_runtime_processes").decrement(1);
         counter!("leasehold_runtime_exits_total", "outcome" => exit.outcome()).increment(1);
         // A failure to start is reported by whoever waited for it.

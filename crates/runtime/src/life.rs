@@ -17,6 +17,7 @@ use tokio_util::{io::InspectWriter, sync::CancellationToken};
 use crate::{
     config::{Plan, Role},
     connections::Listening,
+    fairness::Fairness,
     probe::Probe,
     sandbox::Child,
     watchdog::{Limits, STALL, Sample, TICK, Verdict, Watchdog},
@@ -109,9 +110,7 @@ pub(crate) struct Life {
     pub memory_bytes: AtomicU64,
     /// Its recent use of one core.
     pub load_percent: AtomicU32,
-    /// Whether it did any work in the last tick.
-    pub is_active: AtomicBool,
-    /// For how many ticks it has done none.
+    /// For how many ticks it has done no work.
     pub idle_ticks: AtomicU32,
     gives_way: AtomicBool,
     role: Role,
@@ -165,7 +164,6 @@ impl Life {
             retired: false.into(),
             memory_bytes: NEW_PROCESS_BYTES.into(),
             load_percent: 0.into(),
-            is_active: false.into(),
             gives_way: false.into(),
             role,
             limits,
@@ -187,6 +185,15 @@ impl Life {
         self.exit.get().cloned().unwrap_or(Exit::Stopped)
     }
 
+    /// The CPU time that it has used since it was last examined.
+    pub fn unexamined_cpu(&self) -> Duration {
+        self.child.cpu_time().saturating_sub(self.watch.lock().cpu)
+    }
+
+    pub fn gives_way(&self) -> bool {
+        self.gives_way.load(Relaxed)
+    }
+
     pub fn give_way(&self, gives_way: bool) {
         if self.gives_way.swap(gives_way, Relaxed) != gives_way {
             self.child.give_way(gives_way);
@@ -194,12 +201,15 @@ impl Life {
     }
 
     /// One round of the watchdog. It blocks, but for a quiet process only on two system calls.
-    pub fn examine(&self) {
+    pub fn examine(&self, fairness: &Fairness) {
         let mut watch = self.watch.lock();
         let cpu = self.child.cpu_time();
-        let load = cpu.saturating_sub(std::mem::replace(&mut watch.cpu, cpu)).div_duration_f32(TICK);
+        let used = cpu.saturating_sub(std::mem::replace(&mut watch.cpu, cpu));
+        let load = used.div_duration_f32(TICK);
+        if load > IDLE_LOAD {
+            fairness.charge(self.version.tenant, used);
+        }
         self.load_percent.store((self.load_percent.load(Relaxed) + (load * 100.0) as u32) / 2, Relaxed);
-        self.is_active.store(load > IDLE_LOAD, Relaxed);
         let idle_ticks = if load > IDLE_LOAD { 0 } else { self.idle_ticks.load(Relaxed).saturating_add(1) };
         self.idle_ticks.store(idle_ticks, Relaxed);
         let started = self.socket.get().is_some();

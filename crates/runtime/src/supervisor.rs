@@ -43,7 +43,7 @@ struct Rounds {
 impl Rounds {
     fn tick(&mut self, pool: &Arc<Pool>) {
         let mut lives = pool.launcher.lives();
-        lives.iter().for_each(|life| life.examine());
+        lives.iter().for_each(|life| life.examine(&pool.launcher.fairness));
         pool.launcher.fairness.review(&lives);
         self.tailed.review(&pool.launcher.tails, &lives);
         pool.tend();

@@ -164,7 +164,7 @@ impl Child {
 }
 
 fn is_on_trial(way: &str) -> bool {
-    std::env::var("LEASEHOLD_FAIRNESS").unwrap_or("cores".into()).split('+').any(|it| it == way)
+    std::env::var("LEASEHOLD_FAIRNESS").unwrap_or("idle".into()).split('+').any(|it| it == way)
 }
 
 pub(crate) fn hurry_node() {

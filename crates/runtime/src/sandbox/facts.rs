@@ -16,9 +16,7 @@ pub(super) const PLACE: &str = "/sys/devices/system/cpu";
 pub(super) fn write(dir: &Path) -> io::Result<PathBuf> {
     let folder = dir.join("facts");
     fs::create_dir_all(folder.join("cpu0"))?;
-    let possible = fs::read_to_string(Path::new(PLACE).join("possible"))
-        .ok()
-        .filter(|_| std::env::var_os("NOPOSSIBLE").is_none());
+    let possible = fs::read_to_string(Path::new(PLACE).join("possible")).ok();
     let rate = clock_khz().map(|rate| format!("{rate}\n"));
     for (name, fact) in [("possible", possible), ("cpu0/tsc_freq_khz", rate)] {
         let Some(fact) = fact else { continue };

@@ -75,9 +75,7 @@ impl Sandbox {
         for device in ["/dev/null", "/dev/urandom"].map(Path::new) {
             view.show(device, device)?;
         }
-        if std::env::var_os("NOFACTS").is_none() {
-            view.show(&self.facts, Path::new(facts::PLACE))?;
-        }
+        view.show(&self.facts, Path::new(facts::PLACE))?;
         view.show(&launch.program, Path::new("/workerd"))?;
         view.lend(&launch.folder, Path::new("/sockets"))?;
         if let Some(data) = &launch.data {
