@@ -299,3 +299,27 @@ async fn a_node_and_a_coordinator_answer_only_those_who_hold_the_secret() {
         assert!(refusal.contains("secret"), "{refusal}");
     }
 }
+
+#[tokio::test]
+async fn a_tenant_that_fills_the_memory_budget_keeps_no_other_from_starting_or_staying_warm() {
+    let cluster = Dev::nodes(1).env("LEASEHOLD_MEMORY_BUDGET_MB", "400").start().await;
+    let hoard = "let hoard; export default { fetch() {
+        hoard = new Uint8Array(95 << 20).fill(1);
+        return new Response(new ReadableStream({ async pull(out) { out.enqueue(hoard.slice(0, 1)); await scheduler.wait(200) } }));
+      } }";
+    let greedy = create_tenant(&cluster, "greedy").await;
+    let (warm, cold) = (cluster.deploy(unruly("warm")).await, cluster.deploy(unruly("cold")).await);
+    for number in 0..4 {
+        greedy.upload(&client(), &Script::new(&format!("f{number}"), hoard)).await.unwrap();
+    }
+    let (isolate, mut open) = (warm.get("/isolate").await.ok().text(), Vec::new());
+    for number in 0..4 {
+        let request = cluster.host(&format!("f{number}.greedy.localhost")).request(Method::GET, "/");
+        open.push(request.send().await.unwrap().error_for_status().unwrap());
+        assert_eq!(warm.get("/isolate").await.ok().text(), isolate);
+    }
+    // Until they have all been weighed.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    cold.get("/isolate").await.ok();
+    assert_eq!(warm.get("/isolate").await.ok().text(), isolate);
+}

@@ -18,10 +18,12 @@ use parking_lot::{Mutex, RwLock};
 use tokio::{sync::Notify, time::timeout};
 
 use self::{
-    budget::Idle,
+    budget::{Candidate, Holdings},
     group::{Group, Member, Starting},
 };
-use crate::{RunError, Versions, config::Role, launcher::Launcher, life::NEW_PROCESS_BYTES, watchdog::TICK};
+use crate::{
+    Exit, RunError, Versions, config::Role, launcher::Launcher, life::NEW_PROCESS_BYTES, watchdog::TICK,
+};
 
 /// How long a cold request waits for memory before it is refused.
 const ROOM_TIME: Duration = Duration::from_secs(2);
@@ -49,6 +51,7 @@ pub(crate) struct Pool {
 /// The memory of all the node's processes, those of objects included.
 #[derive(Default)]
 struct Ledger {
+    measured: Holdings,
     measured_bytes: u64,
     starting: u64,
     /// Processes that have started since the measuring began.
@@ -63,13 +66,14 @@ impl Ledger {
 
 impl Pool {
     pub fn new(launcher: Arc<Launcher>, versions: Versions) -> Arc<Self> {
+        let measured = Holdings { budget: launcher.options.memory_budget_bytes, ..Holdings::default() };
         Arc::new(Self {
             launcher,
             versions,
             short_of_room: Notify::new(),
             groups: RwLock::default(),
             extras: Mutex::default(),
-            ledger: Mutex::default(),
+            ledger: Mutex::new(Ledger { measured, ..Ledger::default() }),
             made_room: Notify::new(),
             crowded_out: Mutex::default(),
         })
@@ -160,14 +164,14 @@ impl Pool {
         let asked = Instant::now();
         // Memory is taken only once the turn has come, or a queue of starts would evict every warm
         // process. It is waited for before, so that no turn is spent on waiting.
-        let room = self.wait_for_room(ROOM_TIME, |_| ()).await;
+        let room = self.wait_for_room(tenant.id, ROOM_TIME, |_| ()).await;
         match room {
             Ok(()) => self.crowded_out.lock().remove(&id),
             Err(_) => self.crowded_out.lock().insert(id, (asked, NEW_PROCESS_BYTES)),
         };
         room?;
         let start = async {
-            self.wait_for_room(ROOM_TIME / 10, |ledger| ledger.starting += 1).await?;
+            self.wait_for_room(tenant.id, ROOM_TIME / 10, |ledger| ledger.starting += 1).await?;
             let started = self.launcher.start_now(tenant, version, role, None).await;
             let mut ledger = self.ledger.lock();
             (ledger.starting, ledger.unmeasured) = (ledger.starting - 1, ledger.unmeasured + 1);
@@ -176,13 +180,18 @@ impl Pool {
         self.launcher.starts.for_visitor(tenant.id, start).await
     }
 
-    async fn wait_for_room(&self, limit: Duration, take: impl FnOnce(&mut Ledger)) -> Result<(), RunError> {
+    async fn wait_for_room(
+        &self,
+        tenant: TenantId,
+        limit: Duration,
+        take: impl FnOnce(&mut Ledger),
+    ) -> Result<(), RunError> {
         let wait = async {
             loop {
                 let made_room = self.made_room.notified();
                 {
                     let mut ledger = self.ledger.lock();
-                    if ledger.used_bytes() + NEW_PROCESS_BYTES <= self.launcher.options.memory_budget_bytes {
+                    if ledger.used_bytes() + NEW_PROCESS_BYTES <= ledger.measured.limit_for(tenant) {
                         return take(&mut ledger);
                     }
                 }
@@ -219,49 +228,51 @@ impl Pool {
             .retain(|_, group| Arc::strong_count(group) > 1 || !group.lock().members.is_empty());
     }
 
-    /// Stops idle processes until some of the budget is free, so that a cold request needn't wait.
+    /// Stops processes until some of the budget is free, so that a cold request needn't wait.
     pub fn make_room(&self) {
         let budget = self.launcher.options.memory_budget_bytes;
         let now_measured = self.ledger.lock().unmeasured;
-        let mut held = HashMap::<TenantId, u64>::new();
+        let mut held = Holdings { budget, ..Holdings::default() };
         for life in self.launcher.lives() {
-            *held.entry(life.version.tenant).or_default() += life.memory_bytes.load(Relaxed);
+            *held.by_tenant.entry(life.version.tenant).or_default() += life.memory_bytes.load(Relaxed);
         }
-        let mut used: u64 = held.values().sum();
-        let wanted = (used + (4 * NEW_PROCESS_BYTES).max(budget / 16)).saturating_sub(budget);
-        if wanted > 0 {
-            for (group, member) in budget::victims(self.idle(), held, budget / 4, wanted) {
-                let mut group = group.lock();
-                if let Some(idle) = member.idle_time() {
-                    group.members.retain(|other| !Arc::ptr_eq(other, &member));
-                    let (life, bytes) = (member.life(), member.life().memory_bytes.load(Relaxed));
-                    self.crowded_out.lock().insert(life.version.id, (Instant::now() - idle, bytes));
-                    used = used.saturating_sub(bytes);
-                    counter!("leasehold_runtime_evictions_total").increment(1);
-                }
+        let (mut used, spare) = (held.total(), (4 * NEW_PROCESS_BYTES).max(budget / 16));
+        let victims =
+            if used + spare > budget { held.make_room(self.candidates(), spare) } else { Vec::new() };
+        for Candidate { process: (group, member), bytes, idle, .. } in victims {
+            let mut group = group.lock();
+            match (idle, member.idle_time()) {
+                (None, _) => member.life().kill(Exit::MemoryLimit),
+                // It has been given a request meanwhile.
+                (Some(_), None) => continue,
+                (Some(_), Some(_)) => group.members.retain(|other| !Arc::ptr_eq(other, &member)),
             }
+            let last_used = Instant::now() - idle.unwrap_or_default();
+            self.crowded_out.lock().insert(member.life().version.id, (last_used, bytes));
+            used = used.saturating_sub(bytes);
+            counter!("leasehold_runtime_evictions_total").increment(1);
         }
         let mut ledger = self.ledger.lock();
-        (ledger.measured_bytes, ledger.unmeasured) = (used, ledger.unmeasured - now_measured);
+        (ledger.measured, ledger.measured_bytes) = (held, used);
+        ledger.unmeasured -= now_measured;
         self.made_room.notify_waiters();
         gauge!("leasehold_runtime_memory_bytes").set(used as f64);
     }
 
-    fn idle(&self) -> Vec<Idle<(SharedGroup, Arc<Member>)>> {
-        let mut idle = Vec::new();
+    fn candidates(&self) -> Vec<Candidate<(SharedGroup, Arc<Member>)>> {
+        let mut candidates = Vec::new();
         for (_, group) in self.groups() {
-            idle.extend(group.lock().members.iter().filter_map(|member| {
-                let (time, life) = (member.idle_time()?, member.life());
-                let (tenant, bytes) = (life.version.tenant, life.memory_bytes.load(Relaxed));
-                life.is_alive().then(|| Idle {
+            let locked = group.lock();
+            candidates.extend(locked.members.iter().filter(|it| it.life().is_alive()).map(|member| {
+                Candidate {
                     process: (group.clone(), member.clone()),
-                    tenant,
-                    bytes,
-                    time,
-                })
+                    tenant: member.life().version.tenant,
+                    bytes: member.life().memory_bytes.load(Relaxed),
+                    idle: member.idle_time(),
+                }
             }));
         }
-        idle
+        candidates
     }
 
     fn groups(&self) -> Vec<(Key, SharedGroup)> {
