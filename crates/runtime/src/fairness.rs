@@ -8,7 +8,7 @@
 use std::{
     collections::HashMap,
     num::NonZero,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock},
     thread::available_parallelism,
     time::{Duration, Instant},
 };
@@ -16,7 +16,11 @@ use std::{
 use leasehold_model::TenantId;
 use parking_lot::Mutex;
 
-use crate::{life::Life, watchdog::TICK};
+use crate::{
+    life::Life,
+    sandbox::{Child, Way},
+    watchdog::TICK,
+};
 
 /// How long a tenant counts as heavy after it last was. It bridges the gap between a process that
 /// is killed and its successor, and is also the longest that a tenant can go without CPU.
@@ -26,6 +30,7 @@ const ACTIVE_FOR: Duration = Duration::from_secs(5);
 pub(crate) struct Fairness {
     /// The CPU time in a tick that makes a tenant heavy.
     heavy: Duration,
+    way: OnceLock<Way>,
     records: Mutex<HashMap<TenantId, Record>>,
     /// CPU time since the last review.
     used: Mutex<HashMap<TenantId, Duration>>,
@@ -45,7 +50,12 @@ impl Default for Fairness {
 
 impl Fairness {
     fn of_cores(cores: usize) -> Self {
-        Self { heavy: TICK * cores.max(2) as u32 / 4, records: Mutex::default(), used: Mutex::default() }
+        Self {
+            heavy: TICK * cores.max(2) as u32 / 4,
+            way: OnceLock::new(),
+            records: Mutex::default(),
+            used: Mutex::default(),
+        }
     }
 
     pub fn gives_way(&self, tenant: TenantId) -> bool {
@@ -60,10 +70,25 @@ impl Fairness {
     /// Call it every [`TICK`], after examining the processes.
     pub fn review(&self, lives: &[Arc<Life>]) {
         self.settle(Instant::now());
-        // An idle process loses nothing by staying as it is, until it has worked for a tick.
-        for life in lives.iter().filter(|life| life.idle_ticks.load(Relaxed) == 0 || life.gives_way()) {
-            life.give_way(self.gives_way(life.version.tenant));
+        lives.iter().for_each(|life| self.place(life));
+    }
+
+    /// Makes a process give way if its tenant does, and only then.
+    pub fn place(&self, life: &Life) {
+        if let Some(way) = self.way.get() {
+            life.give_way(*way, self.gives_way(life.version.tenant));
         }
+    }
+
+    /// Finds out what the node may do, on a process that is about to be stopped.
+    pub fn choose_way(&self, trial: &Child) {
+        self.way.get_or_init(|| {
+            if trial.give_way(Way::Idle, true) && trial.give_way(Way::Idle, false) {
+                return Way::Idle;
+            }
+            tracing::info!("a busy tenant will be kept off a quarter of the cores; `ulimit -e 20` lets it use them while they are idle");
+            Way::Cores
+        });
     }
 
     fn settle(&self, now: Instant) {

@@ -191,7 +191,7 @@ impl Launcher {
 
         let child = launch.start(self.sandbox.clone()).await?;
         let life = Arc::new(Life::new(id, version, plan, events, child, exited));
-        life.give_way(self.fairness.gives_way(life.version.tenant));
+        self.fairness.place(&life);
         self.lives.lock().insert(id, life.clone());
         gauge!("leasehold_runtime_processes").increment(1);
         let (launcher, mourned) = (self.clone(), life.clone());

@@ -19,7 +19,7 @@ use crate::{
     connections::Listening,
     fairness::Fairness,
     probe::Probe,
-    sandbox::Child,
+    sandbox::{Child, Way},
     watchdog::{Limits, STALL, Sample, TICK, Verdict, Watchdog},
 };
 
@@ -190,13 +190,9 @@ impl Life {
         self.child.cpu_time().saturating_sub(self.watch.lock().cpu)
     }
 
-    pub fn gives_way(&self) -> bool {
-        self.gives_way.load(Relaxed)
-    }
-
-    pub fn give_way(&self, gives_way: bool) {
+    pub fn give_way(&self, way: Way, gives_way: bool) {
         if self.gives_way.swap(gives_way, Relaxed) != gives_way {
-            self.child.give_way(gives_way);
+            self.child.give_way(way, gives_way);
         }
     }
 

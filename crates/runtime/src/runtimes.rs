@@ -56,7 +56,6 @@ impl Runtimes {
             tracing::debug!(%error, "workerd stays in small pages");
         }
 
-        crate::sandbox::hurry_node();
         let network = Arc::new(Network::new(&options)?);
         let sandbox = Sandbox::new(&options.workerd, &options.dir)?;
         let mut launcher = Launcher::new(options.clone(), Some(sandbox), network.clone());
@@ -194,5 +193,7 @@ async fn trial(launcher: &Arc<Launcher>) -> Result<(), RunError> {
     let tenant = Tenant::new(TenantId([0; 16]), "leasehold", GroupId(0));
     let code = Code::ServiceWorker("addEventListener('fetch', () => {})".into());
     let version = Version::new(VersionId([0; 16]), tenant.id, FunctionId([0; 16]), code);
-    launcher.start(&tenant, version.into(), Role::Requests { traced: false }, None).await.map(drop)
+    let process = launcher.start(&tenant, version.into(), Role::Requests { traced: false }, None).await?;
+    launcher.fairness.choose_way(&process.life().child);
+    Ok(())
 }

@@ -7,12 +7,14 @@ use std::{
     time::Duration,
 };
 
+use rustix::io::Errno;
 use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, getpriority_process, pidfd_send_signal,
     setpriority_process, waitid,
 };
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::io::{Interest, unix::AsyncFd};
+
+use super::Way;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Status {
@@ -131,64 +133,19 @@ impl Child {
         resident.saturating_sub(shared) * rustix::param::page_size() as u64
     }
 
-    /// Puts the process behind others, or back among them, in each of the ways under trial.
-    pub fn give_way(&self, gives_way: bool) {
-        let Ok(mut cores) = sched_getaffinity(None) else { return };
-        if gives_way && cores.count() > 1 && is_on_trial("cores") {
-            let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
-            all[..all.len().div_ceil(4)].iter().for_each(|core| cores.unset(*core));
-        }
-        let on = |way| gives_way && is_on_trial(way);
-        let policy = match () {
-            () if on("idle") => libc::SCHED_IDLE,
-            () if on("batch") => libc::SCHED_BATCH,
-            () => libc::SCHED_OTHER,
-        };
-        let slice_us = match () {
-            () if on("long") => 20_000,
-            () if on("tiny") => 200,
-            () if !gives_way && is_on_trial("short") => 100,
-            () => 0,
-        };
-        for thread in threads(&self.pid().to_string()) {
-            // It fails only if the thread has ended.
-            let _ = sched_setaffinity(Some(thread), &cores);
-            schedule(thread, policy, if on("nice") { 19 } else { 5 }, slice_us);
-        }
+    /// Puts the process behind others, or back among them. Says whether that was allowed.
+    pub fn give_way(&self, way: Way, gives_way: bool) -> bool {
+        let tasks = fs::read_dir(format!("/proc/{}/task", self.pid())).into_iter().flatten().flatten();
+        let threads = tasks.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+        // A thread that has ended is no refusal.
+        threads
+            .filter(|thread| way.apply(*thread, gives_way).is_err_and(|error| error != Errno::SRCH))
+            .count()
+            == 0
     }
 
     /// Lets other processes go before the thread that runs JavaScript. It can't be undone.
     pub fn demote(&self) {
         self.0.get_ref().yield_to_node(15);
     }
-}
-
-fn is_on_trial(way: &str) -> bool {
-    std::env::var("LEASEHOLD_FAIRNESS").unwrap_or("idle".into()).split('+').any(|it| it == way)
-}
-
-pub(crate) fn hurry_node() {
-    if is_on_trial("short") {
-        threads("self").for_each(|thread| schedule(thread, libc::SCHED_OTHER, 0, 100));
-    }
-}
-
-fn threads(pid: &str) -> impl Iterator<Item = Pid> + use<> {
-    let entries = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
-}
-
-fn schedule(thread: Pid, policy: i32, niceness: i32, slice_us: u64) {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: policy as u32,
-        sched_flags: 0,
-        sched_nice: niceness,
-        sched_priority: 0,
-        sched_runtime: slice_us * 1000,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel only reads the attributes, of which it is told the size.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, thread.as_raw_pid(), &raw const attributes, 0) };
 }

@@ -9,6 +9,7 @@ mod facts;
 mod filter;
 mod spawn;
 mod view;
+mod way;
 
 use std::{
     ffi::{CString, OsStr},
@@ -20,8 +21,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-pub(crate) use child::{Child, Status, hurry_node};
+pub(crate) use child::{Child, Status};
 use rustix::process::{getegid, geteuid};
+pub(crate) use way::Way;
 
 use self::{spawn::Confinement, view::View};
 

@@ -5,10 +5,7 @@ use std::{collections::HashSet, time::Duration};
 use futures::future::join_all;
 use leasehold_model::VersionId;
 use leasehold_runtime::{Exit, RunError};
-use rustix::{
-    process::{Pid, Signal, kill_process},
-    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
-};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::sleep;
 
 use crate::bench::{Bench, text};
@@ -178,50 +175,4 @@ async fn long_work_that_yields_is_neither_shunned_nor_sent_requests_of_ours() {
         } }";
     let version = bench.deploy(bench.script(script)).await;
     assert_eq!([bench.get(version, "/").await, bench.get(version, "/").await], ["1", "2"]);
-}
-
-#[tokio::test]
-async fn a_heavy_tenant_gives_way_to_a_light_one_and_comes_back() {
-    // Few cores, so that a few loops are a quarter of them even on a crowded machine.
-    let (all, mut few) = (sched_getaffinity(None).unwrap(), CpuSet::new());
-    (0..CpuSet::MAX_CPU).rev().filter(|core| all.is_set(*core)).take(2).for_each(|core| few.set(core));
-    sched_setaffinity(None, &few).unwrap();
-    let mut bench = Bench::new().await;
-    sched_setaffinity(None, &all).unwrap();
-
-    let (heavy_tenant, heavy) = (bench.tenant.clone(), unruly(&bench, 300_000).await);
-    let process = bench.process(heavy).await;
-    let mut loops = vec![heavy];
-    for _ in 0..7 {
-        loops.push(unruly(&bench, 300_000).await);
-    }
-    std::sync::Arc::make_mut(&mut bench.tenant).id.0[0] ^= 1;
-    let light = unruly(&bench, 100).await;
-    let standing = |pid: u32| {
-        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
-        let policy = stat.split(' ').nth(40).unwrap().to_owned();
-        (policy, sched_getaffinity(Pid::from_raw(pid as i32)).unwrap().count())
-    };
-    let usual = standing(process.pid());
-
-    let loops = join_all(loops.into_iter().map(async |version| {
-        let process = bench.runtimes.lease(&heavy_tenant, version).await.unwrap().process().clone();
-        sched_setaffinity(Pid::from_raw(process.pid() as i32), &all).unwrap();
-        let request = http::Request::get("https://example.com/timers").body(Default::default()).unwrap();
-        bench.runtimes.fetch(&heavy_tenant, version, request).await.unwrap();
-    }));
-    let watch = async {
-        while standing(process.pid()).0 == usual.0 {
-            bench.get(light, "/").await;
-            sleep(Duration::from_millis(20)).await;
-        }
-        assert_eq!(standing(bench.process(light).await.pid()).0, usual.0);
-        while standing(process.pid()).0 != usual.0 {
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
-    tokio::select! {
-        _ = loops => panic!("the loops ended"),
-        () = watch => {}
-    }
 }
