@@ -84,12 +84,26 @@ async fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
+/// Left alone, the allocator keeps what is freed for 4 s, and an idle process's for good.
+async fn return_freed_memory() {
+    use mimalloc::{option_set, sys};
+    // It waits four times this many milliseconds. Much less, and large transfers pay in page faults.
+    option_set(sys::mi_option_purge_delay, 200);
+    // In KiB. A pack's parts go back at once. A body's files are smaller, and are soon needed again.
+    option_set(sys::mi_option_arena_purge_immediate_size, 6 << 10);
+    loop {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        mimalloc::collect(true);
+    }
+}
+
 fn main() -> ExitCode {
     let outcome = config_file::parse::<Cli>().and_then(|cli| {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .enable_all()
             .thread_keep_alive(SPARE_THREAD)
             .build()?;
+        runtime.spawn(return_freed_memory());
         let outcome = runtime.block_on(run(cli.command));
         // A request to a store that is down must not keep the process from ending.
         runtime.shutdown_background();

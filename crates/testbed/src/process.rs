@@ -120,6 +120,13 @@ impl Process {
         self.family().into_iter().filter_map(kilobytes).sum::<u64>() * 1024
     }
 
+    /// The memory that this process alone holds, apart from files.
+    pub fn anonymous_bytes(self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).expect("the process runs");
+        let field = status.split_once("RssAnon:").and_then(|(_, rest)| rest.split_whitespace().next());
+        field.and_then(|kilobytes| kilobytes.parse::<u64>().ok()).expect("the process runs") << 10
+    }
+
     /// What this process alone has open.
     pub fn open_files(self) -> Vec<PathBuf> {
         let entries = fs::read_dir(format!("/proc/{}/fd", self.pid)).into_iter().flatten().flatten();

@@ -173,7 +173,7 @@ async fn merge(node: &Node, view: &View, window: Range<usize>) -> bool {
     }
     let chains = Walk::new(inputs).filter(|(place, chain)| view.is_needed(window.start, place, chain));
     let id = node.pins.lock().new_file();
-    let merged = PackWriter::new(&node.files, &node.bucket, id).write(chains).await;
+    let merged = PackWriter::new(&node.files, &node.bucket, id).unhurried().write(chains).await;
     if let Err(Fault::Damaged(cause)) = &merged {
         let named = inputs.iter().filter(|input| cause.starts_with(&input.pack.id.stem()));
         let now = node.env.now();

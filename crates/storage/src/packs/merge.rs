@@ -16,7 +16,9 @@ use crate::{
 pub const SMALL_BYTES: u64 = 512 << 10;
 /// A larger one is read in aligned spans, some ahead of need, and leaves the cache alone.
 const SPAN_BYTES: u64 = 1 << 20;
-const SPANS_AHEAD: usize = 4;
+const SPANS_AHEAD: u64 = 4;
+/// The inputs of one merge share this many by their sizes, but each has at least one.
+const SPANS_OF_A_MERGE: u64 = 8;
 
 /// The frames of one stored patch.
 pub struct Frames {
@@ -26,6 +28,7 @@ pub struct Frames {
     left: Range<u64>,
     buffer: Bytes,
     ahead: VecDeque<Task<Result<Bytes, Fault>>>,
+    most_ahead: usize,
     requested: u64,
 }
 
@@ -37,6 +40,7 @@ impl Frames {
             left: range.clone(),
             buffer: Bytes::new(),
             ahead: VecDeque::new(),
+            most_ahead: SPANS_AHEAD as usize,
             requested: range.start,
         }
     }
@@ -72,7 +76,7 @@ impl Frames {
             self.requested = end;
             return self.files.read(&self.pack, self.left.clone()).await;
         }
-        while self.ahead.len() < SPANS_AHEAD && self.requested < end {
+        while self.ahead.len() < self.most_ahead && self.requested < end {
             let span = self.requested..(self.requested + 1).next_multiple_of(SPAN_BYTES).min(end);
             self.requested = span.end;
             let (files, id) = (self.files.clone(), self.pack.id.clone());
@@ -113,10 +117,14 @@ pub struct Merge(Vec<Source>);
 
 impl Merge {
     pub fn new(files: &Files, links: &[Link]) -> Self {
+        let total = links.iter().map(Link::stored_bytes).sum::<u64>().max(1);
         let source = |link: &Link| match &link.body {
             Body::Memory(patch) => Source { patch: Patch::clone(patch), frames: None },
             Body::Stored(pack, range) => {
-                Source { patch: Patch::default(), frames: Some(Frames::new(files, pack, range)) }
+                let most_ahead =
+                    (SPANS_OF_A_MERGE * link.stored_bytes() / total).clamp(1, SPANS_AHEAD) as usize;
+                let frames = Frames { most_ahead, ..Frames::new(files, pack, range) };
+                Source { patch: Patch::default(), frames: Some(frames) }
             }
         };
         Self(links.iter().map(source).collect())

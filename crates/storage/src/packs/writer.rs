@@ -6,7 +6,6 @@ use std::{
     task::Poll,
 };
 
-use bytes::BytesMut;
 use futures::future::{join_all, poll_fn};
 use leasehold_bucket::Bucket;
 use leasehold_model::Task;
@@ -36,9 +35,10 @@ pub struct PackWriter {
     bucket: Bucket,
     id: Arc<FileId>,
     entries: Vec<Entry>,
-    part: BytesMut,
+    part: Vec<u8>,
     written: u64,
     uploads: VecDeque<Task<()>>,
+    most_uploads: usize,
     turn_bytes: usize,
 }
 
@@ -49,11 +49,17 @@ impl PackWriter {
             bucket: bucket.clone(),
             id,
             entries: Vec::new(),
-            part: BytesMut::new(),
+            part: Vec::new(),
             written: 0,
             uploads: VecDeque::new(),
+            most_uploads: UPLOADS_IN_FLIGHT,
             turn_bytes: 0,
         }
+    }
+
+    /// Holds one part fewer, for a pack that nobody waits for.
+    pub fn unhurried(self) -> Self {
+        Self { most_uploads: 1, ..self }
     }
 
     /// Sums up each chain. The result is `None` if there were none, and then nothing is written.
@@ -101,10 +107,20 @@ impl PackWriter {
     }
 
     async fn append(&mut self, frame: &[u8]) {
-        self.part.extend_from_slice(frame);
-        self.written += frame.len() as u64;
-        while self.part.len() as u64 >= PART_BYTES {
-            self.upload(PART_BYTES as usize).await;
+        let mut rest = frame;
+        while !rest.is_empty() {
+            let room = PART_BYTES as usize - self.part.len();
+            // A buffer that kept doubling would touch several times a part's size.
+            if self.written > FRAME_BYTES as u64 {
+                self.part.reserve_exact(room);
+            }
+            let piece;
+            (piece, rest) = rest.split_at(room.min(rest.len()));
+            self.part.extend_from_slice(piece);
+            self.written += piece.len() as u64;
+            if piece.len() == room {
+                self.upload().await;
+            }
         }
         self.turn_bytes += frame.len().max(TURN_BYTES / TURN_FRAMES);
         if self.turn_bytes >= TURN_BYTES {
@@ -113,13 +129,13 @@ impl PackWriter {
         }
     }
 
-    async fn upload(&mut self, length: usize) {
-        if self.uploads.len() == UPLOADS_IN_FLIGHT {
+    async fn upload(&mut self) {
+        if self.uploads.len() == self.most_uploads {
             join_all(self.uploads.pop_front()).await;
         }
         let key = self.id.key((self.written - self.part.len() as u64) / PART_BYTES);
-        let (files, bucket, part) = (self.files.clone(), self.bucket.clone(), self.part.split_to(length));
-        let upload = async move { files.write(&bucket, key, part.freeze()).await };
+        let (files, bucket, part) = (self.files.clone(), self.bucket.clone(), std::mem::take(&mut self.part));
+        let upload = async move { files.write(&bucket, key, part.into()).await };
         self.uploads.push_back(self.files.env.task(upload));
     }
 
@@ -136,7 +152,7 @@ impl PackWriter {
             self.files.remember(&self.id, &self.part);
         }
         if !self.part.is_empty() {
-            self.upload(self.part.len()).await;
+            self.upload().await;
         }
         join_all(self.uploads).await;
         metrics::counter!("leasehold_storage_packed_bytes_total").increment(self.written);

@@ -96,12 +96,8 @@ pub async fn attempt(app: &App, action: &str, arguments: Value) -> Result<Value,
 
 /// The most that one node's own process grows, in MiB, while `work` runs.
 async fn growth_mib(shop: &Shop, work: impl Future<Output = ()>) -> u64 {
-    let sizes = || -> Vec<u64> {
-        let anonymous =
-            |status: String| status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse::<u64>().ok();
-        let status = |pid| std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-        shop.fleet.living_nodes().map(|node| anonymous(status(node.pid)).unwrap() >> 10).collect()
-    };
+    let sizes =
+        || -> Vec<u64> { shop.fleet.living_nodes().map(|node| node.anonymous_bytes() >> 20).collect() };
     let (before, mut most) = (sizes(), 0);
     let watch = async {
         loop {

@@ -6,22 +6,22 @@ use super::{Shop, attempt, growth_mib};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_million_messages_wait_in_little_memory_and_drain_across_nodes() {
-    const MESSAGES: u64 = 1_500_000;
+    const MESSAGES: u64 = 1_000_000;
     let shop =
         Shop::on(Fleet::start_with(1, vec![Launch { direct: true, ..Launch::default() }; 3]).await).await;
     let fill = async |from: u64, to: u64| {
         let share = (to - from) / 20;
         join_all((0..20).map(|n| shop.run(n as usize % 3, "fill", json!([from + n * share, share])))).await;
     };
-    fill(0, 1_000_000).await;
-    // A node's memory rises for the first 260 MB or so, and is then level. The rest are 210 MB of bodies.
-    assert!(growth_mib(&shop, fill(1_000_000, MESSAGES)).await < 100);
+    fill(0, MESSAGES / 2).await;
+    // That has filled the node's bounded buffers and caches. The other half is 210 MB of bodies.
+    assert!(growth_mib(&shop, fill(MESSAGES / 2, MESSAGES)).await < 100);
     let backlog =
         async || shop.run(0, "call", json!(["QUEUE", "metrics"])).await["backlogCount"].as_u64().unwrap();
     assert_eq!(backlog().await, MESSAGES);
 
     shop.add_consumer(json!({"batch_size": 100})).await;
-    for left in (0..6).rev().map(|sixths| MESSAGES * sixths / 6) {
+    for left in [MESSAGES * 3 / 4, MESSAGES / 2, MESSAGES / 4, 0] {
         eventually("the backlog shrinks", async || (backlog().await <= left).then_some(())).await;
     }
     let (mut sum, mut cursor) = (0, json!(null));
