@@ -27,6 +27,17 @@ impl<K: Hash + Eq, V: Clone> Lru<K, V> {
         self.state.lock().entries.to_back(key).map(|(value, _)| value.clone())
     }
 
+    pub fn get_or_insert(&self, key: &K, new: impl FnOnce() -> V, weight: usize) -> V
+    where
+        K: Clone,
+    {
+        self.get(key).unwrap_or_else(|| {
+            let value = new();
+            self.insert(key.clone(), value.clone(), weight);
+            value
+        })
+    }
+
     pub fn insert(&self, key: K, value: V, weight: usize) {
         self.update(key, |_| Some((value, weight)));
     }

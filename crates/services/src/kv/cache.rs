@@ -66,11 +66,7 @@ impl<K: Clone + Hash + Eq + Send + Sync + 'static> ReadCache<K> {
         let called = self.env.now();
         let mut now = called;
         loop {
-            let slot = self.slots.get(&key).unwrap_or_else(|| {
-                let slot = Arc::<Mutex<Slot>>::default();
-                self.slots.insert(key.clone(), slot.clone(), SLOT_BYTES);
-                slot
-            });
+            let slot = self.slots.get_or_insert(&key, Arc::default, SLOT_BYTES);
             let (known, (asked, loading)) = {
                 let mut state = slot.lock();
                 let known = match state.known.clone() {

@@ -25,6 +25,8 @@ const JSON_LENGTH: &str = "cf-r2-metadata-size";
 const REQUEST_BYTES: usize = 8 << 20;
 /// workerd refuses a description of more than 1 MiB, so a list stops short of its limit here.
 const LIST_BYTES: usize = 900 << 10;
+/// Bodies up to this size are kept by the node that read them. Which body a key has is always asked.
+const CACHED_BYTES: u64 = 1 << 20;
 
 #[derive(Deserialize)]
 struct Request {
@@ -185,7 +187,8 @@ impl R2 {
         let json = describe(key, head, Some(&range));
         let json_length = json.len();
         let length = json_length as u64 + range.end - range.start;
-        let body = self.tables.download(table, key, content, range, Keep::Nothing);
+        let keep = if head.size <= CACHED_BYTES { Keep::InCache } else { Keep::Nothing };
+        let body = self.tables.download(table, key, content, range, keep);
         with_json_length(wire::sized(length, stream::iter([Ok(json.into())]).chain(body)), json_length)
     }
 }

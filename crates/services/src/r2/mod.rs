@@ -1,4 +1,4 @@
-//! R2: a [table](crate::table) whose heads describe objects. Nothing is cached, so every read
+//! R2: a [table](crate::table) whose heads describe objects. No head is cached, so every read
 //! sees every write that was confirmed before it.
 
 mod api;

@@ -12,6 +12,7 @@ mod janitor;
 mod ledger;
 mod listing;
 mod partition;
+mod spares;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -111,6 +112,7 @@ pub(crate) struct Tables {
     /// Files never change, so these need no invalidation.
     chunks: Arc<Lru<String, Vec<Bytes>>>,
     budgets: Arc<Budgets>,
+    spares: Arc<spares::Spares>,
 }
 
 impl Tables {
@@ -118,8 +120,15 @@ impl Tables {
         let (partitions, jobs) = Native::start(node);
         let janitor = janitor::Janitor::start(node, bucket.clone());
         let chunks = Arc::new(Lru::new(CHUNK_CACHE_BYTES));
-        let tables =
-            Self { node: node.clone(), bucket, partitions, janitor, chunks, budgets: Arc::default() };
+        let tables = Self {
+            node: node.clone(),
+            bucket,
+            partitions,
+            janitor,
+            chunks,
+            budgets: Arc::default(),
+            spares: Arc::default(),
+        };
         jobs.run_with(tables.clone(), ledger::sweep);
         tables
     }

@@ -124,8 +124,10 @@ impl Tables {
 
     async fn reserve(&self, sink: &Sink<'_>, size: u64) -> Result<Reservation, Failure> {
         let place = sink.table.place_of(sink.key);
-        let files = Files { id: BodyId::random(&self.node.env), size };
-        futures::try_join!(self.janitor.register(sink.table), self.partitions.call(place, Reserve(files)))?;
+        let files = match self.take_spare(sink.table, place, size) {
+            Some(files) => files,
+            None => self.reserve_now(sink.table, place, size).await?,
+        };
         Ok(Reservation {
             tables: self.clone(),
             place,
@@ -133,6 +135,12 @@ impl Tables {
             open: true,
             _renewal: self.hold(place, files.id),
         })
+    }
+
+    pub(super) async fn reserve_now(&self, table: &Table, place: Place, size: u64) -> Result<Files, Failure> {
+        let files = Files { id: BodyId::random(&self.node.env), size };
+        futures::try_join!(self.janitor.register(table), self.partitions.call(place, Reserve(files)))?;
+        Ok(files)
     }
 
     /// Keeps files from being deleted for as long as the task lives.
