@@ -4,6 +4,8 @@
 //! delete is seen to have happened, and a queue's clock stops when its last message has arrived.
 //! Each message is then accounted for by its id.
 
+mod large;
+
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -18,7 +20,7 @@ use tokio::task::JoinSet;
 use super::rig::{Contender, Rig};
 use super::table::{Figure, median};
 
-pub const NAMES: [&str; 5] = ["kv", "r2", "queue", "d1", "cache"];
+pub const NAMES: [&str; 7] = ["kv", "r2", "queue", "d1", "cache", "large-kv", "large-queue"];
 const MIB: usize = 1 << 20;
 const HOT_KEYS: usize = 100;
 const ARRIVAL_TIME: Duration = Duration::from_secs(180);
@@ -199,8 +201,9 @@ impl Session {
         self.check("r2Gone", small, deleted).await?;
         self.write_and_read(["r2 put", "r2 get"], ["r2Put", "r2Get"], small.by_16("1KiB-by-16")).await?;
         for (tag, bytes, clients) in [("100KiB", 100 << 10, 64), ("8MiB", 8 * MIB, 9)] {
-            self.write_and_read(["r2 put", "r2 get"], ["r2Put", "r2Get"], Items::new(tag, bytes, 1, clients))
-                .await?;
+            let items = Items::new(tag, bytes, 1, clients);
+            let ids = self.write_and_read(["r2 put", "r2 get"], ["r2Put", "r2Get"], items).await?;
+            self.time(&format!("r2 hot get {tag}"), "r2Get", items, hot(&ids)).await?;
         }
         Ok(())
     }
@@ -283,7 +286,7 @@ fn hot(ids: &[usize]) -> Ids {
 
 /// Each service gets a new cluster, so that none pays for another's clean-up.
 pub async fn each_operation(contender: &Contender, only: Option<&str>) -> Result<Vec<Figure>> {
-    let resources = json!({
+    let mut resources = json!({
         "kv_namespaces": [{"binding": "KV", "id": "0".repeat(32)}],
         "r2_buckets": [{"binding": "R2", "bucket_name": "bench"}],
         "d1_databases": [{"binding": "DB", "database_name": "bench", "database_id": "00000000-0000-4000-8000-000000000001"}],
@@ -292,9 +295,14 @@ pub async fn each_operation(contender: &Contender, only: Option<&str>) -> Result
             "consumers": [{"queue": "bench", "max_batch_size": 100, "max_batch_timeout": 1}],
         },
     });
+    if only == Some("large-queue") {
+        resources["queues"]["consumers"] = json!([]);
+    }
     let resources = resources.as_object().context("an object")?;
     let mut figures = Vec::new();
-    for service in NAMES.into_iter().filter(|name| only.is_none_or(|only| only == *name)) {
+    for service in
+        NAMES.into_iter().filter(|name| only.map_or(!name.starts_with("large-"), |only| only == *name))
+    {
         let script =
             Script::new("services", include_str!("../../workloads/services.js")).object("TALLIES", "Tally");
         let rig = contender.start_with(script, resources.clone(), None).await?;
@@ -307,6 +315,8 @@ pub async fn each_operation(contender: &Contender, only: Option<&str>) -> Result
             "r2" => session.r2().await?,
             "queue" => session.queue().await?,
             "d1" => session.d1().await?,
+            "large-kv" => session.large_kv().await?,
+            "large-queue" => session.large_queue().await?,
             _ => session.cache().await?,
         }
         figures = session.figures;
