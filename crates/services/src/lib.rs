@@ -4,10 +4,10 @@
 //! promises: what was confirmed is in the bucket, and a deposed owner confirms nothing.
 
 mod cache;
+mod capacity;
 mod cron;
 mod d1;
 mod kv;
-mod lease;
 mod lru;
 mod queue;
 mod r2;

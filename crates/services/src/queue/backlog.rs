@@ -15,8 +15,10 @@ use leasehold_runtime::Format;
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
-use super::{Message, Metrics, Verdict};
-use crate::lease::{Deadlines, LeaseId, Lessor};
+use super::{
+    Message, Metrics, Verdict,
+    lease::{Deadlines, LeaseId},
+};
 
 const MOST_BATCHES_OUT: usize = 250;
 const MOST_BYTES_OUT: usize = 64 << 20;
@@ -26,7 +28,7 @@ const EXPIRE_AT_ONCE: u32 = 2000;
 const FORMATS: [Format; 4] = [Format::Text, Format::Json, Format::Bytes, Format::V8];
 
 pub(super) struct Backlog {
-    deadlines: Deadlines,
+    pub deadlines: Deadlines,
     bytes_out: BTreeMap<LeaseId, usize>,
     /// How many batches may be out. It grows by one for each that succeeds, which doubles it every
     /// round, and halves for each that fails.
@@ -77,7 +79,7 @@ impl Object for Backlog {
     fn open(turn: &Turn) -> Result<Self> {
         let totals =
             turn.row("SELECT count, bytes FROM totals", [], |row| row.try_into())?.unwrap_or_default();
-        let deadlines = Deadlines::load(turn, "SELECT id FROM leases")?;
+        let deadlines = Deadlines::load(turn)?;
         Ok(Self { deadlines, bytes_out: BTreeMap::new(), window: FIRST_WINDOW, totals, saved_totals: totals })
     }
 
@@ -100,14 +102,6 @@ impl Object for Backlog {
             turn.execute("REPLACE INTO totals VALUES (0, ?, ?)", self.totals)?;
         }
         Ok(wake_ms.into_iter().chain(self.deadlines.next_ms()).min())
-    }
-}
-
-impl Lessor for Backlog {
-    const RENEW: &'static str = "queue.renew";
-
-    fn deadlines(&mut self) -> &mut Deadlines {
-        &mut self.deadlines
     }
 }
 

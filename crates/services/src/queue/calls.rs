@@ -3,10 +3,7 @@
 use leasehold_native::{Call, Result, Turn};
 use serde::{Deserialize, Serialize};
 
-use super::{Message, Metrics, Verdict, backlog::Backlog};
-use crate::lease::LeaseId;
-
-const SIZE_LIMIT_BYTES: u64 = 10 << 30;
+use super::{Message, Metrics, Verdict, backlog::Backlog, lease::LeaseId};
 
 /// Messages, each with its delay in seconds. With none, this only reads the metrics.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,7 +23,7 @@ impl Call for Push {
     }
 
     fn run(self, backlog: &mut Backlog, turn: &Turn) -> Result<Self::Reply> {
-        if !self.0.is_empty() && turn.size_bytes > SIZE_LIMIT_BYTES {
+        if !self.0.is_empty() && crate::capacity::is_full(turn)? {
             return Ok(Err(Full));
         }
         self.0.iter().try_for_each(|(message, delay_seconds)| backlog.push(turn, message, *delay_seconds))?;

@@ -10,8 +10,8 @@ use super::{
     Queues, Verdict,
     backlog::{Delivery, Recipient},
     calls::{Push, Settle},
+    lease,
 };
-use crate::lease;
 
 pub(super) const NAME: &str = "queue.deliver";
 /// One more node is drawn on for each this many batches that are out.

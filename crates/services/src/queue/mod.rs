@@ -4,6 +4,7 @@
 mod backlog;
 mod calls;
 mod delivery;
+mod lease;
 mod producer;
 #[cfg(test)]
 mod tests;
@@ -19,7 +20,6 @@ use leasehold_runtime::{Format, Runtimes};
 use serde::{Deserialize, Serialize};
 
 use self::backlog::Backlog;
-use crate::lease::Renew;
 
 const DELAY_SECONDS: u32 = 86_400;
 
@@ -92,6 +92,6 @@ impl Queues {
             .merge(self.backlogs.route::<calls::Push>())
             .merge(self.backlogs.route::<calls::Settle>())
             .merge(self.backlogs.route::<calls::Purge>())
-            .merge(self.backlogs.route::<Renew<Backlog>>())
+            .merge(self.backlogs.route::<lease::Renew>())
     }
 }

@@ -8,11 +8,9 @@ use super::{
     Message, Verdict,
     backlog::{Backlog, Delivery, Recipient},
     calls::{Purge, Push, Settle},
-};
-use crate::{
     lease::{LEASE_MS, Renew},
-    testing::{Driven, FUNCTION, NAMESPACE, TENANT},
 };
+use crate::testing::{Driven, FUNCTION, NAMESPACE, TENANT};
 
 const DEAD: NamespaceId = NamespaceId([9; 16]);
 const RETRY: Verdict = Verdict::Retry { delay_seconds: None };
@@ -114,7 +112,7 @@ fn a_renewed_batch_outlives_a_move_and_is_not_repeated() {
     for _ in 0..5 {
         queue.fail_over();
         queue.pass(LEASE_MS - 1);
-        queue.call(Renew::new(slow.lease));
+        queue.call(Renew(slow.lease, ()));
         queue.pass(LEASE_MS - 1);
     }
     queue.settle(&slow, Verdict::Ack);
@@ -186,4 +184,10 @@ fn a_verdict_from_before_a_purge_touches_no_later_message() {
     queue.settle(&purged, Verdict::Ack);
     queue.pass(5000);
     assert_eq!((contents(&queue.only_job()).as_str(), queue.backlog()), ("4/0", 1));
+}
+
+#[test]
+fn a_renewal_is_encoded_as_earlier_nodes_encode_it() {
+    use leasehold_native::cbor::encode;
+    assert_eq!(encode(&Renew(7, ())), encode(&(7, std::marker::PhantomData::<()>)));
 }

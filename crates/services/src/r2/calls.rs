@@ -65,7 +65,7 @@ impl Call for Begin {
     const NAME: &'static str = "r2.begin";
 
     fn run(self, partition: &mut Partition, turn: &Turn) -> Result<Self::Reply> {
-        if Partition::is_full(turn) {
+        if crate::capacity::is_full(turn)? {
             return Ok(Err(Refusal::Full.into()));
         }
         let (id, expires_ms) = (new_id(turn), turn.now_ms + UPLOAD_LIFE_MS);

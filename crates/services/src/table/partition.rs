@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Content, Entry, Files, ledger};
 
-const SIZE_LIMIT_BYTES: u64 = 10 << 30;
 /// How many rows one turn expires, so that a mass expiry doesn't hold up calls.
 const EXPIRE_AT_ONCE: u32 = 1000;
 
@@ -71,10 +70,6 @@ impl Partition {
         self.wake_ms = Some(self.wake_ms.map_or(time_ms, |wake_ms| wake_ms.min(time_ms)));
     }
 
-    pub fn is_full(turn: &Turn) -> bool {
-        turn.size_bytes > SIZE_LIMIT_BYTES
-    }
-
     /// The live entry of a key. Without `content` it has an empty one.
     pub fn get(&self, turn: &Turn, key: &str, content: bool) -> Result<Option<Entry>> {
         let sql = "SELECT head, expires_ms, iif(?3, files, NULL), iif(?3, value, NULL) FROM entries
@@ -90,7 +85,7 @@ impl Partition {
 
     /// Sets a key to a new upload, taking over its files from the ledger.
     pub fn put(&mut self, turn: &Turn, key: &str, entry: &Entry) -> Result<std::result::Result<(), Refusal>> {
-        if Self::is_full(turn) {
+        if crate::capacity::is_full(turn)? {
             return Ok(Err(Refusal::Full));
         }
         if let Content::Stored(parts) = &entry.content {
