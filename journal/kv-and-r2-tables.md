@@ -63,3 +63,23 @@ The peer keeps an entry for the whole `cacheTtl`, 60 s by default. We promise ab
 | **Fresh for 1 s, reloaded ahead from 0.5 s** | Chosen. A hot key never waits, and costs its owner 2 reads a second from each node |
 
 `cacheTtl` then only matters when the owner is silent, where it keeps reads working through a failover or a store outage.
+
+## Reading your own write when requests are forwarded
+
+The audit got an old value 7 s after a put that had entered at the same node. Two things met. Ingress had run the put and the get
+on different nodes, and only the put's node dropped its copy. That alone is worth a second. But the get's node was cut off from the
+key's owner, and so covered for it with a copy that was within `cacheTtl`. A node outside its tenant's region forwards nearly
+everything, so the first half is easy to reproduce, and the test does.
+
+| Option | Why not |
+| --- | --- |
+| Narrow the promise to "code that ran on the same node" | We did this first. A client can't know where its code ran |
+| Never forward a function that has a KV binding | Every node would run nearly every function |
+| No cache for forwarded requests | On 300 nodes, a function under 3,000 requests a second is always forwarded |
+| Nodes pass on the age of a tenant's last write | One busy key empties the tenant's whole cache, and ages creep forward with each hop |
+| **The request and its answer name the keys that were written** | Chosen (b52d196), and the only one built |
+
+It adds no round trip, and a cut can't separate a request from its news. A binding's call can't be traced to its request, so the
+answer names every key of the tenant that was written on that node meanwhile. Past 64 keys it names the namespace. A node's first
+request to another says "anything", since the sender may have restarted; a property test with restarts holds that in place.
+What the answer's headers can't name is a write made after them, by a streamed body or `waitUntil`.

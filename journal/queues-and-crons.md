@@ -41,6 +41,25 @@ Only the third was built. Handlers that throw were already retried, so they had 
 window that alarms have too: a run that ends after its node lost the store, and before that node's lease is over, can't save its
 end and is repeated. While releases 0.1 and 0.2 share a cluster, a run whose shard moves from one to the other has the old guarantee.
 
+## Which deaths count as an attempt
+
+A batch whose process died was charged unless the socket showed it unread. But the process can die after reading it and before the
+handler starts, and with `max_retries = 0` the message was then dropped unseen. Worse, one batch that ran out of memory cost an
+attempt to every other batch in its process.
+
+| Option | Why not |
+| --- | --- |
+| The dispatcher tells the node just before it calls the handler | The gap is smaller and still there, and neighbours are still charged |
+| It tells the node just after | A handler that loops or crashes at once never lets that out, so it comes back for ever |
+| A second, saved count of deaths, with its own limit | Enough bad luck still drops a message unseen, and it changes the stored format |
+| **Run the batch again, under the same lease, in a process of its own** | Chosen (feae4f1), and the only one built |
+
+Alone, a crash or a broken limit can only be the batch's doing. A kill from outside is not, except that the kernel may kill a
+handler for its memory before the watchdog sees it. So that counts once the process has computed for 250 ms.
+
+A function has one such process on a node, and a batch that finds it taken goes back in line. Waiting for it would have run 250
+innocent batches one after another. The price is that a message that does crash its process runs twice for each attempt.
+
 ## Who tells a queue that it has a consumer
 
 Not the API, which can die after its commit. Each node compares the catalog with what it has woken, for the shards that it owns
@@ -51,11 +70,8 @@ and at their epochs. A new owner has woken nothing, so it needs no hand-over.
 - The first fault run reported lost messages. The queue was right: the test's consumer wrote to KV, threw when KV failed over, and
   had no retries. The consumer now retries its own write, and the queue still has none.
 - A call that was still *dialling* a dead owner was cut at the failover, and reported as "may have run". It is now known to be unsent.
-- We expected a node's memory to be level from 200,000 messages on, and it grew by 78–108 MiB up to a million. A run to five million
-  (over 1 GB, dev build) showed a plateau: the owner's anonymous memory reached 310 MiB at about
-  1.2 million and stayed within 286–348 MiB. It follows the rate of writes, not the backlog. We take it for the log's bounded
-  buffers and caches, and did not break it down. The test now fills those first. Its first warm-up, 210 MB, stopped short of
-  that plateau, and one run in three grew by 102 MiB against a limit of 100. After 420 MB, four runs grew by 7–39 MiB.
-- One benchmark run ended with "some messages never arrived", and is not explained. The benchmark then counted arrivals in an
-  object's memory alone, which a shard's move would reset; that is our guess, and the run's logs were not kept. The count is now
-  saved, and three runs since found every message.
+- One benchmark run ended with "some messages never arrived". The benchmark then counted arrivals in one object's memory. With
+  each id saved (2ff35c2), the object also reports how many it had when it last started. In 3 of 20 passes of the old build on
+  a busy machine it had started anew in mid-run, with 10,100, 2,100 and 300 ids behind it, which the old count would have lacked for
+  ever. No id was missing, repeated or retried in any of the 20. So the queue lost nothing. We take the restarts for the balancer
+  moving a hot shard, and did not confirm that.
