@@ -33,3 +33,27 @@ or under Zipf load. The idle fleets of 300 and 835 ended with 1.24 and 1.11 grou
 
 The idle weight of 0.5 a shard and the floor of 500 for shedding are judgements, not measurements. They keep a cluster with light
 traffic from moving anything for the sake of symmetry.
+
+## Memory
+
+On 277 machines some nodes wanted 1,400 processes and were never relieved, since their calls were ordinary. We built two ways, and ran
+both in the core's test: 60 nodes, one of which needs 1.57 times its memory for two large groups, where a part of a group needs the
+square root of its share, and reports lag by 30 s.
+
+| Way | Shards moved in 15 minutes | The fullest node |
+| --- | --- | --- |
+| Add memory to the weight: 1,000 times the cube of the share in use | 12,364 | Under 0.9 in 12 s, then up to 1.89, and stuck at 1.08 for seven minutes |
+| A step of its own: part of the busiest group to one taker, then wait 36 s | 448 | 0.79 after 162 s |
+| **The same, but the whole group, to as few takers as have room** | 256 | 0.93 after 12 s |
+
+Weight fails because it assumes that what a donor loses a taker gains. Memory doesn't add up so: thin slices of a large group cost each
+taker most of it, and the balancer deals in thin slices. The first two were not committed.
+
+Nodes don't report which group is the large one, so calls stand in for it. In a run where no group had calls, that took 15 wrong or
+partial steps and ten minutes. It also treats all nodes' budgets as equal.
+
+## Sockets
+
+The balancer once moved a room while 20,000 sockets were joining it. A fixed limit on sockets would stop a chat service, whose every
+shard has hundreds, from ever filling a new node. So the limit is four times the node's median shard, and the emptiest go first. Two hot
+shards on one node must still part, but not while sockets are joining. A crowd that arrives within one report, 2 s, is not yet seen.

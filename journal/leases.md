@@ -38,7 +38,7 @@ token is a position in a log, and the seal takes the next one.
 | Where renewals are kept | In the leader's memory, answered after its next slot is saved | A file a node: 2,000 puts a second at 1,000 nodes. Answering at once: a sealed leader would go on granting, which the simulation catches as `early-grant` |
 | Who elects | The bucket: one write-once claim a term | Raft or etcd: a second durable thing to run and to lose. With the bucket, one coordinator is a quorum |
 | Where the claim is | A folder of its own | Slot 0 of the term's log saves a put, but then finding the newest term means listing every log |
-| What a standby holds | Nothing. It reads a snapshot and at most about 128 slots, 32 at a time | A warm copy: a second way to get the state, to save a few round trips out of the 10 s allowed |
+| What a standby holds | Nothing. It reads a snapshot and at most about 128 slots, all at once | A warm copy: a second way to get the state, to save a few round trips out of the 10 s allowed |
 | The map | Runs of shards, in a persistent B-tree; nodes apply the leader's own log batches | A table of 131,072 rows on each of 1,000 nodes |
 | The next epoch | One past the highest in the span that moves | Each shard's own plus one: neighbours would differ for ever, and runs would never merge |
 
@@ -49,7 +49,7 @@ Joins, deploys, renewals and the sweep's view of the map all use it, so there is
 
 ## Telling whose fault it is
 
-Safety needs none of this. It is what keeps one fault from becoming a failover of everything.
+Safety needs none of this. It is what keeps one fault from becoming a failover of everything. slow-is-not-dead.md has overload.
 
 - **The store or the node?** The leader writes to a node's log bucket while the node is silent or stalled, and acts only if that
   works. For 8 s after a failed or slow probe it blames no stalled writer, because writers take up to 4 s to give up on dead
@@ -58,6 +58,10 @@ Safety needs none of this. It is what keeps one fault from becoming a failover o
   by name. Counted by incarnation, a restart of everything looks like half a fleet gone.
 - **Peers' word.** Each node pings the next three on a ring within its region, and two must agree. Reporting failed calls was
   the first idea, but a link that drops packets fails no call, and a cut between two regions would accuse everyone.
+- **The disk.** A node with a full or hung disk says so, and is emptied like one that peers can't reach. It has the same standing on
+  the wire, since a new one would be unreadable to the last release. A full disk has room once its objects have left, so the node
+  doubles its time out at each relapse: a disk that fills whenever it is used is tried ten times in the first hour. On a hung disk a
+  release never ends, so after a second the node is sealed instead. That path is tested in the core only, not on a real hung disk.
 
 ## Wrong guesses
 
@@ -67,8 +71,40 @@ Safety needs none of this. It is what keeps one fault from becoming a failover o
 - We thought that "a grant in the last 1.2 s" was proof enough of a leader to start a release. In a rolling restart of the
   coordinators, shards were released to a leader that had just stopped, and a call waited 1.76 s. Now the owner asks the leader
   first, and nodes look for a successor at the first refusal. The slowest call is 0.27 s.
-- A window remains: a leader that dies during the release itself leaves those shards without an owner until the next one is up.
-  Closing it means letting the heir adopt on the owner's word, so that a shard has two possible owners in the map and their deaths
-  must be settled in order. We judged that too much risk for a window of a few store round trips.
 
 The figures are from `crates/sim/tests/recovery.rs`, the worst of 12 seeds, before and after the fixes in 1eaf8ba.
+
+## A leader that dies during a release
+
+Released shards have no owner until a leader hears. In the simulation that stalled them for 2.3 s, against a promise of 1 s.
+
+| Way | Verdict |
+| --- | --- |
+| The owner takes them back if the leader is silent | Unsafe: the leader may have saved the release. Settling that through a write-once file only moves the window to after that file |
+| The heir adopts on the owner's word | Closes the window, but a shard then has two possible owners in the map, and settling, sweeping and routing must all know |
+| **A quicker takeover, only while shards move** | Chosen: 0.8 s. It changes no rule that safety rests on |
+
+Stillness of the log can't be trusted at 200 ms, as any slow put looks the same, and a false takeover causes the very stall. So the
+standby also calls the leader, and needs both signs. At rest it does neither, and costs nothing more. The first version measured no
+gain at all: a standby that had lost the race for a claim never read who won, and so had nobody to call. The second replaced a leader
+of 833 nodes that was only starved of CPU, so the wait now grows with the fleet, and a strained fleet is not hurried.
+
+It doesn't help when the leader answers the standby but has lost the store or the nodes, or when the standby is far from the bucket.
+
+## No single control file matters
+
+One flipped bit in a snapshot or in any of 128 slots kept every successor from leading, and showed only once the leader had died.
+Nodes hold the state too, but none can prove that its copy is the last. So snapshots are written twice, and each batch is echoed in
+the next slot. The hard case is the last slot, which has no next: nothing is acted on until the echo is saved, so the last slot is
+always one that may be dropped. The two puts go together, so a change costs one more put and no more round trips.
+
+## What a dead log leaves
+
+Each restart left slot 0, the last segments and the seals in the bucket for good. Segments can go once the settling is saved. A seal
+can't go on anyone's word but its writer's: a paused owner may wake at any time, and its put into the freed slot would confirm a write.
+Deleting by age would make writes depend on a clock, and a note in the data folder can be copied along with a machine. So a node that
+outlives its incarnation, by a drain or by being deposed, erases the log itself, and a killed one leaves about four seals of 40 bytes.
+The bucket is bounded over restarts, and grows by that much for each crash.
+
+Erasing logs exposed an older bug. `export` reads the map once and each owner's log later, and took a shard that the log didn't name
+for one never adopted. If the shard had moved in between, it read the state from before that owner. It now reads the map again.

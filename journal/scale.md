@@ -21,18 +21,17 @@ For run 1 we worked round the bug by creating a second set of tenants three at a
 groups stayed, and we did not look at how the tenants were spread. Some nodes wanted over 1,000 object processes, as in run 2. So
 run 1 does not tell us where a well-placed cluster gives out.
 
-## What we don't know about run 1
+## The expiries in run 1
 
 When the expiries began, the median node was at 94% CPU and the control bucket's MinIO at 100%. That store also served every
-function's code, and a small second cluster. Two explanations fit, and we did not separate them.
+function's code, and a small second cluster. Two explanations fit, which that run could not separate.
 
 - Renewals were late because the nodes, and the tunnels that share their cores, were saturated.
 - The leader's puts were slow, so its answers were. A node that has had no answer for 0.8 s stops renewing and only says hello. That
   rule exists for one-way cuts, and on a slow control store it may turn slowness into expiry.
 
-Either way it fed itself: each failover makes heirs start processes, and each start reads code from the same store. The next round
-should reproduce this first, in the simulation with a slow control store and many nodes, and consider a limit on how many nodes may
-be expired in a given time.
+Either way it fed itself: each failover makes heirs start processes, and each start reads code from the same store. slow-is-not-dead.md
+reproduces it, and has the fix.
 
 Run 1 also showed 180 object processes on one node killed for "did not let go of an object that is moving". The 3 s that a process
 gets in a move is too short on a saturated node, and the kill adds a start. Run 3 had none by 135 s.

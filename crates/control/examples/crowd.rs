@@ -136,6 +136,7 @@ async fn main() -> Result<()> {
         }
         anyhow::Ok([cpu_seconds(pid)?, requests])
     };
+    println!("at rest for {seconds} s");
     let before = totals().await?;
     sleep(Duration::from_secs(seconds)).await;
     let after = totals().await?;

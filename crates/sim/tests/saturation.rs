@@ -110,3 +110,9 @@ fn all_of_these_together_expire_nobody() {
     let ills = &[Ill::SlowControlStore(4000), Ill::LateMessages(1000), Ill::Stalls(3000)];
     assert_eq!(most_casualties(ills), 0);
 }
+
+#[test]
+fn a_fleet_that_is_swamped_loses_few() {
+    let casualties = [most_casualties(&[Ill::Stalls(10_000)]), most_casualties(&[Ill::LateMessages(4000)])];
+    assert!(casualties.iter().all(|count| *count <= NODES / 10));
+}

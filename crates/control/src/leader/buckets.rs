@@ -83,7 +83,7 @@ impl Leader {
                 && now >= watch.convalescent_until
                 && watch.probing_since.is_none_or(|sent| now - sent < BRISK)
         };
-        self.leases[&node].log_lag >= self.ailments.patience(STALLED)
+        self.leases[&node].log_lag >= self.longest_ailment(STALLED)
             && self.watch_of(node).is_some_and(is_well)
             && 2 * self.leases.values().filter(|lease| !lease.log_lag.is_zero()).count() <= self.leases.len()
     }

@@ -87,7 +87,7 @@ impl Leader {
         if lease.dismissed {
             return Reply::GiveUp;
         }
-        lease.heard = now;
+        self.returns.note(now, now - std::mem::replace(&mut lease.heard, now));
         lease.has_spoken = true;
         lease.applied = lease.applied.max(applied);
         lease.log_lag = Duration::from_millis(log_lag_ms);
@@ -128,7 +128,7 @@ impl Leader {
 
     pub(super) fn expire_silent(&mut self, now: Tick) {
         let least = if flaw("early-expiry") { SUSPICION } else { EXPIRY };
-        let wait = self.silences.patience(least);
+        let wait = self.longest_silence(now, least);
         let overdue = self.leases.iter().filter(|(_, lease)| now - lease.heard >= least);
         for node in overdue.map(|(node, _)| *node).collect::<Vec<_>>() {
             let Some(bucket_back) = self.bucket_up_since(now, node) else { continue };

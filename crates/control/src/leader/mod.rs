@@ -32,7 +32,7 @@ use self::{
     buckets::BucketWatch,
     leases::Lease,
     placement::{Balancer, Usages, Weights},
-    strain::Strain,
+    strain::{Returns, Strain},
 };
 use crate::{
     Standing,
@@ -74,6 +74,7 @@ pub(crate) struct Leader {
     silences: Strain,
     /// Those, and stalled logs, bad disks and peers' complaints.
     ailments: Strain,
+    returns: Returns,
     weights: Weights,
     usages: Usages,
     balancer: Balancer,
@@ -101,6 +102,7 @@ impl Leader {
             alone_at: now,
             silences: Strain::default(),
             ailments: Strain::default(),
+            returns: Returns::default(),
             weights: Weights::default(),
             usages: Usages::default(),
             balancer: Balancer::default(),

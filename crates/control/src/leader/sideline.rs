@@ -23,7 +23,7 @@ impl Leader {
         self.count_accusers(now);
         let nodes = self.state.map.nodes.clone();
         let mut sidelined = nodes.values().filter(|node| node.standing == Standing::Sidelined).count();
-        let fleet = self.leases.len();
+        let (fleet, patience) = (self.leases.len(), self.longest_ailment(IMPUGNED_FOR));
         let any_good_disk = self.any_good_disk(now);
         for node in nodes.values() {
             let Some(lease) = self.leases.get_mut(&node.incarnation) else { continue };
@@ -32,9 +32,7 @@ impl Leader {
                 (lease.accusers >= 2 && sidelined < fleet / 3) || (is_worse_off && sidelined < fleet / 2);
             let verdict = match node.standing {
                 _ if lease.is_suspect(now) => None,
-                Standing::Serving if must_go => {
-                    Some((Standing::Sidelined, self.ailments.patience(IMPUGNED_FOR)))
-                }
+                Standing::Serving if must_go => Some((Standing::Sidelined, patience)),
                 Standing::Sidelined if lease.accusers == 0 && !is_worse_off => {
                     Some((Standing::Serving, CLEARED_FOR))
                 }
@@ -72,11 +70,12 @@ impl Leader {
 
     /// Whether a bad disk keeps the node from releasing its shards, so that only a seal will move them.
     pub(super) fn cannot_let_go(&mut self, now: Tick, node: Incarnation) -> bool {
+        let limit = self.longest_ailment(RELEASE_LIMIT);
         let (map, lease) = (&self.state.map, self.leases.get_mut(&node).expect("the node has just renewed"));
         let is_holding_on = lease.has_bad_disk
             && map.standing(node) != Some(Standing::Serving)
             && map.runs_of(node).any(|(_, holding)| holding.leaving);
         lease.holding_on_since = is_holding_on.then(|| lease.holding_on_since.unwrap_or(now));
-        lease.holding_on_since.is_some_and(|since| now - since >= self.ailments.patience(RELEASE_LIMIT))
+        lease.holding_on_since.is_some_and(|since| now - since >= limit)
     }
 }

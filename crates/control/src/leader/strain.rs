@@ -6,18 +6,27 @@
 //! 2. Their heirs, as saturated, start processes and restore objects, and are later still.
 //!
 //! So while more than a few nodes have lately been in trouble, every verdict waits for [`PATIENCE`].
-//! A slow node gets a word in by then, and a dead rack or region does not. Safety needs none of
-//! this, since waiting longer is always safe.
+//! A slow node gets a word in by then, and a dead rack or region does not. If even that is
+//! too short, nodes keep coming back from long silences, and then the silent get [`LAST_CHANCE`].
+//! Safety needs none of this, since waiting longer is always safe.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use leasehold_model::{Incarnation, Tick};
 
 use super::Leader;
-use crate::timing::SUSPICION;
+use crate::{EXPIRY, timing::SUSPICION};
 
 /// How long a fault must last in a strained fleet. It leaves time to move a region in 15 s.
-pub(super) const PATIENCE: Duration = Duration::from_secs(7);
+const PATIENCE: Duration = Duration::from_secs(7);
+/// How long a node may be silent in a fleet that is swamped.
+const LAST_CHANCE: Duration = Duration::from_secs(30);
+/// How long a node's return shows that. It is under [`PATIENCE`], so that a cut which has healed
+/// doesn't slow the verdict on the next.
+const RETURN_COUNTS_FOR: Duration = Duration::from_secs(6);
 /// How long trouble counts, from when it began or ended. It outlasts [`PATIENCE`].
 const MEMORY: Duration = Duration::from_secs(10);
 /// This many nodes in trouble, and one more for each hundred, can be coincidence.
@@ -28,6 +37,20 @@ const COINCIDENCE: usize = 3;
 pub(super) struct Strain {
     cases: BTreeMap<Incarnation, Case>,
     is_high: bool,
+}
+
+/// When nodes spoke again after a silence for which they could have been expired.
+#[derive(Default)]
+pub(super) struct Returns(VecDeque<Tick>);
+
+impl Returns {
+    pub fn note(&mut self, now: Tick, silence: Duration) {
+        self.0.extend((silence >= EXPIRY).then_some(now));
+    }
+}
+
+fn coincidence(fleet: usize) -> usize {
+    COINCIDENCE + fleet / 100
 }
 
 struct Case {
@@ -43,13 +66,13 @@ impl Strain {
     }
 
     /// How long to wait before acting on what would usually take `usual`.
-    pub fn patience(&self, usual: Duration) -> Duration {
+    fn patience(&self, usual: Duration) -> Duration {
         if self.is_high { PATIENCE } else { usual }
     }
 
     /// `nodes` says of every live node whether it is in trouble now.
     fn observe(&mut self, now: Tick, nodes: impl ExactSizeIterator<Item = (Incarnation, bool)>) {
-        let limit = COINCIDENCE + nodes.len() / 100;
+        let limit = coincidence(nodes.len());
         let mut before = std::mem::take(&mut self.cases);
         for (node, is_open) in nodes {
             let case = match before.remove(&node) {
@@ -70,7 +93,22 @@ impl Strain {
 }
 
 impl Leader {
+    /// How long a node must be silent, if that is usually `usual`.
+    pub(super) fn longest_silence(&self, now: Tick, usual: Duration) -> Duration {
+        let few = coincidence(self.leases.len());
+        let is_swamped = 2 * self.returns.0.len() > few
+            && self.leases.values().filter(|lease| now - lease.heard >= EXPIRY).count() > few;
+        if is_swamped { LAST_CHANCE } else { self.silences.patience(usual) }
+    }
+
+    /// The same for a stalled log, a bad disk or peers' complaints.
+    pub(super) fn longest_ailment(&self, usual: Duration) -> Duration {
+        let is_swamped = 2 * self.returns.0.len() > coincidence(self.leases.len()) && self.ailments.is_high;
+        if is_swamped { LAST_CHANCE } else { self.ailments.patience(usual) }
+    }
+
     pub(super) fn measure_strain(&mut self, now: Tick) {
+        while self.returns.0.pop_front_if(|at| now - *at >= RETURN_COUNTS_FOR).is_some() {}
         let was_high = self.silences.is_high;
         self.silences.observe(now, self.leases.iter().map(|(node, lease)| (*node, lease.is_suspect(now))));
         let ailing = self.leases.iter().map(|(node, lease)| {
@@ -78,7 +116,7 @@ impl Leader {
         });
         self.ailments.observe(now, ailing);
         if self.silences.is_high != was_high {
-            let expiry = self.silences.patience(crate::EXPIRY);
+            let expiry = self.silences.patience(EXPIRY);
             tracing::warn!(?expiry, "the number of late nodes has changed how long a silent one is given");
             metrics::gauge!("leasehold_coordinator_strained").set(u8::from(!was_high));
         }

@@ -127,10 +127,9 @@ fn a_silent_node_holds_a_deploy_up_for_no_longer_than_its_lease() {
 #[test]
 fn many_nodes_that_fall_silent_together_are_given_longer() {
     let mut world = World::with_tenants(30, 1);
-    (0..10).for_each(|node| world.actor(node).is_heard = false);
+    (0..5).for_each(|node| world.actor(node).is_heard = false);
     world.run(4.5);
     assert!(world.actors.values().all(|actor| actor.inheriting.is_empty()));
-    (0..5).for_each(|node| world.actor(node).is_heard = true);
     world.run(2.4);
     assert_eq!(world.map().live_nodes().count(), 30);
     world.run(0.2);
@@ -140,6 +139,20 @@ fn many_nodes_that_fall_silent_together_are_given_longer() {
     world.actor(20).is_heard = false;
     world.run(3.3);
     assert_eq!(world.map().live_nodes().count(), 24);
+}
+
+#[test]
+fn while_nodes_keep_coming_back_from_long_silences_the_rest_get_half_a_minute() {
+    let mut world = World::with_tenants(30, 1);
+    (0..5).for_each(|node| world.actor(node).is_heard = false);
+    for round in 1..=7 {
+        assert_eq!(world.map().live_nodes().count(), 30, "before round {round}");
+        (10..13).for_each(|node| world.actor(node).is_heard = false);
+        world.run(4.0);
+        (10..13).for_each(|node| world.actor(node).is_heard = true);
+        world.run(0.5);
+    }
+    assert_eq!(world.map().live_nodes().count(), 25);
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod nodes;
 mod overload;
 mod regions;
 mod restarts;
+mod saturation;
 mod services;
 mod store;
 

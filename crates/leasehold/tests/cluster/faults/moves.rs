@@ -56,7 +56,7 @@ async fn a_fifth_more_nodes_are_added_and_then_every_process_is_upgraded_in_turn
     let tallies = verdict.since(from);
     let calls = (tallies.reads.requests() + tallies.writes.requests()) as f64;
     eprintln!("{moved} shards moved to the new node, whose share is {share:.1}");
-    eprintln!("{redirected} redirects for {calls} calls, of which {repeatedly} had more than one");
+    eprintln!("{redirected} redirects for {calls} calls, of which {} had more than one", repeatedly as u64);
     verdict.is_correct().is_flawless_from(from).answers_within(1).kept_functions_serving();
     assert!((0.75 * share..=1.2 * share).contains(&moved));
     assert!(repeatedly <= calls / 1000.0);

@@ -1,0 +1,78 @@
+# Slow is not dead
+
+## The problem
+
+On 277 machines at 94% CPU, with the control bucket's store full, 159 healthy nodes were expired in 40 s (scale.md). Each expiry made
+heirs start processes, which made them later still. Yet one dead node must move in 5 s, and a cut-off region in 15 s.
+
+## Finding the cause
+
+`crates/sim/tests/saturation.rs` gives 60 nodes one ill at a time for 40 s. Every node lives throughout. These are the nodes expired,
+for each of four seeds. The middle column is 2ab30f2 with one rule switched off: that a node with no answer for 0.8 s stops renewing.
+
+| Ill | 2ab30f2 | Without that rule | Now |
+| --- | --- | --- | --- |
+| The control store takes 0.5 to 4 s | 0, 0, 0, 0 | 0, 0, 0, 0 | 0 |
+| It takes 1 to 8 s, and the leader dies | 0, 0, 0, 1 | 0, 0, 0, 0 | 0 |
+| Messages are up to 2 s late each way | 43, 46, 46, 47 | 20, 19, 19, 20 | 0 |
+| Nodes stall for up to 4 s | 45, 45, 46, 45 | 50, 49, 48, 52 | 0 |
+| The slow store, with messages up to 1 s late and stalls of up to 3 s | 20, 31, 32, 25 | 8, 11, 8, 14 | 0 |
+
+So the slow store alone does nothing: a hello is answered without it. Late nodes are the cause, and the rule doubles or triples the
+toll, since it adds a whole slow round trip to each gap. It was worse than it looked, because an answer over 3 s late was thrown away,
+so such a node never renewed again. But taking the rule out leaves a third of the fleet expired. The fault in the design was that the
+leader judged each node alone, and so could not see that fifty at once are a different event from one.
+
+Reading the code showed three more ways for slowness to become work, which the table doesn't separate: heirs started processes for
+any node 1.2 s late, a put 2 s late had its node dismissed, and three missed pings had it emptied.
+
+We can't say which of these struck on the 277 machines. Their logs are gone, and we have not had so many again.
+
+## Options
+
+| Way | Verdict |
+| --- | --- |
+| A longer lease | Misses 5 s for everyone |
+| A limit on expiries a second | A region's hundred nodes must go at once, and any limit that allows it allows the 159. A low one still bleeds healthy nodes at that rate |
+| A timeout for each node from its own past gaps | The first long gap is the one that kills, and each node must survive its own |
+| Renew from a thread and a connection of their own | A node whose runtime is wedged, say on a hung disk, would keep its lease and release nothing. It also does nothing for a slow network |
+| **One patience for the fleet: 3.2 s, or 7 s while many nodes are in trouble** | Chosen |
+
+Only the last was built. A slow node gets a word in within 7 s and a dead one never does, so the two cases part by themselves, with no
+rate to tune. The count has to be higher than three, because an owner and two heirs may die in a row and must all move in 15 s. In a
+small cluster that is most of the fleet, so a node that was late and came back counts twice: it proves that silence here is not death.
+We began with 8 s. A region that died with its leader then took 12.4 s in the simulation, before any process starts; 7 s gives 11.5.
+
+The price is that a node which really dies in a strained fleet takes 7 s to be expired.
+
+## Seven seconds was not the end of it
+
+By accident we ran 1,000 members in one process on a machine with a load average of 200, in the middle of a rebalance. They fell silent
+for over 7 s, and there were 969 expiries in 40 s. We had only moved the cliff. In the simulation, stalls of up to 10 s still cost 53
+and 50 nodes of 60, and messages up to 4 s late cost 10 and 8.
+
+What tells that from a lost region is that nodes keep *coming back* from silences for which they could have been expired. A lost region
+has no returns. So while returns go on and many are silent, the wait is 30 s. Those two ills now cost 3 and 4 nodes, and none. The few
+are lost at the onset, before anyone has had time to return. A longer wait still has a limit, so that the dead are buried in the end.
+
+## Two smaller changes
+
+Both came from reading the code. A new leader now tells the nodes of itself, where before the whole fleet polled the
+store that was already slow. And when a region's cut healed, the leader's probe of its bucket could arrive before its nodes' renewals,
+which expired them all. They now get their time afresh.
+
+## On real processes
+
+`faults::saturation` keeps eight nodes flat out on two cores, and delays the leader's puts by up to 2 s. One run of each:
+
+| | Expiries in 20 s |
+| --- | --- |
+| 2ab30f2 | 0 |
+| 2ab30f2, with the links to the leader up to 2 s late each way | 7 |
+| Now, with those links | 0 |
+
+Busy processors alone did not make renewals late here, which is another reason that they got no thread of their own. On the 277 machines,
+packets went through tunnels that shared the nodes' cores, so late messages are the likely cause there.
+
+Our first version of this test proved nothing. It had two coordinators and slowed every control request, the leader resigned at once, and
+its successor took 17 s to start. With no leader, the old code expired nobody.
