@@ -10,6 +10,7 @@ mod settings;
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use leasehold_api::Api;
 use leasehold_assets::Assets;
 use leasehold_bucket::probe;
@@ -134,12 +135,15 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     tracing::info!(listen = %settings.listen, peers = %member.address(), "serving");
 
     let folders = ["objects", "services", "processes"].map(|name| settings.data.join(name));
+    let disk_lost = disk::watch(folders, |is_bad| member.set_bad_disk(is_bad)).map(Arc::new).shared();
     let outcome = tokio::select! {
         () = stop => Ok(()),
-        cause = disk::watch(folders, |is_bad| member.set_bad_disk(is_bad)) => Err(cause),
+        cause = disk_lost.clone() => Err(anyhow::anyhow!("{cause:#}")),
     };
     let leave = async {
-        drain(&member, &services, &ingress, &clients).await;
+        tracing::info!("draining; a second signal stops at once");
+        finish_crons(&services, disk_lost).await;
+        drain(&member, &ingress, &clients).await;
         if !settings.dev {
             _ = tokio::time::timeout(LAST_REQUESTS_PATIENCE, runtimes.finish_afterwork()).await;
         }
@@ -163,13 +167,20 @@ async fn join(settings: &Arguments, process: &Process) -> anyhow::Result<Member>
     Ok(Member::start(process.env.clone(), process.buckets.clone(), Arc::new(process.peers.clone()), config))
 }
 
+/// With no disk a run's end can't be saved, and every call to the node's objects fails meanwhile.
+async fn finish_crons(services: &Services, disk_lost: impl Future) {
+    tokio::select! {
+        biased;
+        () = services.finish_crons() => return,
+        () = tokio::time::sleep(LAST_CRONS_PATIENCE) => {}
+        _ = disk_lost => {}
+    }
+    tracing::warn!("cutting the cron runs that are still in progress; another node will repeat them");
+}
+
 /// The node goes on serving clients while its shards move, which gives load balancers time to see
 /// that it is not ready.
-async fn drain(member: &Member, services: &Services, ingress: &Ingress, clients: &Listeners) {
-    tracing::info!("draining; a second signal stops at once");
-    if tokio::time::timeout(LAST_CRONS_PATIENCE, services.finish_crons()).await.is_err() {
-        tracing::warn!("cutting the cron runs that are still in progress; another node will repeat them");
-    }
+async fn drain(member: &Member, ingress: &Ingress, clients: &Listeners) {
     if let Err(error) = member.drain().await {
         tracing::warn!(%error, "stopping without a hand-over; this node's shards will fail over");
     }

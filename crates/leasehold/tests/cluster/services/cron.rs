@@ -4,7 +4,7 @@ use std::{
     cmp::Reverse,
     collections::BTreeMap,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use axum::{Router, extract::Path, routing::get};
@@ -124,4 +124,21 @@ async fn is_not_lost_when_no_node_is_alive_at_its_time() {
     sleep(Duration::from_secs(2)).await;
     fleet.replenish(1, 3).await;
     assert_eq!(runs(&heard, &functions).await, [[2]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_loses_its_disk_does_not_wait_for_its_runs() {
+    let fleet = Fleet::start(1, 3).await;
+    let (_, heard) = schedule(&fleet, &[("endless".to_owned(), 1000)]).await;
+    let began = |runs: usize| {
+        let firsts = heard.lock().get("endless")?.iter().filter(|(_, step)| *step == 0).count();
+        (firsts == runs).then_some(())
+    };
+    eventually("the run has begun", async || began(1)).await;
+    let runner = fleet.nodes.iter().max_by_key(|node| node.runtimes().len()).unwrap();
+    std::fs::rename(&runner.data_dir, runner.data_dir.with_extension("lost")).unwrap();
+
+    let lost_at = Instant::now();
+    eventually("another node repeats the run", async || began(2)).await;
+    assert!(lost_at.elapsed() < Duration::from_secs(15), "{:?}", lost_at.elapsed());
 }
