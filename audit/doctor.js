@@ -94,7 +94,7 @@ const FORGERIES = [
   ["an alarm is lost", "alarm never ran", (events) => forget(events, "alarm", confirmed(events, "timer", "arm").find((call) => !call.cancel))],
   ["a message is lost", "message never came", (events) => forget(events, "message", confirmed(events, "queue", "send")[0])],
   ["a message is early", "early", (events) => (events.find((event) => event.type === "message").late = -4000)],
-  ["a cron run is skipped", "cron never ran", (events) => (events.find((event) => event.type === "start").seconds += 1000)],
+  ["a cron run is skipped", "cron never ran", (events) => (events.find((event) => event.type === "stop").seconds += 1000)],
   ["old code answers", "old code", (events) => events.push({ type: "deploy", ok: true, host: events[0].host, version: Infinity, end: 0 })],
 ];
 

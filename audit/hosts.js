@@ -40,7 +40,8 @@ export class Hosts extends Rig {
     Object.assign(member, { wrapper: ["nsenter", `--net=/run/netns/${name}`], advertised: PORTS.peer, store: STORE });
     await ip("", `netns add ${name}`, `link add ${name} type veth peer name eth0 netns ${name}`);
     await ip(name, ...wiring("eth0", member.ip), ...[STORE, CLIENTS].map((other) => `neighbour add ${other} lladdr ${mac(CLIENTS)} dev eth0`));
-    for (const pair of this.cuts) if (pair.startsWith(`${member.ip} `)) await this.#route("add", pair);
+    member.wired = true;
+    await Promise.all([...this.cuts].filter((pair) => pair.startsWith(`${member.ip} `)).map((pair) => this.#route("add", pair)));
     await ip("", `link set ${name} master br0 up`);
     const disk = `${this.folder}/${name}`;
     if (member.role !== "node" || existsSync(disk)) return;
@@ -51,7 +52,7 @@ export class Hosts extends Rig {
   #route(verb, pair) {
     const [from, to] = pair.split(" ").map((end) => (end === "store" ? STORE : end));
     const sender = this.members.find((member) => member.ip === from);
-    return from !== to && ip(sender?.name, `rule ${verb} ${sender ? "" : `from ${from}`} to ${to} lookup 9`);
+    return from !== to && (!sender || sender.wired) && ip(sender?.name, `rule ${verb} ${sender ? "" : `from ${from}`} to ${to} lookup 9`);
   }
 
   async sever(pairs) {
@@ -69,13 +70,14 @@ export class Hosts extends Rig {
 
   /** A member that loses its disk loses power: nobody hears that its connections have closed. */
   async kill(member, { wipe } = {}) {
+    if (wipe) member.wired = false;
     if (wipe) await ip("", `link delete ${member.name}`);
     await super.kill(member, { wipe });
     if (wipe) await ip("", `netns delete ${member.name}`);
   }
 
   async start(member) {
-    if (!existsSync(`/run/netns/${member.name}`)) await this.connect(member);
+    if (!member.wired) await this.connect(member);
     await super.start(member);
   }
 

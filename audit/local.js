@@ -14,7 +14,7 @@ import { descendants, Rig, signal } from "./rig.js";
 
 const text = (fallback) => ({ type: "string", default: fallback });
 const flag = { type: "boolean" };
-const options = { binary: text("target/debug/leasehold"), "upgrade-from": text(""), seconds: text("300"), rate: text("200"), faults: text("."), part: text("1/1"), namespaces: flag, keep: flag };
+const options = { binary: text("target/debug/leasehold"), "upgrade-from": text(""), seconds: text(""), rate: text("200"), faults: text("."), part: text("1/1"), namespaces: flag, keep: flag };
 const { values: settings } = parseArgs({ options });
 // Its hosts, bridge and mounts are out of everyone else's sight, and end with it.
 if (settings.namespaces && !process.env.AUDIT_UNSHARED) {
@@ -49,7 +49,7 @@ const recorder = spawn(process.execPath, [
   `${here}record.js`,
   `--nodes=${all("node").map((node) => node.address)}`,
   `--hosts=${tenants.map((tenant) => `audit.${tenant}.localhost`)}`,
-  `--seconds=${settings.seconds}`,
+  `--seconds=${settings.seconds || 3600}`,
   `--rate=${settings.rate}`,
   `--witness=${rig.witness}`,
   `--out=${record}`,
@@ -78,12 +78,14 @@ if (rig.binary !== binary) {
 const faults = { ...FAULTS, ...(settings.namespaces && DISK_FAULTS) };
 const [part, parts] = settings.part.split("/").map(Number);
 const chosen = Object.keys(faults).filter((name, index) => new RegExp(settings.faults).test(name) && index % parts === part - 1);
-for (let left = []; (await sleep(5000), chosen.length && elapsed() < settings.seconds - 10); ) {
+// Each fault once, or over and over for `--seconds`.
+for (let left = shuffled(chosen); (await sleep(5000), settings.seconds ? chosen.length && elapsed() < settings.seconds - 10 : left.length); ) {
   if (!left.length) left = shuffled(chosen);
   const name = left.pop();
   await inflict(name, faults[name]);
 }
 console.log(`Faults not reached: ${chosen.filter((name) => !notes.some((note) => note.name === name)).join("; ") || "none"}`);
+if (!settings.seconds) await sleep(CALM_MS).then(() => recorder.kill("SIGUSR2"));
 await recorded;
 appendFileSync(record, notes.map((note) => `${JSON.stringify(note)}\n`).join(""));
 for (const member of [...rig.members, { child: rig.minio }]) await rig.kill(member);

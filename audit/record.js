@@ -13,7 +13,7 @@ import { pick, workload } from "./workload.js";
 
 const USAGE = `node audit/record.js --nodes HOST:PORT,... --out FILE
   --hosts A,B        the Worker's host, once for each tenant (audit.dev.localhost)
-  --seconds N        of load (120)
+  --seconds N        of load, unless SIGUSR2 ends it sooner (120)
   --rate N           calls a second (200)
   --patience N       seconds to wait afterwards for alarms, messages and final reads (180)
   --witness IP       this machine's address, if nodes allow outbound requests to it
@@ -104,7 +104,8 @@ async function redeploy() {
 
 async function load(draw) {
   const [start, pending] = [now(), new Set()];
-  for (let sent = 0; now() - start < settings.seconds * 1000; await sleep(5)) {
+  process.on("SIGUSR2", () => (loading = false));
+  for (let sent = 0; loading && now() - start < settings.seconds * 1000; await sleep(5)) {
     for (; sent < ((now() - start) / 1000) * settings.rate; sent++) {
       // Failed nodes keep getting their share, since theirs are the answers that could be stale.
       const node = pick(nodes);
@@ -114,6 +115,7 @@ async function load(draw) {
     }
   }
   loading = false;
+  note({ type: "stop", seconds: (now() - start) / 1000 });
   await Promise.all(pending);
 }
 

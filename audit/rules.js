@@ -15,7 +15,7 @@ const CLOCK_SKEW_MS = 1000;
 const LOGS = ["sql", "pairs", "facet", "d1", "swap"];
 const REGISTERS = ["cell", "kv", "r2"];
 /** The errors that the manual says mean "did not run". */
-const NOT_RUN = /Too many requests queued|The request was not run|too many requests are waiting|the service is unavailable; try again/;
+const NOT_RUN = /Too many requests queued|The request was not run|too many requests are waiting|the service is unavailable; try again|SQLITE_(FULL|IOERR)/;
 
 const refused = (call) => call.refused || NOT_RUN.test(call.error ?? "") || (!call.mixed && call.error?.startsWith("HTTP 503"));
 const byKey = (events) => groups(events, (event) => `${event.host} ${event.key ?? event.log}`).values();
@@ -114,7 +114,7 @@ export function owed(events) {
 
 /** The Worker's cron fires each minute. */
 export function missedMinutes(events) {
-  const { date, seconds, hosts } = events.find((event) => event.type === "start") ?? { hosts: [] };
+  const { date, seconds, hosts = [] } = Object.assign({}, ...events.filter(({ type }) => type === "start" || type === "stop"));
   const [first, last] = [Math.ceil((Date.parse(date) + 2 * CLOCK_SKEW_MS) / 60_000), Math.floor((Date.parse(date) + seconds * 1000) / 60_000)];
   const ran = new Set(events.filter((event) => event.type === "cron").map(({ host, at }) => `${host} ${at}`));
   const minutes = Array.from({ length: last - first + 1 }, (_, index) => (first + index) * 60_000);

@@ -6,8 +6,8 @@ const MAX_STALL_MS = 15_000;
 /** How long after a fault the cluster counts as calm again. */
 const RECOVERY_MS = 15_000;
 const OBJECTS = ["sql", "pairs", "facet", "cell", "timer"];
-/** What the manual says an object throws when its heap or its disk is full. */
-const EXHAUSTED = /exceeded memory limit|SQLITE_FULL/;
+/** The manual lets an object throw these when its heap or its disk is full. */
+const EXHAUSTED = [["heap", /exceeded memory limit/], ["disk is full", /SQLITE_(FULL|IOERR)/]];
 
 const faultsOf = (events) => events.filter((event) => event.type === "fault");
 const meets = (span, other, margin = 0) => (span.start ?? span.end) < other.end + margin && other.start < span.end;
@@ -53,8 +53,9 @@ export function* availability(events) {
   }
   for (const call of calls.filter(({ error, mixed }) => error && !mixed)) {
     const isObject = OBJECTS.includes(call.store);
+    const isExhausted = EXHAUSTED.some(([cause, text]) => text.test(call.error) && faults.some((fault) => fault.name?.includes(cause) && meets(call, fault, RECOVERY_MS)));
     // A stream that breaks has no way to say that it is retryable.
-    if (isObject && !call.transport && !call.retryable && !call.overloaded && call.by !== "stream" && !EXHAUSTED.test(call.error)) yield ["not retryable", call];
+    if (isObject && !call.transport && !call.retryable && !call.overloaded && call.by !== "stream" && !isExhausted) yield ["not retryable", call];
     const isReset = isObject && deploys.some((deploy) => deploy.host === call.host && meets(call, deploy));
     if (isCalm(call) && !isReset && call.error !== "the condition failed") yield ["failed in calm", call];
   }
