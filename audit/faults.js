@@ -96,6 +96,15 @@ export const DISK_FAULTS = {
   },
 };
 
+export const ANNEX_FAULTS = {
+  "one node's annexes are killed, and another's paused": (_rig, [a, b]) => {
+    const annexes = (node) => descendants(node.child.pid).filter(({ parent, name }) => parent === node.child.pid && /^(exe|leasehold|annex)/.test(name)).map(({ pid }) => pid);
+    console.log(`          ${annexes(a).length} and ${annexes(b).length} annexes`);
+    signal(annexes(a), "SIGKILL");
+    return pause(annexes(b), 20_000);
+  },
+};
+
 export const FAULTS = {
   "a node loses power for 20 s": (rig, [a]) => crash(rig, a, 20_000),
   "a node hears nothing for 20 s": (rig, [a]) => cut(rig, from([...rig.members, STORE], [a]), 20_000),

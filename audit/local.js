@@ -8,13 +8,13 @@ import { resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
-import { DISK_FAULTS, FAULTS, UNBOUNDED, upgrade } from "./faults.js";
+import { ANNEX_FAULTS, DISK_FAULTS, FAULTS, UNBOUNDED, upgrade } from "./faults.js";
 import { Hosts } from "./hosts.js";
 import { descendants, Rig, signal } from "./rig.js";
 
 const text = (fallback) => ({ type: "string", default: fallback });
 const flag = { type: "boolean" };
-const options = { binary: text("target/debug/leasehold"), "upgrade-from": text(""), seconds: text(""), rate: text("200"), faults: text("."), part: text("1/1"), namespaces: flag, keep: flag };
+const options = { binary: text("target/debug/leasehold"), "upgrade-from": text(""), seconds: text(""), rate: text("200"), faults: text("."), part: text("1/1"), namespaces: flag, crowded: flag, keep: flag };
 const { values: settings } = parseArgs({ options });
 // Its hosts, bridge and mounts are out of everyone else's sight, and end with it.
 if (settings.namespaces && !process.env.AUDIT_UNSHARED) {
@@ -35,6 +35,8 @@ async function run(program, args, output = "ignore") {
 }
 
 console.log(`Starting in ${folder}`);
+// With more sockets than descriptors, nodes lend connections to their annexes.
+if (settings.crowded) rig.wrapper = ["prlimit", "--nofile=1500"];
 await rig.prepare();
 await rig.startStore();
 await Promise.all(["coordinator", "coordinator", "node", "node", "node", "node"].map((role) => rig.add(role)));
@@ -51,6 +53,7 @@ const recorder = spawn(process.execPath, [
   `--hosts=${tenants.map((tenant) => `audit.${tenant}.localhost`)}`,
   `--seconds=${settings.seconds || 3600}`,
   `--rate=${settings.rate}`,
+  `--crowd=${settings.crowded ? 350 : 0}`,
   `--witness=${rig.witness}`,
   `--out=${record}`,
   '--deploy="$BINARY" deploy "$WORKER" --tenant=one -- --var "VERSION:$VERSION"',
@@ -75,7 +78,7 @@ if (rig.binary !== binary) {
   rig.binary = binary;
   await inflict("a rolling upgrade", upgrade);
 }
-const faults = { ...FAULTS, ...(settings.namespaces && DISK_FAULTS) };
+const faults = { ...FAULTS, ...(settings.namespaces && DISK_FAULTS), ...(settings.crowded && ANNEX_FAULTS) };
 const [part, parts] = settings.part.split("/").map(Number);
 const chosen = Object.keys(faults).filter((name, index) => new RegExp(settings.faults).test(name) && index % parts === part - 1);
 // Each fault once, or over and over for `--seconds`.

@@ -16,6 +16,7 @@ const USAGE = `node audit/record.js --nodes HOST:PORT,... --out FILE
   --seconds N        of load, unless SIGUSR2 ends it sooner (120)
   --rate N           calls a second (200)
   --patience N       seconds to wait afterwards for alarms, messages and final reads (180)
+  --crowd N          idle WebSockets to keep open on each node (0)
   --witness IP       this machine's address, if nodes allow outbound requests to it
   --deploy COMMAND   run every 20 s; it must deploy the first host's Worker with the variable VERSION set to $VERSION`;
 const IN_FLIGHT_PER_NODE = 300;
@@ -24,7 +25,7 @@ const SOCKETS = 6;
 const WALKERS = 6;
 
 const text = (fallback) => ({ type: "string", default: fallback });
-const options = { nodes: text(""), out: text(""), hosts: text("audit.dev.localhost"), seconds: text("120"), rate: text("200"), patience: text("180"), witness: text(""), deploy: text("") };
+const options = { nodes: text(""), out: text(""), hosts: text("audit.dev.localhost"), seconds: text("120"), rate: text("200"), patience: text("180"), crowd: text("0"), witness: text(""), deploy: text("") };
 const { values: settings } = parseArgs({ options });
 if (!settings.nodes || !settings.out || ![settings.seconds, settings.rate, settings.patience].every((number) => number > 0)) {
   console.error(USAGE);
@@ -94,6 +95,10 @@ async function subscribe(host, key) {
   }
 }
 
+async function idle(node, host, key) {
+  while ((await sleep(Math.random() * 8000), loading)) await (await openSocket(node, host, key, () => {}))?.closed;
+}
+
 async function redeploy() {
   while ((await sleep(20_000), loading)) {
     const [version, start] = [Date.now(), now()];
@@ -161,6 +166,7 @@ for (const host of witness ? hosts : []) {
 note({ type: "start", run, hosts, seconds: Number(settings.seconds), end: now(), date: new Date().toISOString() });
 console.log("Recording");
 for (const host of hosts) for (let index = 0; index < SOCKETS; index++) subscribe(host, `${run}/sql/${index * 3}.`);
+for (const node of nodes) for (let index = 0; index < settings.crowd; index++) idle(node, hosts.at(-1), `${run}/crowd/${index % 50}.`);
 const deploying = settings.deploy && redeploy();
 await load(draw);
 await deploying;

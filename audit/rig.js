@@ -44,6 +44,7 @@ export class Rig {
   witness = `${this.subnet}.2`;
   minioIp = `${this.subnet}.1`;
   members = [];
+  wrapper = [];
   /** Pairs of addresses, "FROM TO", between which bytes are held. The store is "store". */
   cuts = new Set();
   /** Given a member and a request, says what befalls it: `{before, after}` in ms, `reject` or `lose`. */
@@ -108,7 +109,7 @@ export class Rig {
     rmSync(announcement, { force: true });
     const args = [role, `--name=${name}`, "--bucket=s3://leasehold/audit", `--announce=${announcement}`, `--peer-listen=${ip}:${PORTS.peer}`, `--peer-advertise=${ip}:${member.advertised}`];
     if (role === "node") args.push(`--listen=${member.address}`, `--admin-listen=${member.admin}`, `--data=${member.data}`, `--allow-outbound=${this.witness}/32`);
-    const [program, ...words] = [...member.wrapper, this.binary, ...args];
+    const [program, ...words] = [...this.wrapper, ...member.wrapper, this.binary, ...args];
     const launch = () => (member.child = this.#spawn(name, program, words, { ...this.keys, AWS_ENDPOINT_URL: `http://${member.store}:${PORTS.store}` }));
     launch();
     // As a service manager would, start it again if it gives up.

@@ -24,6 +24,7 @@ export function workload(run, witness) {
     [2, (store = pick(["sql", "pairs"])) => ({ store, key: key(store, 60), size: 50, action: "burst", ways: Array.from({ length: 6 }, () => pick(["reply", "fetch"])) })],
     [4, log("facet", 12, ["reply"])],
     [14, () => ({ store: "kv", action: chance(0.08) ? "put" : "get", key: `${run}/kv/hot.`, size: 50 })],
+    [6, () => ({ store: "r2", action: chance(0.3) ? "put" : "get", ranged: chance(0.5), key: `${run}/r2/hot.`, size: pick([700, 40_000, 100_000]) })],
     [12, log("pairs", 60, ways)],
     [5, log("d1", 4, ["reply"])],
     [5, log("swap", 12, ["reply"])],

@@ -98,9 +98,10 @@ const stores = (env, ctx) => ({
       const upload = await env.R2.createMultipartUpload(key, options);
       await upload.complete([await upload.uploadPart(1, text.slice(0, PART)), await upload.uploadPart(2, text.slice(PART))]);
     },
-    async get({ key }) {
-      const file = await env.R2.get(key);
-      const value = author(await file?.text());
+    async get({ key, ranged }) {
+      const file = await env.R2.get(key, ranged ? { range: { offset: 123 } } : {});
+      const skipped = file && ranged ? body(file.customMetadata.token, file.size).slice(0, 123) : "";
+      const value = author(file && skipped + (await file.text()));
       return { value: file && value !== file.customMetadata.token ? `${value} under ${file.customMetadata.token}` : value };
     },
     list: async ({ key }) => ({ value: (await env.R2.list({ prefix: key, include: ["customMetadata"] })).objects[0]?.customMetadata.token ?? null }),
