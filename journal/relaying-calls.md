@@ -74,11 +74,31 @@ CPU by process for a read, on a machine at load 120, was 36% in the caller's wor
 `perf` is flat in all three: no symbol but the allocator's and the scheduler's has more than 3%. So the two workerd processes
 alone cost more than the 275 µs that 2x allows, and no tuning of the relay can reach it.
 
-What could is a native call, when the owner is the calling process, with ingress sending each request there. It isn't built. It
-would put stateless handlers behind the gate and the fence, and with no steering only one call in three would be local on three
-nodes, and one in 300 at the brief's scale.
+What could is a native call. That was built and measured, and lost: see [native-calls.md](native-calls.md).
 
-A smaller lead, untried: about a tenth of workerd's samples are in tcmalloc's per-thread fallback, and not its per-CPU caches.
+## Tidying up without waking anyone
+
+`strace` showed that one RPC wakes the object's process three times, and the caller's twice more after it has its answer. All but the
+first round trip only finish questions and release capabilities. Such frames now wait up to 4 ms for something urgent to travel with.
+
+One binary with the wait on and off, in turn, with `cargo xtask bench reads hot --short --seconds 3` and `on-sale --rate 1500 --short
+--seconds 4`. Medians and ranges of three runs, on 12 reserved cores of a machine at load 100 or more:
+
+| | Sent at once | Kept back |
+| --- | --- | --- |
+| CPU µs a write to one object | 795 (749–854) | 667 (655–725) |
+| Writes/s to one object | 4,502 (3,898–4,907) | 4,873 (4,728–5,232) |
+| CPU µs a read | 901 (876–941) | 883 (772–888) |
+| Warm reads/s | 6,307 (5,956–6,473) | 6,417 (6,171–7,069) |
+| On-sale CPU µs a request | 2,874 (2,345–3,002) | 2,595 (2,564–3,056) |
+| On-sale write p99 ms | 39 (30–56) | 50 (37–99) |
+
+Only the first row's ranges are apart. We expected the on-sale to gain most, since its processes sleep between calls, and these runs
+can't show that it gained at all. The price is that a remote disposer or a cancellation runs up to 12 ms later. A finished call also stays
+open longer, so a call now counts as a socket for balancing only once it has been open for 0.5 s.
+
+A `fetch` still opens a connection for each request that makes one. The only lasting way out of a process for HTTP is plain HTTP, and
+the node would have to turn that into Cap'n Proto and back.
 
 ## What went wrong
 

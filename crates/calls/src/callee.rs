@@ -14,14 +14,14 @@ use tokio::{
 
 use crate::{
     Node,
-    failure::{Failure, Severity},
+    failure::Failure,
     line::{Line, Progress, Verdict},
     trunk::{ObjectCall, Trunk},
     wire::workerd::Recipient,
 };
 
-/// A response whose body takes longer than this is a stream. Like a WebSocket, it no longer counts
-/// as a call in flight, and a move doesn't wait for it.
+/// A call that is still open this long after its answer began is a stream or a WebSocket. It no
+/// longer counts as in flight, and a move doesn't wait for it.
 const LINGER: Duration = Duration::from_millis(500);
 
 /// Serves the calls of one peer.
@@ -70,7 +70,8 @@ pub async fn start(node: &Arc<Node>, call: &ObjectCall, frames: &[u8]) -> Result
                 Refusal::Overloaded => Failure::OVERLOADED,
                 Refusal::Gone => Failure::GONE,
                 Refusal::Corrupt(_) => Failure::failed(refusal.to_string()),
-                Refusal::Unavailable(_) => Failure::new(Severity::Retryable, refusal.to_string()),
+                // The cause may name the node's files, so it is for the log alone.
+                Refusal::Unavailable(_) => Failure::UNAVAILABLE,
             })
         })?;
     let switch = node.switches.to(node, visit.process().id(), visit.process().version());
@@ -88,15 +89,18 @@ impl Attended {
     /// Relays the rest of the call, and says why it ended.
     pub async fn relay(self, caller: &Line) -> Failure {
         let (cut, visit, responding) = (self.visit.cut(), Mutex::new(self.visit), Notify::new());
-        let note = |progress| match progress {
-            Progress::Running => {}
-            Progress::Responding => responding.notify_one(),
-            Progress::Answered => visit.lock().idle(),
+        let note = |progress| {
+            if progress >= Progress::Responding {
+                responding.notify_one();
+            }
+            if progress == Progress::Answered {
+                visit.lock().idle();
+            }
         };
         let linger = async {
             responding.notified().await;
             tokio::time::sleep(LINGER).await;
-            visit.lock().idle();
+            visit.lock().linger();
             std::future::pending().await
         };
         tokio::select! {

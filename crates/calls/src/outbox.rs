@@ -1,19 +1,46 @@
 //! The bytes that many lines have queued for one connection. Whatever gathers while a write is
 //! under way goes out in the next, so a busy connection makes few system calls.
+//!
+//! Two thirds of a call's round trips only tidy up after it, and nobody waits for those. They are
+//! kept back for a moment, to travel with the next call and wake no process of their own.
 
-use std::io;
+use std::{io, time::Duration};
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     sync::Notify,
+    time::timeout,
 };
+
+use crate::wire;
 
 /// With this much queued, senders wait.
 const FULL_BYTES: usize = 1 << 20;
 /// A buffer that grew beyond this is given back after its write.
 const KEPT_BYTES: usize = 64 << 10;
+
+/// How long bytes that can wait do so.
+const WAIT: Duration = Duration::from_millis(4);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    #[default]
+    Nothing,
+    CanWait,
+    Now,
+}
+
+impl Urgency {
+    pub fn of(frames: &[u8]) -> Self {
+        match frames {
+            [] => Self::Nothing,
+            frames if wire::only_tidy_up(frames) => Self::CanWait,
+            _ => Self::Now,
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Outbox {
@@ -25,24 +52,37 @@ pub struct Outbox {
 #[derive(Default)]
 struct Queue {
     bytes: BytesMut,
+    urgency: Urgency,
     closed: bool,
 }
 
 impl Outbox {
-    /// Lets `fill` append to the queue.
-    pub fn append<T>(&self, fill: impl FnOnce(&mut BytesMut) -> T) -> T {
+    /// Lets `fill` append to the queue. `urgency` is shown what it added.
+    pub fn append<T>(
+        &self,
+        urgency: impl FnOnce(&[u8]) -> Urgency,
+        fill: impl FnOnce(&mut BytesMut) -> T,
+    ) -> T {
         let mut queue = self.queue.lock();
-        let before = queue.bytes.len();
+        let (length, before) = (queue.bytes.len(), queue.urgency);
         let filled = fill(&mut queue.bytes);
         if queue.closed {
             queue.bytes = BytesMut::new();
+        } else if before < Urgency::Now {
+            queue.urgency = before.max(urgency(&queue.bytes[length..]));
         }
-        let wake = before == 0 && !queue.bytes.is_empty();
+        let wake = queue.urgency > before;
         drop(queue);
         if wake {
             self.filled.notify_one();
         }
         filled
+    }
+
+    async fn until(&self, urgency: Urgency) {
+        while self.queue.lock().urgency < urgency {
+            self.filled.notified().await;
+        }
     }
 
     pub async fn room(&self) {
@@ -59,8 +99,13 @@ impl Outbox {
     pub async fn write_to(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
         let mut batch = BytesMut::new();
         loop {
-            self.filled.notified().await;
-            std::mem::swap(&mut batch, &mut self.queue.lock().bytes);
+            self.until(Urgency::CanWait).await;
+            let _ = timeout(WAIT, self.until(Urgency::Now)).await;
+            {
+                let mut queue = self.queue.lock();
+                std::mem::swap(&mut batch, &mut queue.bytes);
+                queue.urgency = Urgency::Nothing;
+            }
             if batch.len() >= FULL_BYTES {
                 self.drained.notify_waiters();
             }
@@ -75,7 +120,44 @@ impl Outbox {
 
     /// Discards what is queued, and all that follows.
     pub fn close(&self) {
-        *self.queue.lock() = Queue { bytes: BytesMut::new(), closed: true };
+        *self.queue.lock() = Queue { closed: true, ..Queue::default() };
         self.drained.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{io::AsyncReadExt, time::Instant};
+
+    use super::*;
+    use crate::{
+        failure::Failure,
+        wire::build::{self, Refusal},
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn tidying_up_waits_a_moment_for_something_urgent() {
+        let (outbox, (writer, mut reader)) = (Outbox::default(), tokio::io::duplex(1024));
+        let tidy = || outbox.append(Urgency::of, |out| build::finish(out, 1, true));
+        let mut next_write = async || {
+            let began = Instant::now();
+            let length = reader.read(&mut [0; 1024]).await.unwrap();
+            (length, began.elapsed())
+        };
+        let check = async {
+            tidy();
+            let (one, waited) = next_write().await;
+            assert_eq!(waited, WAIT);
+
+            tidy();
+            tokio::time::sleep(WAIT / 2).await;
+            outbox.append(Urgency::of, |out| build::refusal(out, 2, Refusal::Exception(&Failure::LOST)));
+            let (both, waited) = next_write().await;
+            assert!(both > 2 * one && waited.is_zero());
+        };
+        tokio::select! {
+            () = check => {}
+            _ = outbox.write_to(writer) => unreachable!(),
+        }
     }
 }

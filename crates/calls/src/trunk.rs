@@ -24,7 +24,7 @@ use crate::{
     desk::Desk,
     failure::Failure,
     line::{Backlog, Carrier, Inbox, Line, LineId, Progress, Verdict},
-    outbox::Outbox,
+    outbox::{Outbox, Urgency},
 };
 
 const BEAT: Duration = Duration::from_secs(1);
@@ -118,14 +118,22 @@ impl Trunk {
     }
 
     fn write(&self, record: &Record<&ObjectCall>, frames: &[u8]) {
-        self.outbox.append(|out| {
-            let start = out.len();
-            out.put_bytes(0, LENGTH_BYTES);
-            postcard::to_io(record, out.writer()).expect("a record is plain data");
-            out.put_slice(frames);
-            let length = (out.len() - start - LENGTH_BYTES) as u32;
-            out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-        });
+        let urgency = match record {
+            Record::Frames(_) => Urgency::of(frames),
+            Record::Close(_, None) => Urgency::CanWait,
+            _ => Urgency::Now,
+        };
+        self.outbox.append(
+            |_| urgency,
+            |out| {
+                let start = out.len();
+                out.put_bytes(0, LENGTH_BYTES);
+                postcard::to_io(record, out.writer()).expect("a record is plain data");
+                out.put_slice(frames);
+                let length = (out.len() - start - LENGTH_BYTES) as u32;
+                out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+            },
+        );
     }
 
     /// Carries lines until the connection ends. `arrive` gets those that the peer opens, and is

@@ -53,6 +53,7 @@ pub struct Visit {
     grant: Arc<Grant>,
     placement: Arc<Placement>,
     in_flight: bool,
+    is_socket: bool,
     inside: Option<Inside>,
 }
 
@@ -61,7 +62,7 @@ impl Visit {
     pub(crate) fn new(grant: Arc<Grant>, placement: Arc<Placement>) -> Self {
         placement.host().calls.fetch_add(1, Relaxed);
         placement.host().backlog.add(CALL_COST);
-        Self { grant, placement, in_flight: true, inside: None }
+        Self { grant, placement, in_flight: true, is_socket: false, inside: None }
     }
 
     pub(crate) fn with(mut self, inside: Option<Inside>) -> Self {
@@ -89,13 +90,21 @@ impl Visit {
         self.placement.gate.cut.clone().cancelled_owned()
     }
 
-    /// Marks the call as having become a socket or a stream. That keeps the object on this node's
+    /// Marks the call as answered. While it stays open it keeps the object on this node's
     /// books, but doesn't count as load, and a hand-over cuts it without waiting.
     pub fn idle(&mut self) {
         self.inside = None;
         if std::mem::take(&mut self.in_flight) {
             self.placement.host().calls.fetch_sub(1, Relaxed);
             self.grant.finish_call();
+        }
+    }
+
+    /// Marks the call as having become a socket or a stream, which balancing would rather not cut.
+    pub fn linger(&mut self) {
+        self.idle();
+        if !std::mem::replace(&mut self.is_socket, true) {
+            self.grant.count_socket();
         }
     }
 
@@ -107,6 +116,6 @@ impl Visit {
 impl Drop for Visit {
     fn drop(&mut self) {
         self.idle();
-        self.grant.finish_visit();
+        self.grant.finish_visit(self.is_socket);
     }
 }

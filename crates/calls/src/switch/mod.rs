@@ -27,7 +27,7 @@ use crate::{
     desk::Desk,
     failure::Failure,
     line::{Carrier, Line, LineId},
-    outbox::Outbox,
+    outbox::{Outbox, Urgency},
     wire::{self, Frames, Malformed, Message, build, workerd::Recipient},
 };
 
@@ -48,7 +48,7 @@ impl Switch {
     /// A switch for a process's debug port.
     pub fn for_callee(desk: Desk) -> Arc<Self> {
         let switch = Self::for_caller(desk);
-        switch.outbox.append(|out| build::bootstrap(out, table::DEBUG_PORT));
+        switch.outbox.append(Urgency::of, |out| build::bootstrap(out, table::DEBUG_PORT));
         switch
     }
 
@@ -76,7 +76,7 @@ impl Switch {
 
     fn edit<T>(&self, edit: impl FnOnce(&mut Table, &mut BytesMut) -> T) -> T {
         let mut table = self.table.lock();
-        self.outbox.append(|out| edit(&mut table, out))
+        self.outbox.append(Urgency::of, |out| edit(&mut table, out))
     }
 
     /// Carries a callee's lines until the connection ends.

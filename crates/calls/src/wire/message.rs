@@ -2,7 +2,10 @@
 
 use smallvec::SmallVec;
 
-use super::{Malformed, pointer::Struct};
+use super::{
+    Malformed,
+    pointer::{Struct, frames},
+};
 
 /// The members of the `Message` union that two parties exchange.
 pub(super) mod tag {
@@ -179,6 +182,22 @@ impl Message {
             _ => &[],
         }
     }
+}
+
+/// Whether these frames only end questions and let go of capabilities.
+pub fn only_tidy_up(bytes: &[u8]) -> bool {
+    const CANCELLED: u16 = 2;
+    let tidies_up = |frame| {
+        let root = Struct::root(frame)?;
+        Some(match root.u16(0) {
+            tag::FINISH | tag::RELEASE => true,
+            tag::RETURN => root.child(0)?.u16(6) == CANCELLED,
+            // A session ends by resolving to a capability of its sender's. Calls reach that either way.
+            tag::RESOLVE => root.child(0).filter(|body| body.u16(4) == 0)?.child(0)?.u16(0) <= 1,
+            _ => false,
+        })
+    };
+    frames(bytes).all(|frame| tidies_up(frame) == Some(true))
 }
 
 impl Reference {

@@ -11,7 +11,7 @@ mod pointer;
 pub mod values;
 pub mod workerd;
 
-pub use message::{Call, Cap, Id, Message, Reference, Return};
+pub use message::{Call, Cap, Id, Message, Reference, Return, only_tidy_up};
 pub use pointer::{Frames, frame_length};
 
 /// Bytes that are not a message that workerd would send.

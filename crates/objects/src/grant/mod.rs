@@ -51,6 +51,8 @@ struct State {
     /// Calls that have finished since [`Grant::take_calls`] was last called.
     calls: u64,
     visits: usize,
+    /// The visits that have become sockets or streams.
+    sockets: u32,
     /// Whether a visit has ended since the grant's task last looked.
     visited: bool,
     name: Option<Arc<str>>,
@@ -100,6 +102,7 @@ impl Grant {
             in_flight: 0,
             calls: 0,
             visits: 0,
+            sockets: 0,
             visited: false,
             name: name.map(Arc::from),
         };
@@ -206,12 +209,16 @@ impl Grant {
     }
 
     pub fn sockets(&self) -> u32 {
-        let state = self.state.lock();
-        (state.visits - state.in_flight) as u32
+        self.state.lock().sockets
     }
 
-    pub fn finish_visit(&self) {
+    pub fn count_socket(&self) {
+        self.state.lock().sockets += 1;
+    }
+
+    pub fn finish_visit(&self, was_socket: bool) {
         let mut state = self.state.lock();
+        state.sockets -= u32::from(was_socket);
         state.visits -= 1;
         state.visited = true;
     }
