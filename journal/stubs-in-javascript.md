@@ -9,10 +9,59 @@ pass stubs in calls and return them.
 | --- | --- |
 | The debug port's own stub, with `id` and `name` added | Can't be passed on (shared/runtime.md) |
 | A `Proxy` over `RpcTarget.prototype` (c7f8b61) | Can be an argument. Returned from a method, it can't be pipelined on, because workerd asks whether the value *is* an `RpcTarget` |
-| A real `RpcTarget` with a `Proxy` in its prototype chain | Chosen. Arguments, results and pipelining work, and so does a user's own `Proxy` round it |
+| A real `RpcTarget` with a `Proxy` in its prototype chain (to 2ab30f2) | Arguments, results and pipelining work. But it arrives as an RPC stub: it dies with its sender, and can't open a WebSocket |
+| A native stub for a proxy entrypoint, with that `Proxy` as its prototype | Chosen. The holder's calls go straight to the node, and workerd serializes it as it does any stub |
 
-A stub that is passed on still depends on its sender. workerd's own way is a token sealed with a key that is random for each
-process outside its cluster mode, and a token that did open would name a local instance.
+## Passing stubs by address
+
+workerd writes a stub as a token, in a list beside V8's bytes. The token is encrypted with a key that each process draws at start
+(`channel-token.c++`), so no other process can open it. We looked in the source for a way round that:
+
+| Idea | Why not |
+| --- | --- |
+| Give all of a tenant's processes one key | Only cluster mode takes a key, and that takes over the objects too |
+| Choose the key through the random source, or find it in memory | It would weaken all of the process's randomness, or depend on the heap's layout |
+| A serializable wrapped binding, whose receiver runs our code | One can only come from the config or from deserializing, so `get` can't make it |
+| Keep the `RpcTarget`, and have the node serve it | The receiver still disposes of it when the call ends, and it still has no WebSockets |
+| Turn it into a stub on the way | The type is inside V8's bytes, which the node would have to parse |
+
+But a process will open its own token, and will make one for any of its entrypoints with any props. So the node uses each process
+as the oracle for its own key. It hands a token back to the sender in a call, and is told the target. It checks that as it would an
+address, and sends that instead. The receiver's node signs it, and has its process make a stub for the proxy entrypoint with the signed
+address in its props. The frame is patched with one far pointer into a new segment, so V8's bytes are still never read.
+
+An entrypoint from `ctx.exports` is asked the same way, through a method that is added when the first one is passed. Its props travel
+as the bytes that V8 wrote, so dates and maps survive. The answer is left in the isolate and not returned, or any holder of a stub could read its props.
+
+Making the native stub costs 3.3–3.8 µs in a loop of 100,000.
+
+Two things were harder than expected. workerd won't follow a method path through a remote property, so the proxy wraps each in a
+function. And the glue's entrypoints showed in `ctx.exports`. A setter on `Object.prototype` didn't catch them. A getter on an
+export does run just after that object is made, but the earliest that it can act on it once it is filled is a microtask in the first request.
+
+## Order across kinds
+
+A stub's first `fetch` could overtake an RPC, because they take different connections. When we wrote the case, stock workerd failed it:
+`rpc, fetch` arrives as `fetch, rpc` from a handler, and longer mixes are reordered from an object too. It keeps order only within a
+kind. We keep it across kinds anyway, since code that relies on it would otherwise fail only now and then.
+
+Sequence numbers would be the plain way, but the glue sees a method being *read*, and can't know how often it is called. So it
+numbers runs of calls, and ends each run with a marked call. Only a stub that changes kind pays for one.
+
+The first version marked only the change of connection. From inside an object an RPC then overtook a `fetch` on the *same*
+connection, so now each `fetch` is a run of its own. The second had each run wait for the one before it alone. The audit broke that: when a
+`fetch` was lost on its way to the node during a failover, the calls after it overtook those held before it. A call now waits for
+every unstarted call of its stub.
+
+## What stays different
+
+| Difference | Why |
+| --- | --- |
+| A stub works on after its object is reset | workerd's stub holds one instance. Ours holds an address, and breaking it would mean watching every call's result, which stops pipelining, or keeping state in the node for stubs whose end it never sees |
+| `durableObjectReset` is lost through a passed stub | The proxy rethrows in JavaScript, and workerd carries only `retryable` and `overloaded` across that |
+| A class from `ctx.exports` can't be passed | Its token has no methods to ask it by, and a facet must run in the process that holds it |
+| No props or `request.cf` through assets | The asset router speaks HTTP, and props can only be given over the debug port. It would take an HTTP client over Cap'n Proto in the node |
+| A method read before a `fetch` and called after it | Its run was fixed when it was read |
 
 ## Connections made inside objects
 

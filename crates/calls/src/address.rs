@@ -1,7 +1,7 @@
 //! What a stub says that it points at. The glue writes this text, and the node believes none of it
 //! until it has checked it against the catalog.
 //!
-//! An address is `<lane> <after> <is last> <target>`. The first three are a [`Place`].
+//! An address is `<stub> <lane> <after> <is last> <target>`. The first four are a [`Place`].
 //!
 //! | Target | Text |
 //! | --- | --- |
@@ -41,10 +41,10 @@ impl FromStr for Address {
     type Err = Failure;
 
     fn from_str(text: &str) -> Result<Self, Failure> {
-        let mut words = text.splitn(4, ' ');
+        let mut words = text.splitn(5, ' ');
         let mut place = || {
-            let (lane, after) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
-            Some(Place::new(lane, after, words.next()?.parse().ok()?))
+            let mut number = || words.next()?.parse().ok();
+            Some(Place::new(number()?, number()?, number()?, words.next()?.parse().ok()?))
         };
         Ok(Self { place: place().ok_or(INVALID)?, target: words.next().ok_or(INVALID)?.parse()? })
     }

@@ -1,12 +1,14 @@
 //! Calls on one stub start in the order in which they were made, however each is routed.
 //!
-//! A *lane* is a run of a stub's calls that arrive in order. A call takes its turn once
-//! the one before it has been handed to its callee's process. It doesn't wait for that call's result.
+//! A call takes its turn once those before it have been handed to their callee's process, or have
+//! failed. It doesn't wait for their results.
 //!
-//! Connections race, and so do a `fetch` and an RPC. So the glue ends a lane with a last call, and
-//! starts one that follows it. See `glue/calls/lanes.js`.
+//! Calls don't all arrive in order: connections race, and so do a `fetch` and an RPC. So the glue
+//! numbers the runs of calls that do, as *lanes*, and marks the last call of each. A lane starts
+//! once the one before it has ended. See `glue/calls/lanes.js`.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -15,10 +17,7 @@ use foldhash::{HashMap, HashSet};
 use leasehold_runtime::ProcessId;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{
-        Notify,
-        oneshot::{self, error::TryRecvError},
-    },
+    sync::{Notify, oneshot},
     time::{Instant, timeout_at},
 };
 
@@ -34,6 +33,7 @@ const MEMORY: (Duration, usize) = (Duration::from_secs(30), 1 << 18);
 #[derive(Clone, Copy, Debug)]
 pub struct Place {
     /// Zero for a call that needs no order.
+    stub: u64,
     lane: u64,
     /// The lane that this one follows, and when to stop waiting for its end.
     after: Option<(u64, Instant)>,
@@ -41,8 +41,8 @@ pub struct Place {
 }
 
 impl Place {
-    pub fn new(lane: u64, after: u64, is_last: bool) -> Self {
-        Self { lane, after: (after != 0).then(|| (after, Instant::now() + PATIENCE)), is_last }
+    pub fn new(stub: u64, lane: u64, after: u64, is_last: bool) -> Self {
+        Self { stub, lane, after: (after != 0).then(|| (after, Instant::now() + PATIENCE)), is_last }
     }
 }
 
@@ -70,11 +70,14 @@ pub struct Order {
     a_lane_ended: Notify,
 }
 
+/// A stub, a lane, and a count of arrivals.
+type Position = (u64, u64, u64);
+
 #[derive(Default)]
 struct Lanes {
-    /// The latest call of each lane, for as long as it may be unstarted.
-    latest: HashMap<u64, oneshot::Receiver<Failure>>,
-    sweep_at: usize,
+    /// The calls that have not started, each with those that wait for it.
+    unstarted: BTreeMap<Position, Vec<oneshot::Sender<Failure>>>,
+    arrivals: u64,
     /// The lanes that have ended since `ended_since`, and those of the period before.
     ended: [HashSet<u64>; 2],
     ended_since: Option<Instant>,
@@ -82,24 +85,18 @@ struct Lanes {
 
 /// Dropping a turn lets the next call go.
 pub struct Turn {
-    previous: Option<oneshot::Receiver<Failure>>,
-    next: oneshot::Sender<Failure>,
-    after: Option<(Arc<Order>, u64, Instant)>,
-}
-
-fn is_unstarted(call: &mut oneshot::Receiver<Failure>) -> bool {
-    call.try_recv() == Err(TryRecvError::Empty)
+    order: Arc<Order>,
+    position: Position,
+    after: Option<(u64, Instant)>,
 }
 
 impl Lanes {
-    fn join(&mut self, lane: u64) -> Turn {
-        if self.latest.len() > self.sweep_at {
-            self.latest.retain(|_, call| is_unstarted(call));
-            self.sweep_at = 2 * self.latest.len() + 16;
-        }
-        let (next, latest) = oneshot::channel();
-        let mut previous = (lane != 0).then(|| self.latest.insert(lane, latest)).flatten();
-        Turn { previous: previous.take_if(is_unstarted), next, after: None }
+    /// Says when the nearest unstarted call ahead of `position` starts or fails, if there is one.
+    fn ahead_of(&mut self, position @ (stub, ..): Position) -> Option<oneshot::Receiver<Failure>> {
+        let (_, waiting) = self.unstarted.range_mut((stub, 0, 0)..position).next_back()?;
+        let (sender, receiver) = oneshot::channel();
+        waiting.push(sender);
+        Some(receiver)
     }
 
     fn end(&mut self, lane: u64) {
@@ -113,13 +110,18 @@ impl Lanes {
 }
 
 impl Order {
-    pub fn join(self: &Arc<Self>, Place { lane, after, is_last }: Place) -> Turn {
+    pub fn join(self: &Arc<Self>, Place { stub, lane, after, is_last }: Place) -> Turn {
         let mut lanes = self.lanes.lock();
+        lanes.arrivals += 1;
+        let position = (stub, lane, lanes.arrivals);
+        if stub != 0 {
+            lanes.unstarted.insert(position, Vec::new());
+        }
         if is_last {
             lanes.end(lane);
             self.a_lane_ended.notify_waiters();
         }
-        Turn { after: after.map(|(after, until)| (self.clone(), after, until)), ..lanes.join(lane) }
+        Turn { order: self.clone(), position, after }
     }
 
     async fn ended(&self, lane: u64) {
@@ -136,27 +138,36 @@ impl Order {
 impl Turn {
     /// Fails if the call ahead never started, so that a queue of calls is held once, not once each.
     pub async fn wait(&mut self) -> Result<(), Failure> {
-        self.wait_in_lane().await?;
-        let Some((order, lane, until)) = self.after.take() else { return Ok(()) };
-        let _ = timeout_at(until, order.ended(lane)).await;
-        let mut behind_all = order.lanes.lock().join(lane);
-        behind_all.wait_in_lane().await
+        self.wait_for_arrivals().await;
+        loop {
+            let Some(ahead) = self.order.lanes.lock().ahead_of(self.position) else { return Ok(()) };
+            ahead.await.map_or(Ok(()), Err)?;
+        }
     }
 
-    async fn wait_in_lane(&mut self) -> Result<(), Failure> {
-        let Some(previous) = self.previous.take() else { return Ok(()) };
-        previous.await.map_or(Ok(()), Err)
+    async fn wait_for_arrivals(&mut self) {
+        if let Some((lane, until)) = self.after.take() {
+            let _ = timeout_at(until, self.order.ended(lane)).await;
+        }
     }
 
     pub fn fail(self, failure: Failure) {
-        let _ = self.next.send(failure);
+        let waiting = self.order.lanes.lock().unstarted.remove(&self.position);
+        waiting.into_iter().flatten().for_each(|next| drop(next.send(failure.clone())));
     }
 
-    /// Gives up the turn of a call that won't start. The next still waits for those before it.
+    /// Gives up the turn of a call that won't start. It holds the next one back until the calls
+    /// before it have arrived.
     pub fn pass(mut self) {
-        if self.previous.is_some() || self.after.is_some() {
-            tokio::spawn(async move { self.wait().await.unwrap_or_else(|failure| self.fail(failure)) });
+        if self.after.is_some() {
+            tokio::spawn(async move { self.wait_for_arrivals().await });
         }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.order.lanes.lock().unstarted.remove(&self.position);
     }
 }
 
@@ -166,12 +177,12 @@ mod tests {
 
     use super::*;
 
-    fn join(order: &Arc<Order>, lane: u64) -> Turn {
-        order.join(Place::new(lane, 0, false))
+    fn join(order: &Arc<Order>, stub: u64) -> Turn {
+        order.join(Place::new(stub, 1, 0, false))
     }
 
     #[tokio::test]
-    async fn a_call_waits_for_its_own_lane_alone() {
+    async fn a_call_waits_for_its_own_stub_alone() {
         let order = Arc::default();
         let (first, mut second, mut other) = (join(&order, 1), join(&order, 1), join(&order, 2));
         assert_eq!(other.wait().now_or_never(), Some(Ok(())));
@@ -185,8 +196,8 @@ mod tests {
     async fn a_failure_reaches_the_calls_queued_behind_it_and_no_later_one() {
         let order = Arc::default();
         let (first, mut second) = (join(&order, 1), join(&order, 1));
-        first.fail(Failure::UNAVAILABLE);
-        assert_eq!(second.wait().await, Err(Failure::UNAVAILABLE));
+        let (waited, ()) = tokio::join!(biased; second.wait(), async { first.fail(Failure::UNAVAILABLE) });
+        assert_eq!(waited, Err(Failure::UNAVAILABLE));
         second.fail(Failure::UNAVAILABLE);
         assert_eq!(join(&order, 1).wait().await, Ok(()));
     }
@@ -194,11 +205,22 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_lane_that_arrives_early_waits_for_all_of_the_one_that_it_follows() {
         let order = Arc::<Order>::default();
-        let mut early = order.join(Place::new(2, 1, false));
+        let mut early = order.join(Place::new(1, 2, 1, false));
         let mut waiting = Box::pin(early.wait());
         assert!(poll!(&mut waiting).is_pending());
         let held = join(&order, 1);
-        order.join(Place::new(1, 0, true)).pass();
+        order.join(Place::new(1, 1, 0, true)).pass();
+        assert!(tokio::time::timeout(2 * PATIENCE, &mut waiting).await.is_err());
+        drop(held);
+        assert_eq!(waiting.await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_is_lost_on_its_way_lets_none_overtake_those_before_it() {
+        let order = Arc::<Order>::default();
+        let held = order.join(Place::new(1, 1, 0, true));
+        let mut later = order.join(Place::new(1, 3, 2, false));
+        let mut waiting = Box::pin(later.wait());
         assert!(tokio::time::timeout(2 * PATIENCE, &mut waiting).await.is_err());
         drop(held);
         assert_eq!(waiting.await, Ok(()));
@@ -207,15 +229,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_lane_that_never_ends_is_not_awaited_for_ever() {
         let began = Instant::now();
-        assert_eq!(Arc::<Order>::default().join(Place::new(2, 1, false)).wait().await, Ok(()));
+        assert_eq!(Arc::<Order>::default().join(Place::new(1, 2, 1, false)).wait().await, Ok(()));
         assert_eq!(began.elapsed(), PATIENCE);
     }
 
     #[tokio::test]
     async fn started_calls_and_ended_lanes_are_forgotten() {
         let order = Arc::<Order>::default();
-        (1..3 * MEMORY.1 as u64).for_each(|lane| drop(order.join(Place::new(lane, 0, true))));
+        (1..3 * MEMORY.1 as u64).for_each(|lane| drop(order.join(Place::new(1, lane, 0, true))));
         let lanes = order.lanes.lock();
-        assert!(lanes.latest.len() < 32 && lanes.ended.iter().all(|ended| ended.len() <= MEMORY.1));
+        assert!(lanes.unstarted.is_empty() && lanes.ended.iter().all(|ended| ended.len() <= MEMORY.1));
     }
 }

@@ -1,6 +1,6 @@
 //! Calls on service bindings. They run on the caller's node, in a process of the stateless pool.
 
-use std::sync::Arc;
+use std::{fmt::Display, sync::Arc};
 
 use axum::response::IntoResponse;
 use foldhash::HashMap;
@@ -67,9 +67,9 @@ pub async fn call(
         Some((version, channel)) => (*version, Recipient::Service(channel)),
         None => (target.id, Recipient::Entrypoint { name: entrypoint.as_deref(), props: props.as_ref() }),
     };
-    let lease = node.runtimes.lease(&tenant, version).await.map_err(|error| {
-        let severity = if let RunError::Script(_) = error { Severity::Failed } else { Severity::Retryable };
-        Failure::new(severity, error.to_string())
+    let lease = node.runtimes.lease(&tenant, version).await.map_err(|error| match error {
+        RunError::Script(complaint) => Failure::failed(complaint),
+        error => unavailable(error),
     })?;
     let switch = node.switches.to(node, lease.process().id(), lease.process().version());
     let callee = switch.dial(recipient, cf.as_deref(), &mut switch.import(&first.frames).await?, None)?;
@@ -94,5 +94,11 @@ async fn target(node: &Node, origin: &Origin, name: &str) -> Result<(Arc<Tenant>
     let (tenant, version) = (catalog.tenant(origin.tenant).cloned().zip(version))
         .ok_or_else(|| Failure::failed(format!("The Worker \"{name}\" is not deployed.")))?;
     let version = node.runtimes.versions().get(version).await;
-    Ok((tenant, version.map_err(|error| Failure::new(Severity::Retryable, error.to_string()))?))
+    Ok((tenant, version.map_err(unavailable)?))
+}
+
+/// The cause may name the node's files, so it is for the log alone.
+fn unavailable(cause: impl Display) -> Failure {
+    tracing::debug!(%cause, "a service binding's target did not start");
+    Failure::new(Severity::Retryable, "The Worker is unavailable for now.")
 }

@@ -17,6 +17,7 @@ let isGatewayOpen = false;
 /**
  * @typedef {object} Lane
  * @property {number} id
+ * @property {number} stub
  * @property {number} after The lane that must end before this one starts, or 0.
  * @property {number} began
  * @property {(address: string, route: Route) => any} [way] What its RPCs take, if more may follow.
@@ -25,6 +26,7 @@ let isGatewayOpen = false;
 /**
  * @typedef {object} Route
  * @property {string} target
+ * @property {number} stub Tells stubs apart. Zero for one whose calls keep no order.
  * @property {Lane | undefined} lane The latest, unless all its calls are known to have started.
  */
 
@@ -37,7 +39,8 @@ const isRecent = (lane) => now() - lane.began < RECENT_MS;
  * @param {Lane} [lane]
  */
 export function addressOf(target, lane, isLast = false) {
-  return lane ? `${lane.id} ${lane.after && isRecent(lane) ? lane.after : 0} ${isLast} ${target}` : `0 0 false ${target}`;
+  if (!lane) return `0 0 0 false ${target}`;
+  return `${lane.stub} ${lane.id} ${lane.after && isRecent(lane) ? lane.after : 0} ${isLast} ${target}`;
 }
 
 /** @param {Lane} [lane] */
@@ -52,7 +55,7 @@ function change(route, way) {
   const last = route.lane;
   last?.way?.(endOf(last), route)?.nothing?.().then(ignore, ignore);
   const after = last && (last.way || isRecent(last)) ? last.id : 0;
-  return (route.lane = { id: ++lanes, after, began: now(), way });
+  return (route.lane = { id: ++lanes, stub: route.stub, after, began: now(), way });
 }
 
 /** Calls that wait for the gateway to connect lose their order, so one that means nothing goes first. */
@@ -92,7 +95,8 @@ export function send(route, call, isProxy) {
   const { lane } = route;
   /** The call may not have been sent, as when its URL is invalid. Its lane must end all the same. */
   const failed = (/** @type {unknown} */ error) => {
-    fetcher(endOf(lane), route, isProxy).fetch("http://nowhere/").then(ignore, ignore);
+    const end = endOf(lane);
+    (gateway(end)?.nothing() ?? fetcher(end, route, isProxy).fetch("http://nowhere/")).then(ignore, ignore);
     throw error;
   };
   const answered = (/** @type {unknown} */ answer) => {

@@ -93,11 +93,11 @@ const desk = ({ target, stub }) => ({
 });
 
 /** @param {ProxyProps} props */
-function routeOf({ target, stub }) {
-  const route = routes.get(stub) ?? { target, lane: undefined };
+function routeOf({ target, stub = 0 }) {
+  const route = routes.get(stub) ?? { target, stub, lane: undefined };
   routes.delete(stub);
   if (routes.size >= MAX_ROUTES) routes.delete(routes.keys().next().value);
-  if (stub !== undefined) routes.set(stub, route);
+  if (stub) routes.set(stub, route);
   return route;
 }
 

@@ -8,7 +8,7 @@ import { addressOf, remoteProperty, send } from "leasehold:lanes";
 import { apply, defineProperty, deleteProperty, getPrototypeOf, setPrototypeOf } from "leasehold:primordials";
 import { fetcher, fitsGateway, gateway, openWays } from "leasehold:ways";
 
-/** @typedef {import("leasehold:lanes").Route & { isOrdered: boolean }} StubRoute */
+/** @typedef {import("leasehold:lanes").Route} Route */
 const ROUTE = Symbol("route");
 
 let isConnected = false;
@@ -43,7 +43,7 @@ export function connectStubs(bindings) {
       [key](...args) {
         const route = routeOf(this);
         const call = (/** @type {unknown} */ stub) => apply(method, stub, args);
-        return route.isOrdered ? send(route, call) : call(fetcher(addressOf(route.target)));
+        return route.stub ? send(route, call) : call(fetcher(addressOf(route.target)));
       },
     };
     defineProperty(Fetcher.prototype, key, { value, writable: true, configurable: true });
@@ -68,7 +68,7 @@ function isRemote(key) {
 
 /**
  * @param {any} stub
- * @returns {StubRoute}
+ * @returns {Route}
  */
 function routeOf(stub) {
   const route = stub?.[ROUTE];
@@ -77,11 +77,11 @@ function routeOf(stub) {
 }
 
 /**
- * @param {StubRoute} route
+ * @param {Route} route
  * @param {string} key
  */
 function remote(route, key) {
-  if (route.isOrdered) return remoteProperty(route, key);
+  if (route.stub) return remoteProperty(route, key);
   return (fitsGateway(key) ? gateway : fetcher)(addressOf(route.target))?.[key];
 }
 
@@ -92,11 +92,10 @@ function remote(route, key) {
  * sees of it, and so it is what arrives when the stub is passed on.
  * @param {any} stub
  * @param {typeof Fetcher} kind
- * @param {string} target
+ * @param {Route} route
  */
-function direct(stub, kind, target) {
-  // A service binding is shared by all requests, and leads to no one instance.
-  defineProperty(stub, ROUTE, { value: { target, lane: undefined, isOrdered: kind === DurableObject } });
+function direct(stub, kind, route) {
+  defineProperty(stub, ROUTE, { value: route });
   setPrototypeOf(stub, kind.prototype);
   return stub;
 }
@@ -132,10 +131,11 @@ const field = (value) => ({ value, writable: true, enumerable: true, configurabl
 export function objectStub(namespace, id, hex) {
   const { name } = id;
   const target = name === undefined ? `object ${namespace} ${hex}` : `object ${namespace} ${hex} ${name}`;
-  const stub = proxyStub({ target, stub: ++stubs }) ?? {};
+  const number = ++stubs;
+  const stub = proxyStub({ target, stub: number }) ?? {};
   defineProperty(stub, "name", field(name));
   defineProperty(stub, "id", field(id));
-  return direct(stub, DurableObject, target);
+  return direct(stub, DurableObject, { target, stub: number, lane: undefined });
 }
 
 /**
@@ -144,5 +144,6 @@ export function objectStub(namespace, id, hex) {
  */
 export function serviceStub(bindings) {
   connectStubs(bindings);
-  return direct(bindings.proxy ?? {}, Fetcher, bindings.target);
+  // It is shared by all requests and leads to no one instance, so its calls keep no order.
+  return direct(bindings.proxy ?? {}, Fetcher, { target: bindings.target, stub: 0, lane: undefined });
 }

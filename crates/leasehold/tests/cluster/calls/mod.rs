@@ -5,7 +5,7 @@ mod sockets;
 use std::{cell::Cell, time::Duration};
 
 use futures::future::join_all;
-use leasehold_testbed::{App, Cluster, Scratch, Script, api_result, client, reqwest::Method};
+use leasehold_testbed::{App, Cluster, Scratch, Script, api_result, client, eventually, reqwest::Method};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -51,6 +51,8 @@ async fn stubs_that_were_passed_on_work_after_their_sender_has_gone() {
         sender.kill();
         sender.ended().await;
     }
+    let serves = async || app.get("/a/callNothing").await.status.is_success().then_some(());
+    eventually("another process takes requests", serves).await;
     assert_eq!(app.get("/a/useKept").await.ok().json(), json!(["a's friend", "a"]));
 }
 

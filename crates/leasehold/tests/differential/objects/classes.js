@@ -144,6 +144,11 @@ export class Greeter extends WorkerEntrypoint {
     return this.ctx.props;
   }
 
+  async connect(socket) {
+    const said = await new Response(socket.readable).text();
+    await new Response(`${said} at ${(await socket.opened).localAddress}`).body.pipeTo(socket.writable);
+  }
+
   use(stub) {
     return stub.whoami();
   }

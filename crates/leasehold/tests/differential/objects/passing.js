@@ -67,6 +67,14 @@ export default {
     (greeter) => greeter.props(),
   ),
   entrypointReturned: remote(({ ctx }) => ctx.exports.Greeter({ props: { who: "object" } }), async ({ act }) => (await act()).greet()),
+  entrypointPassedOnForTcp: remote(
+    async (_, greeter) => {
+      const socket = greeter.connect("door:7", { allowHalfOpen: true });
+      await new Response("a knock").body.pipeTo(socket.writable);
+      return new Response(socket.readable).text();
+    },
+    ({ ctx, act }) => act(ctx.exports.Greeter({})),
+  ),
   defaultEntrypointPassedOn: remote(
     async (_, main) => (await main.fetch("https://objects.example/cases")).status,
     ({ ctx, act }) => act(ctx.exports.default({})),
