@@ -73,6 +73,35 @@ from 190–210 µs to 110–150, and at 300 from 193–210 to 160–183, but tot
 100; 1,203–1,383 under `perf` against 1,030–1,107 at 300). It needed 60 lines of `unsafe` and a replaced `munmap`. It was never
 committed.
 
+## Checking what is read
+
+A page that the disk altered was served until it was next written, when the difference no longer fitted the node's hash. A cloned
+facet was worse: the copy was published as new pages, so the damage was saved. Three ways to close it, of which only the last was built:
+
+| Option | Why not |
+| --- | --- |
+| The library keeps a hash of each page that it writes | It never sees a restore, nor a database that slept. It would need the node's hashes handed in |
+| The library publishes each page's hash | The node's hashes are XXH3, and the library is built by rustc alone. A second XXH3, or a second table of hashes |
+| **The library publishes the page** | Chosen. It costs a 4 KiB copy for each miss of SQLite's own cache, and a large scan passes through the ring |
+
+The check is late, since workerd has already used the page. That is enough: the record precedes any output or commit that depends
+on it, and a breach closes the gates. While edits await their commit, the disk is rightly ahead of storage, so the check joins the
+change as an edit and is made in order.
+
+Reading workerd's `server.c++` showed three ways past SQLite: the facets' index, the source of a clone, and a facet whose missing
+file is taken for an empty one. Each now reports what it saw. My first version compared lengths exactly, which would have barred
+every imported object with facets, since workerd doesn't pad that index. I found it by reading `import`, not by a test.
+
+In `native` the same reading found that a copy cut short reached SQLite as a short read, which it fills with zeros.
+
+## Ninety milliseconds that the library cost every process
+
+A profile of a failover put 21% of all CPU in `libgcc_s`, evenly, at about 27 samples of 3.3 ms in each object process.
+workerd doesn't link libgcc, but has a weak reference to `__register_frame_info`. Rust's standard library brings libgcc in, the
+reference resolves, and workerd registers its 127,000 unwind entries. The first stack trace then sorts them, and ignores the sorted
+index that the binary already has. The library now defines that function as doing nothing. The measurements above missed it because
+they divided by thousands of objects.
+
 ## Not done
 
 The library has system call numbers and a `stat` layout for aarch64, but has only run on x86-64. The start-up check would refuse

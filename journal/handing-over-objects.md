@@ -47,6 +47,15 @@ Only the last was built.
   With the drain test changed to call through a second object, it failed in its one run without the lull and passed 3 of 3 with it.
   A chain of three objects, entered from an object that stays, can still be cut.
 
+## Slow is not stuck
+
+A process first had 3 s by the clock to obey an order during a move. On saturated machines that killed 180 processes on one node,
+and restoring their objects added to the load. A longer limit would only move the edge, and make every blocked object hold up its
+shard for longer. So the evidence is now the process's own: it has answered five later checks but not this order, or has used 3 s of
+CPU with no answer at all. I considered subtracting the kernel's run-queue time from the clock, but that misses a process with a
+long queue. The clock remains at 12 s, because the other objects of the moving shards are promised 15. In the test, a process that
+shares a core with twenty loops lets go after 8 s and is not killed.
+
 ## Alarms stay with workerd
 
 The node could have run alarms itself, by replacing `setAlarm` in the glue. That would copy workerd's retry rules and its

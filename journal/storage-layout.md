@@ -54,6 +54,36 @@ tail would have to bar all that node's objects.
 - **Its seeds don't replay exactly.** `tokio::sync::watch` picks among eight wait lists at random.
 - **Unbounded names** could have made an index block too large to read, barring other tenants' shards. Found on rereading.
 
+## The last segment
+
+If a log's last segment vanishes before the seal, the log just looks shorter. I had filed that as a loss of a few commits. But an
+idle node is trimmed down to slot 0 and the one segment that points to its checkpoint, and stays so for days. Losing that file sent
+all its shards back to their old source, with no error.
+
+| Option | Covers | Leaves |
+| --- | --- | --- |
+| Renewals carry the saved slot, and the leader compares it with the seal | All but the last 0.5 s | Renewals aren't logged, so a new leader knows nothing: a restart of the whole cluster, the longest exposure, stays open. It only detects |
+| List `state/` for a checkpoint past the seal | All but the last 4 s | A listing and several reads in every failover. It only detects |
+| **A second empty segment before the trim** | All but the last 4 s, and nothing is lost | Chosen, and the only one built. One put a fold at most |
+
+A busy node's last segment has no witness under any of them, short of a second round trip for every write.
+
+## Forgetting a namespace
+
+`forget` lived in memory, so a restart brought a deleted class's data back for good. Saving it in manifests would change a stored
+format and grow without bound. Comparing everything with the catalog is unsafe: a caller may know a namespace that the owner hasn't
+heard of yet, and forgetting that loses writes. But *inherited* objects are older than the assignment that brought them, and a node's
+catalog is never older than its map. So for those, absence is proof, and it needs no message.
+
+The merge policy ignored waste under half of a pack, so a small deleted class stayed even without a restart. Packs that hold any of
+one are now rewritten, at 4 MiB/s on average, lest a tenant that deletes often keeps a large pack being copied.
+
+## The soak's disk
+
+The first 30-minute soak failed because a node's folder grew from 6 to 15 to 20 MB. We suspected folders of crashed processes. A run
+with the folder watched showed none: after two minutes, 3.1 of 4.4 MB were the live databases of the registers, which keep every write.
+The test normalised the bucket by writes, but not the disk. It now counts all bytes but those of databases written in the last two minutes.
+
 ## Reading
 
 I fixed the design from shared/design.md first and read these afterwards, to check it.
@@ -61,7 +91,7 @@ I fixed the design from shared/design.md first and read these afterwards, to che
 | Source | What I took, or left |
 | --- | --- |
 | Ongaro et al., "Fast Crash Recovery in RAMCloud" (abstract only); RAMCloud's `BackupMasterRecovery::buildRecoverySegments` | Each segment is read once and bucketed by partition, so no heir reads the whole log. Settling does the same. RAMCloud spreads that work over hundreds of machines; our tail is seconds long, so one does it |
-| RAMCloud, `src/LogDigest.h` | The head segment lists the whole log, so recovery can tell loss from absence. Our numbered slots do that, and share its weak point: it all rests on finding the true head. A vanished last segment is the one loss that we can't see |
+| RAMCloud, `src/LogDigest.h` | The head segment lists the whole log, so recovery can tell loss from absence. Our numbered slots do that, and share its weak point: it all rests on finding the true head. A vanished last segment is the one loss that we can't see (see above) |
 | superfly/ltx, `README.md` | Checksums of the database before and after each file, and files that compact into one of the same kind. Left: whole pages (see batching-and-differences.md) |
 | Litestream, `compaction_level.go` | Levels by time, with snapshots as a level of their own. Left: it works database by database, which for us is a request an object. We merge by size, and a snapshot is just a patch on nothing |
 | Neon, `docs/rfcs/025-generation-numbers.md` (through "Deletion") | Names that no two writers share make a zombie's puts harmless, and deletion is the dangerous part: publish the index, validate with the control plane, then delete. The sweep reads in that order. Left: Neon lets an heir start from an older index and redo the work from its log service. We have no such service, so we seal first |
