@@ -166,7 +166,7 @@ mod tests {
     /// Mostly plausible records, so that decoding gets past the first field.
     fn record() -> impl Strategy<Value = Vec<u8>> {
         let value = prop_oneof![0..4_u64, any::<u64>()];
-        (0..10_u32, prop_oneof![0..3_u32, any::<u32>()], value, 0..3_usize).prop_map(
+        (0..12_u32, prop_oneof![0..3_u32, any::<u32>()], value, 0..3_usize).prop_map(
             |(tag, file, value, pages)| {
                 let fields: [&[u8]; 4] =
                     [&tag.to_le_bytes(), &file.to_le_bytes(), &[7; 40], &value.to_le_bytes()];
