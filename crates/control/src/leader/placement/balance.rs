@@ -21,7 +21,7 @@ const DIP: f32 = 0.15;
 const LASTING: u32 = 12;
 /// Below this many outputs a second a node is at ease, however little its neighbours do. A move
 /// cuts WebSockets, so it needs a better reason than symmetry.
-const BUSY: f32 = 500.0;
+pub(super) const BUSY: f32 = 500.0;
 /// The most nodes that a group with no load spreads to. A busy one goes further, in proportion.
 pub(super) const QUIET_WIDTH: usize = 40;
 /// How many donors a node takes shards from in one round.

@@ -7,7 +7,7 @@ use leasehold_model::{GroupId, Incarnation, ShardId};
 
 use super::{
     Fleet,
-    balance::{QUIET_WIDTH, batch_load},
+    balance::{BUSY, QUIET_WIDTH, batch_load},
 };
 use crate::{Span, Standing, leader::groups::GROUPS_IN_USE};
 
@@ -87,7 +87,12 @@ impl Fleet<'_> {
             let last = |node| (self.usages.is_cramped(node), had_turn(node));
             pool.sort_by(|a, b| last(*a).cmp(&last(*b)).then(rank(a).total_cmp(&rank(b))));
             let is_new = shards.len() == GroupId::SHARDS as usize;
-            let parts = if pool.len() <= HEIRS
+            let is_exiled = pool.first().is_some_and(|node| !self.belongs(group, &self.map.nodes[node]));
+            let parts = if is_exiled && !pool.iter().any(|node| self.runs_group(*node, group)) {
+                // Each heir must start all the group's functions, so it gets no more than it needs.
+                let load: f32 = shards.iter().map(|shard| self.weights.load(*shard)).sum();
+                equal_parts(shards.len(), heirs_each.max(2).max((load / BUSY) as usize).min(pool.len()))
+            } else if pool.len() <= HEIRS
                 || (is_new && pool.len() <= QUIET_WIDTH && self.map.homes.len() == 1)
             {
                 equal_parts(shards.len(), pool.len())

@@ -112,6 +112,20 @@ fn a_dead_nodes_shards_go_to_eight_heirs_with_its_groups_nodes_among_them() {
 }
 
 #[test]
+fn the_groups_of_a_lost_region_share_the_heirs_out_between_them() {
+    let mut world = World::new(8);
+    world.join("b", 1);
+    world.run(0.5);
+    let groups = [(); 2].map(|()| world.add_tenant(Some("b")));
+    world.run(10.0);
+    world.actor(8).is_heard = false;
+    world.run(3.3);
+    let [one, other] = groups.map(|group| world.owners(group));
+    assert_eq!((one.len(), other.len()), (4, 4));
+    assert!(one.iter().all(|node| !other.contains(node)));
+}
+
+#[test]
 fn a_hot_objects_neighbours_move_away_and_it_stays() {
     let mut world = World::with_tenants(4, 1);
     let (hot, second) = (ShardId(10), ShardId(11));
