@@ -3,10 +3,14 @@
 //! `deleteAll()` closes a database, removes it and its facets, and opens a new one. Cloning a facet
 //! copies a whole tree of files. The node must take each as a whole, so such edits stay uncommitted
 //! until the object next commits a transaction or workerd's event loop next polls ([`Files::settle`]).
+//!
+//! The loop also polls after a slow turn, with work still queued. That may be the commit of writes
+//! that belong with the deletion, so such a poll passes over an object that is in a transaction.
 
 use std::{
     collections::{HashMap, HashSet, hash_map::Entry},
     ffi::c_int,
+    time::{Duration, Instant},
 };
 
 use crate::{
@@ -21,6 +25,8 @@ use crate::{
 
 /// Descriptors from here up are unknown to the kernel.
 pub const FIRST_VIRTUAL: c_int = 1 << 30;
+/// A transaction may await I/O that itself waits for the deletion, in a process that is never idle.
+const LONGEST_PASSED_OVER: Duration = Duration::from_secs(2);
 
 /// One opening of a database by SQLite, which knows it by a made-up inode number.
 ///
@@ -36,8 +42,8 @@ struct Connection {
 enum Handle {
     Database(Connection),
     Wal(Connection),
-    /// Takes any write and reads as empty.
-    Scratch,
+    /// Takes any write and reads as empty. It may belong to an object.
+    Scratch(Option<FileName>),
 }
 
 pub struct Files {
@@ -53,6 +59,10 @@ pub struct Files {
     closed: HashSet<FileName>,
     /// Objects whose edits await a commit.
     uncommitted: HashSet<FileName>,
+    /// When a poll first passed one of those over.
+    passed_over: Option<Instant>,
+    /// Objects that are in a transaction, by the descriptor that has the lock.
+    writers: HashMap<c_int, FileName>,
     /// Databases that the node believes to be open.
     announced: HashSet<FileName>,
     /// Real descriptors whose writes are published.
@@ -71,6 +81,8 @@ impl Files {
             last_inode: 0,
             closed: HashSet::new(),
             uncommitted: HashSet::new(),
+            passed_over: None,
+            writers: HashMap::new(),
             announced: HashSet::new(),
             watched: HashMap::new(),
         }
@@ -116,8 +128,16 @@ impl Files {
         Ok(self.issue(Handle::Wal(connection)))
     }
 
-    pub fn open_scratch(&mut self) -> c_int {
-        self.issue(Handle::Scratch)
+    pub fn open_scratch(&mut self, of: Option<FileName>) -> c_int {
+        self.issue(Handle::Scratch(of))
+    }
+
+    /// SQLite has taken or dropped the write lock in a log's index.
+    pub fn set_writing(&mut self, fd: c_int, is_writing: bool) {
+        match self.handle(fd) {
+            Ok(Handle::Scratch(Some(name))) if is_writing => self.writers.insert(fd, name.root()),
+            _ => self.writers.remove(&fd),
+        };
     }
 
     fn issue(&mut self, handle: Handle) -> c_int {
@@ -142,6 +162,7 @@ impl Files {
         let index = (fd - FIRST_VIRTUAL) as usize;
         self.handles[index] = None;
         self.free_handles.push(index);
+        self.writers.remove(&fd);
         if let Handle::Database(connection) | Handle::Wal(connection) = handle
             && let Ok(database) = database(&mut self.databases, connection)
         {
@@ -167,7 +188,7 @@ impl Files {
                 buffer,
                 offset,
             ),
-            Handle::Scratch => Ok(0),
+            Handle::Scratch(_) => Ok(0),
         }
     }
 
@@ -177,7 +198,7 @@ impl Files {
                 database(&mut self.databases, connection)?.write(&mut self.disk, bytes, offset)
             }
             Handle::Wal(connection) => self.wal(connection)?.write(bytes, offset),
-            Handle::Scratch => Ok(()),
+            Handle::Scratch(_) => Ok(()),
         }
     }
 
@@ -204,7 +225,7 @@ impl Files {
                 Ok(Stat::regular(connection.inode, database(&mut self.databases, connection)?.length()))
             }
             Handle::Wal(connection) => Ok(Stat::regular(0, self.wal(connection)?.length())),
-            Handle::Scratch => Ok(Stat::regular(0, 0)),
+            Handle::Scratch(_) => Ok(Stat::regular(0, 0)),
         }
     }
 
@@ -311,11 +332,16 @@ impl Files {
         Ok(())
     }
 
-    /// Finishes what the last turns of the event loop left open, and wakes the node.
-    pub fn settle(&mut self) {
-        for object in self.uncommitted.drain() {
+    /// Finishes what the last turns of the event loop left open, and wakes the node. Returns
+    /// whether it finished everything.
+    pub fn settle(&mut self, is_idle: bool) -> bool {
+        let may_wait = !is_idle && self.passed_over.is_none_or(|since| since.elapsed() < LONGEST_PASSED_OVER);
+        let is_whole = |object: &FileName| !may_wait || !self.writers.values().any(|writer| writer == object);
+        for object in self.uncommitted.extract_if(is_whole) {
             self.ring.publish(Tag::Commit, &object, 0, &[]);
         }
+        self.passed_over =
+            (!self.uncommitted.is_empty()).then(|| self.passed_over.unwrap_or_else(Instant::now));
         for name in &self.closed {
             if let Some((database, _)) = self.databases.remove(name)
                 && name.file != ALARM_LIST
@@ -327,6 +353,7 @@ impl Files {
             self.ring.publish(Tag::Closed, &name, 0, &[]);
         }
         self.ring.announce();
+        self.uncommitted.is_empty()
     }
 }
 

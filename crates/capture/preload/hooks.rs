@@ -63,7 +63,7 @@ unsafe extern "C" fn openat(folder: c_int, path: *const c_char, flags: c_int, mo
     let theirs = || syscall(sys::OPENAT, folder, path, flags, mode);
     if flags == sys::O_CLOEXEC && CStr::from_ptr(path) == c"." {
         // SQLite, which only wants to sync the folder.
-        return with_files(Files::open_scratch);
+        return with_files(|files| files.open_scratch(None));
     }
     let writing = flags & sys::O_RDWR != 0;
     by_path(folder, path, theirs, |files, place, role| match role {
@@ -74,7 +74,7 @@ unsafe extern "C" fn openat(folder: c_int, path: *const c_char, flags: c_int, mo
         _ if !writing => check(theirs()),
         Role::Database => files.open_database(place).map(Into::into),
         Role::Wal => files.open_wal(place).map(Into::into),
-        Role::Scratch => Ok(files.open_scratch().into()),
+        Role::Scratch => Ok(files.open_scratch(Some(place.name)).into()),
         Role::FacetIndex | Role::Copy => {
             if role == Role::FacetIndex {
                 files.check_whole(place)?;
@@ -211,12 +211,18 @@ extern "C" fn fdatasync(fd: c_int) -> c_int {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn fcntl(fd: c_int, command: c_int, argument: *mut c_void) -> c_int {
     const F_GETLK: c_int = 5;
+    const F_WRLCK: i16 = 1;
     const F_UNLCK: i16 = 2;
+    const F_SETLK: c_int = 6;
+    /// The byte of a log's index that SQLite locks for the length of a transaction that writes.
+    const WRITE_LOCK_AT: u64 = 120;
     if fd < FIRST_VIRTUAL {
         return syscall(sys::FCNTL, fd, command, argument) as c_int;
     }
     if command == F_GETLK {
         argument.cast::<i16>().write(F_UNLCK);
+    } else if command == F_SETLK && argument.cast::<u64>().add(1).read() == WRITE_LOCK_AT {
+        with_files(|files| files.set_writing(fd, argument.cast::<i16>().read() == F_WRLCK));
     }
     0
 }
@@ -254,12 +260,11 @@ unsafe extern "C" fn mmap64(
     mmap(at, length, access, flags, fd, offset)
 }
 
-/// When the event loop polls, no operation on an object's files is half done.
+/// When the event loop polls, no call on an object's files is half done.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn epoll_wait(fd: c_int, events: *mut c_void, capacity: c_int, timeout_ms: c_int) -> c_int {
     if UNSETTLED.get() {
-        with_files(Files::settle);
-        UNSETTLED.set(false);
+        UNSETTLED.set(!with_files(|files| files.settle(timeout_ms != 0)));
     }
     syscall(sys::EPOLL_PWAIT, fd, events, capacity, timeout_ms, 0_usize, 0_usize) as c_int
 }

@@ -105,6 +105,8 @@ export class Root extends Store {
   replaceAll() {
     this.ctx.storage.deleteAll();
     this.put();
+    // After a slow turn the event loop polls before it goes on to commit.
+    for (let step = 0; step < 1e8; step++) this.step = step;
   }
 
   clear() {
