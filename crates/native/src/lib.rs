@@ -15,7 +15,14 @@ mod route;
 mod tests;
 mod vfs;
 
-use std::{collections::HashMap, path::Path, sync::Arc};
+use std::{
+    collections::HashMap,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use futures::{StreamExt, stream::select_all};
 use leasehold_control::Member;
@@ -73,6 +80,7 @@ struct Shared<O: Object> {
     node: Node,
     open: Mutex<HashMap<ObjectKey, Mailbox<O>>>,
     jobs: mpsc::UnboundedSender<(Place, O::Job)>,
+    complained_in: AtomicU64,
 }
 
 struct Mailbox<O> {
@@ -110,7 +118,12 @@ impl<O: Object> Native<O> {
     /// Call this once on a node for each sort of object.
     pub fn start(node: &Node) -> (Self, Jobs<O>) {
         let (jobs, asked) = mpsc::unbounded_channel();
-        let native = Self(Arc::new(Shared { node: node.clone(), open: Mutex::default(), jobs }));
+        let native = Self(Arc::new(Shared {
+            node: node.clone(),
+            open: Mutex::default(),
+            jobs,
+            complained_in: 0.into(),
+        }));
         node.env.spawn(native.clone().follow_alarms());
         (native, Jobs(node.env.clone(), asked))
     }
@@ -175,6 +188,12 @@ impl<O: Object> Native<O> {
     fn close(&self, key: ObjectKey, now: impl FnOnce() -> bool) -> bool {
         let mut open = self.0.open.lock();
         now() && open.remove(&key).is_some()
+    }
+
+    /// True once a second at most, since a broken disk fails every call.
+    fn may_complain(&self) -> bool {
+        let second = self.node().env.now().0.as_secs();
+        self.0.complained_in.swap(second, Relaxed) != second
     }
 
     fn open_count(&self) -> usize {

@@ -197,7 +197,9 @@ impl<O: Object> Resident<O> {
     }
 
     fn broken(&self, error: impl std::error::Error) -> Unserved {
-        tracing::error!(object = %self.place.key, %error, "could not run an object");
+        if self.native.may_complain() {
+            tracing::error!(object = %self.place.key, %error, "could not run an object");
+        }
         Unserved::Failed(Failure::Unavailable)
     }
 }

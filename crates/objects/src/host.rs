@@ -177,7 +177,7 @@ impl Host {
             }
             Err(error) => {
                 tracing::warn!(function = self.version.function_name, %error, "an object process did not start");
-                _ = self.process.set(Err(Refusal::Unavailable(error.to_string())));
+                _ = self.process.set(Err(Refusal::because("its process did not start", error)));
                 self.killed.cancel();
             }
         }

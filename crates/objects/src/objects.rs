@@ -208,6 +208,6 @@ impl Node {
             return Ok(Arc::new(code(database)));
         }
         let version = self.runtimes.versions().get(target.version).await;
-        version.map_err(|error| Refusal::Unavailable(format!("reading its code: {error}")))
+        version.map_err(|error| Refusal::because("its code can't be read just now", error))
     }
 }

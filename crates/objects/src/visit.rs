@@ -38,12 +38,20 @@ pub enum Refusal {
     Unavailable(String),
 }
 
+impl Refusal {
+    /// A cause may name the node's files or its store, so tenants are not told it.
+    pub(crate) fn because(told: &str, cause: impl std::fmt::Display) -> Self {
+        tracing::debug!(%cause, "an object is unavailable: {told}");
+        Self::Unavailable(told.into())
+    }
+}
+
 impl From<OpenError> for Refusal {
     fn from(error: OpenError) -> Self {
         match error {
             OpenError::NotHere | OpenError::Deposed => Self::NotHere,
             OpenError::Corrupt(_) => Self::Corrupt(error.to_string()),
-            OpenError::Unavailable(reason) => Self::Unavailable(reason),
+            OpenError::Unavailable(cause) => Self::because("its state can't be read just now", cause),
         }
     }
 }

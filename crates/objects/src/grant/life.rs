@@ -82,7 +82,7 @@ impl<'a> Stay<'a> {
         let class = version.classes.iter().find(|(_, class)| class.namespace == grant.key.namespace);
         let class = class.ok_or(Refusal::Gone)?.0.clone();
         let seat = node.pool.seat(&storage, target.tenant, &version);
-        let seat = seat.map_err(|error| Refusal::Unavailable(format!("starting its process: {error}")))?;
+        let seat = seat.map_err(|error| Refusal::because("its process did not start", error))?;
         Ok(Self { grant, object, seat, class, cut: CancellationToken::new() })
     }
 
