@@ -33,6 +33,8 @@ const READY_PATH: &str = "/ingress/ready";
 const RUN_PATH: &str = "/ingress/run";
 const ENVELOPE: &str = "leasehold-envelope";
 const KV_NEWS: &str = "leasehold-kv-news";
+/// Missing from the answer of a 0.1 node, which then counts as full.
+const BUSY_PERCENT: &str = "leasehold-busy-percent";
 /// A node that said that it was ready this recently is not asked again.
 const FRESH: Duration = Duration::from_millis(100);
 /// Long enough to connect across regions.
@@ -66,16 +68,32 @@ impl Forwarder {
     }
 
     pub async fn answers(&self, node: &Address) -> bool {
-        if let Some((answers, _)) =
-            self.opinions.lock().get(node).filter(|(_, until)| Instant::now() < *until)
-        {
-            return *answers;
+        match self.opinion(node) {
+            Some(answers) => answers,
+            None => self.ask(node).await.is_some(),
+        }
+    }
+
+    /// Whether the node takes requests, if that is known without asking.
+    pub fn opinion(&self, node: &Address) -> Option<bool> {
+        self.opinions
+            .lock()
+            .get(node)
+            .filter(|(_, until)| Instant::now() < *until)
+            .map(|(answers, _)| *answers)
+    }
+
+    /// The share of its processors that is in use, if the node takes requests.
+    pub async fn ask(&self, node: &Address) -> Option<f64> {
+        if self.opinion(node) == Some(false) {
+            return None;
         }
         let question = Request::get(READY_PATH).body(Body::empty()).expect("the path is valid");
         let answer = tokio::time::timeout(ASK_TIMEOUT, self.peers.request(node, question)).await;
-        let answers = matches!(answer, Ok(Ok(response)) if response.status().is_success());
-        self.believe(node, answers);
-        answers
+        let answer = answer.ok().and_then(Result::ok).filter(|response| response.status().is_success());
+        self.believe(node, answer.is_some());
+        let percent = answer?.headers().get(BUSY_PERCENT).and_then(|it| it.to_str().ok()?.parse::<u8>().ok());
+        Some(f64::from(percent.unwrap_or(100)) / 100.0)
     }
 
     fn believe(&self, node: &Address, answers: bool) {
@@ -126,8 +144,10 @@ impl Ingress {
     }
 }
 
-async fn ready(State(ingress): State<Arc<Ingress>>) -> StatusCode {
-    if ingress.member.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
+async fn ready(State(ingress): State<Arc<Ingress>>) -> impl IntoResponse {
+    let status = if ingress.member.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    let percent = (100.0 * ingress.spill.busy(&ingress.runtimes)).round() as u16;
+    (status, [(BUSY_PERCENT, HeaderValue::from(percent))])
 }
 
 async fn run(

@@ -74,7 +74,7 @@ impl Homes {
     }
 
     /// Counts a request. Returns the function's rate on this node before it, and the cluster's size.
-    fn count(&self, member: &Member, function: FunctionId) -> (f64, usize) {
+    pub fn count(&self, member: &Member, function: FunctionId) -> (f64, usize) {
         let mut counts = self.0.lock();
         if counts.since.is_none_or(|since| since.elapsed() > WINDOW) {
             let before = std::mem::take(&mut counts.now);

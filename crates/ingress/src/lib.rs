@@ -11,8 +11,10 @@ mod homes;
 mod limits;
 mod listener;
 mod location;
+mod processors;
 mod refusal;
 mod resolve;
+mod spill;
 
 use std::{pin::pin, sync::Arc, time::Instant};
 
@@ -38,6 +40,7 @@ use crate::{
     homes::Homes,
     refusal::Refusal,
     resolve::{Target, resolve},
+    spill::Spill,
 };
 
 pub struct Parts {
@@ -61,6 +64,7 @@ pub struct Ingress {
     doorkeeper: Doorkeeper,
     admission: Admission,
     homes: Homes,
+    spill: Spill,
     forwarder: Forwarder,
     /// Requests from other nodes that have no answer yet.
     forwarded: TaskTracker,
@@ -77,6 +81,7 @@ impl Ingress {
             assets: parts.assets,
             base_domain: parts.base_domain.to_ascii_lowercase(),
             homes: Homes::default(),
+            spill: Spill::default(),
             forwarder: Forwarder::new(parts.peers, parts.kv_writes),
             forwarded: TaskTracker::new(),
             latency: metrics::histogram!("leasehold_request_seconds"),
@@ -132,14 +137,23 @@ impl Ingress {
         self.forwarded.wait().await;
     }
 
-    async fn dispatch(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
+    async fn dispatch(
+        self: &Arc<Self>,
+        target: Target,
+        request: Request<Body>,
+    ) -> Result<Response<Body>, Refusal> {
         // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it.
-        if request.headers().contains_key(UPGRADE) || self.runtimes.is_warm(target.version) {
-            return self.run_here(target, request).await;
+        if !request.headers().contains_key(UPGRADE) {
+            // Rare steps are boxed, here and below, since every request's future is copied several times.
+            if !self.runtimes.is_warm(target.version) {
+                return Box::pin(self.run_at_home(target, request)).await;
+            }
+            if let Some(node) = self.spill_to(&target, &request) {
+                return Box::pin(self.forwarder.send(&node.address, &target, request)).await;
+            }
         }
-        // Rare steps are boxed, here and below, since every request's future is copied several times.
-        Box::pin(self.run_at_home(target, request)).await
+        self.run_here(target, request).await
     }
 
     async fn run_at_home(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {

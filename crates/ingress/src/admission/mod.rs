@@ -2,7 +2,6 @@
 //! a spike on one is refused without its neighbours waiting behind it.
 
 mod lane;
-mod processors;
 
 use std::{
     collections::HashMap,
@@ -14,10 +13,9 @@ use lane::{Lane, TICK, Verdict};
 use leasehold_model::{FunctionId, TenantId, catalog::Tenant};
 use leasehold_runtime::Runtimes;
 use parking_lot::Mutex;
-use processors::Processors;
 use tokio::sync::oneshot;
 
-use crate::refusal::Refusal;
+use crate::{processors::Processors, refusal::Refusal};
 
 const MAX_WAIT: Duration = Duration::from_millis(1200);
 

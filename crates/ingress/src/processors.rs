@@ -1,4 +1,4 @@
-//! Whether this node has filled the processors that it may use.
+//! How much of the processors that this node may use is taken.
 
 use std::time::{Duration, Instant};
 
@@ -14,12 +14,21 @@ const LEAST_IDLE: f64 = 0.07;
 const LEAST_OWN: f64 = 0.1;
 
 /// Counters, as of one moment.
-pub(super) struct Processors {
+pub(crate) struct Processors {
     at: Instant,
     count: u32,
     idle_ticks: u64,
     all_ticks: u64,
     node_cpu: Duration,
+}
+
+/// What happened between two moments.
+pub(crate) struct Usage {
+    pub cores: f64,
+    /// The share of them that any program used.
+    pub busy: f64,
+    /// How many the node's own process used.
+    pub node_cores: f64,
 }
 
 impl Processors {
@@ -39,14 +48,27 @@ impl Processors {
         now
     }
 
+    pub fn age(&self) -> Duration {
+        self.at.elapsed()
+    }
+
+    /// Moves on to `now`.
+    pub fn advance(&mut self, now: Self) -> Usage {
+        let before = std::mem::replace(self, now);
+        let all = self.all_ticks.saturating_sub(before.all_ticks);
+        let busy = all.saturating_sub(self.idle_ticks.saturating_sub(before.idle_ticks));
+        Usage {
+            cores: self.count.max(1).into(),
+            busy: busy as f64 / all.max(1) as f64,
+            node_cores: self.node_cpu.saturating_sub(before.node_cpu).div_duration_f64(self.at - before.at),
+        }
+    }
+
     /// Moves on to `now`, and says whether they were full meanwhile. `runtime_cores` gives how many
     /// cores the node's runtimes keep busy.
     pub fn were_full(&mut self, now: Self, runtime_cores: impl FnOnce() -> f64) -> bool {
-        let before = std::mem::replace(self, now);
-        let idle = self.idle_ticks.saturating_sub(before.idle_ticks);
-        let node_cores = self.node_cpu.saturating_sub(before.node_cpu).div_duration_f64(self.at - before.at);
-        (idle as f64) < LEAST_IDLE * self.all_ticks.saturating_sub(before.all_ticks) as f64
-            && node_cores + runtime_cores() >= LEAST_OWN * f64::from(self.count)
+        let Usage { cores, busy, node_cores } = self.advance(now);
+        1.0 - busy < LEAST_IDLE && node_cores + runtime_cores() >= LEAST_OWN * cores
     }
 }
 
