@@ -4,6 +4,10 @@
 //! end. That is little for throughput, but several times a small request's latency. So while a
 //! tenant uses over a quarter of the cores and a quieter one is active, its processes give way.
 //! They stop doing so when that leaves them less than the quarter, so nobody is starved.
+//!
+//! While heavy tenants alone keep the node busy, nobody gains from interrupting. The node and its
+//! processes then wait for each other's turns to end, so that each finds a batch of messages when it
+//! runs, and keeps the core's caches for all of them.
 
 use std::{
     collections::HashMap,
@@ -18,7 +22,7 @@ use parking_lot::Mutex;
 
 use crate::{
     life::Life,
-    sandbox::{Child, Way},
+    sandbox::{Child, Manner, Way},
     watchdog::TICK,
 };
 
@@ -26,10 +30,16 @@ use crate::{
 /// is killed and its successor, and is also the longest that a tenant can go without CPU.
 const HEAVY_FOR: Duration = Duration::from_millis(700);
 const ACTIVE_FOR: Duration = Duration::from_secs(5);
+/// How long threads stay patient after the node was last busy.
+const BUSY_FOR: Duration = Duration::from_secs(1);
 
 pub(crate) struct Fairness {
     /// The CPU time in a tick that makes a tenant heavy.
     heavy: Duration,
+    /// The processes' CPU time in a tick that makes the node busy. The node itself adds about half.
+    busy: Duration,
+    /// When the node was last busy, for as long as threads are patient.
+    last_busy: Mutex<Option<Instant>>,
     way: OnceLock<Way>,
     records: Mutex<HashMap<TenantId, Record>>,
     /// CPU time since the last review.
@@ -52,6 +62,8 @@ impl Fairness {
     fn of_cores(cores: usize) -> Self {
         Self {
             heavy: TICK * cores.max(2) as u32 / 4,
+            busy: TICK * cores as u32 * 2 / 5,
+            last_busy: Mutex::default(),
             way: OnceLock::new(),
             records: Mutex::default(),
             used: Mutex::default(),
@@ -62,6 +74,11 @@ impl Fairness {
         self.records.lock().get(&tenant).is_some_and(|record| record.gives_way)
     }
 
+    /// The manner of the node's own threads, and of processes that don't give way.
+    fn usual_manner(&self) -> Manner {
+        if self.last_busy.lock().is_some() { Manner::Patient } else { Manner::Prompt }
+    }
+
     /// Counts CPU time toward the next review. A process that has ended counts like any other.
     pub fn charge(&self, tenant: TenantId, cpu: Duration) {
         *self.used.lock().entry(tenant).or_default() += cpu;
@@ -69,21 +86,27 @@ impl Fairness {
 
     /// Call it every [`TICK`], after examining the processes.
     pub fn review(&self, lives: &[Arc<Life>]) {
+        let before = self.usual_manner();
         self.settle(Instant::now());
+        if self.usual_manner() != before {
+            // A node that may not do this is only a little slower.
+            Way::Idle.set(std::process::id(), self.usual_manner());
+        }
         lives.iter().for_each(|life| self.place(life));
     }
 
     /// Makes a process give way if its tenant does, and only then.
     pub fn place(&self, life: &Life) {
         if let Some(way) = self.way.get() {
-            life.give_way(*way, self.gives_way(life.version.tenant));
+            let gives_way = self.gives_way(life.version.tenant);
+            life.behave(*way, if gives_way { Manner::GivesWay } else { self.usual_manner() });
         }
     }
 
     /// Finds out what the node may do, on a process that is about to be stopped.
     pub fn choose_way(&self, trial: &Child) {
         self.way.get_or_init(|| {
-            if trial.give_way(Way::Idle, true) && trial.give_way(Way::Idle, false) {
+            if Way::Idle.set(trial.pid(), Manner::GivesWay) && Way::Idle.set(trial.pid(), Manner::Prompt) {
                 return Way::Idle;
             }
             tracing::info!("a busy tenant will be kept off a quarter of the cores; `ulimit -e 20` lets it use them while they are idle");
@@ -93,7 +116,9 @@ impl Fairness {
 
     fn settle(&self, now: Instant) {
         let mut records = self.records.lock();
-        for (tenant, cpu) in std::mem::take(&mut *self.used.lock()) {
+        let used = std::mem::take(&mut *self.used.lock());
+        let is_busy = used.values().sum::<Duration>() > self.busy;
+        for (tenant, cpu) in used {
             let record =
                 records.entry(tenant).or_insert(Record { active: now, heavy: None, gives_way: false });
             record.active = now;
@@ -103,6 +128,11 @@ impl Fairness {
         let is_heavy = |record: &Record| record.heavy.is_some_and(|heavy| now - heavy < HEAVY_FOR);
         let anyone_to_yield_to = !records.values().all(is_heavy);
         records.values_mut().for_each(|record| record.gives_way = anyone_to_yield_to && is_heavy(record));
+        let mut last_busy = self.last_busy.lock();
+        *last_busy = is_busy
+            .then_some(now)
+            .or(*last_busy)
+            .filter(|last| now - *last < BUSY_FOR && !anyone_to_yield_to);
     }
 }
 
@@ -124,5 +154,22 @@ mod tests {
         assert_eq!(at(2, &[(other, 2)]), [true, false], "between two of its processes");
         assert_eq!(at(5, &[(one, 90), (other, 2)]), [false, false]);
         assert_eq!(at(40, &[(one, 200)]), [false, false]);
+    }
+
+    #[test]
+    fn threads_are_patient_only_while_heavy_tenants_alone_keep_the_node_busy() {
+        let (fairness, start) = (Fairness::of_cores(2), Instant::now());
+        let at = |millis, loads: &[(u8, u32)]| {
+            loads
+                .iter()
+                .for_each(|(id, percent)| fairness.charge(TenantId([*id; 16]), TICK * *percent / 100));
+            fairness.settle(start + Duration::from_millis(millis));
+            fairness.usual_manner()
+        };
+        assert_eq!(at(0, &[(1, 60)]), Manner::Prompt);
+        assert_eq!(at(100, &[(1, 120)]), Manner::Patient);
+        assert_eq!(at(600, &[(1, 60)]), Manner::Patient);
+        assert_eq!(at(1200, &[(1, 60)]), Manner::Prompt);
+        assert_eq!(at(1300, &[(1, 120), (2, 1)]), Manner::Prompt);
     }
 }

@@ -19,7 +19,7 @@ use crate::{
     connections::Listening,
     fairness::Fairness,
     probe::Probe,
-    sandbox::{Child, Way},
+    sandbox::{Child, Manner, Way},
     watchdog::{Limits, STALL, Sample, TICK, Verdict, Watchdog},
 };
 
@@ -112,7 +112,7 @@ pub(crate) struct Life {
     pub load_percent: AtomicU32,
     /// For how many ticks it has done no work.
     pub idle_ticks: AtomicU32,
-    gives_way: AtomicBool,
+    manner: Mutex<Manner>,
     role: Role,
     limits: Limits,
     watch: Mutex<Watch>,
@@ -164,7 +164,7 @@ impl Life {
             retired: false.into(),
             memory_bytes: NEW_PROCESS_BYTES.into(),
             load_percent: 0.into(),
-            gives_way: false.into(),
+            manner: Mutex::default(),
             role,
             limits,
             watch: Mutex::default(),
@@ -190,9 +190,9 @@ impl Life {
         self.child.cpu_time().saturating_sub(self.watch.lock().cpu)
     }
 
-    pub fn give_way(&self, way: Way, gives_way: bool) {
-        if self.gives_way.swap(gives_way, Relaxed) != gives_way {
-            self.child.give_way(way, gives_way);
+    pub fn behave(&self, way: Way, manner: Manner) {
+        if std::mem::replace(&mut *self.manner.lock(), manner) != manner {
+            way.set(self.child.pid(), manner);
         }
     }
 

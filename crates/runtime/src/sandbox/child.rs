@@ -7,14 +7,11 @@ use std::{
     time::Duration,
 };
 
-use rustix::io::Errno;
 use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, getpriority_process, pidfd_send_signal,
     setpriority_process, waitid,
 };
 use tokio::io::{Interest, unix::AsyncFd};
-
-use super::Way;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Status {
@@ -131,17 +128,6 @@ impl Child {
         let mut pages = statm.split(' ').skip(1).map(|pages| pages.parse::<u64>().unwrap_or(0));
         let (resident, shared) = (pages.next().unwrap_or(0), pages.next().unwrap_or(0));
         resident.saturating_sub(shared) * rustix::param::page_size() as u64
-    }
-
-    /// Puts the process behind others, or back among them. Says whether that was allowed.
-    pub fn give_way(&self, way: Way, gives_way: bool) -> bool {
-        let tasks = fs::read_dir(format!("/proc/{}/task", self.pid())).into_iter().flatten().flatten();
-        let threads = tasks.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
-        // A thread that has ended is no refusal.
-        threads
-            .filter(|thread| way.apply(*thread, gives_way).is_err_and(|error| error != Errno::SRCH))
-            .count()
-            == 0
     }
 
     /// Lets other processes go before the thread that runs JavaScript. It can't be undone.

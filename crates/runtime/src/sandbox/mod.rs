@@ -23,7 +23,7 @@ use std::{
 
 pub(crate) use child::{Child, Status};
 use rustix::process::{getegid, geteuid};
-pub(crate) use way::Way;
+pub(crate) use way::{Manner, Way};
 
 use self::{spawn::Confinement, view::View};
 

@@ -1,7 +1,7 @@
-//! How the kernel is told that a thread should give way to others.
+//! How the kernel is told that a thread should give way to others, or wait for its turn.
 #![allow(unsafe_code)]
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use rustix::{
     io::{Errno, Result},
@@ -21,25 +21,40 @@ pub(crate) enum Way {
     Cores,
 }
 
+/// What a thread does when it wakes while others are running.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Manner {
+    /// It may take a core at once.
+    #[default]
+    Prompt,
+    /// It waits for a running thread's turn to end.
+    Patient,
+    GivesWay,
+}
+
 impl Way {
-    pub(super) fn apply(self, thread: Pid, gives_way: bool) -> Result<()> {
-        match (self, gives_way) {
-            (Self::Idle, true) => schedule(thread, libc::SCHED_IDLE, LONG_SLICE),
-            (Self::Idle, false) => schedule(thread, libc::SCHED_OTHER, Duration::ZERO),
-            (Self::Cores, _) => {
-                let mut cores = sched_getaffinity(None)?;
-                if gives_way && cores.count() > 1 {
-                    let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
-                    all[..all.len().div_ceil(4)].iter().for_each(|core| cores.unset(*core));
-                }
-                sched_setaffinity(Some(thread), &cores)?;
-                // Nor does it take a core from a thread that is running.
-                schedule(
-                    thread,
-                    if gives_way { libc::SCHED_BATCH } else { libc::SCHED_OTHER },
-                    Duration::ZERO,
-                )
+    /// Sets the manner of every thread of a process. Says whether that was allowed.
+    pub fn set(self, pid: u32, manner: Manner) -> bool {
+        let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let threads = tasks.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+        // A thread that has ended is no refusal.
+        threads.filter(|thread| self.apply(*thread, manner).is_err_and(|error| error != Errno::SRCH)).count()
+            == 0
+    }
+
+    fn apply(self, thread: Pid, manner: Manner) -> Result<()> {
+        if self == Self::Cores {
+            let mut cores = sched_getaffinity(None)?;
+            if manner == Manner::GivesWay && cores.count() > 1 {
+                let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
+                all[..all.len().div_ceil(4)].iter().for_each(|core| cores.unset(*core));
             }
+            sched_setaffinity(Some(thread), &cores)?;
+        }
+        match (self, manner) {
+            (_, Manner::Prompt) => schedule(thread, libc::SCHED_OTHER, Duration::ZERO),
+            (Self::Idle, Manner::GivesWay) => schedule(thread, libc::SCHED_IDLE, LONG_SLICE),
+            _ => schedule(thread, libc::SCHED_BATCH, Duration::ZERO),
         }
     }
 }
