@@ -76,6 +76,12 @@ impl Session {
         &self.apps[turn % self.apps.len()]
     }
 
+    /// After a pause, since the peer may be closing an idle connection just as it is used again.
+    fn reconnect(&mut self) {
+        let app = |address: &_| App::new("features.dev.localhost", vec![*address]);
+        self.apps = self.rig.addresses.iter().map(app).collect();
+    }
+
     async fn ask(&self, turn: usize, path: &str, body: Option<Vec<u8>>) -> Result<Vec<u8>> {
         let request = match body {
             Some(body) => self.app(turn).request(Method::POST, path).body(body),
@@ -125,12 +131,14 @@ impl Session {
     /// All are due at the same moment.
     async fn alarms(&mut self, count: usize) -> Result<()> {
         let path = |index: usize, method: &str| format!("/alarm{count}-{index}/{method}");
+        self.reconnect();
         let due_ms = now_ms() + 500 + 6 * count as u64;
         let arm = format!("arm/{due_ms}");
         each(count, CLIENTS, async |index| self.ask(index, &path(index, &arm), None).await.map(drop)).await?;
         let early_ms = due_ms.checked_sub(now_ms()).context("setting the alarms took too long")?;
         // A request would wake the object, so none is made until they should all have run.
         sleep(Duration::from_millis(early_ms + 1000 + 2 * count as u64)).await;
+        self.reconnect();
         let lateness = async |index| {
             let rang: Vec<u64> = serde_json::from_slice(&self.ask(index, &path(index, "rang"), None).await?)?;
             ensure!(rang.len() == 1 && rang[0] >= due_ms, "an alarm for {due_ms} ran at {rang:?}");
@@ -254,9 +262,8 @@ pub async fn each_feature(contender: &Contender) -> Result<Vec<Figure>> {
     }
     let resources = [("assets".into(), json!({"directory": "public"}))].into_iter().collect();
     let rig = contender.start_with(script, resources, None).await?;
-    let apps =
-        rig.addresses.iter().map(|address| App::new("features.dev.localhost", vec![*address])).collect();
-    let mut session = Session { rig, apps, figures: Vec::new() };
+    let mut session = Session { rig, apps: Vec::new(), figures: Vec::new() };
+    session.reconnect();
 
     let sleepers =
         [session.put_to_sleep("1KiB", 60, 1, KIB).await?, session.put_to_sleep("20MiB", 5, 20, MIB).await?];
@@ -274,6 +281,7 @@ pub async fn each_feature(contender: &Contender) -> Result<Vec<Figure>> {
     session.alarms(1).await?;
     session.alarms(2000).await?;
     sleep_until(cold_at).await;
+    session.reconnect();
     for sleepers in sleepers {
         session.wake(sleepers).await?;
     }
