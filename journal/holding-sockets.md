@@ -32,3 +32,6 @@ between them, and the function had eight processes of 250 MB. The object's proce
 
 The first version of the test had every client ask the room a question, and never ended. The room's answer counted its sockets, which
 made 400 million steps.
+
+Trying it by hand over TLS, with a limit of 1,000, killed the function's process, which inherits the limit and exits when it has no
+descriptor left. A process is now also full at a quarter of the limit.

@@ -35,7 +35,8 @@ const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 
 static OWN: LazyLock<Arc<Semaphore>> = LazyLock::new(|| Semaphore::new(descriptor_limit() / 2).into());
 
-fn descriptor_limit() -> usize {
+/// Of this process, and so of those that it starts.
+pub fn descriptor_limit() -> usize {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 21) as usize
 }
 

@@ -5,7 +5,7 @@
 //! get no new leases.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -24,7 +24,8 @@ const WAIT_UNTIL_TIME: Duration = Duration::from_secs(30);
 
 /// A process with this many requests in flight gets no more. They are WebSockets, as a rule, and each
 /// takes 90 KB and two descriptors there, so more would run it into its limits.
-const FULL_REQUESTS: u32 = 2500;
+static FULL_REQUESTS: LazyLock<u32> =
+    LazyLock::new(|| (leasehold_annex::descriptor_limit() / 4).min(2500) as u32);
 
 /// With each process this busy, the function gets another.
 const HOT_PERCENT: u32 = 75;
@@ -105,7 +106,7 @@ impl Member {
     }
 
     fn is_full(&self) -> bool {
-        self.life().in_flight.load(Relaxed) >= FULL_REQUESTS
+        self.life().in_flight.load(Relaxed) >= *FULL_REQUESTS
     }
 }
 

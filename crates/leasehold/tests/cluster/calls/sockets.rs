@@ -97,7 +97,7 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
     let mirror =
         fleet.deploy(Script::new("mirror", "export default { fetch: (it) => new Response(it.body) }")).await;
     let join = async |_| app.websocket("/hall/socket").await;
-    let mut sockets: Vec<_> = stream::iter(0..300).map(join).buffered(8).collect().await;
+    let mut sockets: Vec<_> = stream::iter(0..600).map(join).buffered(8).collect().await;
 
     // The node closes this connection as soon as it has written the end of the answer.
     let body: Vec<_> = (0..2_000_000u32).flat_map(u32::to_le_bytes).collect();
@@ -111,6 +111,6 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
     };
     fleet.nodes[0].family().into_iter().filter(is_annex).for_each(Process::kill);
     let answers = join_all(sockets.iter_mut().map(ask)).await;
-    assert!(answers[0].is_some() && answers[299].is_none(), "only the later sockets were lent");
+    assert!(answers[0].is_some() && answers[599].is_none(), "only the later sockets were lent");
     assert!(ask(&mut join(0).await).await.is_some());
 }
