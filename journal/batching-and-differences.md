@@ -48,6 +48,9 @@ and the budget is the one setting that trades cost for latency.
 The default is 200 a second. Going to 100 halves the bill of a busy node for about 4 ms of p99, and at the brief's 83 writes/s a
 node neither saves anything; 50 saves a third there, for 15 ms. The burst is large so that a short run of sequential writes on a
 fast store is not paced. A long one is: a single client that awaits each write gets 200 a second at most.
+That binds only if a whole write takes under 5 ms, and one on MinIO takes more. Sending at once whenever no put is in flight would
+lift the cap, but the budget would then no longer bound the bill. On a real cluster, 400 a second cost more CPU and showed no gain
+(on-sale-profile.md).
 
 ## Tried and dropped
 

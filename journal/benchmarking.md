@@ -7,6 +7,9 @@ The figures are in docs/benchmarks.md. This is how the method came about.
 two builds that in fact perform alike it suggested 1,506 and 4,132 requests/s, where whole runs found 2,290 and 2,717. So it only
 picks the first rate to try.
 
+**The search stops within 5%.** At 15% it could not tell two builds apart. Only the stopping rule changed: the limit, the warm-up
+and the window are the same. Its first stride is one step from the last round's peak, and doubles, so a round takes few runs.
+
 **A warm-up has to wait for the objects, not for the clock.** With a fixed short warm-up the peer scored 212 warm reads/s, at
 4.9 store requests each: it was still creating its 1,000 objects. With the wait (and on a quiet machine) it scored 8,947, and won.
 
@@ -17,8 +20,8 @@ that could send but not hear kept its lease for 6.3 s, and admission failed in t
 
 **What the figures say.** I expected the call path's work after the baseline to show in the on-sale. It shows in flat-out writes
 (1.15x) and perhaps reads (1.19x, with ranges that overlap), and not in the on-sale, where a request costs 2 ms of CPU against
-0.7 ms for a warm read. The gain over the peer comes from batching: 0.09 store requests a write against 2.04. The on-sale was not
-profiled here. The likely cost is making, waking and evicting carts, and that is where to look next.
+0.7 ms for a warm read. The gain over the peer comes from batching: 0.09 store requests a write against 2.04. I took the cost to be
+making, waking and evicting carts. The profile says otherwise (on-sale-profile.md).
 
 The restore with 100 functions took 12.4 s, and with one function 4.4 s, at under half a store request an object in both. So the
 store is not the limit. The eight heirs must start up to 800 object processes on 20 shared cores, which is the likely cause.

@@ -1,0 +1,104 @@
+# Where the on-sale's time goes
+
+## The problem
+
+Release 0.1 saved 365 writes/s, no more than the baseline, at 2 ms of CPU a request. A warm read costs 0.7 ms. I guessed that
+making, waking and evicting carts was the difference, and that some chore (a fold, a merge, the put budget) set the p99.
+
+## The profile
+
+`perf record -g -C` over the six cores for 5 s, 45,000 samples, during
+`cargo xtask bench on-sale --rate 2200 --seconds 16 --no-peer` on 2ab30f2. Compilers filled the machine's other cores, and shared
+its last-level cache. Figures are shares of all six cores.
+
+| Process | Share | Of which |
+| --- | --- | --- |
+| Objects' workerd | 32.1% | Kernel 4.4 (ext4 1.2), SQLite 5.4, making instances 2.3, alarms 1.3, dropping instances 0.8, allocator 3.0, capture library 0.3 |
+| Nodes | 28.5% | Kernel 10.3 (TCP 4.4, unix sockets 2.0, epoll 1.4, futex 0.9), allocator 2.4, call switch 2.3, TLS 1.1, storage 0.5, store client 0.5 |
+| Stateless workerd | 27.2% | Kernel 4.0, allocator 2.7, C++ exceptions 0.6 |
+| Coordinators | 0.4% | |
+| Idle | 11.5% | 9%, 4% and 21% of the three nodes |
+
+The parts overlap: opening a database counts under SQLite and under making an instance. The benchmark binds no KV and no queue.
+
+Both guesses were wrong. The life of carts is well under a tenth, and all of storage is 1%. Folding has 15 samples. No symbol in user
+space has more than 1.3%. What the profile does show:
+
+- **The same code costs more when it runs less often.** A stateless process spends about 740 µs on a request here, and 105 µs on a
+  hello flat out. Three clusters at 500 requests/s each on the same cores spent 4,000 µs a request, against 2,200 for one at
+  2,200. A request crosses between processes six times or more, and I put the difference down to caches that each crossing finds
+  cold. The machine has no hardware counters, so that is inferred.
+- **The nodes are unevenly full.** The busiest seat map takes a third of all calls, and one node reaches the limit first.
+- **V8's full collections are the tail.** They take only 1.3% of the time. But each of the six processes stopped about once a
+  second, the longest for 19–25 ms of CPU and up to 40 ms by the clock. A write passes through up to three of those processes,
+  two of them twice, and waits for two puts in turn. The longest burst of alarms or evictions was 5 ms of CPU.
+
+## What was tried
+
+Three runs of each at 2,500 requests/s, a little past the limit, on 252d2f1, on a machine with nothing else but a second cluster
+on other cores. Columns are runs in order, and compare only within a half of the table. The p99s ranged from 90 ms to timeouts
+with no pattern, and the host took CPU away in the second run, so only CPU decides anything.
+
+| CPU µs a request | On-sale | Hello, flat out | Verdict |
+| --- | --- | --- | --- |
+| As it was | 2,167; 2,207; 2,128 | 259; 301; 267 | |
+| workerd may read `cpu/possible`, as in every row below | 2,097; 2,345; 2,254 | 266; 263; 265 | Kept |
+| Fat LTO, one codegen unit | 2,101; 2,463; 2,152 | 256; 266; 235 | Within the noise, and a build takes 10 minutes for 3 |
+| One tokio worker | 2,022; 2,122; 2,142 | 222; 285; 238 | 4–10%, but it halves what a node can do for files and sockets |
+| Yield before each write to a trunk | 2,184; 2,266; 2,201 | | Nothing |
+| Both of those | 1,923; 2,213; 2,181 | | |
+| *Second half:* no change | 2,129; 2,275; 2,157 | | |
+| **`SCHED_BATCH` for the node and workerd** | 2,003; 2,133; 1,995 | 247; 274; 241 (first half) | 6–8% less in each run: kept |
+| The same with 0.7 ms slices and no niceness | 2,164; 2,241; 2,155 | | Nothing |
+| The same with a core each for stateless and object processes | 2,076; 2,108; 2,168 | | No better than batch alone |
+| Batch for workerd, and 0.1 ms slices for the node | 1,971; 2,270; 2,235 | | Nothing |
+| 400 puts a second, not 200 | 2,225; 2,274; 2,225 | | Costs more, for no visible gain |
+| LTO, one worker, yielding and batch | 2,069; 2,091; 2,014 | | No better than batch alone |
+
+These rivals were build flags, variables and one-line patches, and were never committed.
+
+**The batch policy** stops the node from taking the core for every message that reaches it, so each process finds several when its
+turn comes. On a quiet or shared node that would only add waiting. It applies while the node's runtimes use 40% of its cores and no
+quiet tenant is active (`fairness.rs`).
+
+**The sandbox had turned off tcmalloc's per-CPU caches.** Its slow path headed the profile of both workerds, and not that of a bare
+workerd. It falls back silently if it can't read `/sys/devices/system/cpu/possible`. With clusters side by side on the same cores,
+showing the file saved 4% and 5%. The table above can't resolve that.
+
+**Huge pages for workerd's code** gave nothing in the same side-by-side runs (3,867 and 3,895 µs against 3,875 and 3,741), with
+110 MB mapped that way in a trial start. Its segments had to be realigned for it.
+
+## Spilling stateless work
+
+No move of shards can split a hot object, but the requests that the load balancer gives its owner can run anywhere. A node over 75%
+now asks its neighbours how busy they are, and forwards a share that it adjusts until they are even (`spill.rs`). Forwarding costs
+about what a hello does, so it is skipped while the node spends under 400 µs a request. The price is that a forwarded request is lost
+with either of two nodes.
+
+| Two alternating pairs, one build, beside compilers | Without | With |
+| --- | --- | --- |
+| Writes/s to one object | 4,768; 5,307 | 5,211; 6,161 |
+| CPU µs for each | 744; 677 | 818; 739 |
+| On-sale at 2,200 requests/s: write p99 ms | 111; 168 | 103; 287 |
+
+It is kept for the hot object. By the profile it could give the on-sale up to a tenth, and these runs neither show nor exclude that.
+The controller's constants were chosen on paper and not tuned.
+
+## A stateless request
+
+The same profile of `hello`, at 27,400 requests/s and 183 µs each: workerd 49%, the node 36% (of which the kernel 16), idle 15%.
+So workerd alone costs about what the peer's whole request does, and 0.8x would leave the node a quarter of that. Its four system
+calls already cost more. No JavaScript of ours is on this path: the dispatcher serves only queues and crons.
+
+The design that avoids the cost is to hand the client's socket to workerd. It was not built. A connection can carry requests for
+several functions, and the node could no longer refuse forged headers, shed load or move the connection at a deploy.
+
+Each request's future held the forwarding, asset and bucket-read branches, and was copied in pieces of 4.5 KB. They are boxed now.
+That was not measured on its own.
+
+## Not tried
+
+- V8 flags for incremental collection, which is where the tail is. workerd's schema warns that a flag can break anything, and
+  the effect on its own tracing of objects would need the whole differential suite and a soak.
+- Letting a seat map's answer reach a cart on the same node before it is saved. It saves one put in a third of writes, so not the p99.
+- Profile-guided optimization of the node, whose own code is 17% of the time.
