@@ -33,20 +33,21 @@ async fn a_draining_node_fails_no_call_and_closes_its_sockets() {
 
 #[tokio::test]
 async fn an_object_that_has_moved_away_never_runs_on_its_old_node() {
+    // Balancing spares shards that have sockets, so over half of the 256 must have one.
+    const OBJECTS: usize = 300;
     let mut fleet = leasehold_testbed::Fleet::start(1, 1).await;
     let witness =
         fleet.deploy(Script::new("witness", include_str!("witness.js")).object("EVENTS", "Events")).await;
     let app = fleet.deploy(things(1)).await;
-    for object in 0..40 {
-        call(&app, format!("/{object}/add")).await;
-    }
+    let add = async |object| drop(call(&app, format!("/{object}/add")).await);
+    futures::stream::iter(0..OBJECTS).for_each_concurrent(16, add).await;
     fleet.deploy(things(2).var("TELL_BIRTHS", true).again()).await;
-    let mut sockets = Vec::new();
-    for object in 0..40 {
+    let arm = async |object| {
         // The first node's process keeps a timer for each alarm, and hears each socket close.
         call(&app, format!("/{object}/arm/25000")).await;
-        sockets.push(app.websocket(&format!("/{object}/socket")).await);
-    }
+        app.websocket(&format!("/{object}/socket")).await
+    };
+    let mut sockets: Vec<_> = futures::stream::iter(0..OBJECTS).map(arm).buffered(16).collect().await;
 
     fleet.add_node(Default::default()).await.ready().await;
     let mut closings: futures::stream::FuturesUnordered<_> =
@@ -56,10 +57,10 @@ async fn an_object_that_has_moved_away_never_runs_on_its_old_node() {
         let events: Vec<Value> = serde_json::from_value(witness.get_when_served("/").await.json()).unwrap();
         events.into_iter().filter(|event| event["event"] == kind).collect::<Vec<_>>()
     };
-    eventually("every alarm has run", async || (told("done").await.len() >= 40).then_some(())).await;
+    eventually("every alarm has run", async || (told("done").await.len() >= OBJECTS).then_some(())).await;
     sleep(Duration::from_secs(3)).await;
     let alarms = told("alarm").await;
-    assert_eq!(alarms.len(), 40, "{alarms:?}");
+    assert_eq!(alarms.len(), OBJECTS, "{alarms:?}");
     assert!(told("born").await.iter().all(|birth| birth["empty"] == false));
     assert!(!std::fs::read_to_string(&fleet.nodes[0].log).unwrap().contains("resetting an object process"));
 }
