@@ -43,8 +43,8 @@ struct Arguments {
     #[arg(long, default_value_t = 1000)]
     nodes: usize,
     /// How long to measure at rest. It should hold a sweep, which comes every 0.3 s for each node
-    #[arg(long, default_value_t = 330)]
-    seconds: u64,
+    #[arg(long, default_value_t = 5)]
+    minutes: u32,
     /// Makes this process a coordinator with that secret
     #[arg(long, env = "CROWD_SECRET", hide = true)]
     coordinator: Option<String>,
@@ -52,7 +52,7 @@ struct Arguments {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { bucket, nodes, seconds, coordinator } = Arguments::parse();
+    let Arguments { bucket, nodes, minutes, coordinator } = Arguments::parse();
     let buckets = Buckets::new(Bucket::new(bucket.clone(), Arc::new(Counted(bucket.open()?))));
     let text = coordinator.clone().unwrap_or_else(Secret::generate);
     let secret: Secret = text.parse()?;
@@ -130,19 +130,20 @@ async fn main() -> Result<()> {
     let leader = coordinators.iter().find(|(_, address)| *address == status.leader);
     let pid = leader.and_then(|(process, _)| process.id()).context("the leader has gone")?;
     let totals = async || {
-        let mut requests = REQUESTS.load(Relaxed) as f64;
+        let mut requests = 0.0;
         for (_, address) in &coordinators {
             requests += str::from_utf8(&peers.call(address, COUNT.into()).await?)?.parse::<f64>()?;
         }
-        anyhow::Ok([cpu_seconds(pid)?, requests])
+        anyhow::Ok([cpu_seconds(pid)?, requests, REQUESTS.load(Relaxed) as f64])
     };
-    println!("at rest for {seconds} s");
     let before = totals().await?;
-    sleep(Duration::from_secs(seconds)).await;
-    let after = totals().await?;
-    let [cores, requests] = [0, 1].map(|index| (after[index] - before[index]) / seconds as f64);
-    println!("{} nodes at rest: the leader takes {cores:.2} cores", status.nodes.len());
-    println!("all processes make {requests:.1} store requests a second");
+    for elapsed in (1..=minutes).map(|minute| 60.0 * f64::from(minute)) {
+        sleep(Duration::from_secs(60)).await;
+        let after = totals().await?;
+        let [cores, theirs, ours] = [0, 1, 2].map(|index| (after[index] - before[index]) / elapsed);
+        println!("at rest for {elapsed} s: the leader takes {cores:.2} cores");
+        println!("    store requests a second: {theirs:.1} by coordinators, {ours:.1} by nodes");
+    }
     ensure!(asker.status().await?.version == status.version, "the cluster did not stay at rest");
     Ok(())
 }
