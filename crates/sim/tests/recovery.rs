@@ -240,19 +240,27 @@ fn a_region_whose_nodes_are_lost_fails_over_to_another() {
     play("large region and leader lost", large, lose_with_leader).is_within(15.0, 6);
 }
 
+/// `time` is in seconds, and should hold whole rounds of sweeping.
+fn assert_store_is_asked_little(nodes: usize, time: u64) {
+    let run = move |sim: Sim| async move {
+        let cluster = Cluster::start(sim.clone(), Shape { nodes, ..Shape::default() }).await;
+        sim.sleep(seconds(35.0)).await;
+        let before = cluster.store_requests();
+        sim.sleep(Duration::from_secs(time)).await;
+        (cluster.store_requests() - before) / time
+    };
+    let rate = Sim::run(0, run).unwrap();
+    println!("{nodes} nodes at rest: {rate} store requests a second");
+    assert!(rate < 50);
+}
+
 #[test]
 fn the_store_is_asked_no_more_for_a_large_fleet_at_rest_than_for_a_small_one() {
-    for nodes in [3, 100, 200] {
-        let run = move |sim: Sim| async move {
-            let cluster = Cluster::start(sim.clone(), Shape { nodes, ..Shape::default() }).await;
-            sim.sleep(seconds(35.0)).await;
-            let before = cluster.store_requests();
-            // Long enough to hold whole rounds of sweeping.
-            sim.sleep(seconds(60.0)).await;
-            (cluster.store_requests() - before) / 60
-        };
-        let rate = Sim::run(0, run).unwrap();
-        println!("{nodes} nodes at rest: {rate} store requests a second");
-        assert!(rate < 50);
-    }
+    [3, 100, 200].into_iter().for_each(|nodes| assert_store_is_asked_little(nodes, 60));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_for_a_thousand_nodes() {
+    assert_store_is_asked_little(1000, 330);
 }
