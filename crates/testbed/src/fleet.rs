@@ -243,6 +243,12 @@ impl Fleet {
         .await
     }
 
+    /// How many shards the leader says that a node owns, if it has joined.
+    pub async fn shards_of(&self, node: &Member) -> Option<u64> {
+        let (status, name) = (self.status().await, node.log.file_stem()?.to_str()?);
+        status["nodes"].as_array()?.iter().find(|node| node["name"] == name)?["shards"].as_u64()
+    }
+
     /// The sum of one of a process's metrics over its labels.
     pub async fn metric(&self, member: &Member, name: &str) -> f64 {
         let request = client().get(format!("http://{}/metrics", member.admin));

@@ -23,10 +23,6 @@ fn rooms(name: &str) -> Script {
     Script::new(name, ROOMS).object("ROOMS", "Room")
 }
 
-async fn shards_of(fleet: &Fleet, name: &str) -> Option<u64> {
-    fleet.status().await["nodes"].as_array()?.iter().find(|node| node["name"] == name)?["shards"].as_u64()
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_node_takes_its_share_and_cuts_no_crowded_room() {
     let mut fleet = Fleet::start(1, 1).await;
@@ -40,7 +36,7 @@ async fn a_new_node_takes_its_share_and_cuts_no_crowded_room() {
     tokio::time::sleep(Duration::from_secs(3)).await;
     fleet.replenish(1, 2).await;
     eventually("the new node has its share", async || {
-        (shards_of(&fleet, "node1").await? > 120).then_some(())
+        (fleet.shards_of(&fleet.nodes[1]).await? > 120).then_some(())
     })
     .await;
     for socket in &mut sockets {
@@ -57,12 +53,12 @@ async fn a_node_whose_functions_outgrow_its_memory_is_relieved() {
     for number in 0..20 {
         apps.push(fleet.deploy(rooms(&format!("rooms{number}"))).await.via(1));
     }
-    assert_eq!(shards_of(&fleet, "node0").await, Some(128));
+    assert_eq!(fleet.shards_of(&fleet.nodes[0]).await, Some(128));
     eventually("the small node owns less", async || {
         for app in &apps {
             join_all((0..4).map(async |room| app.get_when_served(&format!("/{room}")).await)).await;
         }
-        (shards_of(&fleet, "node0").await? < 128).then_some(())
+        (fleet.shards_of(&fleet.nodes[0]).await? < 128).then_some(())
     })
     .await;
     let log = std::fs::read_to_string(&fleet.coordinators[0].log).unwrap();

@@ -71,11 +71,13 @@ async fn a_local_disk_fills_up() {
         while file.write_all(&[1; 4096]).is_ok() {}
         trial.run_for(0.1).await;
     }
-    assert_eq!(trial.registers_in(victim.process), Default::default());
+    // Open files don't tell: a stale alarm timer can open an empty one for an object that has left.
+    let shards = async || trial.fleet.shards_of(victim).await;
+    assert_eq!(shards().await, Some(0));
     drop(file);
     fs::remove_file(ballast).unwrap();
     trial.note("there is room again");
-    let is_back = async || (!trial.registers_in(victim.process).is_empty()).then_some(());
+    let is_back = async || shards().await.filter(|shards| *shards > 64);
     eventually("the node owns objects again", is_back).await;
     trial.run_for(4.0).await;
     trial.finish().await.is_correct().answers_within(5).disturbed_only(&owned).is_flawless_from(moved);
