@@ -57,3 +57,7 @@ partial steps and ten minutes. It also treats all nodes' budgets as equal.
 The balancer once moved a room while 20,000 sockets were joining it. A fixed limit on sockets would stop a chat service, whose every
 shard has hundreds, from ever filling a new node. So the limit is four times the node's median shard, and the emptiest go first. Two hot
 shards on one node must still part, but not while sockets are joining. A crowd that arrives within one report, 2 s, is not yet seen.
+
+What is counted is any call that stays open after its answer. After a full disk, a node took back a third of the shards and at most one
+of 60 registers, though only 20 had a WebSocket, so we believe that finished RPC calls linger in that count. A new node then gets its
+share of shards but the quieter ones, until shedding evens out the load. We did not confirm it.

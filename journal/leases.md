@@ -76,13 +76,13 @@ The figures are from `crates/sim/tests/recovery.rs`, the worst of 12 seeds, befo
 
 ## A leader that dies during a release
 
-Released shards have no owner until a leader hears. In the simulation that stalled them for 2.3 s, against a promise of 1 s.
+Released shards have no owner until a leader hears. With the usual takeover the simulation stalled them for 2.3 s, against a promise of 1 s.
 
 | Way | Verdict |
 | --- | --- |
 | The owner takes them back if the leader is silent | Unsafe: the leader may have saved the release. Settling that through a write-once file only moves the window to after that file |
 | The heir adopts on the owner's word | Closes the window, but a shard then has two possible owners in the map, and settling, sweeping and routing must all know |
-| **A quicker takeover, only while shards move** | Chosen: 0.8 s. It changes no rule that safety rests on |
+| **A quicker takeover, only while shards move** | Chosen: about 0.8 s, though one held call took 1.1 s. It changes no rule that safety rests on |
 
 Stillness of the log can't be trusted at 200 ms, as any slow put looks the same, and a false takeover causes the very stall. So the
 standby also calls the leader, and needs both signs. At rest it does neither, and costs nothing more. The first version measured no

@@ -26,7 +26,7 @@ leader judged each node alone, and so could not see that fifty at once are a dif
 Reading the code showed three more ways for slowness to become work, which the table doesn't separate: heirs started processes for
 any node 1.2 s late, a put 2 s late had its node dismissed, and three missed pings had it emptied.
 
-We can't say which of these struck on the 277 machines. Their logs are gone, and we have not had so many again.
+We can't say which of these struck on the 277 machines, as we have not had so many again.
 
 ## Options
 
@@ -53,7 +53,8 @@ and 50 nodes of 60, and messages up to 4 s late cost 10 and 8.
 
 What tells that from a lost region is that nodes keep *coming back* from silences for which they could have been expired. A lost region
 has no returns. So while returns go on and many are silent, the wait is 30 s. Those two ills now cost 3 and 4 nodes, and none. The few
-are lost at the onset, before anyone has had time to return. A longer wait still has a limit, so that the dead are buried in the end.
+are lost at the onset, before anyone has had time to return. Run again on a machine with a load average of 85 to 130, the
+1,000 members were strained for minutes and lost one lease, though without the rebalance. A longer wait still has a limit, so that the dead are buried in the end.
 
 ## Two smaller changes
 
