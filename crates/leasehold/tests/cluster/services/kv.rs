@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use leasehold_testbed::{Launch, Reply, Script, Treatment, eventually, reqwest::Method};
 use serde_json::json;
@@ -44,6 +44,8 @@ async fn a_large_namespace_lists_in_order_after_every_node_is_replaced() {
         let pairs = ids.iter().map(|id| json!({"key": format!("received/{id}"), "value": "v"}));
         shop.api(Method::PUT, &format!("/storage/kv/namespaces/{}/bulk", shop.kv), pairs.collect()).await;
     }
+    let open = shop.metric("leasehold_native_objects_open").await;
+    assert!(open.iter().all(|count| *count < 16.0), "one node has every partition: {open:?}");
     shop.replace_all_nodes().await;
     let mut expected: Vec<_> = ids.collect();
     expected.sort_by_key(u32::to_string);
@@ -77,4 +79,27 @@ async fn a_read_follows_a_write_through_its_node_wherever_either_is_forwarded() 
         (read().await["cacheStatus"] == "HIT").then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_and_messages_expire_under_an_owner_that_never_saw_them_written() {
+    let mut shop = Shop::start(1).await;
+    let retention = json!({"settings": {"message_retention_period": 60}});
+    shop.api(Method::PATCH, &format!("/queues/{}", shop.queue), retention).await;
+    let written = Instant::now();
+    shop.run(0, "call", json!(["KV", "put", "offer", "10", {"expirationTtl": 60}])).await;
+    shop.run(0, "queueWrite", json!([1])).await;
+    shop.replace_all_nodes().await;
+
+    let call = async |call| shop.run(0, "call", call).await;
+    let key_is_gone = async || call(json!(["KV", "get", "offer"])).await.is_null().then(|| written.elapsed());
+    let queue_is_empty =
+        async || (call(json!(["QUEUE", "metrics"])).await["backlogCount"] == 0).then(|| written.elapsed());
+    let (key, message) = tokio::join!(
+        eventually("the key expires", key_is_gone),
+        eventually("the message does", queue_is_empty)
+    );
+    // A key's expiry is in whole seconds.
+    assert!(key.as_secs() >= 59 && message.as_secs() >= 59, "{key:?} and {message:?}");
+    assert_eq!(call(json!(["KV", "list"])).await["keys"], json!([]));
 }
