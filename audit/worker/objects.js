@@ -215,7 +215,9 @@ export class Walker extends DurableObject {
 export class Cell extends DurableObject {
   put(token, size) {
     const [text, { kv }] = [body(token, size), this.ctx.storage];
-    for (const [key] of Array.from(kv.list())) kv.delete(key);
+    // A deletion is saved together with the writes that follow it in its turn.
+    if (Math.random() < 0.5) this.ctx.storage.deleteAll();
+    else for (const [key] of Array.from(kv.list())) kv.delete(key);
     for (let at = 0; at < text.length; at += ROW_BYTES) kv.put(String(at).padStart(9, "0"), text.slice(at, at + ROW_BYTES));
   }
 
