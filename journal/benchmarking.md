@@ -25,3 +25,16 @@ making, waking and evicting carts. The profile says otherwise (on-sale-profile.m
 
 The restore with 100 functions took 12.4 s, and with one function 4.4 s, at under half a store request an object in both. So the
 store is not the limit. The eight heirs must start up to 800 object processes on 20 shared cores, which is the likely cause.
+
+## The other features
+
+`bench features` first showed two wide gaps to the peer, both of them first reads.
+
+| Gap | Change | Result |
+| --- | --- | --- |
+| A node's first small asset, 7.5x | Read its neighbours with it ([static-assets.md](static-assets.md)) | 2.45 ms to 0.33 and 0.37 |
+| A 20 MiB object after a minute idle, 13x | Keep an idle object's files 12 s more for each MiB | 81 ms to 28 on a calm cluster, and **no gain in the benchmark** |
+
+In the benchmark, all five large objects left their nodes about 20 s into the run, while it was fetching assets flat out or deploying
+another function. Such a deploy alone left seven objects of seven in place, and the nodes logged nothing. A move by the balancer is our
+guess. The gap that is largest in milliseconds, a 95 MiB body through an object at 1.8x, was not profiled.
