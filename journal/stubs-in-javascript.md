@@ -51,7 +51,8 @@ numbers runs of calls, and ends each run with a marked call. Only a stub that ch
 The first version marked only the change of connection. From inside an object an RPC then overtook a `fetch` on the *same*
 connection, so now each `fetch` is a run of its own. The second had each run wait for the one before it alone. The audit broke that: when a
 `fetch` was lost on its way to the node during a failover, the calls after it overtook those held before it. A call now waits for
-every unstarted call of its stub.
+every unstarted call of its stub. It broke the third too, by pausing one connection for longer than a run is waited for: the late call
+then ran last. The node now remembers for an hour that it gave up, and fails such a call.
 
 ## What stays different
 

@@ -5,7 +5,8 @@
 //!
 //! Calls don't all arrive in order: connections race, and so do a `fetch` and an RPC. So the glue
 //! numbers the runs of calls that do, as *lanes*, and marks the last call of each. A lane starts
-//! once the one before it has ended. See `glue/calls/lanes.js`.
+//! once the one before it has ended, or once the node has given up on that. A call that it has given
+//! up on fails if it does arrive. See `glue/calls/lanes.js`.
 
 use std::{
     collections::BTreeMap,
@@ -13,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use leasehold_runtime::ProcessId;
 use parking_lot::Mutex;
 use tokio::{
@@ -27,7 +28,9 @@ use crate::failure::Failure;
 /// request was cancelled before it was sent.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The end of a lane is remembered for this long at least, unless this many others end after it.
-const MEMORY: (Duration, usize) = (Duration::from_secs(30), 1 << 18);
+const ENDS_KEPT: (Duration, usize) = (Duration::from_secs(30), 1 << 18);
+/// The same for having given up on a stub's earlier lanes.
+const GIVING_UP_KEPT: (Duration, usize) = (Duration::from_secs(3600), 1 << 16);
 
 /// Where a call stands among those of its process.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +44,7 @@ pub struct Place {
 }
 
 impl Place {
+    /// A lane names itself as `after` if the one before it is too old to be waited for.
     pub fn new(stub: u64, lane: u64, after: u64, is_last: bool) -> Self {
         Self { stub, lane, after: (after != 0).then(|| (after, Instant::now() + PATIENCE)), is_last }
     }
@@ -78,9 +82,30 @@ struct Lanes {
     /// The calls that have not started, each with those that wait for it.
     unstarted: BTreeMap<Position, Vec<oneshot::Sender<Failure>>>,
     arrivals: u64,
-    /// The lanes that have ended since `ended_since`, and those of the period before.
-    ended: [HashSet<u64>; 2],
-    ended_since: Option<Instant>,
+    ended: Recent<()>,
+    /// By stub, the lane before which no more calls may arrive.
+    given_up: Recent<u64>,
+}
+
+/// A map that keeps the entries of this period and of the one before.
+#[derive(Default)]
+struct Recent<T> {
+    periods: [HashMap<u64, T>; 2],
+    since: Option<Instant>,
+}
+
+impl<T> Recent<T> {
+    fn insert(&mut self, key: u64, value: T, (time, count): (Duration, usize)) {
+        if self.since.is_none_or(|since| since.elapsed() > time) || self.periods[0].len() >= count {
+            self.periods = [HashMap::default(), std::mem::take(&mut self.periods[0])];
+            self.since = Some(Instant::now());
+        }
+        self.periods[0].insert(key, value);
+    }
+
+    fn get(&self, key: u64) -> Option<&T> {
+        self.periods.iter().find_map(|period| period.get(&key))
+    }
 }
 
 /// Dropping a turn lets the next call go.
@@ -88,6 +113,7 @@ pub struct Turn {
     order: Arc<Order>,
     position: Position,
     after: Option<(u64, Instant)>,
+    is_late: bool,
 }
 
 impl Lanes {
@@ -99,13 +125,14 @@ impl Lanes {
         Some(receiver)
     }
 
-    fn end(&mut self, lane: u64) {
-        if self.ended_since.is_none_or(|since| since.elapsed() > MEMORY.0) || self.ended[0].len() >= MEMORY.1
-        {
-            self.ended = [HashSet::default(), std::mem::take(&mut self.ended[0])];
-            self.ended_since = Some(Instant::now());
+    fn is_late(&self, stub: u64, lane: u64) -> bool {
+        self.given_up.get(stub).is_some_and(|before| lane < *before)
+    }
+
+    fn give_up_before(&mut self, stub: u64, lane: u64) {
+        if !self.is_late(stub, lane) {
+            self.given_up.insert(stub, lane, GIVING_UP_KEPT);
         }
-        self.ended[0].insert(lane);
     }
 }
 
@@ -114,20 +141,21 @@ impl Order {
         let mut lanes = self.lanes.lock();
         lanes.arrivals += 1;
         let position = (stub, lane, lanes.arrivals);
-        if stub != 0 {
+        let is_late = lanes.is_late(stub, lane);
+        if stub != 0 && !is_late {
             lanes.unstarted.insert(position, Vec::new());
         }
         if is_last {
-            lanes.end(lane);
+            lanes.ended.insert(lane, (), ENDS_KEPT);
             self.a_lane_ended.notify_waiters();
         }
-        Turn { order: self.clone(), position, after }
+        Turn { order: self.clone(), position, after, is_late }
     }
 
     async fn ended(&self, lane: u64) {
         loop {
             let changed = self.a_lane_ended.notified();
-            if self.lanes.lock().ended.iter().any(|ended| ended.contains(&lane)) {
+            if self.lanes.lock().ended.get(lane).is_some() {
                 return;
             }
             changed.await;
@@ -138,6 +166,9 @@ impl Order {
 impl Turn {
     /// Fails if the call ahead never started, so that a queue of calls is held once, not once each.
     pub async fn wait(&mut self) -> Result<(), Failure> {
+        if self.is_late {
+            return Err(Failure::LOST);
+        }
         self.wait_for_arrivals().await;
         loop {
             let Some(ahead) = self.order.lanes.lock().ahead_of(self.position) else { return Ok(()) };
@@ -146,8 +177,9 @@ impl Turn {
     }
 
     async fn wait_for_arrivals(&mut self) {
-        if let Some((lane, until)) = self.after.take() {
-            let _ = timeout_at(until, self.order.ended(lane)).await;
+        let (Some((after, until)), (stub, lane, _)) = (self.after.take(), self.position) else { return };
+        if after == lane || timeout_at(until, self.order.ended(after)).await.is_err() {
+            self.order.lanes.lock().give_up_before(stub, lane);
         }
     }
 
@@ -227,17 +259,24 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_lane_that_never_ends_is_not_awaited_for_ever() {
-        let began = Instant::now();
-        assert_eq!(Arc::<Order>::default().join(Place::new(1, 2, 1, false)).wait().await, Ok(()));
-        assert_eq!(began.elapsed(), PATIENCE);
+    async fn a_call_that_was_given_up_on_fails_when_it_arrives() {
+        for (after, waits) in [(1, PATIENCE), (2, Duration::ZERO)] {
+            let (order, began) = (Arc::<Order>::default(), Instant::now());
+            assert_eq!(order.join(Place::new(1, 2, after, false)).wait().await, Ok(()));
+            assert_eq!(began.elapsed(), waits);
+            assert_eq!(order.join(Place::new(1, 1, 0, true)).wait().await, Err(Failure::LOST));
+            assert_eq!(order.join(Place::new(1, 2, 0, false)).wait().await, Ok(()));
+            assert_eq!(join(&order, 2).wait().await, Ok(()));
+        }
     }
 
     #[tokio::test]
     async fn started_calls_and_ended_lanes_are_forgotten() {
         let order = Arc::<Order>::default();
-        (1..3 * MEMORY.1 as u64).for_each(|lane| drop(order.join(Place::new(1, lane, 0, true))));
+        (1..3 * ENDS_KEPT.1 as u64).for_each(|lane| drop(order.join(Place::new(1, lane, 0, true))));
         let lanes = order.lanes.lock();
-        assert!(lanes.unstarted.is_empty() && lanes.ended.iter().all(|ended| ended.len() <= MEMORY.1));
+        assert!(
+            lanes.unstarted.is_empty() && lanes.ended.periods.iter().all(|ended| ended.len() <= ENDS_KEPT.1)
+        );
     }
 }

@@ -18,7 +18,8 @@ let isGatewayOpen = false;
  * @typedef {object} Lane
  * @property {number} id
  * @property {number} stub
- * @property {number} after The lane that must end before this one starts, or 0.
+ * @property {number} after The lane that must end before this one starts, or 0. Its own id if that lane is
+ *   too old to be waited for.
  * @property {number} began
  * @property {(address: string, route: Route) => any} [way] What its RPCs take, if more may follow.
  */
@@ -40,7 +41,7 @@ const isRecent = (lane) => now() - lane.began < RECENT_MS;
  */
 export function addressOf(target, lane, isLast = false) {
   if (!lane) return `0 0 0 false ${target}`;
-  return `${lane.stub} ${lane.id} ${lane.after && isRecent(lane) ? lane.after : 0} ${isLast} ${target}`;
+  return `${lane.stub} ${lane.id} ${lane.after && (isRecent(lane) ? lane.after : lane.id)} ${isLast} ${target}`;
 }
 
 /** @param {Lane} [lane] */
@@ -54,8 +55,9 @@ const endOf = (lane) => addressOf("nowhere", lane, true);
 function change(route, way) {
   const last = route.lane;
   last?.way?.(endOf(last), route)?.nothing?.().then(ignore, ignore);
-  const after = last && (last.way || isRecent(last)) ? last.id : 0;
-  return (route.lane = { id: ++lanes, stub: route.stub, after, began: now(), way });
+  const id = ++lanes;
+  const after = !last ? 0 : last.way || isRecent(last) ? last.id : id;
+  return (route.lane = { id, stub: route.stub, after, began: now(), way });
 }
 
 /** Calls that wait for the gateway to connect lose their order, so one that means nothing goes first. */
