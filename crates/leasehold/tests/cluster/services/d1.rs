@@ -77,8 +77,11 @@ async fn a_killed_process_loses_no_row_and_fails_only_the_query_that_it_had() {
 
     // The node kills a frozen process itself. A query that comes before it has gone waits for the next.
     let process = database();
-    let delay = delay_the_end_of(process);
     process.pause();
+    // A thread that is already traced could take the signal, and then the process would never stop.
+    let status = || std::fs::read_to_string(format!("/proc/{}/status", process.pid)).unwrap();
+    eventually("the process has stopped", async || status().contains("T (stopped)").then_some(())).await;
+    let delay = delay_the_end_of(process);
     process.ended().await;
     let end = async {
         sleep(Duration::from_secs(1)).await;
