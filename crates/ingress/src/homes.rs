@@ -58,8 +58,10 @@ impl Homes {
         let seed = xxh3_64_with_seed(&target.function.0, 0);
         let rank = |node: &Arc<Node>| xxh3_64_with_seed(node.name.as_bytes(), seed);
         nodes.sort_by_cached_key(rank);
-        let homes = ((rate * cluster_nodes as f64 / RATE_PER_HOME) as usize + 1).min(nodes.len().max(1));
-        if nodes.len() < TRIES {
+        let wanted = (rate * cluster_nodes as f64 / RATE_PER_HOME) as usize + 1;
+        let homes = wanted.min(nodes.len().max(1));
+        // A busy function would swamp one stand-in, so it runs wherever its requests enter.
+        if nodes.len() < TRIES && wanted == 1 {
             let mut others = member.nodes();
             others.retain(|node| node.region == member.config().region && node.standing == Standing::Serving);
             others.retain(|other| nodes.iter().all(|node| node.incarnation != other.incarnation));
