@@ -36,5 +36,5 @@ store is not the limit. The eight heirs must start up to 800 object processes on
 | A 20 MiB object after a minute idle, 13x | Keep an idle object's files 12 s more for each MiB | 81 ms to 28 on a calm cluster, and **no gain in the benchmark** |
 
 In the benchmark, all five large objects left their nodes about 20 s into the run, while it was fetching assets flat out or deploying
-another function. Such a deploy alone left seven objects of seven in place, and the nodes logged nothing. A move by the balancer is our
-guess. The gap that is largest in milliseconds, a 95 MiB body through an object at 1.8x, was not profiled.
+another function. Such a deploy alone left seven objects of seven in place, and the nodes logged nothing. In another run, the files
+went just as the balancer moved 84 shards and then 69 more. The gap that is largest in milliseconds, a 95 MiB body through an object at 1.8x, was not profiled.

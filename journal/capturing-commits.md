@@ -32,6 +32,13 @@ held back until the first real commit.
 The same hook rings the doorbell, and only if the node has asked. The node asks at most every 4 ms, since under load the gates
 drain the ring anyway.
 
+**A wrong guess: that a poll means the loop has nothing queued.** The test that `deleteAll()` and a `put` are one commit failed in
+4 runs of 40 on a busy machine, and in 1 of 60 with the first release. Under `strace`, polls with a timeout of zero followed the slow
+turn. We infer that workerd polls before the queued commit, and the library marked the deletion as whole. Settling only at idle polls
+would hold up all of a saturated process's output after any `deleteAll()`. So the library notes SQLite's write lock, and a busy
+poll passes over an object that holds it. An idle poll never does, nor one 2 s later, since the transaction may be awaiting a request
+that the gate is holding for this very mark.
+
 **The library reads the alarm's time,** not the node. The node sees only changed pages, and finding `_cf_METADATA` means walking
 the schema's b-tree. The library has all the pages at the moment of the commit.
 

@@ -84,6 +84,12 @@ The first 30-minute soak failed because a node's folder grew from 6 to 15 to 20 
 with the folder watched showed none: after two minutes, 3.1 of 4.4 MB were the live databases of the registers, which keep every write.
 The test normalised the bucket by writes, but not the disk. It now counts all bytes but those of databases written in the last two minutes.
 
+The next 30-minute run (`6c2e60b`, 76 faults, 1.56 million checked calls) had no wrong answer, and 372 kB of such bytes in each third.
+It failed all the same: from minute 21 other work took the machine to a load average of about 150, and objects stalled for up to 214 s.
+Before that, the first node had grown to 320 MB at 100 requests a second. It had 121 threads, and its heap held tens of thousands of
+copies of metric names, which a blocking task renders each second. We took that for a heap in each of tokio's blocking threads,
+kept alive by work in rotation, and they now end after 200 ms idle. No soak was run between that change and this entry.
+
 ## Reading
 
 I fixed the design from shared/design.md first and read these afterwards, to check it.
