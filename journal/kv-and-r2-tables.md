@@ -19,13 +19,14 @@ Both services turned out to need the same thing: an ordered map from a key to a 
 | Ranges that split | 1 or 2 calls | Unbounded | A split hands rows and their files from one object to another, across a failover. Keys that count upward all land on the last range |
 | **A fixed number, by hash** | 16 calls at once, merged | 16 x 10 GiB of rows, and any amount of large bodies | Chosen |
 
-Only the last was built. Its price is the list: about twice the peer's CPU for a page of 100 (docs/services.md). Asking every
+Only the last was built. Its price is the list: 16 calls for a page. Asking every
 partition for a whole page would read 16 times too much, so each is asked for 1.5 times its share plus 8, and again only if it runs
 short. A property test puts all keys in one partition to exercise that. A partition that was only read stores nothing, so a quiet
 namespace doesn't pay for being 16 objects.
 
-16 is a guess between the cost of a list and the size of a restore, which is whole-file. A namespace near its limit will not fail
-over within 15 s; we have not measured where that starts.
+16 is a guess between the cost of a list and the size of a restore, which is whole-file. Losing a node with 114 MiB of a
+namespace took 3.2 s, and with 848 MiB 3.9 s (one run each, the first in a dev build, both on a local MinIO). At that slope 15 s is
+reached at about 13 GiB on a node, and sooner on a real network. So a namespace near its limit will not fail over in time.
 
 ## Where a body goes
 
@@ -35,6 +36,24 @@ serves; the line itself was not tuned.
 
 We use plain puts of 4 MiB files, not the store's multipart API. That works on the folder bucket too, leaves no hidden parts for
 a lifecycle rule to find, and makes completing a multipart upload one transaction on rows.
+
+### Bodies of 100 KiB
+
+These are our worst figure against the peer, a third of its rate, and we did not close the gap. With 64 clients a put took 221 ms
+against the peer's 93, on few of our cores: it waits for the store three times.
+
+| Option | Why not |
+| --- | --- |
+| Keep up to 128 KiB in the row | A bucket would be full at 1.6 million such objects, and restore them all at a failover |
+| Write to the row, and move it to a file later | One trip, but the store does more work in all, so the steady rate is no better |
+| Pack several bodies in one file | Likely the real answer. It needs shared files in the ledger, and a format that 0.1 can't read |
+| Write the file while the reservation is being saved | A crash between them leaks the file |
+| **Reserve ahead for a busy partition** | The only one built |
+
+It gave 416 and 274 puts a second against 334 and 220 (two runs in turn, with a shared disk), so about a quarter more. On an idle
+machine the ratio to the peer is still 0.30. The peer gained more from the idle disk than we did. We think that the log's puts, up
+to 200 a second from each node, take most of what MinIO can do, and did not count them. Caching bodies of up to 1 MiB, which is safe
+because files never change, gave repeated gets 1.2 times the rate.
 
 ## Cleaning up with no listing
 

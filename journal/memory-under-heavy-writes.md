@@ -37,4 +37,6 @@ read 4 MiB ahead for each of up to 16 inputs, and filled its 8 MiB parts in a bu
 0.1 s was smaller still, and we first chose it. But R2 transfers of 8 MiB then paid for page faults: a get took 53 and 60 ms of CPU
 against 40 and 36, and a put 85 and 90 against 73 and 67 (two runs each, in turn, on quiet cores).
 
-What still grows with a backlog is the hash for each page. docs/services.md has the figures.
+With 0.8 s, the same transfers cost what they did before (ratios of 1.01, two runs each). `--only large-queue` gave a peak of 217 MiB
+and 195 at rest for a million messages before (one run), and 115 and 21 after (medians of three, with the same day's other changes,
+such as 5572887). The test has its first warm-up again, and grew by 45 MiB. What still grows with a backlog is the hash for each page.
