@@ -99,6 +99,9 @@ async fn return_freed_memory() {
 
 fn main() -> ExitCode {
     let outcome = config_file::parse::<Cli>().and_then(|cli| {
+        if matches!(cli.command, Command::Node(_) | Command::Coordinator(_)) {
+            process::make_room_for_descriptors()?;
+        }
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .enable_all()
             .thread_keep_alive(SPARE_THREAD)

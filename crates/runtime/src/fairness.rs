@@ -2,8 +2,8 @@
 //!
 //! The kernel shares CPU out by process, and makes a waking one wait for the running one's turn to
 //! end. That is little for throughput, but several times a small request's latency. So while a
-//! tenant uses over a quarter of the cores and a quieter one is active, its processes give way.
-//! They stop doing so when that leaves them less than the quarter, so nobody is starved.
+//! tenant uses over a quarter of the cores and a quieter one is active, its processes stay off
+//! a quarter of them.
 //!
 //! While heavy tenants alone keep the node busy, nobody gains from interrupting. The node and its
 //! processes then wait for each other's turns to end, so that each finds a batch of messages when it
@@ -12,7 +12,7 @@
 use std::{
     collections::HashMap,
     num::NonZero,
-    sync::{Arc, OnceLock},
+    sync::Arc,
     thread::available_parallelism,
     time::{Duration, Instant},
 };
@@ -20,15 +20,11 @@ use std::{
 use leasehold_model::TenantId;
 use parking_lot::Mutex;
 
-use crate::{
-    life::Life,
-    sandbox::{Child, Manner, Way},
-    watchdog::TICK,
-};
+use crate::{life::Life, sandbox::Manner, watchdog::TICK};
 
 /// How long a tenant counts as heavy after it last was. It bridges the gap between a process that
-/// is killed and its successor, and is also the longest that a tenant can go without CPU.
-const HEAVY_FOR: Duration = Duration::from_millis(700);
+/// is killed and its successor.
+const HEAVY_FOR: Duration = Duration::from_secs(5);
 const ACTIVE_FOR: Duration = Duration::from_secs(5);
 /// How long threads stay patient after the node was last busy.
 const BUSY_FOR: Duration = Duration::from_secs(1);
@@ -40,7 +36,6 @@ pub(crate) struct Fairness {
     busy: Duration,
     /// When the node was last busy, for as long as threads are patient.
     last_busy: Mutex<Option<Instant>>,
-    way: OnceLock<Way>,
     records: Mutex<HashMap<TenantId, Record>>,
     /// CPU time since the last review.
     used: Mutex<HashMap<TenantId, Duration>>,
@@ -64,13 +59,12 @@ impl Fairness {
             heavy: TICK * cores.max(2) as u32 / 4,
             busy: TICK * cores as u32 * 2 / 5,
             last_busy: Mutex::default(),
-            way: OnceLock::new(),
             records: Mutex::default(),
             used: Mutex::default(),
         }
     }
 
-    pub fn gives_way(&self, tenant: TenantId) -> bool {
+    fn gives_way(&self, tenant: TenantId) -> bool {
         self.records.lock().get(&tenant).is_some_and(|record| record.gives_way)
     }
 
@@ -90,28 +84,14 @@ impl Fairness {
         self.settle(Instant::now());
         if self.usual_manner() != before {
             // A node that may not do this is only a little slower.
-            Way::Idle.set(std::process::id(), self.usual_manner());
+            self.usual_manner().set(std::process::id());
         }
         lives.iter().for_each(|life| self.place(life));
     }
 
     /// Makes a process give way if its tenant does, and only then.
     pub fn place(&self, life: &Life) {
-        if let Some(way) = self.way.get() {
-            let gives_way = self.gives_way(life.version.tenant);
-            life.behave(*way, if gives_way { Manner::GivesWay } else { self.usual_manner() });
-        }
-    }
-
-    /// Finds out what the node may do, on a process that is about to be stopped.
-    pub fn choose_way(&self, trial: &Child) {
-        self.way.get_or_init(|| {
-            if Way::Idle.set(trial.pid(), Manner::GivesWay) && Way::Idle.set(trial.pid(), Manner::Prompt) {
-                return Way::Idle;
-            }
-            tracing::info!("a busy tenant will be kept off a quarter of the cores; `ulimit -e 20` lets it use them while they are idle");
-            Way::Cores
-        });
+        life.behave(if self.gives_way(life.version.tenant) { Manner::GivesWay } else { self.usual_manner() });
     }
 
     fn settle(&self, now: Instant) {
@@ -141,7 +121,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_heavy_tenant_gives_way_only_while_a_light_one_is_active_and_it_gets_its_quarter() {
+    fn a_heavy_tenant_gives_way_only_while_a_light_one_is_active() {
         let (fairness, start) = (Fairness::of_cores(4), Instant::now());
         let [one, other] = [1, 2].map(|id| TenantId([id; 16]));
         let at = |ticks, percents: &[(TenantId, u32)]| {
@@ -152,8 +132,8 @@ mod tests {
         assert_eq!(at(0, &[(one, 200)]), [false, false]);
         assert_eq!(at(1, &[(one, 60), (one, 60), (other, 2)]), [true, false]);
         assert_eq!(at(2, &[(other, 2)]), [true, false], "between two of its processes");
-        assert_eq!(at(5, &[(one, 90), (other, 2)]), [false, false]);
-        assert_eq!(at(40, &[(one, 200)]), [false, false]);
+        assert_eq!(at(30, &[(one, 90), (other, 2)]), [false, false]);
+        assert_eq!(at(60, &[(one, 200)]), [false, false]);
     }
 
     #[test]

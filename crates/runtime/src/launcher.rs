@@ -42,7 +42,7 @@ pub(crate) struct Launcher {
     pub backend: OnceLock<Arc<dyn Backend>>,
     pub network: Arc<Network>,
     pub tails: Tails,
-    pub fairness: Arc<Fairness>,
+    pub fairness: Fairness,
     /// The compatibility flags that workerd has accepted without `--experimental`.
     pub stable_flags: Mutex<HashSet<String>>,
     sandbox: Option<Arc<Sandbox>>,
@@ -53,7 +53,6 @@ pub(crate) struct Launcher {
 
 impl Launcher {
     pub fn new(options: Options, sandbox: Option<Sandbox>, network: Arc<Network>) -> Arc<Self> {
-        let fairness = Arc::new(Fairness::default());
         Arc::new(Self {
             options,
             backend: OnceLock::new(),
@@ -61,8 +60,8 @@ impl Launcher {
             tails: Tails::default(),
             sandbox: sandbox.map(Arc::new),
             stable_flags: Mutex::default(),
-            starts: Starts::new(available_parallelism().map_or(1, NonZero::get), fairness.clone()),
-            fairness,
+            starts: Starts::new(available_parallelism().map_or(1, NonZero::get)),
+            fairness: Fairness::default(),
             last_id: 0.into(),
             lives: Mutex::default(),
         })

@@ -19,7 +19,7 @@ use crate::{
     connections::Listening,
     fairness::Fairness,
     probe::Probe,
-    sandbox::{Child, Manner, Way},
+    sandbox::{Child, Manner},
     watchdog::{Limits, STALL, Sample, TICK, Verdict, Watchdog},
 };
 
@@ -190,9 +190,9 @@ impl Life {
         self.child.cpu_time().saturating_sub(self.watch.lock().cpu)
     }
 
-    pub fn behave(&self, way: Way, manner: Manner) {
+    pub fn behave(&self, manner: Manner) {
         if std::mem::replace(&mut *self.manner.lock(), manner) != manner {
-            way.set(self.child.pid(), manner);
+            manner.set(self.child.pid());
         }
     }
 

@@ -193,7 +193,5 @@ async fn trial(launcher: &Arc<Launcher>) -> Result<(), RunError> {
     let tenant = Tenant::new(TenantId([0; 16]), "leasehold", GroupId(0));
     let code = Code::ServiceWorker("addEventListener('fetch', () => {})".into());
     let version = Version::new(VersionId([0; 16]), tenant.id, FunctionId([0; 16]), code);
-    let process = launcher.start(&tenant, version.into(), Role::Requests { traced: false }, None).await?;
-    launcher.fairness.choose_way(&process.life().child);
-    Ok(())
+    launcher.start(&tenant, version.into(), Role::Requests { traced: false }, None).await.map(drop)
 }

@@ -15,7 +15,7 @@ use leasehold_model::TenantId;
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{RunError, fairness::Fairness};
+use crate::RunError;
 
 /// A start that takes longer is computing at its top level, and the next needn't wait for it.
 const LONGEST_TURN: Duration = Duration::from_secs(1);
@@ -31,22 +31,21 @@ pub(crate) struct Starts {
     /// Starts for visitors queue here next, so that only a few stand ahead of any other.
     visitors: Semaphore,
     places_in_queue: Semaphore,
-    fairness: Arc<Fairness>,
     /// A tenant's starts queue here first, so that only a few stand ahead of another tenant's.
     tenants: Mutex<HashMap<TenantId, Weak<Semaphore>>>,
 }
 
 impl Starts {
-    pub fn new(at_once: usize, fairness: Arc<Fairness>) -> Self {
+    pub fn new(at_once: usize) -> Self {
         let [turns, visitors, places_in_queue] =
             [at_once, at_once, at_once * QUEUE_A_TURN].map(Semaphore::new);
-        Self { at_once, turns, visitors, places_in_queue, fairness, tenants: Mutex::default() }
+        Self { at_once, turns, visitors, places_in_queue, tenants: Mutex::default() }
     }
 
     pub async fn in_turn<T>(&self, tenant: TenantId, start: impl Future<Output = T>) -> T {
         let own_queue = self.queue_of(tenant);
         let own = own_queue.acquire().await;
-        self.run(tenant, own, self.turns.acquire().await, start).await
+        run((own, self.turns.acquire().await), start).await
     }
 
     pub async fn for_visitor<T>(
@@ -58,29 +57,10 @@ impl Starts {
         let wait = async {
             let own = own_queue.acquire().await;
             let _place = self.places_in_queue.try_acquire().ok()?;
-            Some((own, (self.visitors.acquire().await, self.turns.acquire().await)))
+            Some((own, self.visitors.acquire().await, self.turns.acquire().await))
         };
         let turn = timeout(LONGEST_WAIT, wait).await.ok().flatten();
-        let (own, turn) = turn.ok_or(RunError::not_started("too many functions are starting"))?;
-        self.run(tenant, own, turn, start).await
-    }
-
-    async fn run<T>(
-        &self,
-        tenant: TenantId,
-        own: impl Sized,
-        turn: impl Sized,
-        start: impl Future<Output = T>,
-    ) -> T {
-        // A start that gives way is slow and in nobody's way, so only its own tenant's wait for it.
-        let turn = (!self.fairness.gives_way(tenant)).then_some(turn);
-        let mut start = pin!(start);
-        let early = timeout(LONGEST_TURN, &mut start).await;
-        drop((own, turn));
-        match early {
-            Ok(started) => started,
-            Err(_) => start.await,
-        }
+        run(turn.ok_or(RunError::not_started("too many functions are starting"))?, start).await
     }
 
     fn queue_of(&self, tenant: TenantId) -> Arc<Semaphore> {
@@ -94,6 +74,16 @@ impl Starts {
     }
 }
 
+async fn run<T>(turn: impl Sized, start: impl Future<Output = T>) -> T {
+    let mut start = pin!(start);
+    let early = timeout(LONGEST_TURN, &mut start).await;
+    drop(turn);
+    match early {
+        Ok(started) => started,
+        Err(_) => start.await,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
@@ -102,7 +92,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_tenant_with_many_starts_does_not_keep_another_waiting() {
-        let starts = Starts::new(2, Arc::default());
+        let starts = Starts::new(2);
         let order = Mutex::new(Vec::new());
         let start = |tenant: u8| {
             let order = &order;
@@ -118,7 +108,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_storm_of_visitors_is_cut_short_and_objects_go_first() {
-        let (starts, order) = (Starts::new(1, Arc::default()), Mutex::new(Vec::new()));
+        let (starts, order) = (Starts::new(1), Mutex::new(Vec::new()));
         let start = async |tenant: u8| {
             order.lock().push(tenant);
             tokio::time::sleep(Duration::from_millis(1)).await;

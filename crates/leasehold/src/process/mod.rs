@@ -91,7 +91,6 @@ impl Settings {
         let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let name = self.name.clone().unwrap_or_else(|| machine.clone());
         start_logging(&name, &self.log, self.log_format)?;
-        raise_descriptor_limit()?;
 
         let listener = listen(self.peer_listen, "peers")?;
         let bound = listener.local_addr()?;
@@ -152,9 +151,15 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Raises the soft limit to the hard one.
-fn raise_descriptor_limit() -> std::io::Result<()> {
+/// Raises the soft limit on descriptors to the hard one, and makes the kernel's table of them large.
+///
+/// Call it before any thread starts. Later, the table grows only after a pause for every thread on the
+/// machine to leave what the kernel is reading, and one starved thread can stretch that to seconds.
+pub fn make_room_for_descriptors() -> std::io::Result<()> {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    const ROOM: u64 = 1 << 16;
     let maximum = getrlimit(Resource::Nofile).maximum;
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let last = maximum.unwrap_or(ROOM).min(ROOM) - 1;
+    Ok(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last as i32).map(drop)?)
 }

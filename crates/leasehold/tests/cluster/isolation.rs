@@ -18,7 +18,7 @@ use leasehold_testbed::{
 };
 use rustix::{
     process::Pid,
-    thread::{CpuSet, sched_setaffinity},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 use serde_json::json;
 use tokio::{io::AsyncReadExt, net::TcpListener, time::timeout};
@@ -330,46 +330,38 @@ async fn a_tenant_that_fills_the_memory_budget_keeps_no_other_from_starting_or_s
     assert_eq!(warm.get("/isolate").await.ok().text(), isolate);
 }
 
-/// Once as whoever runs the tests, and once with no right to raise a priority.
 #[tokio::test]
 async fn a_tenant_that_fills_the_node_gives_way_to_a_quiet_one_and_comes_back() {
-    let policy = |process: &Process| {
-        let stat = std::fs::read_to_string(format!("/proc/{}/stat", process.pid)).unwrap_or_default();
-        stat.split(' ').nth(40).map_or(libc::SCHED_OTHER, |policy| policy.parse().unwrap())
-    };
-    // A node that thinks it has one core is soon filled, and its processes may then use all of ours.
-    for wrapper in ["", "prlimit --nice=0 unshare --map-user=1000 --map-group=1000"] {
-        let mut launch = Launch::on_cores(&cores()[..1]);
-        launch.wrapper.extend(wrapper.split_whitespace().map(String::from));
-        let fleet = Fleet::start_with(1, vec![launch]).await;
-        let quiet = fleet.deploy(unruly("quiet")).await;
-        quiet.get_when_served("/isolate").await;
-        let of_quiet = fleet.nodes[0].runtimes();
-        let busy = fleet.operator().tenant(&client(), "busy", None).await.unwrap();
-        let mut loops = Vec::new();
-        for number in 0..6 {
-            let script = unruly(&format!("f{number}")).set("limits", json!({ "cpu_ms": 30_000 }));
-            busy.upload(&client(), &script).await.unwrap();
-            loops.push(App::new(&format!("f{number}.busy.localhost"), fleet.addresses()));
-        }
-        join_all(loops.iter().map(|app| app.get_when_served("/isolate"))).await;
-        let mut of_busy = fleet.nodes[0].runtimes();
-        of_busy.retain(|process| of_quiet.iter().all(|other| other.pid != process.pid));
-        let all = cores().iter().fold(CpuSet::new(), |mut all, core| {
-            all.set(*core);
-            all
-        });
-        of_busy.iter().for_each(|it| _ = sched_setaffinity(Pid::from_raw(it.pid as i32), &all));
-
-        let gives_way = async || {
-            quiet.get("/isolate").await.ok();
-            of_busy.iter().any(|process| policy(process) != libc::SCHED_OTHER).then_some(())
-        };
-        tokio::select! {
-            _ = join_all(loops.iter().map(|app| app.get("/yield"))) => panic!("the loops ended"),
-            () = eventually("the busy tenant gives way", gives_way) => {}
-        }
-        assert!(of_quiet.iter().all(|process| policy(process) == libc::SCHED_OTHER));
-        eventually("it is back", async || gives_way().await.is_none().then_some(())).await;
+    let fleet = Fleet::start_with(1, vec![Launch::on_cores(&cores()[..2])]).await;
+    let quiet = fleet.deploy(unruly("quiet")).await;
+    quiet.get_when_served("/isolate").await;
+    let of_quiet = fleet.nodes[0].runtimes();
+    let busy = fleet.operator().tenant(&client(), "busy", None).await.unwrap();
+    let mut loops = Vec::new();
+    for number in 0..6 {
+        let script = unruly(&format!("f{number}")).set("limits", json!({ "cpu_ms": 30_000 }));
+        busy.upload(&client(), &script).await.unwrap();
+        loops.push(App::new(&format!("f{number}.busy.localhost"), fleet.addresses()));
     }
+    join_all(loops.iter().map(|app| app.get_when_served("/isolate"))).await;
+    let mut of_busy = fleet.nodes[0].runtimes();
+    of_busy.retain(|process| of_quiet.iter().all(|other| other.pid != process.pid));
+    // They begin on all our cores, so that they are heavy even if other programs crowd the node's.
+    let mut all = CpuSet::new();
+    cores().into_iter().for_each(|core| all.set(core));
+    of_busy.iter().for_each(|it| _ = sched_setaffinity(Pid::from_raw(it.pid as i32), &all));
+
+    let has_one_core = |process: &Process| {
+        sched_getaffinity(Pid::from_raw(process.pid as i32)).is_ok_and(|cores| cores.count() == 1)
+    };
+    let gives_way = async || {
+        quiet.get("/isolate").await.ok();
+        of_busy.iter().any(has_one_core).then_some(())
+    };
+    tokio::select! {
+        _ = join_all(loops.iter().map(|app| app.get("/yield"))) => panic!("the loops ended"),
+        () = eventually("the busy tenant gives way", gives_way) => {}
+    }
+    assert!(!of_quiet.iter().any(has_one_core));
+    eventually("it is back", async || gives_way().await.is_none().then_some(())).await;
 }

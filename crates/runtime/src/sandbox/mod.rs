@@ -7,9 +7,9 @@
 mod child;
 mod facts;
 mod filter;
+mod manner;
 mod spawn;
 mod view;
-mod way;
 
 use std::{
     ffi::{CString, OsStr},
@@ -22,8 +22,8 @@ use std::{
 };
 
 pub(crate) use child::{Child, Status};
+pub(crate) use manner::Manner;
 use rustix::process::{getegid, geteuid};
-pub(crate) use way::{Manner, Way};
 
 use self::{spawn::Confinement, view::View};
 
