@@ -25,6 +25,27 @@ The hard part is the first tunnel's end. The node must not pass it on as a FIN i
 seconds to see would have been simple, but `node:net` opens *every* socket as upgradable, so each `end()` would have been
 late. A third, empty tunnel announces the upgrade instead.
 
+## The cluster's own addresses
+
+A node knows the other nodes from the map, but not a standby coordinator. So each coordinator leaves its host's name in the bucket. Listing those
+on a timer would cost 1,000 idle nodes a steady load, so a node lists them only while its functions dial out, at most every 10 s.
+
+A self-hosted store is refused by address and by name. A rented one can't be: its addresses rotate, and serve tenants' own buckets, so a refusal
+would break honest code at random and stop no attacker. Its requests need keys in any case.
+
+## Saying why a `fetch` failed
+
+Stock workerd says `Network connection failed:` and the cause, for a lookup or a handshake. All that the node can do to a request is answer or close it.
+
+| Option | Why not |
+| --- | --- |
+| A malformed answer | Seven were tried. workerd's error never quotes it. |
+| A marked answer, which glue turns into an error | Code that took `fetch` before the glue ran would get it as a response. |
+| A worker of ours as the outbound | An isolate more in every process. |
+| **Close, and let glue ask why** | It costs only failures. It goes by host, so it misses a failure after a redirect. |
+
+Sockets need nothing: stock workerd gives one text for a refusal, a lookup and a handshake.
+
 ## What failed
 
 - The glue was first loaded by a wrapped binding named `__proto__`, which I expected to vanish. It showed up in `env`,

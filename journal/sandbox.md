@@ -41,6 +41,25 @@ turn on a 32-core machine at load 130, so the differences mean more than the val
 
 The last row was luck: the trace showed two `execve` calls. workerd sets that variable and starts over, unless it is set.
 
+A later profile of starts put 60% of the CPU in the kernel and 8% in building the sandbox, against 21% in workerd's own code. About a fifth
+was mapping and unmapping the 150 MB program, a page at a time. That depends on how the file came into the kernel's cache. Median of 40
+starts each, in turn, on a busy machine with ext4:
+
+| The program was | CPU ms, from exec to exit |
+| --- | --- |
+| Faulted in by its own processes, as after a boot | 42.0 |
+| Unpacked by npm | 38.3 |
+| Read from start to end | 30.8 |
+| Copied with `cp` | 28.5 |
+| **Mapped with `MADV_HUGEPAGE` and populated** | 27.2 |
+
+So a node does the last at start, and an install drops what npm left in the cache. A node doesn't drop it itself, since other nodes on the machine
+may be using it; a program unpacked from an archive gains only after the next boot. A copy for each node would cost 150 MB each.
+
+The trace also showed the allocator sleeping for 3 ms to time the processor's clock, and missing the list of processors in the sandbox. It is now
+given both. Spare processes that wait for their configuration would hide perhaps a third of a start's latency, but none of its CPU, and
+were not built. Nor was forking from a loaded process, which would give all tenants one address layout.
+
 A binary config also needs no escaping, so tenants' text can't become structure. The `capnp` crate wants a schema
 compiler at build time, and Debian's rejects this schema. The encoder is therefore 100 lines of our own, and the
 field positions came from the compiler's output for a copy with the two offending lines changed.

@@ -14,8 +14,28 @@ Stock workerd stops no loop, and reports no CPU time for a request. The node see
 A response shows a turn for free. Failing that, a process that is computing is sent bytes that are no HTTP, which workerd
 refuses without running code. (The first probe was a request with no URL. I had tried it on the wrong kind of socket:
 on ours it reached the tenant's handler, as the comparison with stock workerd showed.) For loops that yield, a second rule bounds the CPU time used since a request last began
-or ended. Neither rule reads a clock. One process serves many requests at once, so a limit under 1 s would kill
-honest ones, and counts as 1 s. A loop that yields inside an *object* is not stopped; it only gives way.
+or ended. Neither rule reads a clock.
+
+A limit is for one request, and a process serves many. So the process is over it only when it has used more than all its
+requests, objects and possible `waitUntil` tasks could between them. That errs toward letting a loop live.
+
+**Objects** at first escaped the second rule, since their work needs no request. They now get it with a wider notion of an
+arrival: any write to the process's call connection or to one of its outbound sockets, and any change of an alarm, which is how the
+node sees that one ran. Without alarms and sockets in that list, an honest batch job or feed reader would be killed every 30 s. Messages on
+a WebSocket that an object has opened to another object are still not counted. Blaming the one object among many would need
+timing inside the isolate, and nothing there sees the end of a turn. So other traffic to the process keeps such a loop alive.
+
+**Limits under a second** were first rounded up, because two looks 200 ms apart can't tell one long turn from many short ones. Now such a
+process is looked at every 20 ms while it has requests, and the time counts from a probe that is known to be unanswered. The probe
+became a non-blocking socket that the watchdog itself reads: as a task, a node that was behind could have taken its own delay for
+silence. Work that yields keeps the floor of 1 s, since workerd's copying of a proxied stream looks the same. For that reason too
+the first 2% of a core is never counted; before, a quiet WebSocket that was passed through would have added up to a kill.
+
+## Tailing objects
+
+Tracing needs a tail worker in the process's configuration. Always having one costs an isolate and a trace for every call, and
+wrapping each method in glue would miss which log belongs to which call. So attaching a tail replaces the process. Cloudflare's
+[known issues](https://developers.cloudflare.com/durable-objects/platform/known-issues/) say that its tail replaces objects too.
 
 ## When a process may be stopped
 
@@ -49,34 +69,67 @@ would also take the function's siblings down. So each function keeps its own pro
 
 ## Density
 
-`cargo xtask bench density`, three nodes of six cores and 4 GB each, on a 32-core machine that was busy with builds.
+docs/security.md has today's figures. The first runs were on a machine that was busy with builds: cold p50 45 ms and p99 107 ms at
+200 requests/s, and 11% failed at 300, with the queue of starts standing at its limit of 10 s. That queue is now also bounded by
+length, so a storm is refused at once, and starts for objects pass it. journal/sandbox.md has what made a start cheaper.
 
-| Requests/s | Machine's load | Cold | Cold p50 | Cold p99 | Failed | Fullest node |
-| --- | --- | --- | --- | --- | --- | --- |
-| 200, run under `nice -n -5` | 30–60 | 39% | 45 ms | 107 ms | none | 3.4 GB |
-| 300 | about 100 | 26%, and the failures | 10 s | - | 11% | 3.4 GB |
+With 3,000 functions on three nodes of two cores, at 300 requests/s on a quiet machine, three alternate runs each
+(`density --short --seconds 10 --rate 300`):
 
-In the second run processes, which run at niceness 5, got too little CPU to start as fast as they were asked for, and
-the queue of starts stood at its limit of 10 s. A shorter or last-in-first-out queue would fail sooner. It is not built.
+| Commit | Cold p50, ms | Cold p99, ms | Deploys/s |
+| --- | --- | --- | --- |
+| 2ab30f2 | 61.8, 32.4, 41.4 | 148, 56.6, 77.1 | 141, 153, 130 |
+| 0d773e0 | 26.9, 27.7, 26.2 | 59.3, 47.7, 41.4 | 181, 173, 177 |
+
+### Where code comes from
+
+On 277 nodes, reads of code saturated the control bucket's store. A cache on local disk was the obvious fix, and the wrong one:
+nodes already kept 256 MB of versions in memory, so the reads were each node's *first*. Now one node in each region, chosen by
+the version's id, reads it for the rest, and a node has at most eight reads of code in flight. A test shows one read at most for four
+nodes. It has not been run at scale.
+
+### A hog's memory
+
+Only idle processes were ever stopped. So a tenant whose busy processes filled the budget had every other tenant's evicted between two
+requests, and their starts refused. Killing its processes at once would punish a large honest tenant for a small one's arrival. The
+budget is half the machine, so it is overdrawn for the others first, and the killing begins only at a quarter over.
 
 ## A quiet tenant beside a bad one
 
-The target is that a neighbour moves a tenant's p99 by less than 2 times. The kernel gives a light process its share,
-but may make it wait for the running one's turn to end. Niceness can't be taken back without privilege, so I built the
-two things that can (both in 1403762): a longer time slice for the heavy tenant, which since Linux 6.12 lets others
-preempt it, and keeping it off a quarter of the cores.
+The target is that a neighbour moves a tenant's p99 by less than 2 times. The kernel gives a light process its share, but may make it
+wait for the running one's turn to end. `cargo xtask bench neighbours --short` has three nodes of two cores, 300 requests a second to the
+quiet tenant, and 256 clients of eight functions that loop, hog memory or flood.
 
-`cargo xtask bench neighbours --short`: three nodes of two cores, 300 requests a second to the quiet tenant, and 256
-clients of eight functions that loop, hog memory or flood. Each run gives three ratios.
+The first trials (1403762) were at a load of 60–150 and told nothing apart: 3.7 times with no measure, 3.2 with reserved cores. The second
+(457a60f, 8597fe0) had twelve cores to themselves, beside twenty that were overloaded. Each cell lists single runs of 4 s.
 
-| Way | Runs | p99 ratio, median (range) | Worst p99 |
+| What the heavy tenant gets | Loops | Hogs | Floods |
 | --- | --- | --- | --- |
-| Nothing | 5 | 3.7 (1.6–9.9) | 192 ms |
-| Time slice | 3 | 4.5 (1.7–23) | 225 ms |
-| Both | 2 | 5.3 (2.4–6.8) | 74 ms |
-| **Cores** | 5 | 3.2 (1.7–6.3) | 51 ms |
+| Nothing | 3.5 | 3.6 | 4.2 |
+| Kept off a quarter of the cores | 2.2, 0.9 | 11.3, 6.1 | 1.4, 2.7 |
+| The same, and `SCHED_BATCH` | 1.6 | 1.9 | 1.2 |
+| `SCHED_IDLE` | 2.0, 1.8 | 1.2, 1.3 | 1.9, 2.2 |
+| `SCHED_IDLE` with a 20 ms slice | 1.6 | 1.2 | 1.8 |
+| `SCHED_BATCH` with a 20 ms slice, and 100 µs for all others | 3.3 | 2.3 | 2.5 |
+| `SCHED_IDLE`, and 100 µs for all others | 8.1 | 6.1 | 6.6 |
 
-**The target is not met in these runs, and they barely tell the ways apart.** The machine's load was 60–150, so other
-work took the cores that were meant to be free, and the p99 with no neighbour was already 6–32 ms. I kept cores, in
-2bd6ffe, for its lower worst case. It costs the heavy tenant up to a quarter of a node, half on two cores, so it should
-be measured again on a quiet machine, and removed if it gains nothing there.
+The idle class looked best and wastes no core, so I shipped it (0d773e0). **That was wrong.** On a machine that was quiet throughout, where the
+p99 without a neighbour is 1.3 ms and not 2.5, three runs of 6 s gave:
+
+| Way | Loops | Hogs | Floods |
+| --- | --- | --- | --- |
+| **Cores** (2ab30f2) | 0.76, 0.76, 1.26 | 1.65, 1.42, 1.20 | 1.02, 1.13, 2.16 |
+| Cores and `SCHED_BATCH` (0d773e0, unprivileged) | 0.91, 1.07, 1.23 | 1.56, 1.15, 1.23 | 2.43, 2.07, 3.12 |
+| `SCHED_IDLE` with a 20 ms slice (0d773e0) | 2.99, 2.12, 2.84 | 4.01, 2.56, 1.74 | 3.09, 2.35, 2.92 |
+
+The last two rows ran side by side on the machine's two halves, and the first alone, which may flatter it. The idle class's p99 was about 4 ms
+on both machines, which is one tick of this kernel; only the baseline had differed. So reserved cores are back, alone. They cost the heavy
+tenant a quarter of a node, and half on two cores.
+
+The idle class has a second fault. Just after it landed, nodes on a saturated machine went silent for 30 s as they started. This kernel
+can preempt an RCU reader and doesn't boost it, so one starved thread delays every grace period on the machine, and a process with
+threads waits for one whenever its table of descriptors grows. That fits, but was not reproduced. A node now grows the table before it
+starts a thread.
+
+Two rivals were not built. Cgroup weights need a delegated cgroup, which no machine at hand gave. Admission for each tenant can't
+help against loops, where one request a function fills every core.
