@@ -363,5 +363,6 @@ async fn a_tenant_that_fills_the_node_gives_way_to_a_quiet_one_and_comes_back() 
         () = eventually("the busy tenant gives way", gives_way) => {}
     }
     assert!(!of_quiet.iter().any(has_one_core));
-    eventually("it is back", async || gives_way().await.is_none().then_some(())).await;
+    // The quiet tenant has gone silent.
+    eventually("it is back", async || (!of_busy.iter().any(has_one_core)).then_some(())).await;
 }
