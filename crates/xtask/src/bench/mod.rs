@@ -86,6 +86,9 @@ pub struct Bench {
     /// Of the services, measure only this one
     #[arg(long, value_parser = services::NAMES)]
     only: Option<String>,
+    /// The sizes of cluster that `scaling` measures
+    #[arg(long, value_delimiter = ',', default_value = "3,10,20,30,100", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    nodes: Vec<u16>,
     /// Leave the peer out
     #[arg(long)]
     no_peer: bool,
@@ -173,7 +176,7 @@ impl Bench {
             Measure::Idle => counters::idle(contender).await,
             Measure::Memory => counters::memory(contender).await,
             Measure::Restore => restore::drill(contender, 100, 8).await,
-            Measure::Scaling => scaling::series(contender).await,
+            Measure::Scaling => scaling::series(contender, &self.nodes).await,
             Measure::Density => tenants::density(contender, rate).await,
             Measure::Neighbours => tenants::neighbours(contender).await,
             Measure::Features => features::each_feature(contender).await,

@@ -15,7 +15,6 @@ use leasehold_testbed::{Fleet, client};
 use super::rig::{Contender, System, measure};
 use super::table::Figure;
 
-const SIZES: [usize; 5] = [3, 10, 20, 30, 100];
 const TENANTS_A_CORE: usize = 3;
 const FUNCTIONS_A_TENANT: usize = 2;
 const CLIENTS_A_CORE: usize = 64;
@@ -24,11 +23,11 @@ const PUTS_A_CORE: usize = 60;
 const WARM_UP_SECONDS: u64 = 30;
 const SECONDS: u64 = 15;
 
-pub async fn series(contender: &Contender) -> Result<Vec<Figure>> {
+pub async fn series(contender: &Contender, sizes: &[u16]) -> Result<Vec<Figure>> {
     let mut figures = Vec::new();
     if let System::Leasehold(_) = contender.system {
-        for nodes in SIZES {
-            let rows = flat_out(contender, nodes).await?;
+        for &nodes in sizes {
+            let rows = flat_out(contender, nodes.into()).await?;
             figures.extend(rows.map(|(row, value)| (format!("{nodes} nodes: {row}"), value)));
         }
     }
