@@ -82,7 +82,8 @@ async fn a_killed_process_loses_no_row_and_fails_only_the_query_that_it_had() {
     let status = || std::fs::read_to_string(format!("/proc/{}/status", process.pid)).unwrap();
     eventually("the process has stopped", async || status().contains("T (stopped)").then_some(())).await;
     let delay = delay_the_end_of(process);
-    process.ended().await;
+    // It may not become a zombie: the last thread of a sandbox waits for the traced one.
+    eventually("the node kills it", async || (!status().contains("T (stopped)")).then_some(())).await;
     let end = async {
         sleep(Duration::from_secs(1)).await;
         drop(delay);
