@@ -16,10 +16,7 @@ use leasehold_testbed::{
     own_ip,
     reqwest::{Body, Method},
 };
-use rustix::{
-    process::Pid,
-    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
-};
+use rustix::{process::Pid, thread::sched_getaffinity};
 use serde_json::json;
 use tokio::{io::AsyncReadExt, net::TcpListener, time::timeout};
 
@@ -346,14 +343,14 @@ async fn a_tenant_that_fills_the_node_gives_way_to_a_quiet_one_and_comes_back() 
     join_all(loops.iter().map(|app| app.get_when_served("/isolate"))).await;
     let mut of_busy = fleet.nodes[0].runtimes();
     of_busy.retain(|process| of_quiet.iter().all(|other| other.pid != process.pid));
-    // They begin on all our cores, so that they are heavy even if other programs crowd the node's.
-    let mut all = CpuSet::new();
-    cores().into_iter().for_each(|core| all.set(core));
-    of_busy.iter().for_each(|it| _ = sched_setaffinity(Pid::from_raw(it.pid as i32), &all));
 
     let has_one_core = |process: &Process| {
         sched_getaffinity(Pid::from_raw(process.pid as i32)).is_ok_and(|cores| cores.count() == 1)
     };
+    // Their starts may have made them heavy. What follows must be the loops' doing.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let is_back = async || (!of_busy.iter().any(has_one_core)).then_some(());
+    eventually("the starts are forgotten", is_back).await;
     let gives_way = async || {
         quiet.get("/isolate").await.ok();
         of_busy.iter().any(has_one_core).then_some(())
@@ -364,5 +361,5 @@ async fn a_tenant_that_fills_the_node_gives_way_to_a_quiet_one_and_comes_back() 
     }
     assert!(!of_quiet.iter().any(has_one_core));
     // The quiet tenant has gone silent.
-    eventually("it is back", async || (!of_busy.iter().any(has_one_core)).then_some(())).await;
+    eventually("it is back", is_back).await;
 }
