@@ -1,31 +1,40 @@
 # Auditing the promises
 
-The tests that came with the system were written beside it, by its authors. This audit was done by a model that wrote none of it,
-with a recorder, Worker, checker and fault rig of its own (`audit/`). It ran on one shared machine of 32 cores, at a load average
-of 8 to 95, so it judged answers and only reported times.
+The tests that came with the system were written beside it, by its authors. It has been audited twice, each time by a model that wrote
+none of it, with a recorder, Worker, checker and fault rig of its own (`audit/`). The second audit, of 0.2.0, extended the first one's tools.
 
 ## What is promised
 
-From shared/brief.md and docs/. The last column is the rule in `audit/rules.js`, or how else it was checked.
+From shared/brief.md and docs/. The last column is the rule in `audit/rules.js` or `audit/timing.js`. Rules in bold
+are the second audit's.
 
 | Area | Promise | Checked by |
 | --- | --- | --- |
 | Objects | A confirmed write survives any node, or all, with their disks | seen, then lost |
 | | A deposed owner's writes are never seen | seen, then lost; never written |
-| | Linearizable, reads from memory too | stale |
-| | A call runs at most once, and a refused one doesn't run | ran twice; refused but ran |
-| | Transactions of any size, rollbacks and `deleteAll()` are whole | never written (a body names its write and its length) |
-| | A failed node's objects are back within 15 s, and errors are retryable | Printed; `--max-stall` |
+| | Linearizable, reads from memory and facets too | stale |
+| | A call runs at most once. One that is refused, **gets 503 or meets a full disk** doesn't run | ran twice; refused but ran |
+| | Transactions of any size, rollbacks, and `deleteAll()` with the writes after it are whole | never written (a body names its write and its length) |
+| | Bytes that a disk altered or forgot are never served | seen, then lost; stale |
+| | A failed node's objects are back within 15 s, also from a full, hung or lost disk, or with a damaged control file | **stalled** |
+| | Their errors are retryable | **not retryable** |
+| | Nothing fails in calm, but objects' calls in a deploy | **failed in calm** |
+| Stubs | One that is passed, returned or kept, or an entrypoint with props, reaches its own object | never written |
+| | Calls on one stub, RPC and `fetch` alike, start in order | **calls out of order** |
 | Outbound effects | No reply, error, stream chunk, `fetch`, call, or KV, R2 or queue write shows an unsaved commit | seen, then lost, on each way out |
 | WebSockets | Frames wait for the gate and keep their order; a reset closes the socket | The same; frames skipped or reordered; silence is printed |
-| Alarms | Run at least once with no request, not early, and not once cancelled | alarm never ran; early; cancelled alarm ran |
-| KV | Writes are saved; lists are current; gets are at most `cacheTtl` old, and current on the writer's node | stale; stale on the writer's node |
-| R2 | Linearizable for each key, lists, conditional puts and multipart uploads included; bodies are whole | stale; a log kept by conditional puts |
-| Queues | A confirmed message comes at least once, not before its delay, and to the dead-letter queue when out of retries | message never came; early |
+| Alarms | Run at least once with no request, not early, not once cancelled, and never twice at a time | alarm never ran; early; cancelled alarm ran; **two runs at once** |
+| KV | Writes are saved; lists are current; gets are at most `cacheTtl` old, **1 s old in calm**, and current on the writer's node | stale; stale on the writer's node |
+| R2 | Linearizable for each key, lists, ranges, conditional puts and multipart uploads included; bodies are whole | stale; a log kept by conditional puts |
+| Queues | A confirmed message comes at least once, **even with `max_retries` 0**, not before its delay, and to the dead-letter queue when out of retries | message never came; early |
 | D1 | Linearizable; a batch is a transaction | The rules for objects |
-| Crons | Each occurrence runs | cron never ran |
+| Crons | Each occurrence runs, never beside its repeat, and once in calm | cron never ran; **two runs at once; cron repeated in calm** |
 | Deploys | No call that starts after a deploy returns reaches an object's old code | old code |
+| Upgrades | Nodes of 0.1.0 and 0.2.0 share a cluster | Every rule, but what 0.1.0 didn't promise is judged only after the upgrade |
 | Tenants | One never sees another's data | Two tenants use the same names; never written |
+
+The first audit's rules were weaker than today's promises in four ways. Stalls and errors were printed, not judged. KV was allowed
+30 s at all times. Only some texts counted as a refusal, where the manual says so of every 503. And its only queues had retries to spare.
 
 ## Method
 
@@ -33,8 +42,18 @@ Every write carries a unique token. Objects, D1 and one kind of R2 key are logs 
 last token) must be a prefix of the final log, and no search is needed. KV, R2 and `deleteAll()` are registers, checked by whether
 two values had to be current at once. All times are the recorder's. Failed nodes keep getting requests.
 
-The checker was itself checked in two ways. `--doctor` forges 28 breaches in a real record. And builds with a deliberate flaw ran
-for 50 s each:
+Long alarms and cron runs tell the recorder of each step, and wait for its answer. One step of an old run may be on its way when the
+new run begins, so two are an overlap. *Calm* is any time before the first fault, or over 15 s after one. A KV read is held to 1 s
+unless another KV call of its tenant took over a second meanwhile, which is the manual's own condition.
+
+There are two rigs, both on one machine. In the first, processes are on loopback and relays hold bytes. In the second, each has a
+network namespace on a bridge, and each node an ext4 image. A routing rule sends one direction's packets to a card that doesn't exist, so
+TCP's own timeouts run. A power loss is the link deleted, then SIGKILL, then a wiped folder. `fsfreeze` hangs a disk. **These are not
+separate machines**: they share a kernel and a clock, and the store never loses power.
+
+The checker was itself checked in three ways. `--doctor` forges 45 breaches in a real record, at least one for each new rule. The rule
+on order, run against 0.1.0, found that release's race of `fetch` and RPC in 70 of 482 bursts, during an upgrade. And in the first audit, builds with a
+deliberate flaw ran for 50 s each:
 
 | Flaw | Breaches found |
 | --- | --- |
@@ -42,10 +61,70 @@ for 50 s each:
 | `no-native-gate` | 56: lost writes, stale reads, lost messages |
 | `no-lease-check` | 12: stale reads, old code |
 
-The faults are the 18 in `audit/faults.js`. Most overlap two failures, such as a drain into a paused node, or puts that land after
-their sender has died.
+The faults are the 30 in `audit/faults.js`, and an upgrade. Most overlap two failures, such as a drain into a paused node, or puts that
+land after their sender has died.
 
-## Findings
+## The second audit, of 0.2.0
+
+No run showed a lost, stale or forked write. The findings were all in code of that same day.
+
+| | What happened | Fix |
+| --- | --- | --- |
+| 1 | When a call on a stub failed on its way to the node, later ones **overtook earlier ones**, and all succeeded | 315d257 |
+| 2 | A node that lost its disk as a cron ran waited 30 s for that run before it handed over. Its objects were **out for 48 s** | 1e73549 |
+| 3 | In that state, 17 calls that passed a stub failed as "internal error", which is not retryable | None of its own. It has not shown since the fix of 2 |
+| 4 | With a limit of 1,500 open files and 350 sockets, the node coped but **the function's process kept dying**: 828 failures in calm | 345281c |
+| 5 | A call that reached its node over 5 s late was overtaken, and **still ran**. A paused annex did it | 2a9685d |
+
+Finding 2 was guessed from `drain`, after one odd stall of 13.5 s, and a fault was then timed to the minute to show it.
+
+Two rules were changed after they had fired, both to match the manual. Order across `fetch` and RPC is not asked of a cluster that
+still has nodes of 0.1.0. And an object may throw `SQLITE_IOERR` on a full disk, where the rule had expected `SQLITE_FULL`; the write
+must then not have happened.
+
+### Runs
+
+Debug builds, but for the last commit, on a machine of 32 cores that was busy with builds and other tests. The load is its load average. Every breach is listed.
+
+| Code | Rig | Faults | Calls | Load | Breaches |
+| --- | --- | --- | --- | --- | --- |
+| 68f0b25 | Namespaces | 6 | 41,802 | 100 | None |
+| 68f0b25 | Loopback | An upgrade | 32,198 | 150 | 4 stalls of 16 s, as the first node of 0.1.0 drained during a deploy; 0.1.0's own order |
+| 68f0b25 | Loopback | 2 | 35,444 | 100–200 | Findings 1, 2 and 3 |
+| 68f0b25 | Namespaces | 12 | 87,027 | 220 | Findings 1 and 2; 42 stalls of up to 35 s; `SQLITE_IOERR` |
+| 68f0b25 | Namespaces | 7, among them three that had just stalled | 31,783 | 12 cores alone | None. The longest stall was 10.6 s |
+| 3d8e754 | Namespaces, crowded | 11 | 50,291 | 180 | Findings 1 and 4; 18 stalls of up to 53 s |
+| 3d8e754 | Loopback | An upgrade and 3 | 83,188 | 180 | 34 stalls of up to 36 s |
+| ea187c5 | Namespaces, crowded | 3 | 36,088 | 70 or less | Finding 5 |
+| 9b50e14 | Loopback | 13 | 84,034 | 95, on 8 cores | 44 stalls of up to 64 s |
+| 69574b8, the last | Namespaces, in two halves | All 29 | 90,959 and 74,868 | 20–80 | None. The longest stall was 11.8 s |
+| | Loopback, in two halves | All 27 | 84,941 and 73,178 | | None; 10.8 s |
+| | Namespaces, crowded | 3, with the annexes' | 23,230 | | None; 4.8 s |
+| | Loopback | An upgrade and 2 | 32,878 | | None; 10.3 s |
+
+The last six ran once, side by side on 26 cores, and each caught 45 of 45 forgeries. In the upgrade, 174 calls that passed a stub
+failed with errors that are not retryable, while nodes of 0.1.0 remained. The changelog says that such calls fail.
+
+Three more runs ended before their final reads, and count for nothing. Two met bugs in the new rig. In the third, something outside
+the rig woke a paused node and told it to stop.
+
+The long stalls came when the processors were overbooked many times over, the store and the rig's proxy with them: one seal took 10 s.
+So the 15 s hold only while the machines have time to spare.
+
+### Tests that were changed
+
+Each change to a fault or bound test since 2ab30f2 was read, not run.
+
+| Test | Verdict |
+| --- | --- |
+| The soak's disk gauge | The old one was wrong, since registers only grow. The new one has the same limit on a smaller base. It can't see a live database that is larger than its data |
+| `a_local_disk_fills_up` | The old one required failed calls. Its first replacement ended as soon as the node had an object back, which was weaker, and now runs 4 s more. No cluster test has a full disk with nowhere to move to |
+| The cron test | Stricter. It had lost the check of `event.cron`, which was put back |
+| The million messages, `faults::moves`, `objects::moves`, the damaged snapshot, D1's killed process, the simulation's limits | As strict or stricter |
+| Many sockets | 20,000 real clients for 6,333, and all must hear. But only 40 speak, and 300 descriptors may be left, not 100. Accepted |
+| The heavy tenant | It checks on a real node what the test of 2ab30f2 did. Like that one, it sees the cores come back only once the quiet tenant is silent, so it would miss a tenant that stayed marked as heavy |
+
+## The first audit, of 0.1.0
 
 The fence, the gate and hand-over gave no wrong answer under any kill, pause, cut or store fault. Every finding came from asking
 what else can fail while the node lives on. The first four have a test that fails on the binary from before its fix.
@@ -72,7 +151,7 @@ Scripts that found nothing, and were not kept:
 - Streams from an object whose process or node was killed broke, and never ended cleanly, to a client, over RPC and into KV.
 - Alarms survived a kill and a suspension after `deleteAll()` on an old compatibility date, a rollback, `abort()` and schema changes.
 
-## Runs
+### Runs
 
 | Code | Load | Faults | Result |
 | --- | --- | --- | --- |
@@ -89,10 +168,9 @@ The last run's breach is "stale on the writer's node". Just after a node woke fr
 confirmed. A get that entered there 7 s later, while the node was paused and cut off again, gave the value from before. That is
 within `cacheTtl`, and no write was lost, but docs/services.md said that a read after a write through the same node is up to date.
 The likely cause, from the code and not reproduced: a deposed node is outside its tenant's group, so it forwarded the put, and only
-the node that ran it dropped its cached copy. The manual now says so. The system and the rule are unchanged, so the rule can fire
-again: it can't see where a request ran.
+the node that ran it dropped its cached copy. It was fixed in b52d196, and the rule has not fired since.
 
-## On separate machines
+### On separate machines
 
 One run of the same recorder and checker, on 7e4f7d5: three nodes, two coordinators, MinIO and the recorder each on a machine of its
 own, 200 s, 34,486 calls. One node lost power. One was partitioned from its peers, the coordinators and the store for 20 s, and one
@@ -103,14 +181,9 @@ so two of them failed their probe and had to be started again. The longest stall
 
 ## Not checked
 
-- The final code on separate machines, and a store that loses power.
-- The limits of 5 s and 1 s, KV's "at most 1 s old", overload, clock drift and jumps, damage in the bucket, regions, and scale.
-- That an alarm never runs twice at a time, facets under load, class migrations, assets, the cache, tokens and the sandbox.
-
-## Still open
-
-- The KV read above.
-- Bytes that change in a local file are served until that page is next written.
-- A node keeps its shards if its disk is full or hangs, or if only its capture library is deleted. Calls then fail as retryable
-  or wait, with no limit.
-- A batch that its process has read still costs an attempt if the process dies just before the handler starts.
+- 0.2.0 on separate machines, and a store that loses power.
+- The limits of 5 s and 1 s. Stalls are printed, but judged against 15 s, and only for keys that are called once a second or more.
+- That other objects and stateless functions are undisturbed during a fault, and how soon a silent WebSocket is closed.
+- Overload and a swamped fleet, where the manual allows 35 s; clock drift and jumps; damage to objects' files in the bucket; regions; scale.
+- Requests that a busy node spills to another: no run shows whether any were.
+- Altered bytes in local files other than databases, a WebSocket through a passed stub, class migrations, assets, the cache, tokens and the sandbox.
