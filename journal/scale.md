@@ -40,3 +40,32 @@ gets in a move is too short on a saturated node, and the kill adds a start. Run 
 
 - On seeing 1,400 object processes we blamed the balancer for giving light nodes slices of many groups. No node had more than 9.
 - We expected the log stores to be the first limit, and gave them 22 machines. The control store, which we gave one, filled first.
+
+## Scaling on one machine
+
+No more machines could be had, so `cargo xtask bench scaling` gives each node one core of a 32-core machine, up to 20, and beyond
+that shares the 20 out. The first version (c6db108) drew one crowd over all functions by Zipf 0.99. Three runs, on an idle machine:
+
+| Nodes | Requests/s for each core | CPU for each request, ms |
+| --- | --- | --- |
+| 3 | 375, 442, 509 | 2.0–2.6 |
+| 10 | 338, 368, 376 | 2.6–2.8 |
+| 20 | 241, 131, 238 | 3.2–4.0 |
+| 30, on 20 cores | 167, 161, 284 | 3.2–4.8 |
+| 100, on 20 cores | 194, 187, 240 | 3.9–4.8 |
+
+No answer was wrong and no node was expired, but at the larger sizes up to 1,400 attempts a run timed out after 10 s, and the cores were
+not full. We read that, without a profile, as clients queueing on the hottest seat map: with one crowd its load grows with the
+cluster, while it keeps one node's core, shared with a hundred other processes. That is a true limit, but not the one that a scaling
+curve should show, so each core now brings its own crowd. docs/scale.md has those figures.
+
+The same runs failed 11 to 79 calls a size with "reset because it moved". A move gave calls in flight 0.4 s, and on a saturated node
+they queue for longer. A longer fixed wait would stall the neighbours of every long poll. So the wait is renewed only while a tenth of
+the calls finish in each 0.4 s, up to 4 s.
+
+## The install guide
+
+It was followed by a script that takes the commands from docs/operations.md itself, on three empty Debian 12 systems. They were
+containers with their own systemd, file tree and network namespace, and not separate machines. Node.js and Wrangler were copied in,
+since they had no route to a registry. With 0.1.0 we then restarted each unit in turn and killed one under an on-sale: 11,538 calls,
+no violation, and a longest stall of 3.1 s. With 0.2.0's archive we followed the steps again and killed a node, with no load.
