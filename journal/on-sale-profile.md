@@ -102,3 +102,22 @@ That was not measured on its own.
   the effect on its own tracing of objects would need the whole differential suite and a soak.
 - Letting a seat map's answer reach a cart on the same node before it is saved. It saves one put in a third of writes, so not the p99.
 - Profile-guided optimization of the node, whose own code is 17% of the time.
+
+## What came of it
+
+No gain that the benchmark can see (docs/benchmarks.md). The three searches on b59a1a1 gave 471, 372 and 376 writes/s, and the
+baseline's gave 379, 435 and at least 428. I had expected the small savings to add up to 10x the peer. Every run, as requests/s and
+write p99 in ms:
+
+| Round | Leasehold | Baseline | Peer |
+| --- | --- | --- | --- |
+| 1 | 2,550: 46; 2,678: 59; 2,952: 92; 3,588: 234; 3,255: 209; 3,100: 291 | 2,300: 82; 2,415: 104 | 260: 133; 248: 78 |
+| 2 | 2,952: 186; 2,811: 168; 2,550: 100.4; 2,098: 55; 2,313: 54; 2,429: 111 | 2,300: 89; 2,415: 61; 2,663: 77; 3,236: 112; 2,935: 115; 2,796: 118 | 248: 90; 260: 97; 287: 101; 273: 87 |
+| 3 | 2,313: 67; 2,429: 100.4 | 2,663: 83, then out of time | |
+
+A 10 s window holds 4,000 writes, so its p99 is the slowest 40, and one or two pauses decide it. A finer search doesn't help with
+that; a longer window would. The baseline is the better build above 2,900 requests/s, where it stayed near 115 ms. Leasehold's runs
+there mostly had requests shed at the door, perhaps only while cold. Admission and the sandbox are the first things to rule out.
+
+The batch policy did engage in that sitting. The hot object's 1.12x shows nothing of the gain that spilling had in the pairs above.
+Neither change was measured on its own there, and both should be before anyone builds on them.
