@@ -84,7 +84,7 @@ must then not have happened.
 
 ### Runs
 
-Debug builds, but for the last commit, on a machine of 32 cores that was busy with builds and other tests. The load is its load average. Every breach is listed.
+Debug builds, but for the last two sets of six, on a machine of 32 cores that was busy with builds and other tests. The load is its load average. Every breach is listed.
 
 | Code | Rig | Faults | Calls | Load | Breaches |
 | --- | --- | --- | --- | --- | --- |
@@ -97,13 +97,28 @@ Debug builds, but for the last commit, on a machine of 32 cores that was busy wi
 | 3d8e754 | Loopback | An upgrade and 3 | 83,188 | 180 | 34 stalls of up to 36 s |
 | ea187c5 | Namespaces, crowded | 3 | 36,088 | 70 or less | Finding 5 |
 | 9b50e14 | Loopback | 13 | 84,034 | 95, on 8 cores | 44 stalls of up to 64 s |
-| 69574b8, the last | Namespaces, in two halves | All 29 | 90,959 and 74,868 | 20–80 | None. The longest stall was 11.8 s |
+| A mixed build, see below | Namespaces, in two halves | All 29 | 90,959 and 74,868 | 20–80 | None. The longest stall was 11.8 s |
 | | Loopback, in two halves | All 27 | 84,941 and 73,178 | | None; 10.8 s |
 | | Namespaces, crowded | 3, with the annexes' | 23,230 | | None; 4.8 s |
 | | Loopback | An upgrade and 2 | 32,878 | | None; 10.3 s |
+| 31bb9bd, the last | Namespaces, first half | 15 of 29 | 90,691 | 10–50 | None. The longest stall was 9.7 s |
+| | Namespaces, second half | The other 14 | 77,205 | | **One call failed in calm**, below; 7.9 s |
+| | Loopback, in two halves | All 27 | 85,863 and 65,433 | | None; 11.7 and 11.0 s |
+| | Namespaces, crowded | 1, the annexes' | 15,068 | | None; 0.3 s |
+| | Loopback | An upgrade and 2 | 32,465 | | None; 11.2 s |
 
-The last six ran once, side by side on 26 cores, and each caught 45 of 45 forgeries. In the upgrade, 174 calls that passed a stub
+Each set of six ran once, side by side on 26 cores, and each run caught 45 of 45 forgeries. In the two upgrades, 174 and 180 calls that passed a stub
 failed with errors that are not retryable, while nodes of 0.1.0 remained. The changelog says that such calls fail.
+
+The first set was recorded as 69574b8 by mistake. Its binary had the crates of b59a1a1, which still ran heavy tenants in the idle
+scheduling class, and only the `leasehold` crate's start-up change of 5c00016. A second build had not finished when the file was
+copied. It was noticed because the archive's binary differed. A model that wrote none of the system then ran the second set, on the release build of 31bb9bd.
+
+The breach on 31bb9bd is not fixed, and its run was not repeated. An append to an object failed after 0.26 s with "Network connection
+lost.", which is retryable. That was 23 s after the end of the fault in which objects exhaust their heap, and calm begins at 15 s. The write
+is not in the final log, and nothing confirmed was lost. During the call a node logged "resetting an object process", because "its isolate was replaced,
+as when it runs out of memory". The object's previous call, 28 s earlier and during the fault, had failed with "Worker has exceeded memory limit."
+The likely cause, from the logs and not reproduced: an isolate was replaced during the fault, and the node noticed only at this call.
 
 Three more runs ended before their final reads, and count for nothing. Two met bugs in the new rig. In the third, something outside
 the rig woke a paused node and told it to stop.
