@@ -104,7 +104,7 @@ Debug builds, but for the last two sets of six, on a machine of 32 cores that wa
 | 31bb9bd, the last | Namespaces, first half | 15 of 29 | 90,691 | 10–50 | None. The longest stall was 9.7 s |
 | | Namespaces, second half | The other 14 | 77,205 | | **One call failed in calm**, below; 7.9 s |
 | | Loopback, in two halves | All 27 | 85,863 and 65,433 | | None; 11.7 and 11.0 s |
-| | Namespaces, crowded | 1, the annexes' | 15,068 | | None; 0.3 s |
+| | Namespaces, crowded | 1, the annexes' | 15,068 | | None; 0.5 s |
 | | Loopback | An upgrade and 2 | 32,465 | | None; 11.2 s |
 
 Each set of six ran once, side by side on 26 cores, and each run caught 45 of 45 forgeries. In the two upgrades, 174 and 180 calls that passed a stub
