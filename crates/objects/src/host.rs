@@ -165,7 +165,7 @@ impl Host {
                 _ = self.process.set(Ok(process.clone()));
                 tokio::select! {
                     () = self.pump(&doorbell) => {}
-                    failure = self.orders.send_grants(&process, || self.instances.load(Relaxed) > 0) => self.fail(&format!("an order failed: {failure}")),
+                    failure = self.orders.send_grants(&process, || self.intake().take_has_run()) => self.fail(&format!("an order failed: {failure}")),
                     () = self.finish_calls_once_retired(&process) => {}
                     () = self.killed.cancelled() => {}
                     () = self.storage.deposed() => {}

@@ -42,6 +42,8 @@ struct Residents {
     namespaces_by_folder: HashMap<u64, NamespaceId>,
     by_key: HashMap<(NamespaceId, ObjectId), Resident>,
     instances: usize,
+    /// Whether there has been an instance since [`Intake::take_has_run`] was last called.
+    has_run: bool,
     alarm_changes: u64,
     /// How many objects have edits that await their commit.
     unfinished: usize,
@@ -73,6 +75,7 @@ impl Intake {
             namespaces_by_folder,
             by_key: HashMap::new(),
             instances: 0,
+            has_run: false,
             alarm_changes: 0,
             unfinished: 0,
             finished,
@@ -137,6 +140,11 @@ impl Intake {
         self.residents.instances
     }
 
+    /// Whether the process has had an instance at any time since this was last asked.
+    pub fn take_has_run(&mut self) -> bool {
+        std::mem::replace(&mut self.residents.has_run, self.residents.instances > 0)
+    }
+
     pub fn alarm_changes(&self) -> u64 {
         self.residents.alarm_changes
     }
@@ -171,6 +179,7 @@ impl Residents {
                 let resident = self.by_key.entry(key).or_default();
                 resident.instances += 1;
                 self.instances += 1;
+                self.has_run = true;
                 // The glue can make an object inert, but not a facet.
                 if file != FileId::DATABASE && resident.holding.is_none() {
                     return Err(Breach::NoGrant);

@@ -14,7 +14,8 @@ use tokio::{
 };
 
 const MAX_BATCH: usize = 512;
-/// How often a process with instances is asked whether it still has its grants.
+/// How often a process that has run code is asked whether it still has its grants. Running out of
+/// memory loses them, and may end its last instance too.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Orders that start or stop an instance each take about a millisecond of the process's time.
@@ -72,18 +73,18 @@ impl Orders {
 
     /// Sends the queue in order, as many in one request as have gathered. Returns on a failure,
     /// after which nobody knows which grants the process has.
-    pub async fn send_grants(&self, process: &Process, has_instances: impl Fn() -> bool) -> String {
-        let mut next_check = Instant::now() + CHECK_EVERY;
+    pub async fn send_grants(&self, process: &Process, has_run: impl Fn() -> bool) -> String {
+        let (mut next_check, mut is_in_doubt) = (Instant::now() + CHECK_EVERY, false);
         loop {
-            // A request that gets no answer proves nothing.
             if next_check <= Instant::now() {
-                if has_instances()
-                    && let Ok(answers) = process.order(&[Order::Check]).await
-                {
+                is_in_doubt |= has_run();
+                // A request that gets no answer proves nothing.
+                if is_in_doubt && let Ok(answers) = process.order(&[Order::Check]).await {
                     if let Err(failure) = answers.into_iter().collect::<Result<(), _>>() {
                         return failure;
                     }
                     self.count_answer(true);
+                    is_in_doubt = false;
                 }
                 next_check = Instant::now() + CHECK_EVERY;
             }

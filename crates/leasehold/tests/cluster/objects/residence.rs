@@ -96,6 +96,15 @@ async fn objects_and_alarms_outlive_a_neighbour_that_exhausts_the_heap() {
 }
 
 #[tokio::test]
+async fn a_process_whose_last_object_exhausted_the_heap_is_replaced_before_the_next_call() {
+    let (cluster, app) = start(1, things(1)).await;
+    assert!(!app.get("/greedy/exhaustHeap").await.status.is_success());
+    let is_reset = async || cluster.logs().contains("resetting an object process").then_some(());
+    eventually("the process is reset", is_reset).await;
+    assert_eq!(call(&app, "/greedy/add").await, 1);
+}
+
+#[tokio::test]
 async fn a_flooded_object_refuses_calls_as_overloaded_and_runs_each_of_the_rest_once() {
     let (_cluster, app) = start(1, things(1)).await;
     let long = call(&app, "/hot/flood/1500/slowly/10000");
