@@ -35,4 +35,6 @@ pub use timing::{EXPIRY, LEASE};
 pub use wire::Usage;
 
 /// Overwritten to find out whether a bucket takes writes. Nothing reads it.
-const WRITE_TEST_KEY: &str = "control/write-test";
+async fn test_write(bucket: &leasehold_bucket::Bucket) -> Result<(), leasehold_bucket::BucketError> {
+    bucket.put("control/write-test", bytes::Bytes::from_static(b"\n")).await
+}

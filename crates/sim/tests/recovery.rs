@@ -159,18 +159,19 @@ fn losing_the_leader_stalls_nothing_and_deposes_nobody() {
 
 #[test]
 fn losing_the_leader_in_the_middle_of_a_hand_over_stalls_nothing_for_a_second() {
-    for is_killed in [true, false] {
+    for cut_from in [None, Some(Side::Everything), Some(Side::Nodes), Some(Side::Stores)] {
         let lose = move |it: Arc<Scene>| async move {
             let sim = &it.cluster.sim;
             it.clients.avoid(it.owner);
             let fault = async {
                 // The hand-over begins after 0.25 s and takes 0.2 s.
                 sim.sleep(sim.dice.millis(220..480)).await;
-                if is_killed { sim.kill(it.leader) } else { it.cut(it.leader, Side::Everything, 20.0) }
+                cut_from.map_or_else(|| sim.kill(it.leader), |side| it.cut(it.leader, side, 20.0));
             };
             futures::join!(it.cluster.terminate(it.owner), fault);
         };
-        let worst = play(&format!("leader lost in a hand-over, killed: {is_killed}"), Shape::default(), lose);
+        let worst =
+            play(&format!("leader lost in a hand-over, cut from {cut_from:?}"), Shape::default(), lose);
         assert_eq!(worst.is_within(1.0, 1).failures, 0);
     }
 }

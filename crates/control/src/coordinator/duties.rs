@@ -3,7 +3,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use leasehold_bucket::{BucketError, BucketUrl};
 use leasehold_log::{Deposed, SealedLog};
@@ -13,13 +12,14 @@ use tokio::sync::Semaphore;
 
 use super::{
     Shared,
+    pulse::{Pulse, Reading},
     recover::roots,
     reign::{Reign, save_snapshot},
     stored::{Base, SNAPSHOTS, snapshot_keys},
 };
 use crate::{
-    WRITE_TEST_KEY,
     leader::Effect,
+    test_write,
     timing::{LEASE, LONG_POLL},
     wire::{Bequest, Request},
 };
@@ -29,6 +29,9 @@ const TICK: Duration = Duration::from_millis(50);
 /// doesn't hold up the others.
 const SETTLINGS_AT_ONCE: usize = 32;
 
+/// A leader that none of so many nodes answers is cut off.
+const WITNESSES: usize = 8;
+
 /// A sweep reads from every node's log, so a larger fleet is swept less often, at the same cost.
 const SWEEP_TIME_PER_NODE: Duration = Duration::from_millis(300);
 
@@ -36,6 +39,7 @@ const SWEEP_TIME_PER_NODE: Duration = Duration::from_millis(300);
 pub(super) async fn run(reign: &Arc<Reign>, shared: &Shared, sealed: Vec<SealedLog>) {
     let config = &shared.config;
     let _herald = reign.env.task(announce(reign.clone(), shared.transport.clone()));
+    let _lookout = reign.env.task(watch_hand_overs(reign.clone(), shared.transport.clone()));
     let _compactor = reign.env.task(compact(reign.clone(), config.snapshot_slots, sealed));
     let _sweeper = reign.env.task(sweep_forever(reign.clone(), config.sweep_every));
     let mut settlings = std::collections::BTreeMap::new();
@@ -86,6 +90,28 @@ async fn announce(reign: Arc<Reign>, transport: Arc<dyn Transport>) {
     }
 }
 
+/// Released shards wait for the leader to hear of them. So while shards move, one that has lost the
+/// nodes can't wait for their renewals to go missing.
+async fn watch_hand_overs(reign: Arc<Reign>, transport: Arc<dyn Transport>) {
+    let mut pulse: Option<Pulse> = None;
+    loop {
+        reign.env.sleep(TICK).await;
+        let mut core = reign.core.lock();
+        let Some(patience) = core.leader.short_patience() else {
+            (pulse, core.wants_successor) = (None, false);
+            continue;
+        };
+        let witnesses = core.leader.state().map.live_nodes().take(WITNESSES).map(|node| node.address.clone());
+        let kept = Pulse::keep(pulse.take(), &reign.env, &transport, witnesses.collect());
+        // The first answer may have to wait for a connection to another region.
+        let Reading { silence, has_answered } = pulse.insert(kept).read();
+        core.wants_successor = has_answered && silence >= patience;
+        if core.wants_successor {
+            reign.wanted.notify_one();
+        }
+    }
+}
+
 /// A node that starts finds the leader only by its claim.
 async fn mend_claim(reign: &Reign) -> Result<(), BucketError> {
     let (bucket, key, bytes) = (reign.buckets.control(), reign.claim.term.claim_key(), reign.claim.encode());
@@ -100,9 +126,7 @@ async fn mend_claim(reign: &Reign) -> Result<(), BucketError> {
 }
 
 async fn probe(reign: Arc<Reign>, url: Option<BucketUrl>) {
-    let write = async {
-        reign.buckets.named(url.as_ref()).ok()?.put(WRITE_TEST_KEY, Bytes::from_static(b"\n")).await.ok()
-    };
+    let write = async { test_write(&reign.buckets.named(url.as_ref()).ok()?).await.ok() };
     let took_the_write = matches!(reign.env.timeout(LONG_POLL, write).await, Ok(Some(())));
     reign.decide(|leader, now| leader.probed(now, &url, took_the_write));
 }

@@ -5,49 +5,28 @@
 //!
 //! A shard that is being handed over has no owner until a leader hears of its release, so then a
 //! takeover can't wait. A short stillness may be the store's, and a short silence the network's.
-//! The two together are the leader's.
+//! The two together are the leader's, and so is a stillness during which a standby's own puts land.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use leasehold_bucket::{Bucket, BucketError, persist};
-use leasehold_model::{Address, Env, Slot, Task, Tick, Transport, flaw, record::Record};
-use parking_lot::Mutex;
+use leasehold_model::{Address, Slot, Tick, flaw, record::Record};
 
 use super::{
     Shared,
+    pulse::Pulse,
     stored::{Entry, log_of},
 };
 use crate::{
     term::{self, Claim, Term},
-    timing::{HEARTBEAT, LEASE, LONG_POLL, QUICK_HEARTBEAT},
-    wire::Request,
+    test_write,
+    timing::{HEARTBEAT, LONG_POLL, QUICK_HEARTBEAT},
 };
 
 /// How long a leader's log may stand still.
 const PATIENCE: Duration = Duration::from_millis(1300);
-
-/// Calls the leader again and again, until it is dropped.
-struct Pulse {
-    last_answer: Arc<Mutex<Tick>>,
-    _task: Task<()>,
-}
-
-impl Pulse {
-    fn take(env: Env, transport: Arc<dyn Transport>, leader: Address) -> Self {
-        let last_answer = Arc::new(Mutex::new(env.now()));
-        let noted = last_answer.clone();
-        let _task = env.clone().task(async move {
-            loop {
-                if let Ok(Ok(_)) = env.timeout(LEASE, transport.call(&leader, Request::Hello.encode())).await
-                {
-                    *noted.lock() = env.now();
-                }
-                env.sleep(QUICK_HEARTBEAT / 2).await;
-            }
-        });
-        Self { last_answer, _task }
-    }
-}
+/// This many puts in a row show that the store is well. One may be luck.
+const PROOFS: u32 = 2;
 
 pub(super) struct Standby<'a> {
     shared: &'a Shared,
@@ -64,6 +43,8 @@ pub(super) struct Standby<'a> {
     has_resigned: bool,
     /// Since when every look has shown the same.
     still_since: Option<Tick>,
+    /// When this coordinator last found that the store takes its own puts.
+    store_was_well: Option<Tick>,
     /// How many terms in a row have ended before their first slot was seen. On a store whose puts
     /// are slower than `PATIENCE`, candidates would otherwise depose each other for ever.
     stillborn: u32,
@@ -84,6 +65,7 @@ impl<'a> Standby<'a> {
             last_slot,
             has_resigned,
             still_since,
+            store_was_well: None,
             stillborn,
         }
     }
@@ -102,8 +84,21 @@ impl<'a> Standby<'a> {
                 return claim;
             }
             let pause = if self.pulse.is_some() { QUICK_HEARTBEAT / 2 } else { HEARTBEAT };
-            env.sleep(env.jitter(pause) + pause / 4).await;
+            futures::join!(env.sleep(env.jitter(pause) + pause / 4), self.try_store());
         }
+    }
+
+    /// Once a quick heartbeat is overdue, finds out whether the store is to blame.
+    async fn try_store(&mut self) {
+        let env = &self.shared.env;
+        let is_overdue = self.still_since.is_some_and(|since| env.now() - since > QUICK_HEARTBEAT);
+        if self.pulse.is_none() || !is_overdue || self.store_was_well > self.still_since {
+            return;
+        }
+        for _ in 0..PROOFS {
+            let Ok(Ok(())) = env.timeout(QUICK_HEARTBEAT, test_write(self.bucket)).await else { return };
+        }
+        self.store_was_well = Some(env.now());
     }
 
     async fn look(&mut self) -> Result<(), BucketError> {
@@ -120,9 +115,8 @@ impl<'a> Standby<'a> {
             let entry = log.payload(slot).await.ok().and_then(|payload| Entry::decode(&payload).ok());
             let Entry { resigned, patience, .. } = entry.unwrap_or_default();
             (self.has_resigned, self.short_patience) = (resigned, patience.unwrap_or(PATIENCE));
-            self.pulse = self.leader.clone().filter(|_| patience.is_some()).map(|leader| {
-                self.pulse.take().unwrap_or_else(|| Pulse::take(env.clone(), transport.clone(), leader))
-            });
+            let leader = self.leader.clone().filter(|_| patience.is_some());
+            self.pulse = leader.map(|leader| Pulse::keep(self.pulse.take(), env, transport, vec![leader]));
             (self.last_slot, self.still_since, self.stillborn) = (last_slot, None, 0);
         }
         Ok(())
@@ -131,9 +125,11 @@ impl<'a> Standby<'a> {
     /// `latency` is how long the look took, which is what the leader's puts may take too.
     fn is_time(&mut self, now: Tick, latency: Duration) -> bool {
         let still = now - *self.still_since.get_or_insert(now);
-        let silence = self.pulse.as_ref().map(|pulse| now - *pulse.last_answer.lock());
+        let is_to_blame = |pulse: &Pulse| {
+            pulse.read().silence >= self.short_patience || self.store_was_well > self.still_since
+        };
         self.term == Term::default()
-            || silence.is_some_and(|silence| still.min(silence) >= self.short_patience)
+            || (still >= self.short_patience && self.pulse.as_ref().is_some_and(is_to_blame))
             || (self.has_resigned && !self.was_mine)
             || still >= PATIENCE * (1 << self.stillborn.min(5)) + 2 * latency
     }

@@ -7,6 +7,7 @@ mod answer;
 mod duties;
 mod election;
 mod feed;
+mod pulse;
 mod recover;
 mod reign;
 pub(crate) mod stored;

@@ -46,6 +46,8 @@ pub(super) struct Reign {
 pub(super) struct Core {
     pub leader: Leader,
     pub base: Base,
+    /// Asks the standbys to take over. With none, this leader goes on.
+    pub wants_successor: bool,
     /// Batches that are sent and not yet saved: their echo's slot, the versions round them, their bytes.
     unsaved: VecDeque<(Slot, Version, Version, Bytes)>,
     /// The state as of the last slot sent, and the slot after.
@@ -75,7 +77,13 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim) {
         buckets: shared.buckets.clone(),
         claim: claim.clone(),
         writer,
-        core: Mutex::new(Core { leader, base, unsaved: VecDeque::new(), logged: (state, base.slot) }),
+        core: Mutex::new(Core {
+            leader,
+            base,
+            wants_successor: false,
+            unsaved: VecDeque::new(),
+            logged: (state, base.slot),
+        }),
         feed: watch::Sender::new(feed),
         everywhere: watch::Sender::default(),
         is_over: watch::Sender::default(),
@@ -190,7 +198,7 @@ impl Reign {
             entry.echo = Some(bytes.clone());
             core.unsaved.push_back((slot.next(), batch.after, version, bytes));
         }
-        let slot = self.writer.append(Entry { resigned, ..entry }.encode());
+        let slot = self.writer.append(Entry { resigned: resigned || core.wants_successor, ..entry }.encode());
         core.logged = (core.leader.state().clone(), slot.next());
         (slot, patience.is_some())
     }

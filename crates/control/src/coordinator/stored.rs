@@ -31,7 +31,7 @@ pub(crate) struct Entry {
     pub batch: Option<Bytes>,
     /// How many leaders in a row have heard under half of the fleet.
     pub doubts: u32,
-    /// The leader has stopped, so standbys need not wait.
+    /// The leader has stopped, or has lost the nodes in a hand-over, so standbys need not wait.
     pub resigned: bool,
     /// The batch of the entry before.
     #[serde(default, skip_serializing_if = "Option::is_none")]

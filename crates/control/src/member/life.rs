@@ -2,14 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use leasehold_bucket::{Bucket, persist};
 use leasehold_model::{Env, Incarnation};
 use leasehold_storage::{Storage, erase_log};
 
 use super::{Shared, renew, shards, until, update};
 use crate::{
-    LEASE, Node, Standing, WRITE_TEST_KEY,
+    LEASE, Node, Standing, test_write,
     timing::{LONG_POLL, RENEW_EVERY},
     wire::{Intent, Reply, Request},
 };
@@ -94,8 +93,7 @@ impl Drop for Stop<'_> {
 
 /// A request that was lost in a cut must not keep the node out for long after it has healed.
 async fn takes_writes(env: &Env, bucket: &Bucket) {
-    let write = || bucket.put(WRITE_TEST_KEY, Bytes::from_static(b"\n"));
-    while env.timeout(LONG_POLL, persist(env, write)).await.is_err() {}
+    while env.timeout(LONG_POLL, persist(env, || test_write(bucket))).await.is_err() {}
 }
 
 async fn join(shared: &Shared, bucket: &Bucket) -> Option<Incarnation> {
