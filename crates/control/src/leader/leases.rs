@@ -128,7 +128,7 @@ impl Leader {
 
     pub(super) fn expire_silent(&mut self, now: Tick) {
         let least = if flaw("early-expiry") { SUSPICION } else { EXPIRY };
-        let wait = self.longest_silence(now, least);
+        let wait = self.longest_silence(least);
         let overdue = self.leases.iter().filter(|(_, lease)| now - lease.heard >= least);
         for node in overdue.map(|(node, _)| *node).collect::<Vec<_>>() {
             let Some(bucket_back) = self.bucket_up_since(now, node) else { continue };

@@ -191,8 +191,7 @@ impl Leader {
     fn warn_heirs(&mut self, now: Tick) {
         // Starting processes for every node that is late would make a strained fleet later still.
         let notice = EXPIRY - SUSPICION;
-        let (silence, lag) =
-            (self.longest_silence(now, EXPIRY) - notice, self.longest_ailment(EXPIRY) - notice);
+        let (silence, lag) = (self.longest_silence(EXPIRY) - notice, self.longest_ailment(EXPIRY) - notice);
         let is_lost = |node: Incarnation| {
             self.leases.get(&node).is_none_or(|lease| {
                 lease.has_spoken && (lease.dismissed || now - lease.heard > silence || lease.log_lag >= lag)

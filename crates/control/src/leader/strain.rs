@@ -7,7 +7,8 @@
 //!
 //! So while more than a few nodes have lately been in trouble, every verdict waits for [`PATIENCE`].
 //! A slow node gets a word in by then, and a dead rack or region does not. If even that is
-//! too short, nodes keep coming back from long silences, and then the silent get [`LAST_CHANCE`].
+//! too short, nodes keep coming back from long silences, and then the silent get [`LAST_CHANCE`], or a
+//! little longer than the living have lately needed.
 //! Safety needs none of this, since waiting longer is always safe.
 
 use std::{
@@ -22,8 +23,12 @@ use crate::{EXPIRY, timing::SUSPICION};
 
 /// How long a fault must last in a strained fleet. It leaves time to move a region in 15 s.
 const PATIENCE: Duration = Duration::from_secs(7);
-/// How long a node may be silent in a fleet that is swamped.
-const LAST_CHANCE: Duration = Duration::from_secs(30);
+/// How long a node may be silent in a fleet that is swamped. It leaves time to move a node in 15 s.
+const LAST_CHANCE: Duration = Duration::from_secs(11);
+/// There, a node is taken for dead only if it has been silent for this much longer than any that came back.
+const LEEWAY: Duration = Duration::from_secs(2);
+/// The dead are buried in the end, whatever the living do.
+const LONGEST_WAIT: Duration = Duration::from_secs(11);
 /// How long a node's return shows that. It is under [`PATIENCE`], so that a cut which has healed
 /// doesn't slow the verdict on the next.
 const RETURN_COUNTS_FOR: Duration = Duration::from_secs(6);
@@ -39,13 +44,20 @@ pub(super) struct Strain {
     is_high: bool,
 }
 
-/// When nodes spoke again after a silence for which they could have been expired.
+/// The silences that nodes have come back from, though they could have been expired: when each ended,
+/// and how long it was.
 #[derive(Default)]
-pub(super) struct Returns(VecDeque<Tick>);
+pub(super) struct Returns(VecDeque<(Tick, Duration)>);
 
 impl Returns {
     pub fn note(&mut self, now: Tick, silence: Duration) {
-        self.0.extend((silence >= EXPIRY).then_some(now));
+        self.0.extend((silence >= EXPIRY).then_some((now, silence)));
+    }
+
+    /// How long to wait for a verdict, if nodes keep coming back.
+    fn last_chance(&self, fleet: usize) -> Option<Duration> {
+        let longest = self.0.iter().map(|(_, silence)| *silence).max()?;
+        (2 * self.0.len() > coincidence(fleet)).then(|| (longest + LEEWAY).clamp(LAST_CHANCE, LONGEST_WAIT))
     }
 }
 
@@ -94,21 +106,17 @@ impl Strain {
 
 impl Leader {
     /// How long a node must be silent, if that is usually `usual`.
-    pub(super) fn longest_silence(&self, now: Tick, usual: Duration) -> Duration {
-        let few = coincidence(self.leases.len());
-        let is_swamped = 2 * self.returns.0.len() > few
-            && self.leases.values().filter(|lease| now - lease.heard >= EXPIRY).count() > few;
-        if is_swamped { LAST_CHANCE } else { self.silences.patience(usual) }
+    pub(super) fn longest_silence(&self, usual: Duration) -> Duration {
+        self.returns.last_chance(self.leases.len()).unwrap_or(self.silences.patience(usual))
     }
 
     /// The same for a stalled log, a bad disk or peers' complaints.
     pub(super) fn longest_ailment(&self, usual: Duration) -> Duration {
-        let is_swamped = 2 * self.returns.0.len() > coincidence(self.leases.len()) && self.ailments.is_high;
-        if is_swamped { LAST_CHANCE } else { self.ailments.patience(usual) }
+        self.returns.last_chance(self.leases.len()).unwrap_or(self.ailments.patience(usual))
     }
 
     pub(super) fn measure_strain(&mut self, now: Tick) {
-        while self.returns.0.pop_front_if(|at| now - *at >= RETURN_COUNTS_FOR).is_some() {}
+        while self.returns.0.pop_front_if(|(at, _)| now - *at >= RETURN_COUNTS_FOR).is_some() {}
         let was_high = self.silences.is_high;
         self.silences.observe(now, self.leases.iter().map(|(node, lease)| (*node, lease.is_suspect(now))));
         let ailing = self.leases.iter().map(|(node, lease)| {
