@@ -56,6 +56,30 @@ has no returns. So while returns go on and many are silent, the wait is 30 s. Th
 are lost at the onset, before anyone has had time to return. Run again on a machine with a load average of 85 to 130, the
 1,000 members were strained for minutes and lost one lease, though without the rebalance. A longer wait still has a limit, so that the dead are buried in the end.
 
+## Thirty seconds broke the promise
+
+The brief allows 15 s, and a node that really died in a swamped fleet waited 30. The simulation now kills an owner a third of the way
+through each ill, and times its burial: from its death until some node sees that it has heirs. These are ranges over 24 seeds.
+
+| Wait while nodes keep coming back | Burial, stalls up to 6 s | Burial, stalls up to 10 s | Burial, messages up to 4 s late | Live nodes lost of 60: stalls up to 10 s | Up to 20 s |
+| --- | --- | --- | --- | --- | --- |
+| 30 s, if many are silent (0.2.0) | 4–21 s | 11–46 s | 6–17 s | 1–6 | 3–23, median 4 |
+| A flat 11 s (0c45df2) | 6–11 s | 7–11 s, once 16 | 10–17 s | 0–2 | 7–49, median 31 |
+| The longest recent return plus 2 s, and at least 9 s | 4–10 s | 9–13 s, twice 16 | 8–14 s | 0–5 | 1–42, median 14 |
+| **The same, and at least 11 s** | 6–12 s | 9–13 s, once 16 | 10–17 s | 0–2 | 1–24, median 8 |
+
+A flat limit keeps the promise on paper and loses half the fleet once live nodes are silent for longer, which is the collapse that we began
+with. The chosen rule lets the living set the limit. At the onset of an overload the returns grow longer just ahead of the silences, so
+any number of slow nodes are spared, and any number of dead ones go 2 s after the slowest has spoken. It passes 15 s only where live nodes are
+themselves silent for over 9 s, and then no verdict could serve their objects in time.
+
+The late messages' column includes up to 4 s in which the dead node's last renewal was still on its way. It is worse than before, because the
+wait no longer needs many nodes to be silent at once. We dropped that condition when a live node that stalled twice in a row was expired
+at 7 s, in 2 seeds of 24 with stalls of up to 4 s.
+
+Wrong guesses. We blamed that column on nodes that stop renewing while they hear nothing, and began to design a new message for them.
+But the flat rule gave the very same times, so no return had been over 9 s. And remembering the longest return for 30 s, not 6, saved no nodes.
+
 ## Two smaller changes
 
 Both came from reading the code. A new leader now tells the nodes of itself, where before the whole fleet polled the

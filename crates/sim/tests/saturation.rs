@@ -57,17 +57,21 @@ impl Ill {
     }
 }
 
+async fn under_load(sim: &Sim) -> (Arc<Cluster>, Clients) {
+    let shape = Shape { nodes: NODES, regions: 3, objects: 120, ..Shape::default() };
+    let cluster = Cluster::start(sim.clone(), shape).await;
+    let clients = Clients::start(&cluster, 40, 500);
+    sim.sleep(Duration::from_secs(5)).await;
+    (cluster, clients)
+}
+
 /// How many of the nodes, which all live, were expired.
 async fn casualties(sim: Sim, ills: &'static [Ill]) -> usize {
-    let cluster =
-        Cluster::start(sim.clone(), Shape { nodes: NODES, regions: 3, objects: 120, ..Shape::default() })
-            .await;
+    let (cluster, clients) = under_load(&sim).await;
     let incarnations = async || {
         let status = cluster.status().await.expect("there is a leader");
         BTreeSet::from_iter(status.nodes.iter().map(|node| node.node.incarnation))
     };
-    let clients = Clients::start(&cluster, 40, 500);
-    sim.sleep(Duration::from_secs(5)).await;
     let before = incarnations().await;
     futures::future::join_all(ills.iter().map(|ill| ill.strike(cluster.clone()))).await;
     clients.stop();
@@ -75,12 +79,31 @@ async fn casualties(sim: Sim, ills: &'static [Ill]) -> usize {
     before.difference(&incarnations().await).count()
 }
 
-fn most_casualties(ills: &'static [Ill]) -> usize {
-    let run = |seed| Sim::run(seed, move |sim| casualties(sim, ills)).unwrap();
-    let counts = std::thread::scope(|scope| {
+/// How long it takes until an owner that dies in the thick of it has heirs.
+async fn burial(sim: Sim, ill: Ill) -> Duration {
+    let (cluster, _clients) = under_load(&sim).await;
+    let death = async {
+        sim.sleep(SPELL / 3).await;
+        let owner = (0..).find_map(|object| cluster.owners(object).pop()).expect("an owner");
+        let (dead, died) = (cluster.member(owner).incarnation().expect("it is live").0, sim.now());
+        sim.kill(owner);
+        while !cluster.nodes().into_iter().any(|node| cluster.member(node).has_departed(dead)) {
+            sim.sleep(Duration::from_millis(100)).await;
+        }
+        sim.now() - died
+    };
+    futures::join!(ill.strike(cluster.clone()), death).1
+}
+
+fn with_each_seed<T: Send>(run: impl Fn(u64) -> T + Copy + Send) -> Vec<T> {
+    std::thread::scope(|scope| {
         let threads = Vec::from_iter((0..SEEDS).map(|seed| scope.spawn(move || run(seed))));
         Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
-    });
+    })
+}
+
+fn most_casualties(ills: &'static [Ill]) -> usize {
+    let counts = with_each_seed(|seed| Sim::run(seed, move |sim| casualties(sim, ills)).unwrap());
     println!("{ills:?}: {counts:?} of {NODES} were expired");
     counts.into_iter().max().unwrap_or_default()
 }
@@ -115,4 +138,21 @@ fn all_of_these_together_expire_nobody() {
 fn a_fleet_that_is_swamped_loses_few() {
     let casualties = [most_casualties(&[Ill::Stalls(10_000)]), most_casualties(&[Ill::LateMessages(4000)])];
     assert!(casualties.iter().all(|count| *count <= NODES / 10));
+}
+
+#[test]
+fn a_fleet_that_is_silent_for_longer_than_a_failover_may_take_keeps_most_nodes() {
+    assert!(most_casualties(&[Ill::Stalls(20_000)]) <= NODES / 3);
+}
+
+#[test]
+fn a_node_that_dies_in_a_swamped_fleet_has_heirs_in_time() {
+    // The dead node's last renewal is as late as any other message.
+    for (ill, late_ms) in [(Ill::Stalls(6000), 0), (Ill::Stalls(10_000), 0), (Ill::LateMessages(4000), 4000)]
+    {
+        let times = with_each_seed(|seed| Sim::run(seed, move |sim| burial(sim, ill)).unwrap());
+        println!("{ill:?}: a dead node had heirs after {times:.1?}");
+        // That leaves the heirs as much of the 15 s as they have of the usual 5 s.
+        assert!(times.iter().all(|time| *time <= Duration::from_millis(13_200 + late_ms)));
+    }
 }

@@ -28,7 +28,7 @@ const LAST_CHANCE: Duration = Duration::from_secs(11);
 /// There, a node is taken for dead only if it has been silent for this much longer than any that came back.
 const LEEWAY: Duration = Duration::from_secs(2);
 /// The dead are buried in the end, whatever the living do.
-const LONGEST_WAIT: Duration = Duration::from_secs(11);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// How long a node's return shows that. It is under [`PATIENCE`], so that a cut which has healed
 /// doesn't slow the verdict on the next.
 const RETURN_COUNTS_FOR: Duration = Duration::from_secs(6);

@@ -141,18 +141,23 @@ fn many_nodes_that_fall_silent_together_are_given_longer() {
     assert_eq!(world.map().live_nodes().count(), 24);
 }
 
-#[test]
-fn while_nodes_keep_coming_back_from_long_silences_the_rest_get_half_a_minute() {
+/// How many seconds five dead nodes are waited for, while others keep coming back from a silence.
+fn wait_among_silences_of(seconds: u64) -> usize {
     let mut world = World::with_tenants(30, 1);
     (0..5).for_each(|node| world.actor(node).is_heard = false);
-    for round in 1..=7 {
-        assert_eq!(world.map().live_nodes().count(), 30, "before round {round}");
-        (10..13).for_each(|node| world.actor(node).is_heard = false);
-        world.run(4.0);
-        (10..13).for_each(|node| world.actor(node).is_heard = true);
-        world.run(0.5);
-    }
+    let all_are_kept = |_: &usize| {
+        world.leader.returns.note(world.now, Duration::from_secs(seconds));
+        world.run(1.0);
+        world.map().live_nodes().count() == 30
+    };
+    let waited = (0..60).take_while(all_are_kept).count() + 1;
     assert_eq!(world.map().live_nodes().count(), 25);
+    waited
+}
+
+#[test]
+fn while_nodes_keep_coming_back_from_long_silences_the_rest_get_a_little_longer() {
+    assert_eq!([4, 9, 14, 29].map(wait_among_silences_of), [11, 11, 16, 30]);
 }
 
 #[test]
