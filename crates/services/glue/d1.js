@@ -16,6 +16,18 @@ const LONGEST_STATEMENT = 1 << 20;
 /** An import is one transaction already, so those of a file made by `sqlite3 .dump` are left out. */
 const TRANSACTION = /^(begin|commit|end)(\s+(deferred|immediate|exclusive))?(\s+transaction)?\s*$/i;
 
+/** Decodes a file piece by piece. A call with no bytes ends it. */
+function utf8Decoder() {
+  const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: false });
+  return (/** @type {Uint8Array | undefined} */ bytes = undefined) => {
+    try {
+      return decoder.decode(bytes, { stream: bytes !== undefined });
+    } catch {
+      throw new Error("The file is not UTF-8. Save it in that encoding.");
+    }
+  };
+}
+
 export class Database {
   #storage;
   #sql;
@@ -57,12 +69,12 @@ export class Database {
 
   /**
    * @param {Query[]} queries
-   * @param {boolean} apart Whether each statement within a query gets a result of its own.
+   * @param {boolean} apart Whether each statement within a query gets a result of its own, as Wrangler's do.
    * @param {string | null} format
    */
   #run(queries, apart, format) {
     const work = queries.flatMap(({ sql, params }) => {
-      const { statements } = split(sql, true);
+      const { statements } = split(sql, true, apart);
       const texts = apart || statements.length === 0 ? statements : [statements.join(";")];
       return texts.map((text, index) => ({ text, params: index === texts.length - 1 ? (params ?? []) : [] }));
     });
@@ -124,7 +136,7 @@ export class Database {
     const work = { statements: 0, rowsRead: 0, rowsWritten: 0 };
     /** @type {(text: string, isLast: boolean) => string} */
     const run = (text, isLast) => {
-      const { statements, rest } = split(text, isLast);
+      const { statements, rest } = split(text, isLast, true);
       for (const statement of statements.filter((it) => !TRANSACTION.test(it))) {
         const cursor = this.#sql.exec(statement);
         for (const _ of cursor.raw());
@@ -137,10 +149,10 @@ export class Database {
     };
     await this.#storage.transaction(async () => {
       this.#sql.exec("PRAGMA defer_foreign_keys = TRUE");
-      const decoder = new TextDecoder();
+      const decode = utf8Decoder();
       let rest = "";
-      for await (const bytes of request.body ?? []) rest = run(rest + decoder.decode(bytes, { stream: true }), false);
-      run(rest + decoder.decode(), true);
+      for await (const bytes of request.body ?? []) rest = run(rest + decode(bytes), false);
+      run(rest + decode(), true);
     });
     return { num_queries: work.statements, final_bookmark: this.#bookmark(), meta: this.#meta(before, work) };
   }

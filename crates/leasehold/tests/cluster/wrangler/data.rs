@@ -116,6 +116,19 @@ async fn d1_migrations_import_and_export(project: Project) {
     project.folder.write("bad.sql", "DELETE FROM seats; INSERT INTO nowhere VALUES (1);");
     project.refused("d1 execute shop --remote --file bad.sql", "no such table: nowhere").await;
 
+    for (sql, cause) in [
+        (&b"DELETE FROM seats;\r-- And then.\rDELETE FROM events;\r"[..], "carriage return"),
+        (b"UPDATE seats SET note = 'caf\xe9';", "not UTF-8"),
+    ] {
+        project.folder.write("bad.sql", sql);
+        project.refused("d1 execute shop --remote --file bad.sql", cause).await;
+    }
+    project.folder.write("migrations/0003_mac.sql", "-- More.\rCREATE TABLE more (id);\r");
+    project.refused("d1 migrations apply shop --remote", "carriage return").await;
+    project.folder.write("migrations/0003_mac.sql", "-- More.\r\nCREATE TABLE more (id);\r\n");
+    project.run("d1 migrations apply shop --remote").await;
+    assert_eq!(query("shop", "SELECT count(*) AS n FROM more").await, json!([[{"n": 0}]]));
+
     project.run("d1 export shop --remote --output dump.sql").await;
     project.run("d1 execute copy --remote --file dump.sql").await;
     let audit = "SELECT twice FROM events; SELECT count(*) AS n FROM sqlite_schema WHERE type IN ('index', 'trigger') AND sql NOT NULL; \
