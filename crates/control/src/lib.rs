@@ -25,7 +25,7 @@ mod term;
 mod timing;
 mod wire;
 
-pub use coordinator::{Coordinator, CoordinatorConfig, Saved, Unrecoverable, read_saved};
+pub use coordinator::{Coordinator, CoordinatorConfig, Saved, Unread, Unrecoverable, read_saved};
 pub use member::{
     ChooseError, CommitError, Member, Miss, NodeConfig, NotHere, Owner, RouteError, Unavailable,
 };

@@ -1,11 +1,20 @@
 //! Coordinators and members in one process, on a bucket in memory and paused time.
 //! The simulation adds faults; these tests state what callers may rely on.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use leasehold_bucket::{Bucket, Buckets};
+use leasehold_bucket::{Bucket, BucketError, Buckets, Listed, Store};
 use leasehold_control::{
     CommitError, Coordinator, CoordinatorConfig, Member, Miss, NodeConfig, Owner, RouteError, read_saved,
 };
@@ -293,6 +302,53 @@ async fn a_snapshot_that_is_damaged_with_its_copy_stops_only_the_leader_until_on
     control.put(&keys[0], sound).await.unwrap();
     let status = cluster.node("n0").status().await.unwrap();
     assert_eq!((status.term, status.nodes.len(), status.groups[0].tenants), (2, 2, 2));
+}
+
+/// A reader's view of a bucket, in which the first few gets of log entries are slow.
+struct Dawdling {
+    bucket: Bucket,
+    slow_gets: AtomicU32,
+}
+
+#[async_trait::async_trait]
+impl Store for Dawdling {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        if key.contains("/logs/")
+            && range.is_none()
+            && self.slow_gets.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
+        {
+            sleep(Duration::from_secs(100)).await;
+        }
+        self.bucket.get_range(key, range.unwrap_or(0..u64::MAX)).await
+    }
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
+        self.bucket.list(prefix).await
+    }
+    async fn put(&self, _: &str, _: Bytes) -> Result<(), BucketError> {
+        unreachable!("a reader writes nothing")
+    }
+    async fn create(&self, _: &str, _: Bytes) -> Result<(), BucketError> {
+        unreachable!("a reader writes nothing")
+    }
+    async fn delete(&self, _: Vec<String>) -> Result<(), BucketError> {
+        unreachable!("a reader writes nothing")
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_the_leader_outruns_reports_no_damage() {
+    let cluster = Cluster::start(2).await;
+    cluster.add_tenant(1).await;
+    let tenants = async |slow_gets: u32| {
+        let bucket = cluster.buckets.control().clone();
+        let (url, slow_gets) = (bucket.url().clone(), slow_gets.into());
+        let bucket = Bucket::new(url, Arc::new(Dawdling { bucket, slow_gets }));
+        let saved = read_saved(&cluster.env, &bucket).await.map_err(|error| error.to_string());
+        saved.map(|saved| saved.map(|saved| saved.catalog.tenants().count()))
+    };
+    assert_eq!(tenants(7).await, Ok(Some(1)));
+    let never_in_time = tenants(u32::MAX).await.unwrap_err();
+    assert!(never_in_time.contains("try again"), "{never_in_time}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -19,7 +19,7 @@ use leasehold_bucket::Buckets;
 use leasehold_model::{Address, Env, Task, Transport, record::Record};
 use tokio::sync::watch;
 
-pub use self::recover::{Saved, Unrecoverable, read_saved};
+pub use self::recover::{Saved, Unread, Unrecoverable, read_saved};
 use self::{election::Standby, reign::Reign};
 use crate::{
     member::until,

@@ -22,10 +22,11 @@ use crate::{
 };
 
 const READS_AT_ONCE: usize = 128;
+const MOST_READS: usize = 10;
 
 /// Files of the coordinator's are missing or damaged, with their copies. Starting from less would
 /// lose data.
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, PartialEq, thiserror::Error)]
 #[error("can't read the cluster's state: {0}; put the file back from a backup or an earlier version of it")]
 pub struct Unrecoverable(String);
 
@@ -149,14 +150,28 @@ pub struct Saved {
     pub roots: Roots,
 }
 
+#[derive(Debug, thiserror::Error)]
+pub enum Unread {
+    #[error(transparent)]
+    Damaged(Unrecoverable),
+    #[error("the cluster replaces its state faster than it can be read from here; try again")]
+    Changing,
+}
+
 /// Reads the cluster's state without writing anything, or `None` if no cluster has used the bucket.
 /// It is exact for a stopped cluster. A running one may have moved on.
-pub async fn read_saved(env: &Env, bucket: &Bucket) -> Result<Option<Saved>, Unrecoverable> {
-    // A running leader trims its log about twice a minute, and may have done so in mid-read.
-    match read_once(env, bucket).await {
-        Err(_) => read_once(env, bucket).await,
-        saved => saved,
+pub async fn read_saved(env: &Env, bucket: &Bucket) -> Result<Option<Saved>, Unread> {
+    // A running leader trims its log about twice a minute, and may do so in mid-read. The next read
+    // then needs other files, so only a failure that repeats itself is damage.
+    let mut last = None;
+    for _ in 0..MOST_READS {
+        match read_once(env, bucket).await {
+            Err(failure) if last.as_ref() == Some(&failure) => return Err(Unread::Damaged(failure)),
+            Err(failure) => last = Some(failure),
+            Ok(saved) => return Ok(saved),
+        }
     }
+    Err(Unread::Changing)
 }
 
 async fn read_once(env: &Env, bucket: &Bucket) -> Result<Option<Saved>, Unrecoverable> {

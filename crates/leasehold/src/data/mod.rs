@@ -15,11 +15,12 @@ pub mod verify;
 
 use anyhow::Context;
 use leasehold_bucket::{BucketUrl, Buckets};
+use leasehold_control::{Unread, read_saved};
 use leasehold_model::{
     Env, GroupId, Kind, NamespaceId,
     catalog::{Catalog, Detail},
 };
-use leasehold_storage::Archive;
+use leasehold_storage::{Archive, Fault};
 pub use owner::Imports;
 use serde::{Deserialize, Serialize};
 
@@ -38,18 +39,18 @@ impl Source {
         let (env, bucket) = (Env::system(), self.bucket.open()?);
         // Reads wait out an outage, which is no way to report a mistyped bucket.
         bucket.list("probes/").await.with_context(|| format!("cannot read {}", self.bucket))?;
-        let saved = leasehold_control::read_saved(&env, &bucket).await?;
+        let saved = read_saved(&env, &bucket).await?;
         let saved = saved.with_context(|| format!("no cluster has used {}", self.bucket))?;
         let archive = Archive::new(env.clone(), Buckets::new(bucket.clone()), saved.roots);
         let latest = move || {
             let (env, bucket) = (env.clone(), bucket.clone());
             async move {
-                let saved =
-                    leasehold_control::read_saved(&env, &bucket).await.map_err(|error| error.to_string());
-                let saved = saved.and_then(|saved| saved.ok_or("the cluster's state is gone".into()));
-                saved
-                    .map(|saved| saved.roots)
-                    .map_err(|cause| leasehold_storage::Fault::Damaged(cause.into()))
+                match read_saved(&env, &bucket).await {
+                    Ok(Some(saved)) => Ok(saved.roots),
+                    Ok(None) => Err(Fault::Damaged("the cluster's state is gone".into())),
+                    Err(Unread::Damaged(cause)) => Err(Fault::Damaged(cause.to_string().into())),
+                    Err(changing @ Unread::Changing) => Err(Fault::Unavailable(changing.to_string())),
+                }
             }
         };
         Ok((saved.catalog, archive.following(latest)))
