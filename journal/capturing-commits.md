@@ -113,3 +113,20 @@ they divided by thousands of objects.
 
 The library has system call numbers and a `stat` layout for aarch64, but has only run on x86-64. The start-up check would refuse
 to serve if it didn't work there.
+
+## Scratch files on a disk that lies
+
+The node checks every page of a database that is read, but never sees SQLite's temporary files, a transaction's frames past 4 MiB, or
+the bytes between a facet and its clone. With one bit flipped in every 64 KiB of a sort's file, a query returned 296 altered rows of
+20,000 and no error.
+
+| Option | Why not |
+| --- | --- |
+| Keep them in memory | A sort may take 2 GiB, and a transaction has no bound |
+| Publish them on the ring, as pages are | Every byte would cross to the node twice more, and the node would keep state for files that it has no use for |
+| **A 64-bit checksum for each 4 KiB, in the process** | Chosen, and the only one built. It takes 0.2% of the file's size in memory |
+
+The library has no dependencies, so the checksum is its own: two multiplications for each word, in eight lanes. It guards against a
+disk and not against a tenant, who could only harm itself. We expected to have to refuse `mmap`, which SQLite's sorter can use; a trace
+showed that workerd's build reads with `pread`, and the test would fail if that changed. A mismatch ends the process rather than fail
+the statement, since code can catch an error and go on with a transaction that is half read.

@@ -18,6 +18,7 @@ use crate::{
     name::{ALARM_LIST, FileName, Place, Role},
     pages::Disk,
     ring::Ring,
+    sums,
     sys::{self, EBADF, EIO, ENOENT, Errno, File, Result, Stat},
     wal::Wal,
     wire::{PAGE, Tag},
@@ -67,6 +68,8 @@ pub struct Files {
     announced: HashSet<FileName>,
     /// Real descriptors whose writes are published.
     watched: HashMap<c_int, (Place, Role)>,
+    /// The checksums of the files that were checked whole since the last poll. A copy must have one.
+    originals: Vec<u64>,
 }
 
 impl Files {
@@ -85,6 +88,7 @@ impl Files {
             writers: HashMap::new(),
             announced: HashSet::new(),
             watched: HashMap::new(),
+            originals: Vec::new(),
         }
     }
 
@@ -308,7 +312,11 @@ impl Files {
         let file = File::open(place.folder_fd, &place.name.path(), 0)?;
         self.ring.publish(Tag::Removed, &place.name, 0, &[]);
         self.uncommitted.insert(place.name.root());
-        self.publish_pages(Tag::Added, &place.name, &file)
+        let sum = self.publish_pages(Tag::Added, &place.name, &file)?;
+        if !self.originals.contains(&sum) {
+            sys::die("the disk altered a facet's copy", EIO);
+        }
+        Ok(())
     }
 
     /// Has the node check a file that workerd is about to read without SQLite: the facets' index,
@@ -320,16 +328,20 @@ impl Files {
         };
         let length = file.as_ref().map_or(Ok(0), File::length)?;
         self.ring.publish(Tag::Found, &name, length.div_ceil(PAGE as u64), &[]);
-        file.map_or(Ok(()), |file| self.publish_pages(Tag::Read, &name, &file))
+        let sum = file.map_or(Ok(0), |file| self.publish_pages(Tag::Read, &name, &file))?;
+        self.originals.push(sum);
+        Ok(())
     }
 
-    fn publish_pages(&mut self, tag: Tag, name: &FileName, file: &File) -> Result<()> {
-        let mut page = [0; PAGE];
+    /// Returns the file's checksum.
+    fn publish_pages(&mut self, tag: Tag, name: &FileName, file: &File) -> Result<u64> {
+        let (mut page, mut sum) = ([0; PAGE], 0);
         for index in 0..file.length()?.div_ceil(PAGE as u64) {
             file.read(&mut page, index * PAGE as u64)?;
             self.ring.publish(tag, name, index, &[&page]);
+            sum = sums::add(sum, &page);
         }
-        Ok(())
+        Ok(sum)
     }
 
     /// Finishes what the last turns of the event loop left open, and wakes the node. Returns
@@ -352,6 +364,7 @@ impl Files {
         for name in self.closed.drain().filter(|name| self.announced.remove(name)) {
             self.ring.publish(Tag::Closed, &name, 0, &[]);
         }
+        self.originals.clear();
         self.ring.announce();
         self.uncommitted.is_empty()
     }

@@ -65,6 +65,9 @@ unsafe extern "C" fn openat(folder: c_int, path: *const c_char, flags: c_int, mo
         // SQLite, which only wants to sync the folder.
         return with_files(|files| files.open_scratch(None));
     }
+    if spill::is_made_by(CStr::from_ptr(path), flags) {
+        return report(spill::open(folder, CStr::from_ptr(path), flags).map(Into::into)) as c_int;
+    }
     let writing = flags & sys::O_RDWR != 0;
     by_path(folder, path, theirs, |files, place, role| match role {
         // SQLite's second try after a failure. It must never get at a file behind our back.
@@ -153,17 +156,20 @@ unsafe extern "C" fn close(fd: c_int) -> c_int {
     if WATCHING.get() {
         with_files(|files| files.close_watched(fd));
     }
-    spill::close(fd);
-    syscall(sys::CLOSE, fd) as c_int
+    spill::close(fd).map_or_else(|| syscall(sys::CLOSE, fd) as c_int, |()| 0)
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pread64(fd: c_int, buffer: *mut u8, length: usize, offset: u64) -> c_long {
-    if fd < FIRST_VIRTUAL {
-        return syscall(sys::PREAD, fd, buffer, length, offset);
+    let slice = || slice::from_raw_parts_mut(buffer, length);
+    let read = match fd {
+        FIRST_VIRTUAL.. => Some(with_files(|files| files.read(fd, slice(), offset))),
+        _ => spill::read(fd, slice(), offset),
+    };
+    match read {
+        Some(read) => report(read.map(|read| read as c_long)),
+        None => syscall(sys::PREAD, fd, buffer, length, offset),
     }
-    let buffer = slice::from_raw_parts_mut(buffer, length);
-    report(with_files(|files| files.read(fd, buffer, offset)).map(|read| read as c_long))
 }
 
 #[unsafe(no_mangle)]
@@ -174,19 +180,17 @@ unsafe extern "C" fn pwrite64(fd: c_int, bytes: *const u8, length: usize, offset
         _ if WATCHING.get() => with_files(|files| files.write_watched(fd, slice(), offset)),
         _ => None,
     };
-    match written {
+    match written.or_else(|| spill::write(fd, slice(), offset)) {
         Some(written) => report(written.map(|()| length as c_long)),
-        None => match spill::grow(fd, offset.saturating_add(length as u64)) {
-            Ok(()) => syscall(sys::PWRITE, fd, bytes, length, offset),
-            Err(full) => report(Err(full)),
-        },
+        None => syscall(sys::PWRITE, fd, bytes, length, offset),
     }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn ftruncate(fd: c_int, length: u64) -> c_int {
     if fd < FIRST_VIRTUAL {
-        return syscall(sys::FTRUNCATE, fd, length) as c_int;
+        return spill::truncate(fd, length)
+            .map_or_else(|| syscall(sys::FTRUNCATE, fd, length) as c_int, done);
     }
     done(with_files(|files| files.truncate(fd, length)))
 }

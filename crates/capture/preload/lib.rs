@@ -20,6 +20,7 @@ mod pages;
 #[allow(unsafe_code)]
 mod ring;
 mod spill;
+mod sums;
 #[allow(unsafe_code)]
 mod sys;
 mod wal;

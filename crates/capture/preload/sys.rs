@@ -126,6 +126,10 @@ impl File {
         check(fd).map(|fd| Self(fd as c_int))
     }
 
+    pub fn descriptor(&self) -> c_int {
+        self.0
+    }
+
     pub fn length(&self) -> Result<u64> {
         Ok(Stat::of(self.0)?.size)
     }

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, ffi::c_int};
 
 use crate::{
     Page,
+    sums::Sums,
     sys::{self, EIO, File, Result},
     wire::PAGE,
 };
@@ -30,7 +31,7 @@ pub struct Wal {
 
 enum Frames {
     Memory(Vec<u8>),
-    Spilled(File),
+    Spilled(File, Sums),
 }
 
 pub struct Transaction {
@@ -130,9 +131,9 @@ impl Transaction {
             Frames::Memory(bytes) => {
                 visit(index, bytes.get(at as usize..).and_then(<[u8]>::first_chunk).ok_or(EIO)?)
             }
-            Frames::Spilled(file) => {
+            Frames::Spilled(file, sums) => {
                 let mut page = [0; PAGE];
-                file.read(&mut page, at)?;
+                sums.read(file, &mut page, at)?;
                 visit(index, &page)
             }
         })
@@ -146,7 +147,7 @@ impl Frames {
                 crate::pages::read_from(bytes, buffer, at);
                 Ok(())
             }
-            Self::Spilled(file) => file.read(buffer, at),
+            Self::Spilled(file, sums) => sums.read(file, buffer, at).map(drop),
         }
     }
 
@@ -157,12 +158,12 @@ impl Frames {
                 Ok(())
             }
             Self::Memory(memory) => {
-                let file = File::open(folder_fd, c".", sys::O_TMPFILE)?;
-                file.write(memory, 0)?;
-                *self = Self::Spilled(file);
+                let (file, mut sums) = (File::open(folder_fd, c".", sys::O_TMPFILE)?, Sums::default());
+                sums.write(&file, memory, 0)?;
+                *self = Self::Spilled(file, sums);
                 self.write(bytes, at, folder_fd)
             }
-            Self::Spilled(file) => file.write(bytes, at),
+            Self::Spilled(file, sums) => sums.write(file, bytes, at),
         }
     }
 }

@@ -3,6 +3,12 @@ import { DurableObject } from "cloudflare:workers";
 // A repeatable stream of numbers below a limit.
 const randomFrom = (seed) => (limit) => (seed = (seed * 48271) % 2147483647) % limit;
 
+let isPaused = false;
+
+async function pause() {
+  for (isPaused = true; isPaused; ) await scheduler.wait(10);
+}
+
 class Store extends DurableObject {
   sql(query, ...values) {
     return this.ctx.storage.sql.exec(query, ...values).toArray();
@@ -102,6 +108,24 @@ export class Root extends Store {
     this.fill(megabytes, 1_000_000);
   }
 
+  // These two pause with 20 MB of zeros in a scratch file, and then count the rows that are intact.
+  async sort() {
+    const rows = this.ctx.storage.sql.exec(`
+      WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 20000)
+      SELECT zeroblob(1000 + i % 7) AS v FROM n ORDER BY random()`);
+    await pause();
+    return rows.toArray().filter(({ v }) => new Uint8Array(v).every((byte) => byte === 0)).length;
+  }
+
+  async transact() {
+    await this.ctx.storage.transaction(async () => {
+      this.fill(0, 0);
+      for (let row = 0; row < 20000; row++) this.sql("INSERT INTO t (v) VALUES (zeroblob(1000))");
+      await pause();
+    });
+    return this.sql("SELECT count(*) AS n FROM t WHERE v = zeroblob(1000)")[0].n;
+  }
+
   replaceAll() {
     this.ctx.storage.deleteAll();
     this.put();
@@ -129,6 +153,8 @@ export class Root extends Store {
 export default {
   async fetch(request, env) {
     const [, name, method, argument] = new URL(request.url).pathname.split("/");
+    if (name === "resume") isPaused = false;
+    if (!method) return new Response(`${isPaused}`);
     const stub = env.ROOT.getByName(name);
     try {
       if (method === "resetWhileBusy") {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     fs,
+    os::unix::fs::{FileExt, MetadataExt},
     process::Stdio,
     time::Duration,
 };
@@ -123,11 +124,20 @@ impl Workerd {
         self.ring.drain(apply).unwrap();
     }
 
-    /// Calls a method. The ring is drained only when it is full, and once the answer has come.
     async fn call(&mut self, path: &str) -> String {
+        let socket = self.ask(path).await;
+        self.answer(socket).await.expect("an answer")
+    }
+
+    async fn ask(&self, path: &str) -> UnixStream {
         let mut socket = UnixStream::connect(self.folder.path().join("http")).await.unwrap();
         let request = format!("GET /{path} HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n");
         socket.write_all(request.as_bytes()).await.unwrap();
+        socket
+    }
+
+    /// The ring is drained only when it is full, and once the answer has come.
+    async fn answer(&mut self, mut socket: UnixStream) -> Option<String> {
         let mut answer = vec![0; 4096];
         let length = loop {
             tokio::select! {
@@ -137,7 +147,27 @@ impl Workerd {
         };
         self.drain();
         let answer = str::from_utf8(&answer[..length]).unwrap();
-        answer.split_once("\r\n\r\n").expect("an answer").1.to_owned()
+        answer.split_once("\r\n\r\n").map(|(_, body)| body.to_owned())
+    }
+
+    /// Flips a bit in every 64 KiB of the large files that have no name.
+    fn alter_scratch_files(&self) {
+        let open = fs::read_dir(format!("/proc/{}/fd", self.process.id().unwrap())).unwrap();
+        for path in open.map(|entry| entry.unwrap().path()) {
+            let is_scratch = |file: &fs::Metadata| file.nlink() == 0 && file.len() > 10 << 20;
+            let Some(found) = fs::metadata(&path).ok().filter(is_scratch) else { continue };
+            if fs::read_link(&path).unwrap().to_string_lossy().contains("memfd:") {
+                continue;
+            }
+            let file = fs::File::options().read(true).write(true).open(path).unwrap();
+            for at in (1 << 16..found.len()).step_by(1 << 16) {
+                let mut bytes = [0; 33];
+                // Amid a row's zeros, where SQLite itself would notice nothing.
+                if file.read_exact_at(&mut bytes, at).is_ok() && bytes == [0; 33] {
+                    file.write_all_at(&[1], at + 16).unwrap();
+                }
+            }
+        }
     }
 
     async fn id(&mut self, name: &str) -> ObjectId {
@@ -194,6 +224,27 @@ async fn a_commit_may_be_far_larger_than_the_ring() {
     workerd.call("object/large/40").await;
     assert_eq!(workerd.mirror("object").await.commits, 1);
     workerd.check_against_copy("object", "copy").await;
+}
+
+#[tokio::test]
+async fn an_altered_scratch_file_ends_the_process_before_any_commit_or_answer() {
+    for (method, is_altered) in [("sort", false), ("transact", false), ("sort", true), ("transact", true)] {
+        let mut workerd = Workerd::start("ulimit -c 0;").await;
+        let socket = workerd.ask(&format!("object/{method}")).await;
+        while workerd.call("paused").await != "true" {
+            sleep(Duration::from_millis(10)).await;
+        }
+        if is_altered {
+            workerd.alter_scratch_files();
+        }
+        let _resuming = workerd.ask("resume").await;
+        let answer = workerd.answer(socket).await;
+        assert_eq!(answer.as_deref(), (!is_altered).then_some("20000"), "{method}");
+        if is_altered {
+            assert!(!workerd.process.wait().await.unwrap().success());
+            assert!(workerd.mirrors.values().all(|mirror| mirror.commits == 0));
+        }
+    }
 }
 
 #[tokio::test]
