@@ -169,9 +169,7 @@ impl Cluster {
 
     /// Runs `leasehold ARGUMENTS --cluster cluster.json` to its end.
     pub async fn run(&self, arguments: &[&str]) -> Output {
-        let mut command = tokio::process::Command::new(tools::leasehold());
-        command.args(arguments).arg("--cluster").arg(self.file()).envs(self.minio.variables());
-        command.kill_on_drop(true).output().await.expect("running leasehold")
+        run(&tools::leasehold(), arguments, &self.file(), &self.minio).await
     }
 
     /// Sends `dev` the signal of Ctrl-C, and waits until it has ended.
@@ -191,4 +189,10 @@ impl Cluster {
         }
         dev.start_on(minio, scratch).await
     }
+}
+
+pub(crate) async fn run(binary: &Path, arguments: &[&str], cluster_file: &Path, minio: &Minio) -> Output {
+    let mut command = tokio::process::Command::new(binary);
+    command.args(arguments).arg("--cluster").arg(cluster_file).envs(minio.variables());
+    command.kill_on_drop(true).output().await.expect("running leasehold")
 }

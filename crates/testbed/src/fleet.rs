@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 use std::sync::Arc;
 
 use leasehold_check::Operator;
@@ -210,6 +210,11 @@ impl Fleet {
         command.arg("cluster-file").arg(&path).arg(format!("--admin-url=http://{admin}"));
         assert!(command.env("LEASEHOLD_SECRET", SECRET).status().is_ok_and(|status| status.success()));
         path
+    }
+
+    /// Runs `leasehold ARGUMENTS --cluster cluster.json` to its end.
+    pub async fn run(&self, arguments: &[&str]) -> Output {
+        crate::cluster::run(&self.binary, arguments, &self.file(), &self.minio).await
     }
 
     pub fn operator(&self) -> Operator {

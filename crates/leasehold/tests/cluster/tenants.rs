@@ -1,17 +1,24 @@
 //! Tenants and their tokens, and what one tenant can't reach of another's.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::{
+    process::Output,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use futures::{StreamExt, future::join_all};
 use leasehold_testbed::{
-    Account, Cluster, PATIENCE, Reply, Script, api_result, client, eventually, reqwest::Method,
+    Account, App, Cluster, Fleet, Launch, PATIENCE, Reply, Script, api_result, client, eventually,
+    reqwest::Method,
 };
 use serde_json::{Value, json};
 
 use crate::wrangler::answering;
 
 async fn succeed(cluster: &Cluster, arguments: &[&str]) -> String {
-    let output = cluster.run(arguments).await;
+    printed(cluster.run(arguments).await)
+}
+
+fn printed(output: Output) -> String {
     assert!(output.status.success(), "{output:?}");
     String::from_utf8(output.stdout).unwrap()
 }
@@ -212,6 +219,29 @@ async fn a_tenant_is_limited_suspended_and_deleted() {
     .await;
     let heir = create_tenant(&cluster, "acme").await;
     assert_eq!(result(&heir, "GET /workers/scripts", Value::Null).await, json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenants_objects_live_in_the_region_that_it_was_created_in() {
+    const WHERE: &str = "export class Seat { fetch() { return new Response('held') } }
+        export default { fetch: (request, env) => env.SEATS.getByName(request.url.at(-1)).fetch(request) }";
+    let regions = ["north", "south"];
+    let launches = regions.map(|region| Launch::default().env("LEASEHOLD_REGION", region));
+    let fleet = Fleet::start_with(1, launches.into()).await;
+    // Left to itself, the cluster would put these two in different regions.
+    for (tenant, region) in [("first", "south"), ("second", "south"), ("third", "north")] {
+        let created = printed(fleet.run(&["tenant", "create", tenant, "--region", region]).await);
+        let script = Script::new("seats", WHERE).object("SEATS", "Seat");
+        from_variables(&created).upload(&client(), &script).await.unwrap();
+        let app = App::new(&format!("seats.{tenant}.localhost"), fleet.addresses());
+        for seat in 0..4 {
+            assert_eq!(app.via(seat % 2).get(&format!("/{seat}")).await.ok().text(), "held");
+            let (tenant, name) = (format!("--tenant={tenant}"), format!("--name={seat}"));
+            let found = printed(fleet.run(&["object", &tenant, "--namespace=Seat", &name, "--json"]).await);
+            let found: Value = serde_json::from_str(&found).unwrap();
+            assert_eq!((&found["region"], &found["open"]), (&json!(region), &json!(true)), "{tenant}");
+        }
+    }
 }
 
 #[tokio::test]
