@@ -41,6 +41,12 @@ Only the third was built. Handlers that throw were already retried, so they had 
 window that alarms have too: a run that ends after its node lost the store, and before that node's lease is over, can't save its
 end and is repeated. While releases 0.1 and 0.2 share a cluster, a run whose shard moves from one to the other has the old guarantee.
 
+We looked again at closing that window, and it can't be closed. A handler's last effect and the record of its end go to two different
+places, and a node can die between any two steps. The heir then sees the same bucket whether the run had done nothing or everything, so
+it must repeat some finished runs or drop some unfinished ones. A deposed node that still lives could tell the heir of its end, but the
+heir claims the run as soon as it has the shard, so it would have to wait for a message that a dead node never sends. A handler that must act
+once can key its effect on `scheduledTime`, which a repeat keeps.
+
 ## Which deaths count as an attempt
 
 A batch whose process died was charged unless the socket showed it unread. But the process can die after reading it and before the
