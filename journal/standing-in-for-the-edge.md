@@ -31,9 +31,18 @@ workerd doesn't say when background work has ended, and on SIGTERM it left withi
 | Option | Problem |
 | --- | --- |
 | Keep every process for 30 s after its last response | At 200 cold requests a second, that is 6,000 processes that can't be evicted |
-| Report the first call from glue | The prototype of `ctx` isn't global, so every kind of handler would need a wrapper. Not built |
-| **Look at the code** | A guess |
+| Look at the code for the word, escaped letters and calls of computed methods (until 0.2.0) | A guess, wrong both ways. `Reflect.get(ctx, name)` and `navigator.sendBeacon` lost their work, and every framework that only mentions the word held its process for 30 s |
+| Wrap every kind of handler, to get at its `ctx` | It changes what the code exports, and costs every request |
+| Ask each process after every request | In a long tail of cold functions, that doubles the requests |
+| **Count in the glue, and ask when the process is wanted gone** | One request of our own as a process starts |
 
-The guess was the word alone, which an obfuscator defeats. It now takes in escaped letters and calls of computed methods too. Code
-that looks the method up by a computed name, and calls it in a later statement, can still lose its work if its process is stopped
-within those 30 s. The larger hole was elsewhere: a draining node left without waiting for anyone's background work.
+We had dismissed counting because the prototype of `ctx` isn't global. But any request gives a `ctx`, so the node sends one of its
+own first, to an entrypoint of the glue behind a second socket. The other ways in are `ExtendableEvent`, the internal module behind
+`cloudflare:workers`, and `sendBeacon`; we found them by reading workerd's callers of `addWaitUntil`.
+
+Asking is not enough for the watchdog, which gives each background task a limit of its own, and needs to know just when the process is too
+busy to answer. Taking every request for a possible task would have stretched a limit of 50 ms to a second. So the glue also tells the
+node, once, of its first call.
+
+Every doubt falls on the side of keeping the process for its 30 s: a promise that never settles, a beacon, an isolate that workerd has
+replaced, or no answer.

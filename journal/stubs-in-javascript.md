@@ -54,12 +54,20 @@ connection, so now each `fetch` is a run of its own. The second had each run wai
 every unstarted call of its stub. It broke the third too, by pausing one connection for longer than a run is waited for: the late call
 then ran last. The node now remembers for an hour that it gave up, and fails such a call.
 
+## `durableObjectReset` through a passed stub
+
+The proxy rethrows in JavaScript. workerd makes that flag from a `broken.` prefix in its own description of an error, and a thrown
+error's description always starts with `jsg.`, so we had written it off. From compatibility date 2026-04-21 an error's own properties
+travel too, but turning that on for older code would change what its other errors look like. The way in is that workerd *assigns*
+`remote` to the caller's copy, and the proxy is always in the caller's isolate. So `Error.prototype` has a setter for as long as such an
+error is on its way, which knows the error by its message. Another remote error with the same message in that same moment could take
+the flag in its place.
+
 ## What stays different
 
 | Difference | Why |
 | --- | --- |
 | A stub works on after its object is reset | workerd's stub holds one instance. Ours holds an address, and breaking it would mean watching every call's result, which stops pipelining, or keeping state in the node for stubs whose end it never sees |
-| `durableObjectReset` is lost through a passed stub | The proxy rethrows in JavaScript, and workerd carries only `retryable` and `overloaded` across that |
 | A class from `ctx.exports` can't be passed | Its token has no methods to ask it by, and a facet must run in the process that holds it |
 | No props or `request.cf` through assets | The asset router speaks HTTP, and props can only be given over the debug port. It would take an HTTP client over Cap'n Proto in the node |
 | A method read before a `fetch` and called after it | Its run was fixed when it was read |

@@ -40,9 +40,8 @@ wrapping each method in glue would miss which log belongs to which call. So atta
 ## When a process may be stopped
 
 I expected SIGTERM to wait for `waitUntil`. It doesn't: a task due 1.5 s after the response never ran. Keeping every
-process for 30 s after its last request would cap a node with a 4 GB budget at about 14 cold starts a second. So only
-code in which the word `waitUntil` occurs is kept that long. Code that builds the name at run time can lose background
-work, and only when memory is short. Most frameworks do contain the word, so their churn is capped as above.
+process for 30 s after its last request would cap a node with a 4 GB budget at about 14 cold starts a second. So a
+process is asked whether it has such work: see [standing-in-for-the-edge.md](standing-in-for-the-edge.md#waituntil).
 
 ## Should a tenant's functions share a process?
 

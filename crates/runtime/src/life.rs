@@ -91,13 +91,15 @@ pub(crate) struct Life {
     /// Set once the code has loaded.
     pub socket: OnceLock<Arc<Listening>>,
     pub debug_port: OnceLock<Listening>,
+    /// Only a stateless process has one.
+    pub afterwork_socket: OnceLock<Arc<Listening>>,
     /// The first cause wins, so a process that we kill isn't reported as a crash.
     pub exit: OnceLock<Exit>,
     pub exited: CancellationToken,
     pub turns: AtomicU64,
     pub in_flight: AtomicU32,
     pub requests: AtomicU64,
-    /// Whether a request may work on after its response.
+    /// Whether any request has asked to work on after its response.
     pub has_afterwork: AtomicBool,
     pub events: EventCount,
     pub objects: AtomicU32,
@@ -149,6 +151,7 @@ impl Life {
             child,
             socket: OnceLock::new(),
             debug_port: OnceLock::new(),
+            afterwork_socket: OnceLock::new(),
             exit: OnceLock::new(),
             exited,
             turns: 0.into(),

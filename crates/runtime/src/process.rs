@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     Exit, Gate, ProcessId, Request, RunError,
-    config::{DEBUG_SOCKET, HTTP_SOCKET},
+    config::{AFTERWORK_SOCKET, DEBUG_SOCKET, HTTP_SOCKET},
     connections::{Connection, Connections, Listening, ReadFirst},
     life::Life,
 };
@@ -58,6 +58,9 @@ impl Process {
         let socket = Arc::new(Listening::open(folder, HTTP_SOCKET)?);
         let connections = Connections::new(life.0.socket.get_or_init(|| socket).clone());
         let _ = life.0.debug_port.set(Listening::open(folder, DEBUG_SOCKET)?);
+        if let Ok(socket) = Listening::open(folder, AFTERWORK_SOCKET) {
+            let _ = life.0.afterwork_socket.set(socket.into());
+        }
         Ok(Self(Arc::new(Running { life, connections })))
     }
 
@@ -106,7 +109,7 @@ impl Process {
         self.life().is_alive()
     }
 
-    pub(crate) fn life(&self) -> &Life {
+    pub(crate) fn life(&self) -> &Arc<Life> {
         &self.0.life.0
     }
 

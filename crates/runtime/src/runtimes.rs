@@ -109,7 +109,7 @@ impl Runtimes {
         self.pool.lease(tenant, (version, Role::Requests { traced })).await
     }
 
-    /// Waits until the time that `waitUntil` is allowed has passed, for the requests answered so far.
+    /// Waits until the work that was given to `waitUntil` has finished, or has had its time.
     pub async fn finish_afterwork(&self) {
         while self.pool.may_have_afterwork() {
             tokio::time::sleep(crate::watchdog::TICK).await;

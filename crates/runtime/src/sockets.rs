@@ -25,7 +25,7 @@ use tokio_util::{io::InspectWriter, sync::CancellationToken};
 
 use crate::{
     EventCount, Gated, Origin, Request, Response,
-    config::{CACHE, CHANNEL_HEADER, NODE_SOCKET, OUTBOUND, STUB_SOCKET, TAIL},
+    config::{AFTERWORK_HOST, CACHE, CHANNEL_HEADER, NODE_SOCKET, OUTBOUND, STUB_SOCKET, TAIL},
     connections::{MOST_HEADERS, short_path},
     early::drained,
     egress::Egress,
@@ -135,6 +135,10 @@ impl Sockets {
         let channel = request.headers_mut().remove(CHANNEL_HEADER);
         // workerd adds no headers to the `CONNECT` of a TCP socket.
         Ok(match channel.as_ref().map_or(Ok(OUTBOUND), |channel| channel.to_str()).unwrap_or_default() {
+            OUTBOUND if request.uri().host() == Some(AFTERWORK_HOST) => {
+                launcher.life(origin.process).inspect(|life| life.has_afterwork.store(true, Relaxed));
+                StatusCode::NO_CONTENT.into_response()
+            }
             OUTBOUND => self.go_out(request).await?,
             CACHE => backend()?.cache(origin, request).await,
             TAIL => {

@@ -16,7 +16,7 @@ use parking_lot::RwLock;
 use serde_json::{Value, json};
 use tokio::sync::broadcast::{self, error::RecvError};
 
-use crate::{Exit, life::Life, output::Line};
+use crate::{Exit, config::AFTERWORK_HOST, life::Life, output::Line};
 
 /// A listener that falls further behind than this misses events.
 const BACKLOG: usize = 256;
@@ -133,11 +133,12 @@ impl Tails {
     }
 }
 
-/// The node's orders to an object process are requests too, and carry a secret. Of those, only what
+/// The node's orders and questions are requests too, and some carry a secret. Of those, only what
 /// a constructor logged on being woken is the tenant's.
 fn without_orders(event: Value) -> Value {
     let url = event["event"]["request"]["url"].as_str().unwrap_or_default();
-    if !["http://glue/", "http://wake/", "http://abort/"].iter().any(|start| url.starts_with(start)) {
+    let host = url.strip_prefix("http://").and_then(|rest| rest.split('/').next());
+    if !matches!(host, Some("glue" | "wake" | "abort" | AFTERWORK_HOST)) {
         return event;
     }
     match event["logs"].as_array() {

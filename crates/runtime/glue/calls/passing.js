@@ -8,6 +8,7 @@ import current from "cloudflare-internal:env";
 import workers from "cloudflare-internal:workers";
 import { alone, send } from "leasehold:lanes";
 import { apply, defineProperty, sealed } from "leasehold:primordials";
+import { rethrow } from "leasehold:resets";
 import { NOTHING, claimExports, proxyStub } from "leasehold:stubs";
 import { fetcher, fitsGateway, gateway } from "leasehold:ways";
 
@@ -108,9 +109,9 @@ function routeOf({ target, stub = 0 }) {
  */
 function onward(remote) {
   return new Proxy(() => {}, {
-    apply: (_, __, args) => apply(remote, undefined, args),
+    apply: (_, __, args) => apply(remote, undefined, args).catch(rethrow),
     getOwnPropertyDescriptor: () => ({ configurable: true }),
-    get: (_, key) => (key === "then" ? (/** @type {unknown[]} */ ...args) => remote.then(...args) : onward(remote[key])),
+    get: (_, key) => (key === "then" ? (/** @type {unknown[]} */ ...args) => remote.catch(rethrow).then(...args) : onward(remote[key])),
   });
 }
 
@@ -126,7 +127,7 @@ export class StubProxy extends workers.WorkerEntrypoint {
     claimExports(exports);
     /** @type {Record<string | symbol, Function | undefined>} */
     const handlers = {
-      fetch: (/** @type {Request} */ request) => send(routeOf(props), (stub) => stub.fetch(request), true),
+      fetch: (/** @type {Request} */ request) => send(routeOf(props), (stub) => stub.fetch(request), true).catch(rethrow),
       async connect(/** @type {Socket} */ near) {
         const { localAddress } = await near.opened;
         const far = send(routeOf(props), (stub) => stub.connect(localAddress, { allowHalfOpen: true }), true);

@@ -108,7 +108,7 @@ export function claimExports(exports) {
   ownExports ??= exports;
   if (proxies || !ownExports?.__leasehold_stub) return;
   proxies = ownExports.__leasehold_stub;
-  for (const name of ["__leasehold_stub", "__leasehold_orders", "__leasehold_loaded"]) deleteProperty(ownExports, name);
+  for (const name of ["stub", "orders", "loaded", "afterwork"]) deleteProperty(ownExports, `__leasehold_${name}`);
 }
 
 /**

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::{
     Config, Extension, External, FUNCTION, Namespace, Role, STUB_ADDRESS, Service, Source, Storage, Target,
-    Value, Worker, es_module,
+    Value, Worker, es_module, prepend,
 };
 
 /// The entrypoint that takes [`Order`](crate::Order)s.
@@ -37,7 +37,8 @@ const CALLER_MODULES: [(&str, &str); 6] = [
     (NAMESPACES_MODULE, include_str!("../../glue/calls/namespaces.js")),
 ];
 /// What only modules use.
-const CALLEE_MODULES: [(&str, &str); 4] = [
+const CALLEE_MODULES: [(&str, &str); 5] = [
+    ("leasehold:resets", include_str!("../../glue/calls/resets.js")),
     ("leasehold:passing", include_str!("../../glue/calls/passing.js")),
     (ENTRY_MODULE, include_str!("../../glue/calls/entry.js")),
     ("leasehold:objects", include_str!("../../glue/calls/objects.js")),
@@ -179,11 +180,8 @@ fn run_as_bindings(makers: Vec<Maker>, worker: &mut Worker, config: &mut Config,
 }
 
 /// A service-worker script can't use modules or wrapped bindings. So the glue goes in front of it,
-/// on its first line to keep its line numbers, and takes its arguments out of the global scope.
+/// and takes its arguments out of the global scope.
 fn run_as_prelude(makers: Vec<Maker>, script: &mut String, globals: &mut Vec<(String, Value)>) {
-    let lines = CALLER_MODULES.iter().flat_map(|(_, source)| source.lines()).map(str::trim_start);
-    let code = lines.filter(|line| !line.starts_with("//") && !line.starts_with("import "));
-    let code: Vec<_> = code.map(|line| line.strip_prefix("export ").unwrap_or(line)).collect();
     let mut calls = String::new();
     for Maker { binding, function, arguments, .. } in makers {
         calls += &binding.map(|name| format!("globalThis[{}] = ", json!(name))).unwrap_or_default();
@@ -195,15 +193,9 @@ fn run_as_prelude(makers: Vec<Maker>, script: &mut String, globals: &mut Vec<(St
         }
         calls += "});";
     }
-    let is_strict = ["'use strict'", "\"use strict\""].iter().any(|it| script.trim_start().starts_with(it));
-    let prelude = format!(
-        "{directive}(() => {{ 'use strict'; {code} \
-         const take = (name) => {{ const value = globalThis[name]; delete globalThis[name]; return value; }}; \
-         {calls} }})();",
-        directive = if is_strict { "'use strict';" } else { "" },
-        code = code.join(" "),
-    );
-    script.insert_str(0, &prelude);
+    let take =
+        "const take = (name) => { const value = globalThis[name]; delete globalThis[name]; return value; };";
+    prepend(script, &CALLER_MODULES.map(|(_, source)| source), &format!("{take} {calls}"));
 }
 
 /// Puts a module in front of the main one, which exports the same and the glue's entrypoints. Where

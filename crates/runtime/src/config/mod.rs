@@ -1,5 +1,6 @@
 //! The workerd configuration of one process: a version's code, with every binding led to the node.
 
+mod afterwork;
 mod calls;
 mod encode;
 mod tree;
@@ -7,6 +8,7 @@ mod wire;
 
 use std::path::Path;
 
+pub(crate) use afterwork::{AFTERWORK_HOST, AFTERWORK_SOCKET};
 use bytes::Bytes;
 pub use calls::STUB_PROXY;
 use leasehold_model::{
@@ -131,6 +133,9 @@ impl Plan<'_> {
             config.add_outbound(&mut worker);
         }
         calls::wire(&mut worker, &mut config, version, role);
+        if matches!(role, Role::Requests { .. } | Role::Events { .. }) {
+            afterwork::wire(&mut worker, &mut config);
+        }
         if self.traced {
             config.add_tail(&mut worker);
         }
@@ -209,6 +214,18 @@ pub fn channel_service(name: &str) -> String {
 
 pub(crate) fn es_module(name: &str, source: impl Into<Bytes>) -> Module {
     Module { name: name.to_owned(), kind: ModuleKind::EsModule, content: source.into() }
+}
+
+/// Runs some of the glue's modules, and then `statements`, before a service-worker script. They go on
+/// its first line, to keep its line numbers.
+fn prepend(script: &mut String, modules: &[&str], statements: &str) {
+    let lines = modules.iter().flat_map(|source| source.lines()).map(str::trim_start);
+    let code = lines.filter(|line| !line.starts_with("//") && !line.starts_with("import "));
+    let code: Vec<_> = code.map(|line| line.strip_prefix("export ").unwrap_or(line)).collect();
+    let is_strict = ["'use strict'", "\"use strict\""].iter().any(|it| script.trim_start().starts_with(it));
+    let directive = if is_strict { "'use strict';" } else { "" };
+    script
+        .insert_str(0, &format!("{directive}(() => {{ 'use strict'; {} {statements} }})();", code.join(" ")));
 }
 
 /// `None` for the bindings that the call path provides.

@@ -10,17 +10,11 @@ use std::{
 };
 
 use futures::future::{BoxFuture, Shared};
-use leasehold_model::{
-    catalog::Tenant,
-    version::{Code, Version},
-};
-use memchr::memmem;
+use leasehold_model::catalog::Tenant;
 use parking_lot::Mutex;
 
+use super::afterwork::{AFTERWORK_TIME, Afterwork};
 use crate::{Process, RunError, life::Life};
-
-/// How long `waitUntil` may go on after a response.
-const WAIT_UNTIL_TIME: Duration = Duration::from_secs(30);
 
 /// A process with this many requests in flight gets no more. They are WebSockets, as a rule, and each
 /// takes 90 KB and two descriptors there, so more would run it into its limits.
@@ -49,8 +43,7 @@ pub(super) struct Member {
     process: Process,
     started: Instant,
     last_ended: Mutex<Instant>,
-    /// How long after its last request it may still be working.
-    afterwork: Duration,
+    afterwork: Afterwork,
 }
 
 /// Keeps a stateless process running.
@@ -71,34 +64,33 @@ impl Drop for Lease {
 }
 
 impl Member {
-    pub fn new(process: Process) -> Arc<Self> {
-        let afterwork =
-            if may_wait_until(&process.life().version) { WAIT_UNTIL_TIME } else { Duration::ZERO };
-        process.life().has_afterwork.store(!afterwork.is_zero(), Relaxed);
+    pub async fn new(process: Process) -> Result<Arc<Self>, RunError> {
+        let afterwork = Afterwork::begin(process.life()).await?;
         // A moment for the requests that it was started for to take their leases.
         let now = Instant::now();
-        Arc::new(Self {
-            process,
-            started: now,
-            last_ended: Mutex::new(now + Duration::from_secs(1)),
-            afterwork,
-        })
+        let last_ended = Mutex::new(now + Duration::from_secs(1));
+        Ok(Arc::new(Self { process, started: now, last_ended, afterwork }))
     }
 
     pub fn life(&self) -> &Life {
         self.process.life()
     }
 
-    /// How long it has had no request, if it can be stopped without cutting any work short.
+    /// How long it has had no request, unless it is thought to be working.
     pub fn idle_time(&self) -> Option<Duration> {
         let last_ended = self.last_ended.lock();
         let idle = Instant::now().checked_duration_since(*last_ended)?;
-        (self.life().in_flight.load(Relaxed) == 0 && idle >= self.afterwork).then_some(idle)
+        let is_working =
+            self.life().in_flight.load(Relaxed) > 0 || idle < AFTERWORK_TIME && self.afterwork.is_awaited();
+        (!is_working).then_some(idle)
     }
 
-    /// Whether it may still be doing what it was asked to do after a response.
+    /// Whether it may still be doing what it was asked to do after a response. If so it is asked,
+    /// and a later call knows better. The caller holds the group's lock.
     pub fn may_have_afterwork(&self) -> bool {
-        self.life().is_alive() && self.last_ended.lock().elapsed() < self.afterwork
+        let life = self.process.life();
+        let is_recent = life.is_alive() && self.last_ended.lock().elapsed() < AFTERWORK_TIME;
+        is_recent && (life.in_flight.load(Relaxed) > 0 || !self.afterwork.is_finished(life))
     }
 
     fn serves(&self) -> bool {
@@ -107,25 +99,6 @@ impl Member {
 
     fn is_full(&self) -> bool {
         self.life().in_flight.load(Relaxed) >= *FULL_REQUESTS
-    }
-}
-
-/// workerd doesn't say when background work ends. But to start any, code must name `waitUntil`: in
-/// so many letters, or as an obfuscator does, with escapes or by calling a method that it computes.
-fn may_wait_until(version: &Version) -> bool {
-    const CALLS: [&str; 5] = ["](", "]?.(", "].call(", "].apply(", "].bind("];
-    const ESCAPES: [&str; 6] = [r"\u005", r"\u006", r"\u007", r"\x5", r"\x6", r"\x7"];
-    let names_it = |code: &[u8]| {
-        ["waitUntil"]
-            .iter()
-            .chain(&CALLS)
-            .chain(&ESCAPES)
-            .any(|sign| memmem::find(code, sign.as_bytes()).is_some())
-    };
-    match &version.code {
-        Code::Modules(modules) => modules.iter().any(|module| names_it(&module.content)),
-        Code::ServiceWorker(script) => names_it(script.as_bytes()),
-        Code::None => false,
     }
 }
 
@@ -164,7 +137,8 @@ impl Group {
         self.members.retain(|member| {
             member.process.connections().close_idle();
             let most_idle = if member.serves() { idle_time } else { Duration::ZERO };
-            member.life().is_alive() && member.idle_time().is_none_or(|idle| idle < most_idle)
+            member.life().is_alive()
+                && (member.idle_time().is_none_or(|idle| idle < most_idle) || member.may_have_afterwork())
         });
         let Some(newest) = self.serving().last() else { return false };
         let count = self.serving().count() as u32;

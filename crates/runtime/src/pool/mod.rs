@@ -1,6 +1,7 @@
 //! Processes for stateless work: started when first needed, multiplied when busy, and stopped when
 //! idle or when others need their memory.
 
+mod afterwork;
 mod budget;
 mod group;
 
@@ -85,7 +86,11 @@ impl Pool {
     }
 
     pub fn may_have_afterwork(&self) -> bool {
-        self.groups().iter().any(|(_, group)| group.lock().members.iter().any(|it| it.may_have_afterwork()))
+        let working = |(_, group): (Key, SharedGroup)| {
+            group.lock().members.iter().filter(|it| it.may_have_afterwork()).count()
+        };
+        // It doesn't stop at the first, so that all are asked at once.
+        self.groups().into_iter().map(working).sum::<usize>() > 0
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -172,10 +177,12 @@ impl Pool {
         room?;
         let start = async {
             self.wait_for_room(tenant.id, ROOM_TIME / 10, |ledger| ledger.starting += 1).await?;
-            let started = self.launcher.start_now(tenant, version, role, None).await;
+            let started =
+                async { Member::new(self.launcher.start_now(tenant, version, role, None).await?).await }
+                    .await;
             let mut ledger = self.ledger.lock();
             (ledger.starting, ledger.unmeasured) = (ledger.starting - 1, ledger.unmeasured + 1);
-            started.map(Member::new)
+            started
         };
         self.launcher.starts.for_visitor(tenant.id, start).await
     }
@@ -245,6 +252,11 @@ impl Pool {
                 (None, _) => member.life().kill(Exit::MemoryLimit),
                 // It has been given a request meanwhile.
                 (Some(_), None) => continue,
+                (Some(_), Some(_)) if member.may_have_afterwork() => {
+                    // The next round has its answer.
+                    self.short_of_room.notify_one();
+                    continue;
+                }
                 (Some(_), Some(_)) => group.members.retain(|other| !Arc::ptr_eq(other, &member)),
             }
             let last_used = Instant::now() - idle.unwrap_or_default();

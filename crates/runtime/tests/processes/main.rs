@@ -1,5 +1,6 @@
 //! The runtime crate against the real workerd.
 
+mod afterwork;
 mod bench;
 mod code;
 mod gate;

@@ -1,6 +1,6 @@
 // Stubs and entrypoints that are passed in calls, and returned from them.
 
-import { differs, outcome } from "../runner.js";
+import { outcome } from "../runner.js";
 import { Counter, chunks, digest, friend, remote } from "./classes.js";
 
 /** Runs `use` on a stub that has been to its own object and back. */
@@ -49,10 +49,11 @@ export default {
   passedStubProperties: passed(null, async (other) => [await other.answer, await other.nested.deeper.double(4), await other.catch()]),
   passedStubMissingMethod: passed(null, (other) => outcome(() => other.absent.deeper())),
   passedStubError: passed(() => Promise.reject(new RangeError("far away")), (other, key) => outcome(() => other.act(key))),
-  passedStubAborted: differs(["on purpose", undefined], passed(
-    (self) => self.ctx.abort("on purpose"),
-    (other, key) => other.act(key).catch(({ message, durableObjectReset }) => [message, durableObjectReset]),
-  )),
+  passedStubAborted: passed((self) => self.ctx.abort("on purpose"), (other, key) => outcome(() => other.act(key))),
+  passedStubAbortedInAFetch: passed(
+    (self) => self.ctx.abort("amid a fetch"),
+    (other, key) => outcome(() => other.fetch(`https://probe.example/${key}/`)),
+  ),
   passedStubPipelining: passed(() => new Counter(), (other, key) => other.act(key).child().add(3)),
   passedStubCallback: passed((_, callback) => callback(2), (other, key) => other.act(key, (n) => 3 * n)),
   passedStubStreams: passed(null, async (other) => digest(await other.echo(chunks(20, 10_000)))),

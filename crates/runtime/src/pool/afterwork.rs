@@ -1,0 +1,77 @@
+//! Finds out whether a process is still working after its responses, as `waitUntil` lets it.
+//!
+//! `glue/afterwork.js` keeps the count. It is asked only when someone wants the process gone, so a
+//! request pays nothing. An answer holds only for the requests that had ended before the question:
+//!
+//! ```text
+//! node      asks ············ leases a request ── hears "none" ── may not stop it
+//! process          answers "none" ·········· calls waitUntil
+//! ```
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use axum::body::Body;
+use http::{StatusCode, header::HOST};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::{RunError, config::AFTERWORK_HOST, connections::Connections, life::Life, watchdog::TICK};
+
+/// How long work may go on after a response.
+pub(super) const AFTERWORK_TIME: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Knowledge {
+    Asking,
+    /// The process had no work left after this many requests.
+    Finished(u64),
+}
+
+pub(super) struct Afterwork(Arc<Mutex<Knowledge>>);
+
+impl Afterwork {
+    /// Starts the count. It must come before the process's first request.
+    pub async fn begin(life: &Life) -> Result<Self, RunError> {
+        match timeout(AFTERWORK_TIME, has_none(life, "begin")).await {
+            Ok(true) => Ok(Self(Arc::new(Mutex::new(Knowledge::Finished(0))))),
+            _ => Err(RunError::not_started("its process does not answer")),
+        }
+    }
+
+    /// Whether the process has been asked, and has yet to say that it has finished.
+    pub fn is_awaited(&self) -> bool {
+        *self.0.lock() == Knowledge::Asking
+    }
+
+    /// Whether a process with no request in flight is known to have finished. If not, it is asked.
+    pub fn is_finished(&self, life: &Arc<Life>) -> bool {
+        let (mut known, requests) = (self.0.lock(), life.requests.load(Relaxed));
+        if *known == Knowledge::Finished(requests) {
+            return true;
+        }
+        if std::mem::replace(&mut *known, Knowledge::Asking) != Knowledge::Asking {
+            let (known, life) = (self.0.clone(), life.clone());
+            tokio::spawn(async move {
+                let finished = async {
+                    while life.is_alive() && !has_none(&life, "").await {
+                        sleep(TICK).await;
+                    }
+                };
+                let _ = timeout(AFTERWORK_TIME, finished).await;
+                *known.lock() = Knowledge::Finished(requests);
+            });
+        }
+        false
+    }
+}
+
+async fn has_none(life: &Life, path: &str) -> bool {
+    let Some(socket) = life.afterwork_socket.get() else { return false };
+    let question = http::Request::get(format!("http://{AFTERWORK_HOST}/{path}")).header(HOST, AFTERWORK_HOST);
+    let question = question.body(Body::empty()).expect("the address is valid");
+    let answer = Connections::new(socket.clone()).send(question).await;
+    answer.is_ok_and(|(answer, _)| answer.status() == StatusCode::NO_CONTENT)
+}
