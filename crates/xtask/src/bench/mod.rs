@@ -3,6 +3,7 @@
 
 mod counters;
 mod features;
+mod fleet;
 mod on_sale;
 mod restore;
 mod rig;
@@ -51,6 +52,8 @@ enum Measure {
     RestoreOnTwo,
     /// A flat-out on-sale on 3 to 100 nodes (only when named)
     Scaling,
+    /// Ten minutes of on-sale on 300 nodes in three regions, with a pause, a cut and a death (only when named)
+    Fleet,
     /// Zipf traffic over 30,000 functions of 1,800 tenants, in a memory budget (only when named)
     Density,
     /// A tenant's p99 while another loops, hogs memory or floods (only when named)
@@ -74,7 +77,7 @@ pub struct Bench {
     /// Measure for this long after each warm-up, as for profiling
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: Option<u64>,
-    /// Run the on-sale or the density load at this many requests a second, with no search
+    /// Run the on-sale, the fleet or the density load at this many requests a second, with no search
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
     /// Take these as the on-sale's peaks so far, in requests a second, one for each system in turn
@@ -89,6 +92,9 @@ pub struct Bench {
     /// The sizes of cluster that `scaling` measures
     #[arg(long, value_delimiter = ',', default_value = "3,10,20,30,100", value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: Vec<u16>,
+    /// How many nodes `fleet` starts
+    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(6..=1000))]
+    fleet_size: u16,
     /// Leave the peer out
     #[arg(long)]
     no_peer: bool,
@@ -177,6 +183,7 @@ impl Bench {
             Measure::Memory => counters::memory(contender).await,
             Measure::Restore => restore::drill(contender, 100, 8).await,
             Measure::Scaling => scaling::series(contender, &self.nodes).await,
+            Measure::Fleet => fleet::hold(contender, self.fleet_size.into(), rate).await,
             Measure::Density => tenants::density(contender, rate).await,
             Measure::Neighbours => tenants::neighbours(contender).await,
             Measure::Features => features::each_feature(contender).await,
