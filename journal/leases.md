@@ -89,7 +89,15 @@ standby also calls the leader, and needs both signs. At rest it does neither, an
 gain at all: a standby that had lost the race for a claim never read who won, and so had nobody to call. The second replaced a leader
 of 833 nodes that was only starved of CPU, so the wait now grows with the fleet, and a strained fleet is not hurried.
 
-It doesn't help when the leader answers the standby but has lost the store or the nodes, or when the standby is far from the bucket.
+That left a leader which answers the standby but has lost the store or the nodes. The second stalled released shards for 2.5 s in the simulation.
+Each now has a witness of its own, and they stall for 0.8 and 0.9 s.
+
+- **The store.** When a quick heartbeat is overdue, the standby makes two puts itself. If they land and the log still stands still, the store is not to blame.
+  We thought of letting the claim be that test, but on a store that is slow for everyone it would land late and depose a sound leader.
+- **The nodes.** The leader calls eight nodes every 50 ms, and if none answers it marks its entries as resigned, and leads on. Really resigning would leave a
+  lone coordinator's cluster with no leader for over a second. Releases before this one already obey the mark.
+
+Nothing helps when every standby is far from the bucket.
 
 ## No single control file matters
 

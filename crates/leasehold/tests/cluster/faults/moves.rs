@@ -1,8 +1,9 @@
 //! Planned moves hold calls, and fail none.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 
-use leasehold_testbed::{Fleet, Launch, Member, Minio, Treatment, Trial, tools};
+use leasehold_testbed::{Cut, Fleet, Launch, Member, Minio, STORE, Signal, Treatment, Trial, tools};
 
 /// How many redirects a node has met, and how many calls met more than one. 0.1.0 doesn't count those.
 async fn redirects(fleet: &Fleet, node: &Member) -> [f64; 2] {
@@ -62,18 +63,22 @@ async fn a_fifth_more_nodes_are_added_and_then_every_process_is_upgraded_in_turn
     assert!(repeatedly <= calls / 1000.0);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_leader_dies_as_shards_are_released_to_it() {
+/// Pauses the leader, or cuts it off from these.
+async fn lose_the_leader_in_a_release(cut_from: impl FnOnce(&Trial) -> Option<Vec<IpAddr>>) {
     let trial = Trial::start(3).await;
+    let (network, cut_from) = (trial.fleet.network.clone(), cut_from(&trial));
     let (leader, owner) = (trial.fleet.leader().await, trial.busiest());
     trial.shun(owner.address).await;
     // A release ends with the owner's writing an estate, after a pack.
-    let (leader, owner_ip, from) = (leader.process, owner.ip, trial.second());
+    let (leader, leader_ip, owner_ip, from) = (leader.process, leader.ip, owner.ip, trial.second());
     let recalled = std::time::Instant::now() + std::time::Duration::from_millis(200);
     trial.fleet.store.treat(move |request| {
         let is_state = request.method == "PUT" && request.path.contains("/state/");
         if is_state && request.sender == owner_ip && std::time::Instant::now() > recalled {
-            leader.signal(leasehold_testbed::Signal::STOP);
+            match &cut_from {
+                Some(others) => network.cut(leader_ip, Cut::Both, others),
+                None => leader.signal(Signal::STOP),
+            }
         }
         Treatment::Pass
     });
@@ -82,4 +87,19 @@ async fn the_leader_dies_as_shards_are_released_to_it() {
     trial.run_for(2.0).await;
     assert_eq!(trial.fleet.status().await["term"], 2);
     trial.finish().await.is_correct().is_flawless_from(from).answers_within(1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_dies_as_shards_are_released_to_it() {
+    lose_the_leader_in_a_release(|_| None).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_loses_the_nodes_as_shards_are_released_to_it() {
+    lose_the_leader_in_a_release(|trial| Some(trial.node_ips())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_loses_the_store_as_shards_are_released_to_it() {
+    lose_the_leader_in_a_release(|_| Some(vec![STORE])).await;
 }
