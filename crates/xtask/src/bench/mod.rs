@@ -95,6 +95,9 @@ pub struct Bench {
     /// How many nodes `fleet` starts
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(6..=1000))]
     fleet_size: u16,
+    /// Leave out the small clusters that `scaling` runs on the same cores as each large one
+    #[arg(long)]
+    no_control: bool,
     /// Leave the peer out
     #[arg(long)]
     no_peer: bool,
@@ -182,8 +185,8 @@ impl Bench {
             Measure::Idle => counters::idle(contender).await,
             Measure::Memory => counters::memory(contender).await,
             Measure::Restore => restore::drill(contender, 100, 8).await,
-            Measure::Scaling => scaling::series(contender, &self.nodes).await,
             Measure::Fleet => fleet::hold(contender, self.fleet_size.into(), rate).await,
+            Measure::Scaling => scaling::series(contender, &self.nodes, !self.no_control).await,
             Measure::Density => tenants::density(contender, rate).await,
             Measure::Neighbours => tenants::neighbours(contender).await,
             Measure::Features => features::each_feature(contender).await,

@@ -82,7 +82,11 @@ impl Contender {
 
     /// With no process yet but the store.
     pub async fn empty_fleet(&self) -> Fleet {
-        let mut fleet = Fleet::empty(Minio::start_with(&Launch::on_cores(&self.cores.store)).await);
+        self.fleet_with_store_on(&self.cores.store).await
+    }
+
+    pub async fn fleet_with_store_on(&self, cores: &[usize]) -> Fleet {
+        let mut fleet = Fleet::empty(Minio::start_with(&Launch::on_cores(cores)).await);
         if let System::Leasehold(binary) = &self.system {
             fleet.binary = binary.clone();
         }
@@ -215,7 +219,7 @@ impl Rig {
     }
 
     pub async fn run<W: Workload>(&self, load: Load<W>, window: &Range<usize>) -> Result<(Summary, Cost)> {
-        measure(vec![load], window, &self.fleet, || self.cpu_seconds()).await
+        measure(vec![load], window, std::slice::from_ref(&self.fleet), || self.cpu_seconds()).await
     }
 }
 
@@ -223,13 +227,14 @@ impl Rig {
 pub async fn measure<W: Workload>(
     loads: Vec<Load<W>>,
     window: &Range<usize>,
-    fleet: &Fleet,
+    fleets: &[Fleet],
     cpu_seconds: impl Fn() -> f64,
 ) -> Result<(Summary, Cost)> {
     let mut readings = Vec::new();
     for second in [window.start, window.end] {
         join_all(loads.iter().map(|load| load.run_until(Duration::from_secs(second as u64)))).await;
-        readings.push((cpu_seconds(), fleet.minio.requests().await as f64));
+        let (cpu, stores) = (cpu_seconds(), fleets.iter().map(|fleet| fleet.minio.requests()));
+        readings.push((cpu, join_all(stores).await.iter().sum::<u64>() as f64));
     }
     let each_second = loads.iter().flat_map(|load| window.clone().map(|second| load.answers_in(second)));
     let answers = each_second.sum::<u64>() as f64;

@@ -3,6 +3,10 @@
 //! Each node has a core of its own while there are enough, and beyond that nodes share them. Each core
 //! brings its own tenants, crowd and budget of puts, so perfect scaling is the same rate for each core.
 //! One crowd for all would measure its hottest object, whose load would grow with the cluster.
+//!
+//! A core of one machine slows down as its neighbours get busy. So each size has a control: the same
+//! cores and crowds, as small clusters that know nothing of each other. What the large cluster loses
+//! against those is the system's doing, and the rest is the machine's.
 
 use std::time::Duration;
 
@@ -19,24 +23,72 @@ const TENANTS_A_CORE: usize = 3;
 const FUNCTIONS_A_TENANT: usize = 2;
 const CLIENTS_A_CORE: usize = 64;
 const PUTS_A_CORE: usize = 60;
+/// The fewest nodes in a cluster of the control.
+const SMALL: usize = 3;
 /// Long enough for processes to start, carts to begin expiring, and shards to be balanced.
 const WARM_UP_SECONDS: u64 = 30;
 const SECONDS: u64 = 15;
 
-pub async fn series(contender: &Contender, sizes: &[u16]) -> Result<Vec<Figure>> {
+pub async fn series(contender: &Contender, sizes: &[u16], control: bool) -> Result<Vec<Figure>> {
     let mut figures = Vec::new();
     if let System::Leasehold(_) = contender.system {
-        for &nodes in sizes {
-            let rows = flat_out(contender, nodes.into()).await?;
-            figures.extend(rows.map(|(row, value)| (format!("{nodes} nodes: {row}"), value)));
+        for nodes in sizes.iter().map(|nodes| usize::from(*nodes)) {
+            let cores = &contender.cores.wide[..nodes.min(contender.cores.wide.len())];
+            let mut layouts = vec![(format!("{nodes} nodes"), vec![(nodes, cores)])];
+            if control && nodes == cores.len() && nodes >= 2 * SMALL {
+                let count = nodes / SMALL;
+                let parts = (0..count).map(|part| &cores[nodes * part / count..nodes * (part + 1) / count]);
+                let clusters = parts.map(|cores| (cores.len(), cores)).collect();
+                layouts.push((format!("{nodes} nodes in {count} clusters"), clusters));
+            }
+            for (name, clusters) in layouts {
+                let rows = flat_out(contender, &clusters).await?;
+                figures.extend(rows.map(|(row, value)| (format!("{name}: {row}"), value)));
+            }
         }
     }
     Ok(figures)
 }
 
-async fn flat_out(contender: &Contender, nodes: usize) -> Result<[(&'static str, f64); 7]> {
-    let cores = &contender.cores.wide[..nodes.min(contender.cores.wide.len())];
-    let mut fleet = contender.empty_fleet().await;
+/// Each cluster is a number of nodes, and their cores.
+async fn flat_out(contender: &Contender, clusters: &[(usize, &[usize])]) -> Result<[(&'static str, f64); 8]> {
+    let (mut fleets, mut shops) = (Vec::new(), Vec::new());
+    for &(nodes, cores) in clusters {
+        let fleet = start(contender, nodes, cores).await;
+        let hosts = open_shops(&fleet, cores.len() * TENANTS_A_CORE).await?;
+        let crowds = hosts.chunks(TENANTS_A_CORE * FUNCTIONS_A_TENANT);
+        shops.extend(crowds.map(|hosts| (fleet.addresses(), hosts.to_vec())));
+        fleets.push(fleet);
+    }
+    let cores = shops.len() as f64;
+    let crowd = |(addresses, hosts)| {
+        let pace = Pace::Clients { count: CLIENTS_A_CORE, pause: Duration::ZERO };
+        let options = Options::new(addresses, hosts, pace);
+        let mut on_sale = OnSale::default();
+        (on_sale.events, on_sale.audit_every) = (4, 10);
+        Load::start(Options { timeout: Duration::from_secs(10), ..options }, on_sale)
+    };
+    let crowds = try_join_all(shops.into_iter().map(crowd)).await?;
+    let window = contender.window(WARM_UP_SECONDS, SECONDS);
+    let nodes = || fleets.iter().flat_map(|fleet| &fleet.nodes);
+    let cpu_seconds = || nodes().map(|node| node.process.cpu_seconds()).sum();
+    let (summary, cost) = measure(crowds, &window, &fleets, cpu_seconds).await?;
+    Ok([
+        ("requests/s", cost.answers_per_second),
+        ("requests/s a core", cost.answers_per_second / cores),
+        ("saved writes/s", summary.during(window.clone()).writes.accepted as f64 / window.len() as f64),
+        ("CPU us/request", cost.cpu_micros),
+        ("% of the cores in use", cost.cpu_micros * cost.answers_per_second / cores / 1e4),
+        ("store requests/s", cost.store_requests * cost.answers_per_second),
+        ("failed attempts", summary.during(..).all().failed_attempts as f64),
+        ("nodes expired", fleets.iter().map(Fleet::expiries).sum::<usize>() as f64),
+    ])
+}
+
+async fn start(contender: &Contender, nodes: usize, cores: &[usize]) -> Fleet {
+    // The clients need little of their cores, and four are too few for the store.
+    let mut fleet =
+        contender.fleet_with_store_on(&[&*contender.cores.store, &contender.cores.clients].concat()).await;
     fleet.add_coordinator(Contender::launch(&contender.cores.clients)).await;
     for node in 0..nodes {
         // Nodes that can't have a core each are left to the kernel, which shares the cores out evenly.
@@ -44,28 +96,7 @@ async fn flat_out(contender: &Contender, nodes: usize) -> Result<[(&'static str,
         fleet.add_node(launch.env("LEASEHOLD_PUTS_PER_SECOND", PUTS_A_CORE * cores.len() / nodes)).await;
     }
     fleet.ready().await;
-
-    let hosts = open_shops(&fleet, cores.len() * TENANTS_A_CORE).await?;
-    let crowd = |hosts: &[String]| {
-        let pace = Pace::Clients { count: CLIENTS_A_CORE, pause: Duration::ZERO };
-        let options = Options::new(fleet.addresses(), hosts.into(), pace);
-        let mut on_sale = OnSale::default();
-        (on_sale.events, on_sale.audit_every) = (4, 10);
-        Load::start(Options { timeout: Duration::from_secs(10), ..options }, on_sale)
-    };
-    let crowds = try_join_all(hosts.chunks(TENANTS_A_CORE * FUNCTIONS_A_TENANT).map(crowd)).await?;
-    let window = contender.window(WARM_UP_SECONDS, SECONDS);
-    let cpu_seconds = || fleet.nodes.iter().map(|node| node.process.cpu_seconds()).sum();
-    let (summary, cost) = measure(crowds, &window, &fleet, cpu_seconds).await?;
-    Ok([
-        ("requests/s", cost.answers_per_second),
-        ("requests/s a core", cost.answers_per_second / cores.len() as f64),
-        ("saved writes/s", summary.during(window.clone()).writes.accepted as f64 / window.len() as f64),
-        ("CPU us/request", cost.cpu_micros),
-        ("store requests/s", cost.store_requests * cost.answers_per_second),
-        ("failed attempts", summary.during(..).all().failed_attempts as f64),
-        ("nodes expired", fleet.expiries() as f64),
-    ])
+    fleet
 }
 
 /// Gives the functions' hosts, a tenant's together.
