@@ -14,7 +14,7 @@ use tokio::{
 
 use crate::{
     Node,
-    failure::Failure,
+    failure::{Failure, Severity},
     line::{Line, Progress, Verdict},
     trunk::{ObjectCall, Trunk},
     wire::workerd::Recipient,
@@ -70,8 +70,7 @@ pub async fn start(node: &Arc<Node>, call: &ObjectCall, frames: &[u8]) -> Result
                 Refusal::Overloaded => Failure::OVERLOADED,
                 Refusal::Gone => Failure::GONE,
                 Refusal::Corrupt(_) => Failure::failed(refusal.to_string()),
-                // The cause may name the node's files, so it is for the log alone.
-                Refusal::Unavailable(_) => Failure::UNAVAILABLE,
+                Refusal::Unavailable(_) => Failure::new(Severity::Retryable, refusal.to_string()),
             })
         })?;
     let switch = node.switches.to(node, visit.process().id(), visit.process().version());
