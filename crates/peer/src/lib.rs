@@ -4,11 +4,13 @@
 mod client;
 mod secret;
 mod server;
+mod shunned;
 mod tls;
 
 pub use client::Peers;
 pub use secret::{Secret, SecretError};
 pub use server::{accept, control_router, serve};
+pub use shunned::Shunned;
 pub use tls::crypto;
 
 /// Where [`leasehold_model::Transport`] messages are posted.

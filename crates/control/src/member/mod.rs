@@ -216,6 +216,12 @@ impl Member {
         self.shared.view.borrow().map.live_nodes().cloned().collect()
     }
 
+    /// The serving nodes of this one's region, which may include it.
+    pub fn nodes_in_region(&self) -> Vec<Arc<Node>> {
+        let (view, region) = (self.shared.view.borrow(), &self.config().region);
+        view.map.serving_nodes().filter(|node| node.region == *region).cloned().collect()
+    }
+
     /// The serving nodes that own some of a group's shards, in an order that all nodes agree on.
     pub fn nodes_of(&self, group: GroupId) -> Vec<Arc<Node>> {
         let view = self.shared.view.borrow();

@@ -3,10 +3,7 @@
 //! Every node ranks them alike for a version, and asks the first. That one keeps the version in its
 //! cache, whether or not it runs it. If it doesn't answer, the bucket does.
 
-use std::{
-    collections::HashMap,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
 use axum::{
     Router,
@@ -15,11 +12,10 @@ use axum::{
     http::{Request, StatusCode},
     routing::get,
 };
-use leasehold_control::{Member, Standing};
+use leasehold_control::Member;
 use leasehold_model::{Address, VersionId};
-use leasehold_peer::Peers;
+use leasehold_peer::{Peers, Shunned};
 use leasehold_runtime::{Neighbours, Versions};
-use parking_lot::Mutex;
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -33,21 +29,18 @@ const MAX_FILE_BYTES: usize = 256 << 20;
 pub struct Keepers {
     member: Member,
     peers: Peers,
-    silent: Mutex<HashMap<Address, Instant>>,
+    silent: Shunned,
 }
 
 impl Keepers {
     pub fn new(member: Member, peers: Peers) -> Self {
-        Self { member, peers, silent: Mutex::default() }
+        Self { member, peers, silent: Shunned::new(SHUNNED) }
     }
 
     fn of(&self, id: VersionId) -> Option<Address> {
-        let mut silent = self.silent.lock();
-        silent.retain(|_, since| since.elapsed() < SHUNNED);
-        let (seed, region) = (xxh3_64_with_seed(&id.0, 0), &self.member.config().region);
-        let keeper = (self.member.nodes().into_iter())
-            .filter(|node| node.region == *region && node.standing == Standing::Serving)
-            .filter(|node| !silent.contains_key(&node.address))
+        let seed = xxh3_64_with_seed(&id.0, 0);
+        let keeper = (self.member.nodes_in_region().into_iter())
+            .filter(|node| !self.silent.has(&node.address))
             .min_by_key(|node| xxh3_64_with_seed(node.address.0.as_bytes(), seed))?;
         (keeper.address != *self.member.address()).then(|| keeper.address.clone())
     }
@@ -63,7 +56,7 @@ impl Neighbours for Keepers {
             Some((response.status(), to_bytes(response.into_body(), MAX_FILE_BYTES).await.ok()?))
         };
         let Ok(Some((status, file))) = timeout(PATIENCE, ask).await else {
-            self.silent.lock().insert(keeper, Instant::now());
+            self.silent.add(&keeper);
             return None;
         };
         status.is_success().then_some(file)
