@@ -21,7 +21,7 @@ use axum::{
 };
 use http::{HeaderValue, Request, Response, StatusCode, Uri, Version, header::CONNECTION};
 use leasehold_model::{Address, CallError, FunctionId, VersionId};
-use leasehold_peer::Peers;
+use leasehold_peer::{Peers, Shunned};
 use leasehold_runtime::CfBlob;
 use leasehold_services::{KvNews, KvWrites};
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ const KV_NEWS: &str = "leasehold-kv-news";
 const BUSY_PERCENT: &str = "leasehold-busy-percent";
 /// A node that said that it was ready this recently is not asked again.
 const FRESH: Duration = Duration::from_millis(100);
+/// For how long it is taken to be as busy as it said.
+const REMEMBERED: Duration = Duration::from_millis(300);
 /// Long enough to connect across regions.
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long after a node said that it was ready a request may still reach it.
@@ -58,49 +60,51 @@ struct Envelope {
 pub(crate) struct Forwarder {
     peers: Peers,
     kv_writes: KvWrites,
-    /// Whether each node takes requests, and until when that is believed.
-    opinions: Mutex<HashMap<Address, (bool, Instant)>>,
+    /// When each node last said that it was ready, and how busy it was then.
+    heard: Mutex<HashMap<Address, (Instant, f64)>>,
+    shunned: Shunned,
 }
 
 impl Forwarder {
     pub fn new(peers: Peers, kv_writes: KvWrites) -> Self {
-        Self { peers, kv_writes, opinions: Mutex::default() }
+        Self { peers, kv_writes, heard: Mutex::default(), shunned: Shunned::new(SHUNNED) }
     }
 
+    /// Whether a request may be sent to the node now.
     pub async fn answers(&self, node: &Address) -> bool {
-        match self.opinion(node) {
-            Some(answers) => answers,
-            None => self.ask(node).await.is_some(),
-        }
-    }
-
-    /// Whether the node takes requests, if that is known without asking.
-    pub fn opinion(&self, node: &Address) -> Option<bool> {
-        self.opinions
-            .lock()
-            .get(node)
-            .filter(|(_, until)| Instant::now() < *until)
-            .map(|(answers, _)| *answers)
+        self.hear_from(node, FRESH).await.is_some()
     }
 
     /// The share of its processors that is in use, if the node takes requests.
-    pub async fn ask(&self, node: &Address) -> Option<f64> {
-        if self.opinion(node) == Some(false) {
-            return None;
-        }
-        let question = Request::get(READY_PATH).body(Body::empty()).expect("the path is valid");
-        let answer = tokio::time::timeout(ASK_TIMEOUT, self.peers.request(node, question)).await;
-        let answer = answer.ok().and_then(Result::ok).filter(|response| response.status().is_success());
-        self.believe(node, answer.is_some());
-        let percent = answer?.headers().get(BUSY_PERCENT).and_then(|it| it.to_str().ok()?.parse::<u8>().ok());
-        Some(f64::from(percent.unwrap_or(100)) / 100.0)
+    pub async fn busy(&self, node: &Address) -> Option<f64> {
+        self.hear_from(node, REMEMBERED).await
     }
 
-    fn believe(&self, node: &Address, answers: bool) {
-        let (now, mut opinions) = (Instant::now(), self.opinions.lock());
-        if opinions.insert(node.clone(), (answers, now + if answers { FRESH } else { SHUNNED })).is_none() {
-            opinions.retain(|_, (_, until)| now < *until + SHUNNED);
+    /// Asks, unless the node has answered `within` this time.
+    async fn hear_from(&self, node: &Address, within: Duration) -> Option<f64> {
+        if self.shunned.has(node) {
+            return None;
         }
+        if let Some((_, busy)) = self.heard.lock().get(node).filter(|(at, _)| at.elapsed() < within) {
+            return Some(*busy);
+        }
+        let Some(busy) = self.ask(node).await else {
+            self.shunned.add(node);
+            return None;
+        };
+        let mut heard = self.heard.lock();
+        if heard.insert(node.clone(), (Instant::now(), busy)).is_none() {
+            heard.retain(|_, (at, _)| at.elapsed() < SHUNNED);
+        }
+        Some(busy)
+    }
+
+    async fn ask(&self, node: &Address) -> Option<f64> {
+        let question = Request::get(READY_PATH).body(Body::empty()).expect("the path is valid");
+        let answer = tokio::time::timeout(ASK_TIMEOUT, self.peers.request(node, question)).await;
+        let answer = answer.ok()?.ok().filter(|response| response.status().is_success())?;
+        let percent = answer.headers().get(BUSY_PERCENT).and_then(|it| it.to_str().ok()?.parse::<u8>().ok());
+        Some(f64::from(percent.unwrap_or(100)) / 100.0)
     }
 
     pub async fn send(
@@ -123,7 +127,7 @@ impl Forwarder {
         metrics::counter!("leasehold_requests_forwarded_total").increment(1);
         let mut response = self.peers.request(node, request).await.map_err(|error| {
             tracing::warn!(%error, "lost a forwarded request");
-            self.believe(node, false);
+            self.shunned.add(node);
             if let CallError::NotSent(_) = error { Refusal::NodeUnreachable } else { Refusal::NodeLost }
         })?;
         let kv_news = response.headers_mut().remove(KV_NEWS);
@@ -146,7 +150,7 @@ impl Ingress {
 
 async fn ready(State(ingress): State<Arc<Ingress>>) -> impl IntoResponse {
     let status = if ingress.member.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    let percent = (100.0 * ingress.spill.busy(&ingress.runtimes)).round() as u16;
+    let percent = (100.0 * ingress.admission.strain().busy).round() as u16;
     (status, [(BUSY_PERCENT, HeaderValue::from(percent))])
 }
 

@@ -40,7 +40,6 @@ use crate::{
     homes::Homes,
     refusal::Refusal,
     resolve::{Target, resolve},
-    spill::Spill,
 };
 
 pub struct Parts {
@@ -64,7 +63,6 @@ pub struct Ingress {
     doorkeeper: Doorkeeper,
     admission: Admission,
     homes: Homes,
-    spill: Spill,
     forwarder: Forwarder,
     /// Requests from other nodes that have no answer yet.
     forwarded: TaskTracker,
@@ -81,7 +79,6 @@ impl Ingress {
             assets: parts.assets,
             base_domain: parts.base_domain.to_ascii_lowercase(),
             homes: Homes::default(),
-            spill: Spill::default(),
             forwarder: Forwarder::new(parts.peers, parts.kv_writes),
             forwarded: TaskTracker::new(),
             latency: metrics::histogram!("leasehold_request_seconds"),
@@ -137,29 +134,37 @@ impl Ingress {
         self.forwarded.wait().await;
     }
 
-    async fn dispatch(
-        self: &Arc<Self>,
-        target: Target,
-        request: Request<Body>,
-    ) -> Result<Response<Body>, Refusal> {
+    async fn dispatch(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
         // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it.
         if !request.headers().contains_key(UPGRADE) {
-            // Rare steps are boxed, here and below, since every request's future is copied several times.
-            if !self.runtimes.is_warm(target.version) {
-                return Box::pin(self.run_at_home(target, request)).await;
-            }
-            if let Some(node) = self.spill_to(&target, &request) {
-                return Box::pin(self.forwarder.send(&node.address, &target, request)).await;
+            let is_warm = self.runtimes.is_warm(target.version);
+            if !is_warm || self.admission.strain().would_spill(&request) {
+                // Rare steps are boxed, here and below, since every request's future is copied several times.
+                return Box::pin(self.run_anywhere(target, request, is_warm)).await;
             }
         }
         self.run_here(target, request).await
     }
 
-    async fn run_at_home(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
-        for home in self.homes.elsewhere(&self.member, &target, &self.runtimes) {
-            if self.forwarder.answers(&home.address).await {
-                return self.forwarder.send(&home.address, &target, request).await;
+    async fn run_anywhere(
+        &self,
+        target: Target,
+        request: Request<Body>,
+        is_warm: bool,
+    ) -> Result<Response<Body>, Refusal> {
+        let demand = self.homes.count(&self.member, target.function);
+        let mut nodes =
+            if is_warm { Vec::new() } else { demand.elsewhere(&self.member, &target, &self.runtimes) };
+        if (is_warm || !nodes.is_empty())
+            && let Some(spare) = demand.spare(&self.member, &target)
+            && self.spills(nodes.first().map(|node| &**node), &spare).await
+        {
+            nodes.insert(0, spare);
+        }
+        for node in nodes.iter().take_while(|node| node.address != *self.member.address()) {
+            if self.forwarder.answers(&node.address).await {
+                return self.forwarder.send(&node.address, &target, request).await;
             }
         }
         self.run_here(target, request).await

@@ -24,11 +24,18 @@ pub(crate) struct Processors {
 
 /// What happened between two moments.
 pub(crate) struct Usage {
-    pub cores: f64,
+    pub length: Duration,
+    cores: f64,
     /// The share of them that any program used.
     pub busy: f64,
-    /// How many the node's own process used.
-    pub node_cores: f64,
+    /// How many the node and its runtimes used.
+    pub own_cores: f64,
+}
+
+impl Usage {
+    pub fn was_full(&self) -> bool {
+        1.0 - self.busy < LEAST_IDLE && self.own_cores >= LEAST_OWN * self.cores
+    }
 }
 
 impl Processors {
@@ -52,23 +59,17 @@ impl Processors {
         self.at.elapsed()
     }
 
-    /// Moves on to `now`.
-    pub fn advance(&mut self, now: Self) -> Usage {
+    /// Moves on to `now`. The node's runtimes have kept `runtime_cores` busy.
+    pub fn advance(&mut self, now: Self, runtime_cores: f64) -> Usage {
         let before = std::mem::replace(self, now);
-        let all = self.all_ticks.saturating_sub(before.all_ticks);
+        let (length, all) = (self.at - before.at, self.all_ticks.saturating_sub(before.all_ticks));
         let busy = all.saturating_sub(self.idle_ticks.saturating_sub(before.idle_ticks));
         Usage {
+            length,
             cores: self.count.max(1).into(),
             busy: busy as f64 / all.max(1) as f64,
-            node_cores: self.node_cpu.saturating_sub(before.node_cpu).div_duration_f64(self.at - before.at),
+            own_cores: runtime_cores + self.node_cpu.saturating_sub(before.node_cpu).div_duration_f64(length),
         }
-    }
-
-    /// Moves on to `now`, and says whether they were full meanwhile. `runtime_cores` gives how many
-    /// cores the node's runtimes keep busy.
-    pub fn were_full(&mut self, now: Self, runtime_cores: impl FnOnce() -> f64) -> bool {
-        let Usage { cores, busy, node_cores } = self.advance(now);
-        1.0 - busy < LEAST_IDLE && node_cores + runtime_cores() >= LEAST_OWN * cores
     }
 }
 
@@ -98,7 +99,7 @@ mod tests {
             node_cpu: Duration::from_secs(node_cores),
             ..before
         };
-        before.were_full(now, || runtime_cores)
+        before.advance(now, runtime_cores).was_full()
     }
 
     #[test]
