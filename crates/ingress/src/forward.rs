@@ -150,7 +150,7 @@ impl Ingress {
 
 async fn ready(State(ingress): State<Arc<Ingress>>) -> impl IntoResponse {
     let status = if ingress.member.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    let percent = (100.0 * ingress.admission.strain().busy).round() as u16;
+    let percent = (100.0 * ingress.admission.busy()).round() as u16;
     (status, [(BUSY_PERCENT, HeaderValue::from(percent))])
 }
 

@@ -137,28 +137,19 @@ impl Ingress {
     async fn dispatch(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
         // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it.
-        if !request.headers().contains_key(UPGRADE) {
-            let is_warm = self.runtimes.is_warm(target.version);
-            if !is_warm || self.admission.strain().would_spill(&request) {
-                // Rare steps are boxed, here and below, since every request's future is copied several times.
-                return Box::pin(self.run_anywhere(target, request, is_warm)).await;
-            }
+        if request.headers().contains_key(UPGRADE) || self.runtimes.is_warm(target.version) {
+            return self.run_here(target, request).await;
         }
-        self.run_here(target, request).await
+        // Rare steps are boxed, here and below, since every request's future is copied several times.
+        Box::pin(self.run_at_home(target, request)).await
     }
 
-    async fn run_anywhere(
-        &self,
-        target: Target,
-        request: Request<Body>,
-        is_warm: bool,
-    ) -> Result<Response<Body>, Refusal> {
+    async fn run_at_home(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
         let demand = self.homes.count(&self.member, target.function);
-        let mut nodes =
-            if is_warm { Vec::new() } else { demand.elsewhere(&self.member, &target, &self.runtimes) };
-        if (is_warm || !nodes.is_empty())
+        let mut nodes = demand.elsewhere(&self.member, &target, &self.runtimes);
+        if let Some(home) = nodes.first()
             && let Some(spare) = demand.spare(&self.member, &target)
-            && self.spills(nodes.first().map(|node| &**node), &spare).await
+            && self.spills(home, &spare).await
         {
             nodes.insert(0, spare);
         }

@@ -29,7 +29,7 @@ pub(crate) struct Usage {
     /// The share of them that any program used.
     pub busy: f64,
     /// How many the node and its runtimes used.
-    pub own_cores: f64,
+    own_cores: f64,
 }
 
 impl Usage {

@@ -9,14 +9,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use arc_swap::ArcSwap;
 use lane::{Lane, TICK, Verdict};
 use leasehold_model::{FunctionId, TenantId, catalog::Tenant};
 use leasehold_runtime::Runtimes;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{processors::Processors, refusal::Refusal, spill::Strain};
+use crate::{processors::Processors, refusal::Refusal, spill::smoothed};
 
 const MAX_WAIT: Duration = Duration::from_millis(1200);
 /// How often the processors are read while the node runs no request.
@@ -27,14 +26,11 @@ struct State {
     lanes: HashMap<FunctionId, Lane<oneshot::Sender<()>>>,
     /// Requests that have a turn or once had one, and have no answer yet.
     in_progress: HashMap<TenantId, u32>,
-    /// Since the processors were last read.
-    arrivals: u32,
+    /// The share of the node's processors that has been in use of late.
+    busy: f64,
 }
 
-pub(crate) struct Admission {
-    state: Arc<Mutex<State>>,
-    strain: Arc<ArcSwap<Strain>>,
-}
+pub(crate) struct Admission(Arc<Mutex<State>>);
 
 /// A request's place among its lane's running requests, or its claim to one.
 struct Turn<'a> {
@@ -59,40 +55,32 @@ fn promote(lane: &mut Lane<oneshot::Sender<()>>) {
     }
 }
 
-impl State {
-    /// Returns how many requests have come since the last tick.
-    fn tick(&mut self, processors_full: bool) -> u32 {
-        self.lanes.retain(|_, lane| {
-            let in_use = lane.tick(processors_full);
-            promote(lane);
-            in_use
-        });
-        std::mem::take(&mut self.arrivals)
-    }
-}
-
 impl Admission {
     pub fn start(runtimes: Runtimes) -> Self {
         let state = Arc::new(Mutex::new(State::default()));
-        let strain = Arc::new(ArcSwap::from_pointee(Strain::default()));
-        let (watched, published) = (Arc::downgrade(&state), strain.clone());
+        let watched = Arc::downgrade(&state);
         // A thread of its own, so that it keeps time when the tasks are behind.
         std::thread::spawn(move || {
             let mut processors = Processors::now();
             while let Some(state) = watched.upgrade() {
                 if !state.lock().lanes.is_empty() || processors.age() >= IDLE_TICK {
                     let usage = processors.advance(Processors::now(), runtimes.busy_cores());
-                    let arrivals = state.lock().tick(usage.was_full());
-                    published.store(published.load().after(&usage, arrivals).into());
+                    let mut state = state.lock();
+                    state.busy = smoothed(state.busy, usage.busy, usage.length);
+                    state.lanes.retain(|_, lane| {
+                        let in_use = lane.tick(usage.was_full());
+                        promote(lane);
+                        in_use
+                    });
                 }
                 std::thread::sleep(TICK);
             }
         });
-        Self { state, strain }
+        Self(state)
     }
 
-    pub fn strain(&self) -> Strain {
-        **self.strain.load()
+    pub fn busy(&self) -> f64 {
+        self.0.lock().busy
     }
 
     /// Runs `work` when it is the request's turn, or refuses without having started it.
@@ -124,8 +112,7 @@ impl Admission {
     }
 
     fn arrive(&self, function: FunctionId) -> Result<(Turn<'_>, Duration), Refusal> {
-        let mut state = self.state.lock();
-        state.arrivals += 1;
+        let mut state = self.0.lock();
         let lane = state.lanes.entry(function).or_default();
         let awaited = match lane.arrive() {
             Verdict::Run => None,
@@ -136,17 +123,17 @@ impl Admission {
                 Some(awaited)
             }
         };
-        Ok((Turn { state: &self.state, function, awaited }, lane.hold()))
+        Ok((Turn { state: &self.0, function, awaited }, lane.hold()))
     }
 
     fn count(&self, tenant: &Tenant, function: FunctionId) -> Result<Counted<'_>, Refusal> {
-        let mut state = self.state.lock();
+        let mut state = self.0.lock();
         let in_progress = state.in_progress.entry(tenant.id).or_default();
         if *in_progress >= tenant.limits.concurrent_requests {
             return Err(Refusal::Overloaded { retry_seconds: 1 });
         }
         *in_progress += 1;
-        Ok(Counted { state: &self.state, tenant: tenant.id, function, took: None })
+        Ok(Counted { state: &self.0, tenant: tenant.id, function, took: None })
     }
 }
 
