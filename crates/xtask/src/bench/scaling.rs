@@ -6,7 +6,8 @@
 //!
 //! A core of one machine slows down as its neighbours get busy. So each size has a control: the same
 //! cores and crowds, as small clusters that know nothing of each other. What the large cluster loses
-//! against those is the system's doing, and the rest is the machine's.
+//! against those is the system's doing, and the rest is the machine's. Put `TMPDIR` in memory, or the
+//! one disk, which the store keeps syncing, holds every node up.
 
 use std::time::Duration;
 
@@ -60,7 +61,7 @@ async fn flat_out(contender: &Contender, clusters: &[(usize, &[usize])]) -> Resu
         shops.extend(crowds.map(|hosts| (fleet.addresses(), hosts.to_vec())));
         fleets.push(fleet);
     }
-    let cores = shops.len() as f64;
+    let cores = shops.len();
     let crowd = |(addresses, hosts)| {
         let pace = Pace::Clients { count: CLIENTS_A_CORE, pause: Duration::ZERO };
         let options = Options::new(addresses, hosts, pace);
@@ -70,19 +71,28 @@ async fn flat_out(contender: &Contender, clusters: &[(usize, &[usize])]) -> Resu
     };
     let crowds = try_join_all(shops.into_iter().map(crowd)).await?;
     let window = contender.window(WARM_UP_SECONDS, SECONDS);
-    let nodes = || fleets.iter().flat_map(|fleet| &fleet.nodes);
-    let cpu_seconds = || nodes().map(|node| node.process.cpu_seconds()).sum();
+    let cpu_seconds = || busy_seconds(&contender.cores.wide[..cores]);
     let (summary, cost) = measure(crowds, &window, &fleets, cpu_seconds).await?;
     Ok([
         ("requests/s", cost.answers_per_second),
-        ("requests/s a core", cost.answers_per_second / cores),
+        ("requests/s a core", cost.answers_per_second / cores as f64),
         ("saved writes/s", summary.during(window.clone()).writes.accepted as f64 / window.len() as f64),
         ("CPU us/request", cost.cpu_micros),
-        ("% of the cores in use", cost.cpu_micros * cost.answers_per_second / cores / 1e4),
+        ("% of the cores in use", cost.cpu_micros * cost.answers_per_second / cores as f64 / 1e4),
         ("store requests/s", cost.store_requests * cost.answers_per_second),
         ("failed attempts", summary.during(..).all().failed_attempts as f64),
         ("nodes expired", fleets.iter().map(Fleet::expiries).sum::<usize>() as f64),
     ])
+}
+
+/// By the kernel's count, since adding up thousands of processes takes longer than the window lasts.
+fn busy_seconds(cores: &[usize]) -> f64 {
+    let stat = std::fs::read_to_string("/proc/stat").expect("reading /proc/stat");
+    let lines = cores.iter().filter_map(|core| stat.split(&format!("\ncpu{core} ")).nth(1));
+    // The columns are user, nice, system, idle, iowait, irq and softirq.
+    let columns = lines.flat_map(|line| [0, 1, 2, 5, 6].map(|column| line.split(' ').nth(column)));
+    let ticks: f64 = columns.filter_map(|ticks| ticks?.parse::<f64>().ok()).sum();
+    ticks / rustix::param::clock_ticks_per_second() as f64
 }
 
 async fn start(contender: &Contender, nodes: usize, cores: &[usize]) -> Fleet {
