@@ -19,8 +19,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct S3Store(PrefixStore<AmazonS3>);
 
+/// A shell that reads a file with CRLF line ends leaves the CR in the value.
 fn variable(name: &str) -> Option<String> {
-    std::env::var(name).ok().filter(|value| !value.is_empty())
+    std::env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty())
 }
 
 /// A parameter of the URL, or else the first of these variables that is set.

@@ -12,9 +12,10 @@ use std::{
 };
 
 use arc_swap::ArcSwap;
+use leasehold_peer::read_pem;
 use rustls::{
     ServerConfig,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer},
     server::{ClientHello, ResolvesServerCert},
     sign::CertifiedKey,
 };
@@ -107,9 +108,10 @@ impl Folder {
 }
 
 fn load(chain: &Path, key: &Path) -> Result<(Vec<String>, Arc<CertifiedKey>), Box<dyn Error + Send + Sync>> {
-    let chain = CertificateDer::pem_file_iter(chain)?.collect::<Result<Vec<_>, _>>()?;
+    let chain = read_pem::<CertificateDer>(chain)?;
     let leaf = webpki::EndEntityCert::try_from(chain.first().ok_or("it holds no PEM certificate")?)?;
     let names = leaf.valid_dns_names().map(str::to_ascii_lowercase).collect();
-    let key = PrivateKeyDer::from_pem_file(key).map_err(|error| format!("{}: {error}", key.display()))?;
+    let keys = read_pem::<PrivateKeyDer>(key).map_err(|error| format!("{}: {error}", key.display()))?;
+    let key = keys.into_iter().next().ok_or_else(|| format!("{} holds no PEM key", key.display()))?;
     Ok((names, CertifiedKey::from_der(chain, key, &leasehold_peer::crypto())?.into()))
 }

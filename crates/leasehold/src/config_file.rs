@@ -38,8 +38,11 @@ fn with_defaults(mut command: Command, role: &str, path: &Path) -> anyhow::Resul
         match find(role) {
             Some(id) => {
                 let values = texts(value).with_context(|| format!("`{key}`"))?;
-                let set =
-                    |flag: clap::Arg| flag.required(false).default_values(values).hide_default_value(true);
+                let set = |flag: clap::Arg| {
+                    // A value may be the secret, which `--help` must not show. A switch shows none.
+                    let shows_value = flag.get_action().takes_values();
+                    flag.required(false).default_values(values).hide_default_value(shows_value)
+                };
                 command = command.mut_subcommand(role, |role| role.mut_arg(id, set));
             }
             None if ROLES.into_iter().any(|other| find(other).is_some()) => {}

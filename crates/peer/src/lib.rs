@@ -2,12 +2,14 @@
 //! the cluster's one [`Secret`].
 
 mod client;
+mod pem;
 mod secret;
 mod server;
 mod shunned;
 mod tls;
 
 pub use client::Peers;
+pub use pem::read_pem;
 pub use secret::{Secret, SecretError};
 pub use server::{accept, control_router, serve};
 pub use shunned::Shunned;

@@ -109,8 +109,10 @@ impl Arguments {
 
     /// Settles every object's new id before anything is sent.
     fn plan_folder(&self, folder: &Path, ours: &Signer) -> anyhow::Result<Vec<Job>> {
-        let read =
-            |path: &Path| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+        let read = |path: &Path| {
+            let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+            anyhow::Ok(text.trim_start_matches('\u{feff}').to_owned())
+        };
         let mut names = BTreeMap::<ObjectId, String>::new();
         if folder.join(NAMES_FILE).exists() {
             names =
@@ -118,7 +120,8 @@ impl Arguments {
         }
         let theirs = Signer::new(&folder.file_name().unwrap_or_default().to_string_lossy());
         let listed = self.names.as_deref().map(read).transpose()?.unwrap_or_default();
-        let listed = listed.trim_start_matches('\u{feff}').lines();
+        // A name counts only if its hash is an object's id, so trying a line with and without its spaces is safe.
+        let listed = listed.split(['\r', '\n']).flat_map(|line| [line, line.trim()]);
         names.extend(listed.map(|name| (theirs.named(name, None), name.to_owned())));
 
         let (mut jobs, mut unknown, mut meter) = (Vec::new(), Vec::new(), Meter::new());

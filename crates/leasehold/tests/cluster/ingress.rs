@@ -15,6 +15,8 @@ use tokio::{
     net::TcpStream,
 };
 
+use crate::settings::with_mark_and_crlf;
+
 const ECHO: &str = "export default { async fetch(request) {
     let bytes = 0;
     for await (const chunk of request.body ?? []) bytes += chunk.length;
@@ -123,8 +125,8 @@ async fn clients_that_never_finish_a_request_are_dropped() {
 /// Writes a new certificate for `name` into the folder, and returns a client that trusts only it.
 fn issue(folder: &Scratch, file: &str, name: &str, host: &str, address: SocketAddr) -> reqwest::Client {
     let issued = rcgen::generate_simple_self_signed([name.to_owned()]).unwrap();
-    folder.write(&format!("{file}.crt"), issued.cert.pem());
-    folder.write(&format!("{file}.key"), issued.signing_key.serialize_pem());
+    folder.write(&format!("{file}.crt"), with_mark_and_crlf(&issued.cert.pem()));
+    folder.write(&format!("{file}.key"), with_mark_and_crlf(&issued.signing_key.serialize_pem()));
     let trusted = [Certificate::from_der(issued.cert.der()).unwrap()];
     reqwest::Client::builder().no_proxy().tls_certs_only(trusted).resolve(host, address).build().unwrap()
 }

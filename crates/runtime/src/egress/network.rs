@@ -10,7 +10,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use rustls::{
     ClientConfig, RootCertStore,
-    pki_types::{CertificateDer, ServerName, pem::PemObject},
+    pki_types::{CertificateDer, ServerName},
 };
 use tokio::{net::TcpStream, sync::Semaphore};
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -47,8 +47,7 @@ pub(super) struct Line {
 impl Network {
     pub fn new(options: &Options) -> io::Result<Self> {
         let authorities = match &options.outbound_authorities {
-            Some(file) => CertificateDer::pem_file_iter(file)
-                .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+            Some(file) => leasehold_peer::read_pem::<CertificateDer>(file)
                 .map_err(|error| error.to_string())
                 .and_then(|found| if found.is_empty() { Err("it holds none".into()) } else { Ok(found) })
                 .map_err(|why| io::Error::other(format!("cannot read certificates from {file:?}: {why}")))?,

@@ -82,7 +82,7 @@ impl Server {
     async fn start() -> Self {
         let certified = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
         let mut authority = tempfile::NamedTempFile::new().unwrap();
-        authority.write_all(certified.cert.pem().as_bytes()).unwrap();
+        authority.write_all(["\u{feff}", &certified.cert.pem()].concat().as_bytes()).unwrap();
         let key = PrivateKeyDer::try_from(certified.signing_key.serialize_der()).unwrap();
         let config = ServerConfig::builder_with_provider(leasehold_peer::crypto());
         let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
