@@ -41,19 +41,14 @@ impl Deployed {
         assert!(assets.receive(&upload, paths.iter().map(|path| part(path)).collect()).await.unwrap());
         let manifest = assets.finish(&upload, serde_json::from_value(config).unwrap()).await.unwrap();
         let version = Version {
-            id: VersionId([1; 16]),
-            tenant: TENANT,
-            function: FunctionId([1; 16]),
-            function_name: "site".into(),
-            created_ms: 0,
-            tag: String::new(),
-            code: Code::ServiceWorker(String::new()),
             compatibility_date: "2025-06-01".into(),
-            compatibility_flags: Vec::new(),
-            bindings: BTreeMap::new(),
-            classes: BTreeMap::new(),
             assets: Some(version::Assets { manifest }),
-            cpu_ms: None,
+            ..Version::new(
+                VersionId([1; 16]),
+                TENANT,
+                FunctionId([1; 16]),
+                Code::ServiceWorker(String::new()),
+            )
         };
         Self { assets, version }
     }

@@ -13,40 +13,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::FutureExt;
 use leasehold_bucket::{Bucket, BucketError, Buckets, Listed, Store};
 use leasehold_control::{
     CommitError, Coordinator, CoordinatorConfig, Member, Miss, NodeConfig, Owner, RouteError, read_saved,
 };
 use leasehold_model::{
-    Address, CallError, Env, GroupId, Jurisdiction, Machine, ShardId, TenantId, Tick, Transport,
+    Address, CallError, Env, GroupId, Jurisdiction, ShardId, TenantId, Transport,
     catalog::{Conflict, Edit, Tenant, Transaction},
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-
-struct Paused(Instant);
-
-impl Machine for Paused {
-    fn now(&self) -> Tick {
-        Tick(self.0.elapsed())
-    }
-    fn wall_ms(&self) -> u64 {
-        self.0.elapsed().as_millis() as u64
-    }
-    fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {
-        sleep(time).boxed()
-    }
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
-    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        work();
-    }
-    fn random(&self) -> u64 {
-        Env::system().random()
-    }
-}
 
 #[derive(Clone)]
 enum Process {
@@ -88,7 +65,7 @@ struct Cluster {
 
 impl Cluster {
     async fn start(nodes: usize) -> Self {
-        let env = Env::new(Arc::new(Paused(Instant::now())));
+        let env = Env::paused(Env::system().random());
         let cluster = Self { env, buckets: Buckets::new(Bucket::in_memory()), network: Arc::default() };
         cluster.add_coordinator("c0");
         for node in 0..nodes {

@@ -6,6 +6,7 @@ pub mod catalog;
 mod env;
 mod flaws;
 mod ids;
+mod paused;
 mod placement;
 pub mod record;
 mod transport;

@@ -3,9 +3,11 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use futures::{SinkExt, StreamExt};
 use reqwest::header::{HOST, HeaderMap};
 use reqwest::{Body, Client, Method, RequestBuilder, StatusCode};
 use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::{PATIENCE, client};
 
@@ -66,6 +68,13 @@ impl App {
         let opened = tokio_tungstenite::client_async(format!("ws://{}{path}", self.host), stream).await;
         opened.unwrap_or_else(|error| panic!("opening a WebSocket at {path}: {error:?}")).0
     }
+}
+
+/// Sends a message and gives the answer, which is JSON, or nothing if the socket has closed.
+pub async fn exchange(socket: &mut WebSocket) -> Option<serde_json::Value> {
+    socket.send(Message::text("hello")).await.ok()?;
+    let Ok(Message::Text(text)) = socket.next().await? else { return None };
+    Some(serde_json::from_str(&text).expect("an answer in JSON"))
 }
 
 /// A response, read to its end.

@@ -162,9 +162,7 @@ impl Cluster {
 
     /// Deploys a Wrangler project with `leasehold deploy`. [`Cluster::app`] then reaches it.
     pub async fn deploy_project(&self, project: impl AsRef<Path>) {
-        let output = self.run(&["deploy", project.as_ref().to_str().expect("a path in UTF-8")]).await;
-        let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-        assert!(output.status.success(), "leasehold deploy failed:\n{stdout}{stderr}");
+        crate::succeeds(self.run(&["deploy", project.as_ref().to_str().expect("a path in UTF-8")]).await, "");
     }
 
     /// Runs `leasehold ARGUMENTS --cluster cluster.json` to its end.

@@ -34,10 +34,18 @@ pub struct Launch {
 }
 
 impl Launch {
+    pub fn direct() -> Self {
+        Self { direct: true, ..Self::default() }
+    }
+
+    pub fn inside(wrapper: &[&str]) -> Self {
+        Self { wrapper: wrapper.iter().map(ToString::to_string).collect(), ..Self::default() }
+    }
+
     /// Confines the process and its children to these cores.
     pub fn on_cores(cores: &[usize]) -> Self {
         let list = cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
-        Self { wrapper: vec!["taskset".into(), "--cpu-list".into(), list], ..Self::default() }
+        Self::inside(&["taskset", "--cpu-list", &list])
     }
 
     /// A command that runs `program` inside the wrapper.
@@ -254,10 +262,15 @@ impl Fleet {
         status["nodes"].as_array()?.iter().find(|node| node["name"] == name)?["shards"].as_u64()
     }
 
+    /// A process's metrics, as Prometheus reads them.
+    pub async fn metrics(&self, member: &Member) -> String {
+        let request = client().get(format!("http://{}/metrics", member.admin));
+        crate::Reply::to(request.bearer_auth(self.operator().api_token)).await.ok().text()
+    }
+
     /// The sum of one of a process's metrics over its labels.
     pub async fn metric(&self, member: &Member, name: &str) -> f64 {
-        let request = client().get(format!("http://{}/metrics", member.admin));
-        let text = crate::Reply::to(request.bearer_auth(self.operator().api_token)).await.ok().text();
+        let text = self.metrics(member).await;
         let samples = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
         samples.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
     }

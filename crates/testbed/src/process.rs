@@ -122,9 +122,14 @@ impl Process {
 
     /// The memory that this process alone holds, apart from files.
     pub fn anonymous_bytes(self) -> u64 {
+        self.status_number("RssAnon:") << 10
+    }
+
+    /// A decimal field of this process's `/proc/PID/status`, such as `VmHWM:`.
+    pub fn status_number(self, name: &str) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).expect("the process runs");
-        let field = status.split_once("RssAnon:").and_then(|(_, rest)| rest.split_whitespace().next());
-        field.and_then(|kilobytes| kilobytes.parse::<u64>().ok()).expect("the process runs") << 10
+        let field = status.split_once(name).and_then(|(_, rest)| rest.split_whitespace().next());
+        field.and_then(|number| number.parse().ok()).expect("the process runs")
     }
 
     /// What this process alone has open.

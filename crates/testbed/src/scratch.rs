@@ -78,3 +78,9 @@ impl Drop for Scratch {
         self.0.disable_cleanup(std::env::var_os("LEASEHOLD_KEEP").is_some());
     }
 }
+
+/// Every file in a folder and its subfolders, which may be changing.
+pub fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}

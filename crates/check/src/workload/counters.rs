@@ -74,10 +74,6 @@ impl Workload for Counters {
         self.once_each && self.next.load(Relaxed) >= self.objects
     }
 
-    fn name(&self, session: &Session, object: ObjectNumber) -> String {
-        format!("{}-{object}", session.run)
-    }
-
     /// A counter keeps no ledger. Its final count says how long one would be, confirmed writes fill their
     /// places, and writes in doubt must account for the rest.
     async fn ledger(

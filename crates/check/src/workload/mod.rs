@@ -39,7 +39,9 @@ pub trait Workload: Send + Sync + 'static {
         async {}
     }
 
-    fn name(&self, session: &Session, object: ObjectNumber) -> String;
+    fn name(&self, session: &Session, object: ObjectNumber) -> String {
+        format!("{}-{object}", session.run)
+    }
 
     fn audits(&self, _: ObjectNumber) -> bool {
         true

@@ -243,10 +243,6 @@ impl Workload for Registers {
         }
     }
 
-    fn name(&self, session: &Session, object: ObjectNumber) -> String {
-        format!("{}-{object}", session.run)
-    }
-
     async fn ledger(
         &self,
         session: &Session,

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use leasehold_check::apps;
 use leasehold_testbed::{
-    Child, Cluster, Minio, Network, Scratch, StoreProxy, Treatment, eventually, own_ip, tools,
+    Child, Cluster, Minio, Network, Scratch, StoreProxy, Treatment, eventually, fails, own_ip, tools,
 };
 
 /// Runs `leasehold dev`, which must fail and leave nothing running, and gives what it printed.
@@ -68,9 +68,7 @@ async fn a_broken_script_leaves_the_old_version_and_its_data_serving() {
     let throws = "export class Counter {}; export class Register {}; export default {}; throw new Error('no such venue');";
     for (code, cause) in [("export default { fetch( }", "index.js:1"), (throws, "no such venue")] {
         let project = Scratch::with_files(&[("wrangler.jsonc", config), ("index.js", code)]);
-        let output = cluster.run(&["deploy", project.path().to_str().unwrap()]).await;
-        let message = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-        assert!(!output.status.success() && message.contains(cause), "{message}");
+        fails(cluster.run(&["deploy", project.path().to_str().unwrap()]).await, cause);
     }
     assert_eq!(app.via(1).post("/counters/a", "").await.ok().text(), "2");
 }

@@ -5,7 +5,9 @@ use std::{
     process::{Command, Output},
 };
 
-use leasehold_testbed::{Account, App, Child, Cluster, Process, Scratch, Script, client, eventually, tools};
+use leasehold_testbed::{
+    Account, App, Child, Cluster, Process, Scratch, Script, client, eventually, fails, succeeds, tools,
+};
 use rusqlite::Connection;
 use serde_json::{Value, json};
 
@@ -44,20 +46,6 @@ fn notes(function: &str) -> Script {
 
 fn text(path: &Path) -> &str {
     path.to_str().unwrap()
-}
-
-fn printed(output: &Output) -> String {
-    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
-}
-
-#[track_caller]
-fn succeeds(output: Output, saying: &str) {
-    assert!(output.status.success() && printed(&output).contains(saying), "{}", printed(&output));
-}
-
-#[track_caller]
-fn fails(output: Output, saying: &str) {
-    assert!(output.status.code() == Some(1) && printed(&output).contains(saying), "{}", printed(&output));
 }
 
 fn on_bucket(cluster: &Cluster, arguments: &[&str]) -> Output {
@@ -150,7 +138,7 @@ async fn local_state_is_imported_with_its_write_ahead_log_and_its_alarm() {
 
     let import = ["import", text(&folder), "--namespace=Notes"];
     fails(cluster.run(&import).await, "names of 1 of 2 objects are unknown");
-    cluster.scratch.write("names.txt", "\u{feff}alice\r\ncarol\r\n");
+    cluster.scratch.write("names.txt", "\u{feff}alice \rcarol\r\n");
     let names = cluster.scratch.join("names.txt");
     succeeds(cluster.run(&[&import[..], &["--names", text(&names)]].concat()).await, "2 objects");
     assert_eq!(read(&app, "bob").await, json!(["local"]));

@@ -14,6 +14,7 @@ mod monitoring;
 mod objects;
 mod placement;
 mod services;
+mod settings;
 mod tenants;
 mod tickets;
 mod wrangler;

@@ -1,8 +1,11 @@
 //! `leasehold status`, `object` and `doctor`, and the web console in a real browser.
 
-use std::{path::Path, process::Output, time::Duration};
+use std::{path::Path, time::Duration};
 
-use leasehold_testbed::{Cluster, Fleet, Launch, Minio, Reply, Script, Trial, client, eventually, tools};
+use leasehold_testbed::{
+    App, Cluster, Fleet, Launch, Minio, Reply, Script, Trial, client, eventually, fails, printed, succeeds,
+    tools,
+};
 use serde_json::{Value, json};
 use tokio::process::Command;
 
@@ -20,10 +23,6 @@ export default { fetch: async (request, env) => new Response(await env.ROOMS.get
 
 fn chat() -> Script {
     Script::new("chat", ROOMS).object("ROOMS", "Room")
-}
-
-fn printed(output: &Output) -> String {
-    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into()
 }
 
 async fn json_of(cluster: &Cluster, arguments: &[&str]) -> Option<Value> {
@@ -61,8 +60,7 @@ async fn status_and_object_follow_a_failover() {
     assert!(table.contains(&format!("{} failed over", nodes[owner]["shards"])), "{table}");
 
     cluster.coordinators.iter().for_each(|coordinator| coordinator.kill());
-    let output = cluster.run(&["status"]).await;
-    assert!(!output.status.success() && printed(&output).contains("no coordinator answers"), "{output:?}");
+    fails(cluster.run(&["status"]).await, "no coordinator answers");
 }
 
 #[tokio::test]
@@ -97,10 +95,8 @@ async fn the_doctor_examines_a_machine_before_it_joins() {
             .await
             .unwrap()
     };
-    let good = doctor(&minio.url()).await;
-    assert!(good.status.success() && printed(&good).contains("run sandboxed"), "{}", printed(&good));
-    let bad = doctor("s3://missing/cluster").await;
-    assert!(!bad.status.success() && printed(&bad).contains("To fix:"), "{}", printed(&bad));
+    succeeds(doctor(&minio.url()).await, "run sandboxed");
+    fails(doctor("s3://missing/cluster").await, "To fix:");
 }
 
 #[tokio::test]
@@ -120,12 +116,37 @@ async fn the_alerts_name_metrics_that_exist() {
     eventually("every metric in the rules is exported", async || {
         let mut exported = String::new();
         for member in fleet.nodes.iter().chain(&fleet.coordinators) {
-            let scrape = client().get(format!("http://{}/metrics", member.admin));
-            exported += &Reply::to(scrape.bearer_auth(fleet.operator().api_token)).await.ok().text();
+            exported += &fleet.metrics(member).await;
         }
         names.iter().all(|name| exported.contains(name)).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_tenants_requests_and_cpu_time_are_counted_under_its_name() {
+    let fleet = Fleet::start(1, 1).await;
+    let code = "export default { fetch() {
+        let x = 1;
+        for (let i = 0; i < 3e8; i++) x = Math.imul(x, 31) + 7 | 0;
+        return new Response(x);
+    } }";
+    let account = fleet.operator().tenant(&client(), "acme", None).await.unwrap();
+    account.upload(&client(), &Script::new("busy", code)).await.unwrap();
+    App::new("busy.acme.localhost", fleet.addresses()).get("/").await.ok();
+    let node = &fleet.nodes[0];
+    let used = node.runtimes().into_iter().map(|process| process.cpu_seconds()).sum::<f64>();
+    let counted = async || {
+        let text = fleet.metrics(node).await;
+        let figure =
+            |name: &str| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok());
+        assert_eq!(figure(r#"leasehold_requests_total{tenant="acme",outcome="ok"}"#), Some(1.0));
+        let seconds = figure(r#"leasehold_runtime_cpu_microseconds_total{tenant="acme"}"#)? / 1e6;
+        (seconds > 0.9 * used).then_some(seconds)
+    };
+    // The deploy's check had a process too.
+    let seconds = eventually("its CPU time is counted", counted).await;
+    assert!(used > 0.1 && seconds < used + 1.0, "{seconds} s for {used} s");
 }
 
 /// Leaves screenshots in `target/tmp/console`.
@@ -156,7 +177,7 @@ async fn the_console_shows_a_failover() {
     }
     let markup = "<img src=x onerror=alert(1)>";
     let chatter = async {
-        let app = leasehold_testbed::App::new("chat.globex.localhost", vec![watcher.address]);
+        let app = App::new("chat.globex.localhost", vec![watcher.address]);
         loop {
             app.post("/", markup).await;
             tokio::time::sleep(Duration::from_millis(5)).await;

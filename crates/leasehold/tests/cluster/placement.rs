@@ -2,32 +2,16 @@
 
 use std::time::Duration;
 
-use futures::{SinkExt, StreamExt, future::join_all};
-use leasehold_testbed::{Fleet, Launch, Script, eventually, tungstenite::Message};
+use futures::future::join_all;
+use leasehold_testbed::{Fleet, Launch, eventually, exchange};
 
-const ROOMS: &str = r#"
-import { DurableObject } from "cloudflare:workers";
-export class Room extends DurableObject {
-  fetch(request) {
-    if (!request.headers.has("upgrade")) return new Response("here");
-    const [client, server] = Object.values(new WebSocketPair());
-    this.ctx.acceptWebSocket(server);
-    return new Response(null, { status: 101, webSocket: client });
-  }
-  webSocketMessage(socket, message) { socket.send(message); }
-}
-export default { fetch: (request, env) => env.ROOMS.getByName(new URL(request.url).pathname).fetch(request) };
-"#;
-
-fn rooms(name: &str) -> Script {
-    Script::new(name, ROOMS).object("ROOMS", "Room")
-}
+use crate::calls::rooms;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_node_takes_its_share_and_cuts_no_crowded_room() {
     let mut fleet = Fleet::start(1, 1).await;
     let app = fleet.deploy(rooms("rooms")).await;
-    let paths = Vec::from_iter((0..12 * 40).map(|number| format!("/{}", number % 12)));
+    let paths = Vec::from_iter((0..12 * 40).map(|number| format!("/{}/socket", number % 12)));
     let mut sockets = Vec::new();
     for paths in paths.chunks(24) {
         sockets.extend(join_all(paths.iter().map(|path| app.websocket(path))).await);
@@ -39,9 +23,8 @@ async fn a_new_node_takes_its_share_and_cuts_no_crowded_room() {
         (fleet.shards_of(&fleet.nodes[1]).await? > 120).then_some(())
     })
     .await;
-    for socket in &mut sockets {
-        socket.send(Message::text("still here")).await.unwrap();
-        assert_eq!(socket.next().await.unwrap().unwrap(), Message::text("still here"));
+    for (number, socket) in sockets.iter_mut().enumerate() {
+        assert_eq!(exchange(socket).await.expect("it was cut")["name"], (number % 12).to_string());
     }
 }
 
@@ -56,7 +39,7 @@ async fn a_node_whose_functions_outgrow_its_memory_is_relieved() {
     assert_eq!(fleet.shards_of(&fleet.nodes[0]).await, Some(128));
     eventually("the small node owns less", async || {
         for app in &apps {
-            join_all((0..4).map(async |room| app.get_when_served(&format!("/{room}")).await)).await;
+            join_all((0..4).map(async |room| app.get_when_served(&format!("/{room}/about")).await)).await;
         }
         (fleet.shards_of(&fleet.nodes[0]).await? < 128).then_some(())
     })

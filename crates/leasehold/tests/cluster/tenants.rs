@@ -1,26 +1,18 @@
 //! Tenants and their tokens, and what one tenant can't reach of another's.
 
-use std::{
-    process::Output,
-    sync::atomic::{AtomicBool, Ordering},
-};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, future::join_all};
 use leasehold_testbed::{
     Account, App, Cluster, Fleet, Launch, PATIENCE, Reply, Script, api_result, client, eventually,
-    reqwest::Method,
+    files_under, reqwest::Method, succeeds,
 };
 use serde_json::{Value, json};
 
 use crate::wrangler::answering;
 
 async fn succeed(cluster: &Cluster, arguments: &[&str]) -> String {
-    printed(cluster.run(arguments).await)
-}
-
-fn printed(output: Output) -> String {
-    assert!(output.status.success(), "{output:?}");
-    String::from_utf8(output.stdout).unwrap()
+    succeeds(cluster.run(arguments).await, "")
 }
 
 fn from_variables(printed: &str) -> Account {
@@ -230,14 +222,15 @@ async fn a_tenants_objects_live_in_the_region_that_it_was_created_in() {
     let fleet = Fleet::start_with(1, launches.into()).await;
     // Left to itself, the cluster would put these two in different regions.
     for (tenant, region) in [("first", "south"), ("second", "south"), ("third", "north")] {
-        let created = printed(fleet.run(&["tenant", "create", tenant, "--region", region]).await);
+        let created = succeeds(fleet.run(&["tenant", "create", tenant, "--region", region]).await, "");
         let script = Script::new("seats", WHERE).object("SEATS", "Seat");
         from_variables(&created).upload(&client(), &script).await.unwrap();
         let app = App::new(&format!("seats.{tenant}.localhost"), fleet.addresses());
         for seat in 0..4 {
             assert_eq!(app.via(seat % 2).get(&format!("/{seat}")).await.ok().text(), "held");
             let (tenant, name) = (format!("--tenant={tenant}"), format!("--name={seat}"));
-            let found = printed(fleet.run(&["object", &tenant, "--namespace=Seat", &name, "--json"]).await);
+            let found =
+                succeeds(fleet.run(&["object", &tenant, "--namespace=Seat", &name, "--json"]).await, "");
             let found: Value = serde_json::from_str(&found).unwrap();
             assert_eq!((&found["region"], &found["open"]), (&json!(region), &json!(true)), "{tenant}");
         }
@@ -291,12 +284,8 @@ async fn secrets_and_tokens_stay_out_of_sight() {
         seen += &send(&account, &format!("GET /workers/scripts/shop/{view}"), Value::Null).await.ok().text();
     }
     seen += &cluster.logs();
-    let mut folders = vec![cluster.minio.folder()];
-    while let Some(folder) = folders.pop() {
-        for path in std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
-            seen += &String::from_utf8_lossy(&std::fs::read(&path).unwrap_or_default());
-            folders.push(path);
-        }
+    for path in files_under(&cluster.minio.folder()) {
+        seen += &String::from_utf8_lossy(&std::fs::read(&path).unwrap_or_default());
     }
     assert!(seen.contains("LHVN"), "the bucket's files were read");
     assert!(!seen.contains(SECRET) && !seen.contains(&account.api_token));

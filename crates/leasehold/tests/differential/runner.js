@@ -35,6 +35,9 @@ export async function outcome(action) {
   }
 }
 
+/** The outcome of each action. */
+export const outcomes = (actions) => Promise.all(actions.map(outcome));
+
 /** A case in which the cluster is known to give `expected`, and stock workerd something else. */
 export function differs(expected, run) {
   return Object.assign((context) => run(context), { expected: describe(expected) });

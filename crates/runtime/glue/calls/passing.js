@@ -2,7 +2,7 @@
 //
 // workerd passes a native stub as a token that only the same process can open. So the sender's
 // node hands each token back to ask what it stands for, and the receiver's node has its process
-// make a token for a proxy to that. crates/calls/src/passing is the other end.
+// make a token for a proxy to that. crates/calls/src/desk.rs is the other end.
 
 import current from "cloudflare-internal:env";
 import workers from "cloudflare-internal:workers";

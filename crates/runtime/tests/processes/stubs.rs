@@ -29,6 +29,14 @@ async fn the_glue_leaves_no_trace_in_env() {
 }
 
 #[tokio::test]
+async fn nor_in_the_exports_that_the_first_request_sees() {
+    let bench = Bench::new().await;
+    let version =
+        bench.script("export default { fetch: (_, __, ctx) => Response.json(Object.keys(ctx.exports)) }");
+    assert_eq!(bench.get(bench.deploy(version).await, "/").await, r#"["default"]"#);
+}
+
+#[tokio::test]
 async fn a_service_worker_gets_stubs_for_another_functions_class() {
     let bench = Bench::new().await;
     let code = "addEventListener('fetch', (event) => {

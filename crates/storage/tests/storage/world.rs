@@ -11,17 +11,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Store};
-use leasehold_model::{
-    Env, Epoch, Incarnation, Kind, Machine, NamespaceId, ObjectId, ObjectKey, ShardId, Tick,
-};
+use leasehold_model::{Env, Epoch, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick};
 use leasehold_storage::{
     Archive, Assignment, Change, Estate, Finding, OpenError, OpenObject, Options, Roots, Storage, SweepError,
     Swept, settle, sweep,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(20);
@@ -32,39 +29,6 @@ pub type Place = (ShardId, ObjectKey);
 
 pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
-}
-
-/// Tokio's paused clock and a seeded die.
-struct Paused(Instant, AtomicU64);
-
-impl Machine for Paused {
-    fn now(&self) -> Tick {
-        Tick(self.0.elapsed() + seconds(1000))
-    }
-
-    fn wall_ms(&self) -> u64 {
-        self.now().0.as_millis() as u64
-    }
-
-    fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {
-        sleep(time).boxed()
-    }
-
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(async {
-            if std::panic::AssertUnwindSafe(task).catch_unwind().await.is_err() {
-                std::process::abort();
-            }
-        });
-    }
-
-    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        self.spawn(async { work() }.boxed());
-    }
-
-    fn random(&self) -> u64 {
-        xxh3_64(&self.1.fetch_add(1, Relaxed).to_le_bytes())
-    }
 }
 
 pub struct Weather {
@@ -167,7 +131,7 @@ impl World {
     }
 
     pub fn seeded(seed: u64) -> Self {
-        let env = Env::new(Arc::new(Paused(Instant::now(), (seed << 32).into())));
+        let env = Env::paused(seed);
         let (files, down, stormy, slow_answers_ms, cut_off, gets, writes, written_bytes) = Default::default();
         let store = Arc::new(Weather {
             env: env.clone(),

@@ -9,13 +9,13 @@ use leasehold_testbed::{App, Cluster, Scratch, Script, api_result, client, event
 use serde_json::json;
 use tokio::time::sleep;
 
-fn rooms() -> Script {
-    Script::new("rooms", include_str!("app.js")).object("ROOMS", "Room")
+pub fn rooms(name: &str) -> Script {
+    Script::new(name, include_str!("app.js")).object("ROOMS", "Room")
 }
 
 async fn start(nodes: usize) -> (Cluster, App) {
     let cluster = Cluster::start(nodes).await;
-    let app = cluster.deploy(rooms()).await;
+    let app = cluster.deploy(rooms("rooms")).await;
     (cluster, app)
 }
 

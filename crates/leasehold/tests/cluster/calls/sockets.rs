@@ -2,9 +2,8 @@
 
 use std::process::Stdio;
 
-use futures::{SinkExt, StreamExt, stream};
-use leasehold_testbed::{Fleet, Launch, Process, Reply, WebSocket, eventually, tools, tungstenite::Message};
-use serde_json::Value;
+use futures::{StreamExt, stream};
+use leasehold_testbed::{Fleet, Launch, Process, Reply, eventually, exchange, tools};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::Command,
@@ -14,22 +13,15 @@ use super::*;
 
 const MANY: usize = 20_000;
 
-/// What the room says about itself, or nothing if the socket has closed.
-async fn ask(socket: &mut WebSocket) -> Option<Value> {
-    socket.send(Message::text("about")).await.ok()?;
-    let Ok(Message::Text(text)) = socket.next().await? else { return None };
-    Some(serde_json::from_str(&text).unwrap())
-}
-
 #[tokio::test]
 async fn a_hibernated_object_wakes_with_its_name_and_its_sockets_on_every_node() {
     let (_cluster, app) = start(3).await;
     let mut sockets = join_all((0..3).map(async |node| app.via(node).websocket("/hall/socket").await)).await;
-    let before = ask(&mut sockets[0]).await.unwrap();
+    let before = exchange(&mut sockets[0]).await.unwrap();
     // workerd puts an object to sleep after 10 s.
     sleep(Duration::from_secs(13)).await;
     for socket in &mut sockets {
-        let after = ask(socket).await.unwrap();
+        let after = exchange(socket).await.unwrap();
         assert_ne!(after["life"], before["life"]);
         assert_eq!((&after["name"], &after["sockets"]), (&json!("hall"), &json!(3)));
     }
@@ -40,10 +32,10 @@ async fn the_sockets_of_a_paused_owner_close_while_others_answer() {
     let (cluster, app) = start(3).await;
     let join = async |room| app.websocket(&format!("/{room}/socket")).await;
     let mut sockets = join_all((0..40).map(join)).await;
-    let before = join_all(sockets.iter_mut().map(ask)).await;
+    let before = join_all(sockets.iter_mut().map(exchange)).await;
     cluster.node(2).process.family().into_iter().for_each(|process| process.pause());
 
-    let after = tokio::time::timeout(Duration::from_secs(15), join_all(sockets.iter_mut().map(ask)));
+    let after = tokio::time::timeout(Duration::from_secs(15), join_all(sockets.iter_mut().map(exchange)));
     let after = after.await.expect("a socket neither answered nor closed");
     assert!((1..40).contains(&after.iter().flatten().count()), "{after:?}");
     for (room, (before, after)) in before.iter().zip(after).enumerate() {
@@ -91,9 +83,8 @@ async fn one_node_holds_twenty_thousand_clients_of_one_object() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes() {
-    let wrapper = ["prlimit", "--nofile=1000"].map(String::from).to_vec();
-    let fleet = Fleet::start_with(1, vec![Launch { wrapper, ..Launch::default() }]).await;
-    let app = fleet.deploy(rooms()).await;
+    let fleet = Fleet::start_with(1, vec![Launch::inside(&["prlimit", "--nofile=1000"])]).await;
+    let app = fleet.deploy(rooms("rooms")).await;
     let mirror =
         fleet.deploy(Script::new("mirror", "export default { fetch: (it) => new Response(it.body) }")).await;
     let join = async |_| app.websocket("/hall/socket").await;
@@ -103,14 +94,14 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
     let body: Vec<_> = (0..2_000_000u32).flat_map(u32::to_le_bytes).collect();
     let echo = mirror.request(Method::POST, "/").header("connection", "close").body(body.clone());
     assert!(Reply::to(echo).await.ok().body == body);
-    assert!(join_all(sockets.iter_mut().map(ask)).await.iter().all(Option::is_some));
+    assert!(join_all(sockets.iter_mut().map(exchange)).await.iter().all(Option::is_some));
 
     let is_annex = |process: &Process| {
         std::fs::read(format!("/proc/{}/cmdline", process.pid))
             .is_ok_and(|line| line == b"leasehold\0annex\0")
     };
     fleet.nodes[0].family().into_iter().filter(is_annex).for_each(Process::kill);
-    let answers = join_all(sockets.iter_mut().map(ask)).await;
+    let answers = join_all(sockets.iter_mut().map(exchange)).await;
     assert!(answers[0].is_some() && answers[599].is_none(), "only the later sockets were lent");
-    assert!(ask(&mut join(0).await).await.is_some());
+    assert!(exchange(&mut join(0).await).await.is_some());
 }

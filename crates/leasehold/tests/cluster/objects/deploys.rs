@@ -72,13 +72,13 @@ async fn data_follows_a_class_that_is_renamed_and_transferred_but_not_one_that_i
 
 #[tokio::test]
 async fn a_deleted_class_leaves_the_bucket_though_its_node_dies_at_once() {
-    let mut fleet = leasehold_testbed::Fleet::start(1, 1).await;
-    fleet.deploy(Script::new("witness", include_str!("witness.js")).object("EVENTS", "Events")).await;
+    let mut fleet = Fleet::start(1, 1).await;
+    fleet.deploy(witness()).await;
     let kept = fleet.deploy(script("kept", APP, 1).object("THINGS", "Thing")).await;
     let doomed = fleet.deploy(things(1)).await;
     call(&kept, "/a/add").await;
     call(&doomed, "/a/grow/8").await;
-    let megabytes = async |fleet: &leasehold_testbed::Fleet, prefix: &str| {
+    let megabytes = async |fleet: &Fleet, prefix: &str| {
         let files = fleet.minio.list().await.into_iter().filter(|(key, _)| key.contains(prefix));
         files.map(|(_, size)| size).sum::<u64>() >> 20
     };

@@ -8,8 +8,10 @@ mod residence;
 
 use std::path::{Path, PathBuf};
 
-use futures::{SinkExt, StreamExt};
-use leasehold_testbed::{App, Cluster, Script, WebSocket, eventually, tungstenite::Message};
+use futures::StreamExt;
+use leasehold_testbed::{
+    App, Cluster, Fleet, Script, eventually, exchange, files_under, tungstenite::Message,
+};
 use serde_json::{Value, json};
 
 const APP: &str = include_str!("app.js");
@@ -27,9 +29,13 @@ fn things(version: u32) -> Script {
     script("things", APP, version).object("THINGS", "Thing")
 }
 
+fn witness() -> Script {
+    Script::new("witness", include_str!("witness.js")).object("EVENTS", "Events")
+}
+
 async fn start(nodes: usize, things: Script) -> (Cluster, App) {
     let cluster = Cluster::start(nodes).await;
-    cluster.deploy(Script::new("witness", include_str!("witness.js")).object("EVENTS", "Events")).await;
+    cluster.deploy(witness()).await;
     let app = cluster.deploy(things).await;
     (cluster, app)
 }
@@ -53,21 +59,10 @@ async fn at_least(cluster: &Cluster, count: usize, kind: &str) -> Vec<Value> {
     eventually(&format!("the witness has {count} of {kind:?}"), enough).await
 }
 
-/// Sends a message and gives the answer, or nothing if the socket has closed.
-async fn exchange(socket: &mut WebSocket) -> Option<Value> {
-    socket.send(Message::text("add")).await.ok()?;
-    match socket.next().await? {
-        Ok(Message::Text(text)) => Some(serde_json::from_str(&text).unwrap()),
-        _ => None,
-    }
-}
-
-fn files(folder: &Path) -> Vec<PathBuf> {
-    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
-}
-
 /// The local copies of objects under a folder.
 fn databases(folder: &Path) -> Vec<PathBuf> {
-    files(folder).into_iter().filter(|path| path.extension().is_some_and(|end| end == "sqlite")).collect()
+    files_under(folder)
+        .into_iter()
+        .filter(|path| path.extension().is_some_and(|end| end == "sqlite"))
+        .collect()
 }

@@ -35,9 +35,8 @@ async fn a_draining_node_fails_no_call_and_closes_its_sockets() {
 async fn an_object_that_has_moved_away_never_runs_on_its_old_node() {
     // Balancing spares shards that have sockets, so over half of the 256 must have one.
     const OBJECTS: usize = 300;
-    let mut fleet = leasehold_testbed::Fleet::start(1, 1).await;
-    let witness =
-        fleet.deploy(Script::new("witness", include_str!("witness.js")).object("EVENTS", "Events")).await;
+    let mut fleet = Fleet::start(1, 1).await;
+    let witness = fleet.deploy(witness()).await;
     let app = fleet.deploy(things(1)).await;
     let add = async |object| drop(call(&app, format!("/{object}/add")).await);
     futures::stream::iter(0..OBJECTS).for_each_concurrent(16, add).await;
@@ -96,9 +95,7 @@ async fn a_drain_kills_a_process_that_loops_but_waits_for_one_that_is_short_of_p
 
     // Under a second of work, on a core that it shares with twenty loops for six seconds.
     let slow = on(2).await;
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap();
-    let core = cores.trim().rsplit([',', '-']).next().unwrap();
+    let core = &*leasehold_testbed::cores().last().unwrap().to_string();
     let taskset = || tokio::process::Command::new("taskset");
     for runtime in cluster.node(2).process.runtimes() {
         taskset().args(["-apc", core, &runtime.pid.to_string()]).output().await.unwrap();

@@ -55,7 +55,8 @@ async fn bytes_altered_in_a_local_file_are_never_served_or_saved() {
             let file = std::fs::File::options().write(true).open(path).ok()?;
             file.write_all_at(b"9", (at + old.len() - 1) as u64).ok()
         };
-        let named = || files(folder).into_iter().filter(|path| path.to_string_lossy().ends_with(ending));
+        let named =
+            || files_under(folder).into_iter().filter(|path| path.to_string_lossy().ends_with(ending));
         eventually("a file has the bytes", async || named().find_map(alter_one)).await;
     };
     // What is written, where the disk alters it, and the calls that would then see it.

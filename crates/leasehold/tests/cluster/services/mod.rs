@@ -7,6 +7,7 @@ mod kv;
 mod queues;
 mod r2;
 
+use futures::future::join_all;
 use leasehold_testbed::{Account, App, Fleet, Reply, Script, api_result, client, reqwest::Method};
 use serde_json::{Value, json};
 
@@ -74,17 +75,7 @@ impl Shop {
 
     /// A metric of each living node.
     async fn metric(&self, name: &str) -> Vec<f64> {
-        let (token, mut values) = (self.fleet.operator().api_token, Vec::new());
-        for node in self.fleet.living_nodes() {
-            let text = Reply::to(client().get(format!("http://{}/metrics", node.admin)).bearer_auth(&token))
-                .await
-                .ok()
-                .text();
-            values.push(
-                text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0.0),
-            );
-        }
-        values
+        join_all(self.fleet.living_nodes().map(|node| self.fleet.metric(node, name))).await
     }
 }
 

@@ -7,8 +7,7 @@ use super::{Shop, attempt, growth_mib};
 #[tokio::test(flavor = "multi_thread")]
 async fn a_million_messages_wait_in_little_memory_and_drain_across_nodes() {
     const MESSAGES: u64 = 1_000_000;
-    let shop =
-        Shop::on(Fleet::start_with(1, vec![Launch { direct: true, ..Launch::default() }; 3]).await).await;
+    let shop = Shop::on(Fleet::start_with(1, vec![Launch::direct(); 3]).await).await;
     let fill = async |from: u64, to: u64| {
         let share = (to - from) / 20;
         join_all((0..20).map(|n| shop.run(n as usize % 3, "fill", json!([from + n * share, share])))).await;

@@ -18,8 +18,7 @@ async fn body_files(shop: &Shop) -> Vec<String> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_gibibytes_stream_both_ways_in_flat_memory() {
-    let shop =
-        Shop::on(Fleet::start_with(1, vec![Launch { direct: true, ..Launch::default() }; 2]).await).await;
+    let shop = Shop::on(Fleet::start_with(1, vec![Launch::direct(); 2]).await).await;
     let growth = growth_mib(&shop, async {
         assert_eq!(shop.run(0, "putBlocks", json!(["film", 2048])).await, 2u64 << 30);
         assert_eq!(shop.run(1, "readBlocks", json!(["film"])).await, 2048);

@@ -45,7 +45,7 @@ export default suite({
   textVariables: ({ env }) => [env.TEXT, env.EMPTY, env.DIGITS, env["with space"]],
   jsonVariables: ({ env }) => [env.NUMBER, env.FLAG, env.NESTED],
   onlyItsOwnBindings: ({ env }) => Object.getOwnPropertyNames(env).sort(),
-  exportsAreItsOwn: ({ ctx }) => scheduler.wait(0).then(() => Object.keys(ctx.exports)),
+  exportsAreItsOwn: ({ ctx }) => Object.keys(ctx.exports),
   noForeignGlobals: () => Object.getOwnPropertyNames(globalThis).sort(),
 
   waitUntil: later((ctx, work) => ctx.waitUntil(work)),

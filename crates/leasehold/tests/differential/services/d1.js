@@ -1,8 +1,7 @@
-import { outcome } from "../runner.js";
+import { outcome, outcomes } from "../runner.js";
 
 /** The fields of a result that don't depend on the server, or on other cases' writes. */
 const seen = ({ success, results, meta }) => [success, results, meta.changes, meta.rows_written, Object.keys(meta).sort()];
-const all = (actions) => Promise.all(actions.map(outcome));
 
 async function table(db, name, columns = "id INTEGER PRIMARY KEY, value") {
   await db.exec(`DROP TABLE IF EXISTS ${name}\nCREATE TABLE ${name} (${columns})`);
@@ -18,7 +17,7 @@ export default {
   async d1ResultShapes({ env: { DB } }) {
     const query = DB.prepare("SELECT ?2 AS a, ?1 AS b, 3 AS a UNION ALL SELECT 4, 5, 6").bind(1, 2);
     const none = DB.prepare("SELECT 1 AS a WHERE 0");
-    return all([
+    return outcomes([
       () => query.first(),
       () => query.first("b"),
       () => query.first("c"),
@@ -64,13 +63,13 @@ export default {
     return DB.prepare(`SELECT text, '{"a":[4]}' ->> '$.a[0]', sqrt(9) FROM ${name} WHERE ${name} MATCH 'row'`).raw();
   },
   d1Errors: ({ env: { DB } }) =>
-    all([
+    outcomes([
       ...["SELEC 1", "SELECT * FROM nowhere", "", "-- nothing", "SELECT ?", "SELECT 'open"].map((sql) => () => DB.prepare(sql).all()),
       () => DB.prepare("SELECT 1").bind(1).all(),
       () => DB.dump(),
     ]),
   d1RefusesWhatReachesOutside: ({ env: { DB } }) =>
-    all(
+    outcomes(
       ["ATTACH 'other.db' AS other", "VACUUM INTO 'copy.db'", "SELECT load_extension('x')", "PRAGMA journal_mode = OFF", "BEGIN", "SELECT zeroblob(1e9)"].map(
         (sql) => () => DB.prepare(sql).all(),
       ),

@@ -1,9 +1,8 @@
-import { outcome } from "../runner.js";
+import { outcomes } from "../runner.js";
 import { digest, pattern, unsized } from "./bytes.js";
 
 const names = (page) => page.keys.map((key) => key.name);
 const entry = ({ value, metadata }) => ({ value, metadata });
-const all = (actions) => Promise.all(actions.map(outcome));
 
 export default {
   async kvValueTypes({ env: { KV }, name }) {
@@ -52,7 +51,7 @@ export default {
     return sums;
   },
   kvSizeLimits: ({ env: { KV }, name }) =>
-    all([
+    outcomes([
       () => KV.put(name, new Uint8Array((25 << 20) + 1)),
       () => KV.put(name, "v", { metadata: "m".repeat(1022) }),
       () => KV.put(name, "v", { metadata: "m".repeat(1023) }),
@@ -68,7 +67,7 @@ export default {
     return [at, Math.round((ttl.expiration - Date.now() / 1000) / 100), was];
   },
   kvBadTimes: ({ env: { KV }, name }) =>
-    all([
+    outcomes([
       ...[0, -1, 59].map((expirationTtl) => () => KV.put(name, "v", { expirationTtl })),
       () => KV.put(name, "v", { expiration: 1000 }),
       () => KV.get(name, { cacheTtl: 29 }),
@@ -85,7 +84,7 @@ export default {
     return pages;
   },
   kvListLimits: ({ env: { KV }, name }) =>
-    all([() => KV.list({ limit: 1001 }), () => KV.list({ cursor: "!" }), () => KV.list({ prefix: name, limit: 0 })]),
+    outcomes([() => KV.list({ limit: 1001 }), () => KV.list({ cursor: "!" }), () => KV.list({ prefix: name, limit: 0 })]),
   async kvBulkGet({ env: { KV }, name }) {
     await KV.put(`${name}z`, '{"n": 1}', { metadata: { m: 1 } });
     await KV.put(`${name}a`, "0");
@@ -96,6 +95,6 @@ export default {
     await KV.put(name, new Uint8Array([0xff, 0x41]));
     const many = Array.from({ length: 101 }, (_, index) => `${index}`);
     const requests = [[[name]], [[name], "json"], [[name], "stream"], [[]], [many], [[""]], [[".."]], [[name], { cacheTtl: 1 }]];
-    return all(requests.map((request) => () => KV.get(...request)));
+    return outcomes(requests.map((request) => () => KV.get(...request)));
   },
 };

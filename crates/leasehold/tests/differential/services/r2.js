@@ -1,8 +1,7 @@
-import { differs, outcome } from "../runner.js";
+import { differs, outcome, outcomes } from "../runner.js";
 import { digest, pattern } from "./bytes.js";
 
 const PART = 5 << 20;
-const all = (actions) => Promise.all(actions.map(outcome));
 
 /** All that is the same from run to run. */
 function seen(object) {
@@ -66,12 +65,12 @@ export default {
     await R2.put(name, "0123456789");
     const ranges = [{}, { offset: 3 }, { length: 4 }, { offset: 8, length: 9 }, { suffix: 3 }, { suffix: 99 }, { offset: 10 }];
     ranges.push({ offset: 11 }, { length: 0 }, { suffix: 0 });
-    return all(ranges.map((range) => async () => read(await R2.get(name, { range }))));
+    return outcomes(ranges.map((range) => async () => read(await R2.get(name, { range }))));
   },
   async r2RangeHeaders({ env: { R2 }, name }) {
     await R2.put(name, "0123456789");
     const headers = ["bytes=2-4", "bytes=7-", "bytes=-2", "bytes=5-99", "bytes=0-1,4-5", "bytes=20-", "bytes=4-2", "lines=1-2"];
-    return all(headers.map((range) => async () => read(await R2.get(name, { range: new Headers({ range }) }))));
+    return outcomes(headers.map((range) => async () => read(await R2.get(name, { range: new Headers({ range }) }))));
   },
   async r2RangesOfALargeBody({ env: { R2 }, name }) {
     const put = await R2.put(name, pattern((6 << 20) + 3));
@@ -91,7 +90,7 @@ export default {
       new Headers({ "if-none-match": `"a", W/${httpEtag}` }),
       new Headers({ "if-modified-since": uploaded.toUTCString() }),
     ];
-    return all(conditions.map((onlyIf) => async () => read(await R2.get(name, { onlyIf }))));
+    return outcomes(conditions.map((onlyIf) => async () => read(await R2.get(name, { onlyIf }))));
   },
   async r2ConditionalPut({ env: { R2 }, name }) {
     await R2.delete(name);
@@ -118,7 +117,7 @@ export default {
     return found;
   },
   r2Limits: ({ env: { R2 }, name }) =>
-    all([
+    outcomes([
       () => R2.put("k".repeat(1025), "v"),
       () => R2.get("k".repeat(1025)),
       () => R2.delete(["k".repeat(1025)]),
@@ -171,13 +170,13 @@ export default {
     const [one, two, three, four] = await Promise.all(bodies.map((body, index) => upload.uploadPart(index + 1, body)));
     const lists = [[one, two], [three, four], [one, one], [{ ...one, etag: "0".repeat(32) }], [{ ...one, partNumber: 5 }]];
     const otherKey = R2.resumeMultipartUpload(`${name}-other`, upload.uploadId);
-    return [await all([...lists.map((parts) => () => upload.complete(parts)), () => otherKey.uploadPart(1, "x")]), await R2.head(name)];
+    return [await outcomes([...lists.map((parts) => () => upload.complete(parts)), () => otherKey.uploadPart(1, "x")]), await R2.head(name)];
   },
   async r2MultipartAbort({ env: { R2 }, name }) {
     await R2.put(name, "kept");
     const upload = await R2.createMultipartUpload(name);
     const part = await upload.uploadPart(1, "dropped");
     await upload.abort();
-    return [await all([() => upload.abort(), () => upload.complete([part]), () => upload.uploadPart(2, "x")]), await read(await R2.get(name))];
+    return [await outcomes([() => upload.abort(), () => upload.complete([part]), () => upload.uploadPart(2, "x")]), await read(await R2.get(name))];
   },
 };

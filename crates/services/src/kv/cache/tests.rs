@@ -1,36 +1,11 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use leasehold_model::Machine;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::*;
 use crate::table::Content;
 
 const TTL: Duration = Duration::from_secs(30);
-
-/// Tokio's clock, which these tests pause.
-struct Paused(Instant);
-
-impl Machine for Paused {
-    fn now(&self) -> Tick {
-        Tick(self.0.elapsed())
-    }
-    fn wall_ms(&self) -> u64 {
-        0
-    }
-    fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {
-        sleep(time).boxed()
-    }
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
-    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        work();
-    }
-    fn random(&self) -> u64 {
-        0
-    }
-}
 
 /// One key, whose owner reads it at once and answers after `delay_ms`.
 struct Key {
@@ -42,7 +17,7 @@ struct Key {
 
 impl Key {
     fn new(delay_ms: u64) -> Self {
-        let cache = Arc::new(ReadCache::new(Env::new(Arc::new(Paused(Instant::now())))));
+        let cache = Arc::new(ReadCache::new(Env::paused(0)));
         Self { cache, value: 1.into(), delay_ms: delay_ms.into(), loads: 0.into() }
     }
 
