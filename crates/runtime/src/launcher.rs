@@ -121,7 +121,7 @@ impl Launcher {
         let began = Instant::now();
         let dir = objects.as_ref().map(|objects| objects.dir.clone());
         let traced = role.is_traced() || role == Role::Objects && self.tails.follows(version.function);
-        let plan = Plan { version: &version, limits: &tenant.limits, role, traced, objects: dir.as_deref() };
+        let plan = Plan { version: &version, tenant, role, traced, objects: dir.as_deref() };
         let launched = self.launch(&plan, version.clone(), plan.config()?.encode(), objects, gate).await;
         let (life, folder, mut output) = launched.map_err(RunError::not_started)?;
 
@@ -207,7 +207,7 @@ impl Launcher {
         let exit = life.exit.get_or_init(|| Exit::Crashed(status.to_string()));
         self.lives.lock().remove(&life.id);
         if *exit != Exit::Stopped || life.idle_ticks.load(Relaxed) == 0 {
-            self.fairness.charge(life.version.tenant, life.unexamined_cpu());
+            life.charge(&self.fairness, life.unexamined_cpu());
         }
         gauge!("leasehold_runtime_processes").decrement(1);
         counter!("leasehold_runtime_exits_total", "outcome" => exit.outcome()).increment(1);

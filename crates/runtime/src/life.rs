@@ -9,7 +9,8 @@ use std::{
     time::Duration,
 };
 
-use leasehold_model::version::Version;
+use leasehold_model::{catalog::Tenant, version::Version};
+use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio_util::{io::InspectWriter, sync::CancellationToken};
@@ -114,6 +115,7 @@ pub(crate) struct Life {
     pub load_percent: AtomicU32,
     /// For how many ticks it has done no work.
     pub idle_ticks: AtomicU32,
+    tenants_cpu: Counter,
     manner: Mutex<Manner>,
     role: Role,
     limits: Limits,
@@ -137,7 +139,7 @@ impl Life {
         child: Child,
         exited: CancellationToken,
     ) -> Self {
-        let Plan { role, limits, traced, .. } = *plan;
+        let Plan { role, tenant: Tenant { name, limits, .. }, traced, .. } = *plan;
         // workerd limits the JavaScript heap, late and loosely. This catches what gets past it.
         // Databases and WebSockets lie outside that heap.
         let beside_heap_mb = if role == Role::Objects { 2048 } else { 256 };
@@ -167,6 +169,7 @@ impl Life {
             retired: false.into(),
             memory_bytes: NEW_PROCESS_BYTES.into(),
             load_percent: 0.into(),
+            tenants_cpu: counter!("leasehold_runtime_cpu_microseconds_total", "tenant" => name.clone()),
             manner: Mutex::default(),
             role,
             limits,
@@ -193,6 +196,12 @@ impl Life {
         self.child.cpu_time().saturating_sub(self.watch.lock().cpu)
     }
 
+    /// Puts CPU time down to its tenant.
+    pub fn charge(&self, fairness: &Fairness, cpu: Duration) {
+        fairness.charge(self.version.tenant, cpu);
+        self.tenants_cpu.increment(cpu.as_micros() as u64);
+    }
+
     pub fn behave(&self, manner: Manner) {
         if std::mem::replace(&mut *self.manner.lock(), manner) != manner {
             manner.set(self.child.pid());
@@ -206,7 +215,7 @@ impl Life {
         let used = cpu.saturating_sub(std::mem::replace(&mut watch.cpu, cpu));
         let load = used.div_duration_f32(TICK);
         if load > IDLE_LOAD {
-            fairness.charge(self.version.tenant, used);
+            self.charge(fairness, used);
         }
         self.load_percent.store((self.load_percent.load(Relaxed) + (load * 100.0) as u32) / 2, Relaxed);
         let idle_ticks = if load > IDLE_LOAD { 0 } else { self.idle_ticks.load(Relaxed).saturating_add(1) };

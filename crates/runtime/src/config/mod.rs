@@ -12,7 +12,7 @@ pub(crate) use afterwork::{AFTERWORK_HOST, AFTERWORK_SOCKET};
 use bytes::Bytes;
 pub use calls::STUB_PROXY;
 use leasehold_model::{
-    catalog::Limits,
+    catalog::Tenant,
     version::{Binding, Code, Module, ModuleKind, Version},
 };
 use serde_json::json;
@@ -76,7 +76,7 @@ impl Role {
 
 pub(crate) struct Plan<'a> {
     pub version: &'a Version,
-    pub limits: &'a Limits,
+    pub tenant: &'a Tenant,
     pub role: Role,
     /// Whether the process reports each event, for `wrangler tail`.
     pub traced: bool,
@@ -110,7 +110,7 @@ impl Plan<'_> {
         // Our D1 answers the binding's HTTP protocol, which this flag would trade for RPC.
         let flags = version.compatibility_flags.iter().filter(|flag| *flag != "d1_binding_jsrpc");
         worker.flags = flags.cloned().collect();
-        worker.memory_mb = self.limits.memory_mb;
+        worker.memory_mb = self.tenant.limits.memory_mb;
         worker.outbound = Some(config.channel(OUTBOUND));
         worker.cache = Some(config.channel(CACHE));
         for (position, (name, binding)) in version.bindings.iter().enumerate() {
