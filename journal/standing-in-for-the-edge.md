@@ -45,4 +45,5 @@ busy to answer. Taking every request for a possible task would have stretched a 
 node, once, of its first call.
 
 Every doubt falls on the side of keeping the process for its 30 s: a promise that never settles, a beacon, an isolate that workerd has
-replaced, or no answer.
+replaced, or no answer. A replaced isolate can't tell the watchdog of its first `ctx.waitUntil` either, so if the
+earlier isolate made no such call, that process's tasks share one limit.
