@@ -29,20 +29,19 @@ pub(crate) async fn relay(lease: Lease, mut request: Request) -> Result<Response
     let (mut response, connection) = lease.process().send(request.map(drained)).await?;
     if response.status() == StatusCode::SWITCHING_PROTOCOLS {
         let visitor = visitor.ok_or(RunError::failed("this connection can't be upgraded"))?;
-        tokio::spawn(splice(visitor, hyper::upgrade::on(&mut response), lease));
+        tokio::spawn(lease.hold_for_socket(splice(visitor, hyper::upgrade::on(&mut response))));
         return Ok(response.map(|_| Body::empty()));
     }
     response.headers_mut().remove(CONNECTION);
     Ok(response.map(|body| Body::new(Leased { body, connection: Some(connection), lease })))
 }
 
-/// Joins two upgraded connections until both have ended, and holds `guard` meanwhile.
-pub(crate) async fn splice(one: OnUpgrade, other: OnUpgrade, guard: impl Send) {
+/// Joins two upgraded connections until both have ended.
+pub(crate) async fn splice(one: OnUpgrade, other: OnUpgrade) {
     if let Ok((one, other)) = tokio::try_join!(one, other) {
         // An error is one side going away, which the other learns when it is dropped.
         let _ = tokio::io::copy_bidirectional(&mut TokioIo::new(one), &mut TokioIo::new(other)).await;
     }
-    drop(guard);
 }
 
 /// Puts the request in the form that workerd's socket takes: a whole URL, and `cf` in a header.

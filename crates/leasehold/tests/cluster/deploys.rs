@@ -9,7 +9,11 @@ use leasehold_testbed::{
     Account, Fleet, Member, Script, Signal, Treatment, api_result, client, eventually, reqwest::Method,
 };
 use serde_json::{Value, json};
-use tokio::{net::TcpListener, sync::watch, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 const CODE: &str = r#"
     import { DurableObject } from "cloudflare:workers";
@@ -163,4 +167,25 @@ async fn background_work_outlasts_a_deploy_and_a_drain() {
         () = fleet.nodes[0].ended() => panic!("the node left first"),
         heard = witness.accept() => drop(heard.unwrap()),
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_waits_for_a_sockets_background_work_but_not_for_the_socket() {
+    let fleet = Fleet::start(1, 1).await;
+    let witness = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let code = "export default { fetch(request, env, ctx) {
+        const [client, server] = Object.values(new WebSocketPair());
+        server.accept();
+        ctx.waitUntil(scheduler.wait(8000).then(() => fetch(env.WITNESS)).catch(() => {}));
+        return new Response(null, { status: 101, webSocket: client });
+    } }";
+    let script =
+        Script::new("open", code).var("WITNESS", format!("http://{}/", witness.local_addr().unwrap()));
+    let _open = fleet.deploy(script).await.websocket("/").await;
+    fleet.nodes[0].signal(Signal::TERM);
+    tokio::select! {
+        () = fleet.nodes[0].ended() => panic!("the node left first"),
+        heard = witness.accept() => drop(heard.unwrap()),
+    }
+    timeout(Duration::from_secs(10), fleet.nodes[0].ended()).await.expect("the node stays for the socket");
 }

@@ -71,7 +71,7 @@ impl Egress {
         *response.version_mut() = http::Version::HTTP_11;
         match inside {
             Some(inside) if response.status() == StatusCode::SWITCHING_PROTOCOLS => {
-                tokio::spawn(splice(inside, hyper::upgrade::on(&mut response), ()));
+                tokio::spawn(splice(inside, hyper::upgrade::on(&mut response)));
             }
             _ => drop(response.headers_mut().remove(CONNECTION)),
         }

@@ -26,8 +26,8 @@ pub(super) const AFTERWORK_TIME: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, PartialEq)]
 enum Knowledge {
     Asking,
-    /// The process had no work left after this many requests.
-    Finished(u64),
+    /// The process had no work left after this many requests, of which so many were still open.
+    Finished((u64, u32)),
 }
 
 pub(super) struct Afterwork(Arc<Mutex<Knowledge>>);
@@ -36,7 +36,7 @@ impl Afterwork {
     /// Starts the count. It must come before the process's first request.
     pub async fn begin(life: &Life) -> Result<Self, RunError> {
         match timeout(AFTERWORK_TIME, has_none(life, "begin")).await {
-            Ok(true) => Ok(Self(Arc::new(Mutex::new(Knowledge::Finished(0))))),
+            Ok(true) => Ok(Self(Arc::new(Mutex::new(Knowledge::Finished((0, 0)))))),
             _ => Err(RunError::not_started("its process does not answer")),
         }
     }
@@ -46,9 +46,10 @@ impl Afterwork {
         *self.0.lock() == Knowledge::Asking
     }
 
-    /// Whether a process with no request in flight is known to have finished. If not, it is asked.
+    /// Whether a process with no request to answer is known to have finished. If not, it is asked.
     pub fn is_finished(&self, life: &Arc<Life>) -> bool {
-        let (mut known, requests) = (self.0.lock(), life.requests.load(Relaxed));
+        let mut known = self.0.lock();
+        let requests = (life.requests.load(Relaxed), life.in_flight.load(Relaxed));
         if *known == Knowledge::Finished(requests) {
             return true;
         }

@@ -5,7 +5,10 @@
 //! get no new leases.
 
 use std::{
-    sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -44,6 +47,8 @@ pub(super) struct Member {
     started: Instant,
     last_ended: Mutex<Instant>,
     afterwork: Afterwork,
+    /// How many of the requests in flight have been answered, and stay open as WebSockets.
+    sockets: AtomicU32,
 }
 
 /// Keeps a stateless process running.
@@ -52,6 +57,14 @@ pub struct Lease(Arc<Member>);
 impl Lease {
     pub fn process(&self) -> &Process {
         &self.0.process
+    }
+
+    /// Holds the lease for a WebSocket's life, which a drain doesn't wait for.
+    pub(crate) async fn hold_for_socket(self, socket: impl Future<Output = ()>) {
+        *self.0.last_ended.lock() = Instant::now();
+        self.0.sockets.fetch_add(1, Relaxed);
+        socket.await;
+        self.0.sockets.fetch_sub(1, Relaxed);
     }
 }
 
@@ -69,7 +82,7 @@ impl Member {
         // A moment for the requests that it was started for to take their leases.
         let now = Instant::now();
         let last_ended = Mutex::new(now + Duration::from_secs(1));
-        Ok(Arc::new(Self { process, started: now, last_ended, afterwork }))
+        Ok(Arc::new(Self { process, started: now, last_ended, afterwork, sockets: 0.into() }))
     }
 
     pub fn life(&self) -> &Life {
@@ -90,7 +103,8 @@ impl Member {
     pub fn may_have_afterwork(&self) -> bool {
         let life = self.process.life();
         let is_recent = life.is_alive() && self.last_ended.lock().elapsed() < AFTERWORK_TIME;
-        is_recent && (life.in_flight.load(Relaxed) > 0 || !self.afterwork.is_finished(life))
+        let is_answering = life.in_flight.load(Relaxed) > self.sockets.load(Relaxed);
+        is_recent && (is_answering || !self.afterwork.is_finished(life))
     }
 
     fn serves(&self) -> bool {
