@@ -3,21 +3,28 @@
 //! The node is alone in its tenants' home region, which is how it comes to own them all. Its heirs have
 //! thus run none of their objects before. Two tenants give it two groups, or 512 shards: the least that
 //! it can own in this way and still have 400.
+//!
+//! Each heir has cores of its own, as on a machine of its own. So do the 6,000 clients, or the store's proxy
+//! and the other objects' clients would queue behind them.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use futures::{StreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use leasehold_check::workload::Counters;
 use leasehold_check::{Load, Options, Pace, apps};
 use leasehold_testbed::{App, Treatment, client, own_ip};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use serde_json::json;
+use tokio::runtime::{Builder, Runtime};
 
-use super::rig::{Contender, System, checked};
+use super::rig::{Contender, Cores, System, checked};
 use super::table::Figure;
 
 const OBJECTS: usize = 6_000;
 const FUNCTIONS_A_TENANT: usize = 50;
+/// Dealt out evenly among the heirs.
+const HEIRS_CORES: usize = 16;
 
 /// Nine in ten are small, and one in a hundred has a megabyte.
 fn padding(object: usize) -> usize {
@@ -28,18 +35,42 @@ fn padding(object: usize) -> usize {
     }
 }
 
+fn runtime_on(cores: &[usize]) -> Result<Runtime> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|core| set.set(*core));
+    let pin = move || sched_setaffinity(None, &set).expect("the cores are this program's");
+    Ok(Builder::new_multi_thread().enable_all().worker_threads(cores.len()).on_thread_start(pin).build()?)
+}
+
 pub async fn drill(contender: &Contender, functions: usize, heirs: usize) -> Result<Vec<Figure>> {
     if let System::Peer = contender.system {
         return Ok(Vec::new());
     }
+    let cores = &contender.cores.clients;
+    let (ours, theirs) = cores.split_at(cores.len() / 2);
+    tokio::task::block_in_place(|| {
+        let crowd = runtime_on(theirs)?;
+        runtime_on(ours)?.block_on(fail_over(contender, functions, heirs, &crowd))
+    })
+}
+
+async fn fail_over(
+    contender: &Contender,
+    functions: usize,
+    heirs: usize,
+    crowd: &Runtime,
+) -> Result<Vec<Figure>> {
     let mut fleet = contender.empty_fleet().await;
     let (endpoint, _serving) = fleet.store.endpoint(own_ip()).await;
-    let launch = Contender::launch(&contender.cores.wide).env("AWS_ENDPOINT_URL", endpoint);
-    fleet.add_coordinator(launch.clone()).await;
-    for node in 0..=heirs {
-        fleet
-            .add_node(launch.clone().env("LEASEHOLD_REGION", if node == 0 { "doomed" } else { "heirs" }))
-            .await;
+    let launch = |cores| Contender::launch(cores).env("AWS_ENDPOINT_URL", &endpoint);
+    let Cores { wide, .. } = &contender.cores;
+    let (inherited, rest) = wide.split_at(wide.len().min(HEIRS_CORES));
+    // Killing hundreds of processes takes processor time too, which a dead machine wouldn't cost its heirs.
+    let rest = if rest.is_empty() { &contender.cores.store } else { rest };
+    fleet.add_coordinator(launch(rest)).await;
+    fleet.add_node(launch(rest).env("LEASEHOLD_REGION", "doomed")).await;
+    for own in inherited.chunks(inherited.len().div_ceil(heirs)).cycle().take(heirs) {
+        fleet.add_node(launch(own).env("LEASEHOLD_REGION", "heirs")).await;
     }
     fleet.ready().await;
 
@@ -58,12 +89,16 @@ pub async fn drill(contender: &Contender, functions: usize, heirs: usize) -> Res
     operator.tenant(&client, "others", Some("heirs")).await?.upload(&client, &apps::probes("probes")).await?;
     let app = |object: usize| apps[object % functions].via(object / functions % heirs);
 
-    let writes = stream::iter(0..OBJECTS).map(async |object| {
-        let write = json!({"key": 1, "register": object, "padding": padding(object), "ticks": 0});
-        app(object).get_when_served(&format!("/registers/{object}/read")).await;
-        app(object).post(&format!("/registers/{object}/write"), write.to_string()).await.ok().json()
-    });
-    let saved: Vec<_> = writes.buffered(64).collect().await;
+    // On the crowd's threads, which go on to serve the connections that these leave open.
+    let write = |object| {
+        let app = app(object);
+        crowd.spawn(async move {
+            let write = json!({"key": 1, "register": object, "padding": padding(object), "ticks": 0});
+            app.get_when_served(&format!("/registers/{object}/read")).await;
+            app.post(&format!("/registers/{object}/write"), write.to_string()).await.ok().json()
+        })
+    };
+    let saved: Vec<_> = stream::iter(0..OBJECTS).map(write).buffered(64).try_collect().await?;
 
     fleet.store.treat(|_| Treatment::Delay(Duration::from_millis(20)));
     let options = Options::new(doors.clone(), vec!["probes.others.localhost".into()], Pace::Rate(400.0));
@@ -81,7 +116,7 @@ pub async fn drill(contender: &Contender, functions: usize, heirs: usize) -> Res
     fleet.nodes[0].kill();
     let read = |object| {
         let app = app(object);
-        tokio::spawn(async move {
+        crowd.spawn(async move {
             (app.get_when_served(&format!("/registers/{object}/read")).await.json(), death.elapsed())
         })
     };
@@ -92,6 +127,7 @@ pub async fn drill(contender: &Contender, functions: usize, heirs: usize) -> Res
     ensure!(states == saved, "an object came back with another state");
     let others = checked(others).await?;
 
+    contender.show(&others);
     times.sort();
     let figures = [
         ("first answer s", times[0].as_secs_f64()),
