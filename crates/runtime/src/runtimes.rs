@@ -16,8 +16,14 @@ use tokio::net::UnixStream;
 
 use crate::{
     Backend, ClusterHosts, EventCount, Lease, ObjectHost, Options, Process, ProcessId, Request, Response,
-    RunError, Tail, Versions, config::Role, egress::Network, launcher::Launcher, pool::Pool, relay::relay,
-    sandbox::Sandbox, supervisor::supervise,
+    RunError, Tail, Versions,
+    config::Role,
+    egress::Network,
+    launcher::Launcher,
+    pool::{Pool, overdraft_limit},
+    relay::relay,
+    sandbox::Sandbox,
+    supervisor::supervise,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -175,9 +181,9 @@ impl Runtimes {
         self.pool.launcher.start(tenant, version, Role::Objects, Some(objects)).await
     }
 
-    /// Work that can run on no other node is refused only once the memory budget is overdrawn by half.
+    /// Work that can run on no other node is refused only at the limit of the overdraft.
     pub(crate) fn overdraw(&self) -> Result<(), RunError> {
-        if self.pool.used_bytes() > self.pool.launcher.options.memory_budget_bytes / 2 * 3 {
+        if self.pool.used_bytes() > overdraft_limit(self.pool.launcher.options.memory_budget_bytes) {
             return Err(RunError::not_started("the node's memory budget is used up"));
         }
         Ok(())

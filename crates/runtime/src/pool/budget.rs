@@ -11,6 +11,11 @@ use leasehold_model::TenantId;
 /// A process that has been idle for less than this is never stopped because another tenant is greedy.
 const WARM: Duration = Duration::from_secs(10);
 
+/// What all processes may use, if that lets work start that would otherwise be wronged or not run at all.
+pub(crate) fn overdraft_limit(budget: u64) -> u64 {
+    budget / 2 * 3
+}
+
 /// A stateless process.
 pub(super) struct Candidate<T> {
     pub process: T,
@@ -35,7 +40,7 @@ impl Holdings {
     /// The most that all processes may use for one more of this tenant's to start.
     pub fn limit_for(&self, tenant: TenantId) -> u64 {
         let is_wronged = !self.is_greedy(tenant) && self.any_greedy();
-        if is_wronged { self.budget / 2 * 3 } else { self.budget }
+        if is_wronged { overdraft_limit(self.budget) } else { self.budget }
     }
 
     /// Takes away processes until `spare` bytes of the budget are free, as far as that is fair.

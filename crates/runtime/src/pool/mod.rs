@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) use budget::overdraft_limit;
 use futures::FutureExt;
 pub use group::Lease;
 use leasehold_model::{TenantId, VersionId, catalog::Tenant};
