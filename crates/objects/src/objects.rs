@@ -11,7 +11,7 @@ use std::{
 
 use futures::FutureExt;
 use leasehold_control::Member;
-use leasehold_model::{NamespaceId, ObjectKey, ShardId, catalog::Namespace, version::Version};
+use leasehold_model::{NamespaceId, ObjectKey, ShardId, Trickle, catalog::Namespace, version::Version};
 use leasehold_runtime::Runtimes;
 use metrics::counter;
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ use crate::{
     pool::Pool,
     probe,
     target::Target,
+    waves::Waves,
 };
 
 /// How long a call waits for its object to open. The opening itself goes on.
@@ -71,6 +72,8 @@ pub struct Objects {
 pub(crate) struct Node {
     pub member: Member,
     pub pool: Pool,
+    pub restores: Trickle,
+    pub waves: Waves,
     pub grants: Mutex<HashMap<ObjectKey, Arc<Grant>>>,
     runtimes: Runtimes,
     database_code: OnceLock<fn(&Namespace) -> Version>,
@@ -92,6 +95,8 @@ impl Objects {
         let node = Arc::new(Node {
             member,
             pool,
+            restores: Trickle::default(),
+            waves: Waves::new(options.cores),
             grants: Mutex::default(),
             runtimes,
             database_code: OnceLock::new(),

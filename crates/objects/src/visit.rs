@@ -124,6 +124,7 @@ impl Visit {
 impl Drop for Visit {
     fn drop(&mut self) {
         self.idle();
+        self.placement.gate.wave.lock().take();
         self.grant.finish_visit(self.is_socket);
     }
 }

@@ -101,6 +101,7 @@ pub async fn restore<S: Sink>(files: &Files, links: &[Link], sink: S) -> Result<
     let mut merge = Merge::new(files, links);
     let mut state = (Image::default(), sink);
     while let Some(patch) = merge.next().await? {
+        let _turn = files.restore_threads.acquire().await;
         let painted = files.env.offload(move || paint(&patch, &mut state.0, &mut state.1).map(|()| state));
         state = painted
             .await
