@@ -10,7 +10,6 @@ mod paused;
 mod placement;
 pub mod record;
 mod transport;
-mod trickle;
 pub mod version;
 
 pub use env::{Env, Machine, Task, Tick, TimedOut};
@@ -20,4 +19,3 @@ pub use ids::{
 };
 pub use placement::{GroupId, Jurisdiction, Kind, ObjectKey, ShardId};
 pub use transport::{Address, CallError, Transport};
-pub use trickle::Trickle;

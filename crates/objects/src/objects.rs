@@ -11,7 +11,7 @@ use std::{
 
 use futures::FutureExt;
 use leasehold_control::Member;
-use leasehold_model::{NamespaceId, ObjectKey, ShardId, Trickle, catalog::Namespace, version::Version};
+use leasehold_model::{NamespaceId, ObjectKey, ShardId, catalog::Namespace, version::Version};
 use leasehold_runtime::Runtimes;
 use metrics::counter;
 use parking_lot::Mutex;
@@ -72,7 +72,6 @@ pub struct Objects {
 pub(crate) struct Node {
     pub member: Member,
     pub pool: Pool,
-    pub restores: Trickle,
     pub waves: Waves,
     pub grants: Mutex<HashMap<ObjectKey, Arc<Grant>>>,
     runtimes: Runtimes,
@@ -95,7 +94,6 @@ impl Objects {
         let node = Arc::new(Node {
             member,
             pool,
-            restores: Trickle::default(),
             waves: Waves::new(options.cores),
             grants: Mutex::default(),
             runtimes,

@@ -19,7 +19,7 @@ use tokio_util::{
 
 const MAX_MEMBERS: usize = 16;
 /// About three times the processor time that an object's first call takes.
-pub const FIRST_CALL_TIME: Duration = Duration::from_millis(5);
+const FIRST_CALL_TIME: Duration = Duration::from_millis(5);
 /// A wave that takes this much longer than its first calls should is running its tenant's code. The
 /// next needn't wait for it.
 const GRACE: Duration = Duration::from_millis(20);

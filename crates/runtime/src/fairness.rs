@@ -89,10 +89,9 @@ impl Fairness {
         lives.iter().for_each(|life| self.place(life));
     }
 
-    /// Makes a process give way if its tenant does, unless its work is excused.
+    /// Makes a process give way if its tenant does, and only then.
     pub fn place(&self, life: &Life) {
-        let gives_way = self.gives_way(life.version.tenant) && !life.is_excused();
-        life.behave(if gives_way { Manner::GivesWay } else { self.usual_manner() });
+        life.behave(if self.gives_way(life.version.tenant) { Manner::GivesWay } else { self.usual_manner() });
     }
 
     fn settle(&self, now: Instant) {

@@ -30,9 +30,6 @@ pub(crate) const NEW_PROCESS_BYTES: u64 = 12 << 20;
 /// The kernel's memory for a process: page tables, stacks, namespaces and sockets.
 const KERNEL_BYTES: u64 = 1 << 20;
 
-/// About twice what it takes to start a process for objects.
-const EXCUSED_START: Duration = Duration::from_millis(80);
-
 /// workerd's housekeeping stays under this share of a core.
 const IDLE_LOAD: f32 = 0.001;
 
@@ -120,8 +117,6 @@ pub(crate) struct Life {
     pub idle_ticks: AtomicU32,
     tenants_cpu: Counter,
     manner: Mutex<Manner>,
-    /// The CPU time that it may still use without giving way.
-    excused: Mutex<Duration>,
     role: Role,
     limits: Limits,
     watch: Mutex<Watch>,
@@ -176,7 +171,6 @@ impl Life {
             load_percent: 0.into(),
             tenants_cpu: counter!("leasehold_runtime_cpu_microseconds_total", "tenant" => name.clone()),
             manner: Mutex::default(),
-            excused: Mutex::new(if role == Role::Objects { EXCUSED_START } else { Duration::ZERO }),
             role,
             limits,
             watch: Mutex::default(),
@@ -208,19 +202,6 @@ impl Life {
         self.tenants_cpu.increment(cpu.as_micros() as u64);
     }
 
-    pub fn excuse(&self, cpu: Duration) {
-        *self.excused.lock() += cpu;
-    }
-
-    fn spend_excuse(&self, cpu: Duration) {
-        let mut excused = self.excused.lock();
-        *excused = excused.saturating_sub(cpu);
-    }
-
-    pub fn is_excused(&self) -> bool {
-        !self.excused.lock().is_zero()
-    }
-
     pub fn behave(&self, manner: Manner) {
         if std::mem::replace(&mut *self.manner.lock(), manner) != manner {
             manner.set(self.child.pid());
@@ -232,7 +213,6 @@ impl Life {
         let mut watch = self.watch.lock();
         let cpu = self.child.cpu_time();
         let used = cpu.saturating_sub(std::mem::replace(&mut watch.cpu, cpu));
-        self.spend_excuse(used);
         let load = used.div_duration_f32(TICK);
         if load > IDLE_LOAD {
             self.charge(fairness, used);

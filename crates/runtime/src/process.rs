@@ -93,12 +93,6 @@ impl Process {
         self.life().child.cpu_time()
     }
 
-    /// Lets it use this much more processor time on any core, even while its tenant gives way to
-    /// others. It is for work that the node paces itself.
-    pub fn excuse(&self, cpu: std::time::Duration) {
-        self.life().excuse(cpu);
-    }
-
     /// Whether the thread that runs JavaScript is running, or ready to.
     pub fn wants_core(&self) -> bool {
         self.life().child.is_runnable()

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use leasehold_bucket::{BucketUrl, Buckets};
 use leasehold_model::{
-    Address, Env, GroupId, Incarnation, Jurisdiction, ShardId, Task, Transport, Trickle, catalog::Catalog,
+    Address, Env, GroupId, Incarnation, Jurisdiction, ShardId, Task, Transport, catalog::Catalog,
 };
 use leasehold_storage::Storage;
 use parking_lot::Mutex;
@@ -105,7 +105,6 @@ struct Shared {
     has_bad_disk: watch::Sender<bool>,
     before_release: OnceLock<Box<BeforeRelease>>,
     usage: OnceLock<Box<dyn Fn() -> Usage + Send + Sync>>,
-    held_calls: Trickle,
 }
 
 /// It stops once every clone is dropped.
@@ -134,7 +133,6 @@ impl Member {
             has_bad_disk: watch::Sender::default(),
             before_release: OnceLock::new(),
             usage: OnceLock::new(),
-            held_calls: Trickle::default(),
         });
         let searcher = shared.clone();
         let tasks = [

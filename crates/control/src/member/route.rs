@@ -184,7 +184,6 @@ impl Member {
                 return Err(RouteError::Unavailable);
             }
             self.view_until(env.jitter(pause), |view| view.epoch(shard) > holding.epoch).await;
-            self.shared.held_calls.pass().await;
             pause = (pause * 2).min(SLOWEST_RETRY);
         }
     }

@@ -33,7 +33,6 @@ use crate::{
     patience::{self, Awaited},
     pool::Seat,
     target::Target,
-    waves::FIRST_CALL_TIME,
 };
 
 /// How long a hand-over waits for calls in flight.
@@ -77,9 +76,6 @@ impl<'a> Stay<'a> {
     async fn begin(node: &Node, grant: &'a Grant) -> Result<Self, Refusal> {
         let storage = node.member.storage().borrow().clone().ok_or(Refusal::NotHere)?;
         let object = Arc::new(storage.open(grant.shard, grant.key).await?);
-        if !object.is_new() {
-            node.restores.pass().await;
-        }
         let catalog = node.member.catalog();
         let target = Target::of(&catalog, grant.key.namespace)?;
         let version = node.version(target).await?;
@@ -152,7 +148,6 @@ impl<'a> Stay<'a> {
         let process = host.process().await?.clone();
         let mut wave = None;
         if is_restored {
-            process.excuse(FIRST_CALL_TIME);
             let (tenant, process) = (host.version.tenant, process.clone());
             wave = Some(node.waves.join(tenant, &host.gathering, move || process.wants_core()).await);
         }
