@@ -63,11 +63,19 @@ pub(crate) struct Forwarder {
     /// When each node last said that it was ready, and how busy it was then.
     heard: Mutex<HashMap<Address, (Instant, f64)>>,
     shunned: Shunned,
+    /// A crowd of requests for one node asks it once, and then goes on one by one.
+    askers: Mutex<HashMap<Address, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 impl Forwarder {
     pub fn new(peers: Peers, kv_writes: KvWrites) -> Self {
-        Self { peers, kv_writes, heard: Mutex::default(), shunned: Shunned::new(SHUNNED) }
+        Self {
+            peers,
+            kv_writes,
+            heard: Mutex::default(),
+            askers: Mutex::default(),
+            shunned: Shunned::new(SHUNNED),
+        }
     }
 
     /// Whether a request may be sent to the node now.
@@ -82,11 +90,19 @@ impl Forwarder {
 
     /// Asks, unless the node has answered `within` this time.
     async fn hear_from(&self, node: &Address, within: Duration) -> Option<f64> {
-        if self.shunned.has(node) {
-            return None;
+        let known = || {
+            if self.shunned.has(node) {
+                return Some(None);
+            }
+            self.heard.lock().get(node).filter(|(at, _)| at.elapsed() < within).map(|(_, busy)| Some(*busy))
+        };
+        if let Some(known) = known() {
+            return known;
         }
-        if let Some((_, busy)) = self.heard.lock().get(node).filter(|(at, _)| at.elapsed() < within) {
-            return Some(*busy);
+        let queue = self.queue_for(node);
+        let _first = queue.lock().await;
+        if let Some(known) = known() {
+            return known;
         }
         let Some(busy) = self.ask(node).await else {
             self.shunned.add(node);
@@ -97,6 +113,12 @@ impl Forwarder {
             heard.retain(|_, (at, _)| at.elapsed() < SHUNNED);
         }
         Some(busy)
+    }
+
+    fn queue_for(&self, node: &Address) -> Arc<tokio::sync::Mutex<()>> {
+        let mut askers = self.askers.lock();
+        askers.retain(|_, queue| Arc::strong_count(queue) > 1);
+        askers.entry(node.clone()).or_default().clone()
     }
 
     async fn ask(&self, node: &Address) -> Option<f64> {

@@ -90,6 +90,8 @@ impl Listeners {
                         tracing::trace!(%from, %error, "a client connection failed");
                     }
                 });
+                // A crowd of new clients must not queue up ahead of each step of the requests under way.
+                tokio::task::yield_now().await;
             }
         }));
     }
