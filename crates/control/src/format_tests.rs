@@ -121,19 +121,22 @@ fn a_map_that_claims_more_entries_than_memory_holds_is_damage() {
     assert!(matches!(State::decode(&wrap(State::MAGIC, &bytes)), Err(Unreadable::Damaged(_))));
 }
 
-/// Damages a record under a fresh checksum, so that the damage reaches the decoder.
-fn damaged<T: Record>(value: T, edits: &[(usize, u8)]) -> Result<T, Unreadable> {
+/// Damages a record under a fresh checksum, so that the damage reaches the decoder. Whatever that
+/// accepts must survive being stored again.
+fn damaged<T: Record + Debug>(value: T, edits: &[(usize, u8)]) -> Result<T, Unreadable> {
     let mut bytes = body(&value);
     let length = bytes.len();
     edits.iter().for_each(|(at, byte)| bytes[at % length] = *byte);
-    T::decode(&wrap(T::MAGIC, &bytes))
+    let decoded = T::decode(&wrap(T::MAGIC, &bytes))?;
+    assert_eq!(format!("{:?}", T::decode(&decoded.encode()).unwrap()), format!("{decoded:?}"));
+    Ok(decoded)
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
-    fn damage_never_panics(edits in prop::collection::vec(any::<(usize, u8)>(), 1..4)) {
+    fn damage_is_refused_or_can_be_stored_again(edits in prop::collection::vec(any::<(usize, u8)>(), 1..4)) {
         drop((damaged(state(), &edits), damaged(entry(), &edits), damaged(claim(), &edits)));
         drop((damaged(request(), &edits), damaged(reply(), &edits)));
         if let Ok(batch) = damaged(batch(), &edits) {

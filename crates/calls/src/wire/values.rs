@@ -125,12 +125,14 @@ mod tests {
         }
 
         #[test]
-        fn damaged_frames_never_panic(damage in vec((any::<prop::sample::Index>(), any::<u8>()), 1..8)) {
+        fn damaged_frames_keep_their_bounds_when_tokens_are_replaced(damage in vec((any::<prop::sample::Index>(), any::<u8>()), 1..8)) {
             let mut bytes = question("a", Some(b"a token"));
             for (at, byte) in damage {
                 *at.get_mut(&mut bytes) = byte;
             }
-            let _ = replace_tokens(&bytes, &vec![vec![1; 9]; tokens(&bytes).len()]);
+            if let Ok(replaced) = replace_tokens(&bytes, &vec![vec![1; 9]; tokens(&bytes).len()]) {
+                prop_assert_eq!(frames(&replaced).count(), frames(&bytes).count());
+            }
             let _ = answer(&bytes).map(|answer| answer.map(|value| value.text().is_ok()));
         }
     }

@@ -54,9 +54,15 @@ fn a_bad_expression_is_told_what_is_wrong() {
 }
 
 proptest! {
+    /// Most fields are `*`, so that parsing gets past the first.
     #[test]
-    fn no_text_panics(cron in r"(([*LW#/,é-]|[0-9]{1,3}|SUN){1,4} ){5}") {
-        let _ = check_cron(&cron);
+    fn any_text_is_refused_or_comes_due_on_a_later_minute(
+        cron in r"((\*|\*|\*|([*LW#/,é-]|[0-9]{1,3}|SUN){1,4}) ){5}",
+    ) {
+        if check_cron(&cron).is_ok() {
+            let next = Expression::parse(&cron).unwrap().next_after(START_MS);
+            prop_assert!(next.is_some_and(|next| next > START_MS && next.is_multiple_of(MINUTE)), "{next:?}");
+        }
     }
 }
 

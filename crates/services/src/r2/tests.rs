@@ -1,5 +1,3 @@
-use proptest::prelude::*;
-
 use super::{
     Fault,
     calls::{AddPart, Begin, Complete, Part, UploadKey},
@@ -58,11 +56,15 @@ fn a_stored_head_still_reads() {
     assert_eq!(Head::decode(include_bytes!("../../golden/r2-head.cbor")), Ok(head));
 }
 
-proptest! {
-    #[test]
-    fn no_bytes_panic_as_a_head(at: prop::sample::Index, byte: u8) {
-        let mut bytes = include_bytes!("../../golden/r2-head.cbor").to_vec();
-        *at.get_mut(&mut bytes) = byte;
-        let _ = Head::decode(&bytes);
+#[test]
+fn a_head_with_any_byte_changed_is_refused_or_can_be_stored_again() {
+    let golden = include_bytes!("../../golden/r2-head.cbor");
+    for (at, byte) in (0..golden.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+        let mut bytes = golden.to_vec();
+        bytes[at] = byte;
+        match Head::decode(&bytes) {
+            Ok(head) => assert_eq!(Head::decode(&head.encode()), Ok(head), "{byte} at {at}"),
+            Err(fault) => assert_eq!(fault, Fault::Internal),
+        }
     }
 }
