@@ -53,7 +53,6 @@ pub async fn idle(contender: &Contender) -> Result<Vec<Figure>> {
             .await?;
         puts.push(start.elapsed().as_secs_f64() * 1000.0);
     }
-    puts.sort_by(f64::total_cmp);
     let mut figures = vec![("store put p50 ms".into(), median(&puts).unwrap_or(f64::NAN))];
     let window = contender.window(1, 3);
     // A read takes the same way as a write, less the put.

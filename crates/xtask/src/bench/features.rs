@@ -97,8 +97,7 @@ impl Session {
         Ok(())
     }
 
-    fn record_median(&mut self, row: String, mut values: Vec<f64>) {
-        values.sort_by(f64::total_cmp);
+    fn record_median(&mut self, row: String, values: Vec<f64>) {
         self.figures.push((row, median(&values).unwrap_or(f64::NAN)));
     }
 

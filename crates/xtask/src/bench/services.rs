@@ -139,8 +139,7 @@ impl Session {
         ids: Ids,
     ) -> Result<Arc<[usize]>> {
         let start = self.now();
-        let mut done = self.run(operation, items, ids, self.length).await?;
-        done.latencies_ms.sort_by(f64::total_cmp);
+        let done = self.run(operation, items, ids, self.length).await?;
         self.record(row, done.ids.len() * items.together, start);
         self.figures.push((format!("{row} p50 ms"), median(&done.latencies_ms).unwrap_or(f64::NAN)));
         Ok(done.ids.into())

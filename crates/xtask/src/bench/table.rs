@@ -25,8 +25,9 @@ impl Table {
     }
 }
 
-/// Of values in order.
 pub fn median(values: &[f64]) -> Option<f64> {
+    let mut values = values.to_vec();
+    values.sort_by(f64::total_cmp);
     Some((values.get(values.len() / 2)? + values[(values.len() - 1) / 2]) / 2.0)
 }
 
@@ -67,5 +68,17 @@ impl fmt::Display for Table {
             write!(f, "\n{:1$}", line[0], width(0))?;
             (1..line.len()).try_for_each(|column| write!(f, "  {:>1$}", line[column], width(column)))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::median;
+
+    #[test]
+    fn a_median_needs_no_order() {
+        assert_eq!(median(&[9.0, 1.0, 2.0]), Some(2.0));
+        assert_eq!(median(&[4.0, 9.0, 1.0, 2.0]), Some(3.0));
+        assert_eq!(median(&[]), None);
     }
 }
