@@ -45,7 +45,7 @@ arrived, so puts leave in bunches and then nothing leaves for a round trip. A bu
 without, on half the requests, and 100 a second beats a window of 4 on fewer. So the window should be wide enough never to bind,
 and the budget is the one setting that trades cost for latency.
 
-The default is 200 a second. Going to 100 halves the bill of a busy node for about 4 ms of p99, and at the brief's 83 writes/s a
+The default is 200 a second. Going to 100 halves the bill of a busy node for about 4 ms of p99, and at the target of 83 writes/s a
 node neither saves anything; 50 saves a third there, for 15 ms. The burst is large so that a short run of sequential writes on a
 fast store is not paced. A long one is: a single client that awaits each write gets 200 a second at most.
 That binds only if a whole write takes under 5 ms, and one on MinIO takes more. Sending at once whenever no put is in flight would

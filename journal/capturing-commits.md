@@ -3,7 +3,7 @@
 ## The problem
 
 The gate needs to know, when it reads a reply, every commit that the reply can depend on. workerd offers no hook for that. The
-starting experiments (shared/runtime.md) had already chosen a preloaded library over tailing log files: 5,670 writes/s on ext4
+starting experiments had already chosen a preloaded library over tailing log files: 5,670 writes/s on ext4
 against 1,426, and tailing had lost commits. They left four things open: operations that span several records, unbounded
 buffering, a wake-up for commits with no output, and the cost of a *new* object, which is what most writes of an on-sale make.
 

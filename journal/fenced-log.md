@@ -6,8 +6,8 @@ An owner that is paused for 20 s wakes up believing that it still owns its shard
 help, because the pause may fall between the check and the write. So the store has to refuse the write, and the only refusal
 that every S3-compatible store offers is `If-None-Match: *`.
 
-The second problem is cost. The starting measurements (shared/peers.md) have workerd's cluster mode at 1.8–2.3 store requests a
-write and 49 ms for one write when the store is 20 ms away, and MinIO at 2,900 small puts a second on 4 cores. The brief's
+The second problem is cost. The starting measurements have workerd's cluster mode at 1.8–2.3 store requests a
+write and 49 ms for one write when the store is 20 ms away, and MinIO at 2,900 small puts a second on 4 cores. The target of
 25,000 writes a second would need about 17 such stores.
 
 ## Options
@@ -40,7 +40,7 @@ again".
 
 ## Checks
 
-shared/prototypes/fence-model.py explores 5,966 states of the design and finds it safe, and loses a write with each of five
+A Python model, which came with the starting design, explores 5,966 of its states and finds it safe, and loses a write with each of five
 shortcuts. Those shortcuts are in the real code behind the `flaws` feature, for the simulation to catch.
 
 The model has one sealer. `racing_sealers_agree_on_an_end_that_covers_all_a_trimming_writer_confirmed` runs the real code with

@@ -2,8 +2,8 @@
 
 ## The problem
 
-The starting design had 64 groups of 2,048 shards, and noted that a group would hold about 470 functions at the brief's scale.
-The first run on separate machines showed what that means. It had 10 nodes of 4 cores and 16 GB, and the brief's density of 100
+The starting design had 64 groups of 2,048 shards, and noted that a group would hold about 470 functions when a cluster has 30,000.
+The first run on separate machines showed what that means. It had 10 nodes of 4 cores and 16 GB, and the target density of 100
 functions a node, every one a copy of the ticket shop, under Zipf traffic climbing to 3,000 requests/s.
 
 | Run | Processes a node | Memory a node | Result |
@@ -28,14 +28,14 @@ shards ends up running all of the group's functions that have objects.
 | Option | Object processes on a node, at 300 nodes and 30,000 functions | |
 | --- | --- | --- |
 | 64 × 2,048 | 526 for each group that it has a slice of: 6 GB. Balancing gives most nodes two or more | A group needs at least 5 nodes, and one slice of a busy group costs as much as a whole quiet one |
-| 64 × 2,048, a tenant's functions sharing a process | About a third of the memory (shared/runtime.md: 17 functions in 40 MB) | One function's deploy, loop or crash would reset its siblings' objects |
+| 64 × 2,048, a tenant's functions sharing a process | About a third of the memory (17 functions took 40 MB in the starting experiments) | One function's deploy, loop or crash would reset its siblings' objects |
 | **512 × 256** | 62 for each group. The placement tests give 3.2 groups a node when quiet | One tenant can use at most 256 nodes |
 | No groups | Nearly all 30,000 | |
 
 The first column is arithmetic; only the first and third options were run. We chose the third. On 277 nodes it gave a median of
 295 object processes a node, and 67 starts a second in the whole cluster once warm (scale.md). It keeps the 131,072 shards, needs
 no new mechanism, and makes the step by which a node's process count grows eight times smaller. The cap of 256 nodes for one
-tenant's objects is far above anything in the brief. The 64-group version is the tag `baseline`. This could only be changed before
+tenant's objects is far above anything that the targets ask for. The 64-group version is the tag `baseline`. This could only be changed before
 a release, since the group is part of where an object is stored.
 
 ## Wrong guesses

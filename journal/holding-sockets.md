@@ -17,8 +17,8 @@ this turned up two more faults, which no limit would have cured:
 | --- | --- | --- |
 | Tell operators to raise the limit | 3 | The unit file does. It leaves both faults, and a claim that we couldn't run |
 | After the upgrade, join the client straight to the object | 1 | The node can't tell whether the function passed the object's socket on or accepted it itself, short of wrapping every handler. It would also have to turn frames into Cap'n Proto calls. And one each is still too many |
-| Hand the client's and the function's descriptors to a helper that copies between them | 1 | A TLS session can't be handed over |
-| Park idle descriptors in a helper, and fetch them back for each read or write | 0 while idle | One broadcast wants them all back at once |
+| Hand the client's and the function's descriptors to another process that copies between them | 1 | A TLS session can't be handed over |
+| Park idle descriptors in another process, and fetch them back for each read or write | 0 while idle | One broadcast wants them all back at once |
 | **Lend a descriptor for good, and relay its bytes over one HTTP/2 connection** | 0 past a threshold | A further copy, for lent connections alone |
 
 Only the last was built. HTTP/2's `CONNECT` brings the framing and the flow control for each stream, so the annex has no protocol

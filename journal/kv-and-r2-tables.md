@@ -57,7 +57,7 @@ because files never change, gave repeated gets 1.2 times the rate.
 
 ## Cleaning up with no listing
 
-Invariant 6 rules out "list the folder and delete what nobody points at": an upload in progress looks the same as a dead one. So
+Only saved records make files count, which rules out "list the folder and delete what nobody points at": an upload in progress looks the same as a dead one. So
 a file is named by a saved row before its first byte is written. Three races shaped the rest.
 
 - *A paused uploader* could claim files that a sweep had deleted. A sweep first saves that they are unclaimable.

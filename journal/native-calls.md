@@ -4,7 +4,7 @@
 
 Warm reads were 0.92x the peer and one hot object 1.24x, against targets of 2x. workerd itself takes two thirds of a read's CPU,
 so no tuning of the relay could get there
-([relaying-calls.md](relaying-calls.md)). A native call costs 75–116 µs where the relay costs 335–373 (shared/runtime.md). It needs the
+([relaying-calls.md](relaying-calls.md)). In the starting experiments a native call cost 75–116 µs, and a relayed one 335–373. The first needs the
 handler and the object in one process, so the request has to be brought there.
 
 ## What was built

@@ -5,7 +5,7 @@
 A stub in one workerd has to reach an object in another, on any node, with all of JS RPC intact. On the way a node must hold the
 call during a move, keep its answer behind the gate, and know whether it may have run.
 
-shared/runtime.md had settled the transport: workerd's debug port, relayed as bytes over a connection for each stub. It had also
+The starting experiments had settled the transport: workerd's debug port, relayed as bytes over a connection for each stub. They had also
 found the limits. That relay doesn't know whether a call is in flight. It gives the caller the owner's whole debug port. Stubs made
 inside an object leak their connections. And it costs 335–373 µs a call against 75–116 natively.
 
@@ -14,8 +14,8 @@ inside an object leak their connections. And it costs 335–373 µs a call again
 | Option | Evidence | Verdict |
 | --- | --- | --- |
 | Bytes, a connection for each stub | Above | Can't hold, redirect or confine a call |
-| A proxy built on `capnp-rpc` | 567–582 µs, drops error details, a 5 MB stream hung (shared/runtime.md) | No |
-| A gateway entrypoint in JavaScript | 202–310 µs with no routing, loses order and errors (same) | No |
+| A proxy built on `capnp-rpc` | 567–582 µs, drops error details, a 5 MB stream hung | No |
+| A gateway entrypoint in JavaScript | 202–310 µs with no routing, loses order and errors | No |
 | A switch that reads envelopes and renumbers ids in place | 158 differential cases | Chosen |
 
 Only the last was built here. The first three are the prototypes' figures.

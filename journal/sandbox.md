@@ -19,7 +19,7 @@ arguments and did not time the two against each other.
 
 I first planned `CLONE_VFORK`. But a blocked parent can't write the child's user map, and a child may map only its own
 id, which under a root node leaves it root on the host. So the child waits on a socket instead. It builds its view as
-root, since only root can reach `/root/.cache`, and then becomes 65534. The price is that restored databases must take
+root, since only root can reach root's own cache folder, and then becomes 65534. The price is that restored databases must take
 the owner of their folder.
 
 `PR_SET_PDEATHSIG` fires when the parent *thread* ends, and tokio ends idle threads. Children are therefore started by

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The fence model in shared/prototypes covers one writer and one sealer. Leases, rival coordinators, hand-overs and the sweep
+The starting design's model of the fence covers one writer and one sealer. Leases, rival coordinators, hand-overs and the sweep
 interact in ways that real-process tests reach a few times an hour, and never the same way twice.
 
 ## Options

@@ -58,7 +58,7 @@ are lost at the onset, before anyone has had time to return. Run again on a mach
 
 ## Thirty seconds broke the promise
 
-The brief allows 15 s, and a node that really died in a swamped fleet waited 30. The simulation now kills an owner a third of the way
+The promise allows 15 s, and a node that really died in a swamped fleet waited 30. The simulation now kills an owner a third of the way
 through each ill, and times its burial: from its death until some node sees that it has heirs. These are ranges over 24 seeds.
 
 | Wait while nodes keep coming back | Burial, stalls up to 6 s | Burial, stalls up to 10 s | Burial, messages up to 4 s late | Live nodes lost of 60: stalls up to 10 s | Up to 20 s |

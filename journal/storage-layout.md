@@ -2,7 +2,7 @@
 
 ## The problem
 
-shared/design.md sketched per-shard files for cold data, with packs for recent changes. Two numbers rule per-shard files out.
+The starting design sketched per-shard files for cold data, with packs for recent changes. Two numbers rule per-shard files out.
 Three nodes own 43,000 shards each, and one tenant's carts land in every shard of its group within seconds. So anything done
 "for each shard that changed" is thousands of requests every fold, and again at every failover.
 
@@ -92,7 +92,7 @@ kept alive by work in rotation, and they now end after 200 ms idle. No soak was 
 
 ## Reading
 
-I fixed the design from shared/design.md first and read these afterwards, to check it.
+I first fixed the layout, from the starting design, and read these afterwards, to check it.
 
 | Source | What I took, or left |
 | --- | --- |
