@@ -68,7 +68,7 @@ impl Site {
         deploys.buffered(64).try_collect().await
     }
 
-    /// `None` if the request was refused or failed. The time counts from when it was due.
+    /// `None` if the request was refused or failed. The time counts from when the client's timer fired.
     async fn ask(&self, host: &str, path: &str, due: Instant) -> Result<Option<Answer>> {
         let node = self.fleet.nodes[rand::random_range(0..3)].address;
         let request = self.client.get(format!("http://{node}{path}")).header("host", host);
