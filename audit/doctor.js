@@ -1,7 +1,7 @@
 // Forges one breach at a time in a sound record, to show that the rules would have caught it.
 
 import { breaches } from "./rules.js";
-import { calm } from "./timing.js";
+import { calm, owedAfterwork } from "./timing.js";
 
 const confirmed = (events, store, action) => events.filter((event) => event.ok && event.store === store && event.action === action);
 const sameKey = (a, b) => a.host === b.host && a.key === b.key;
@@ -95,6 +95,8 @@ const FORGERIES = [
   ["a message is lost", "message never came", (events) => forget(events, "message", confirmed(events, "queue", "send")[0])],
   ["a message is early", "early", (events) => (events.find((event) => event.type === "message").late = -4000)],
   ["a cron run is skipped", "cron never ran", (events) => (events.find((event) => event.type === "stop").seconds += 1000)],
+  ["work after a response is lost", "waitUntil work was cut", (events) => forget(events, "afterwork", owedAfterwork(events)[0])],
+  ["a sort gives an altered row", "altered scratch file was used", (events) => events.push({ type: "sort", ok: true, wrong: 1 })],
   ["old code answers", "old code", (events) => events.push({ type: "deploy", ok: true, host: events[0].host, version: Infinity, end: 0 })],
 ];
 

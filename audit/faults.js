@@ -1,7 +1,8 @@
 // Faults that overlap. Each leaves the cluster whole again, and takes the rig, its nodes in a random order, and its coordinators.
+// One that makes calls of its own adds their answers to `rig.notes`.
 
 import { once } from "node:events";
-import { closeSync, openSync, readdirSync, readFileSync, rmSync, writeSync } from "node:fs";
+import { closeSync, fstatSync, openSync, readdirSync, readFileSync, readlinkSync, rmSync, writeSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { send } from "./client.js";
 import { descendants, signal } from "./rig.js";
@@ -46,6 +47,34 @@ async function drain(rig, node) {
   await rig.start(node);
 }
 
+/** Cuts the leader off as a node's shards begin to move, and then leaves `waitUntil` work its time. */
+async function drainAndCutLeader(rig, node, others) {
+  const isReady = () => fetch(`http://${node.admin}/ready`).then((response) => response.ok, () => false);
+  const cutLeader = async () => {
+    while (await isReady()) await sleep(10);
+    await after(Math.random() * 200, () => cut(rig, between([rig.leader], others), 8000));
+  };
+  await both(drain(rig, node), cutLeader());
+  await sleep(20_000);
+}
+
+/** Alters each large file that a process holds open with no name, and says how many there were. */
+function tamperWithScratch(pid) {
+  let count = 0;
+  try {
+    for (const path of readdirSync(`/proc/${pid}/fd`).map((fd) => `/proc/${pid}/fd/${fd}`)) {
+      if (!/\/(#\d+|etilqs_\w+) \(deleted\)$/.test(readlinkSync(path))) continue;
+      const file = openSync(path, "r+");
+      const { size } = fstatSync(file);
+      if (size > 1e6) count += writeSync(file, "X", Math.floor(Math.random() * size));
+      closeSync(file);
+    }
+  } catch (error) {
+    if (!["ENOENT", "ESRCH"].includes(error.code)) throw error;
+  }
+  return count;
+}
+
 async function loseDisk(rig, node) {
   const ended = once(node.child, "exit");
   rmSync(node.data, { recursive: true, maxRetries: 20 });
@@ -82,6 +111,9 @@ export async function upgrade(rig, nodes, coordinators) {
 
 /** These break what the promise of 15 s assumes. */
 export const UNBOUNDED = /MinIO is killed|everything is killed/;
+
+/** These stop no function's process by force, so `waitUntil` work must finish. */
+export const GENTLE = /the leader loses|rolling upgrade/;
 
 /** These need a disk for each node. */
 export const DISK_FAULTS = {
@@ -172,6 +204,27 @@ export const FAULTS = {
     await both(rig.kill({ child: rig.minio }), rig.kill(a, { wipe: true }));
     await after(3000, () => rig.startStore());
     await rig.start(a);
+  },
+  "the leader loses the store as a node drains": (rig, [a]) => drainAndCutLeader(rig, a, [STORE]),
+  "the leader loses the nodes as one drains": (rig, nodes) => drainAndCutLeader(rig, nodes[0], nodes),
+  // The short pause strains the fleet, so that the longer ones are survived, and swamp it.
+  "a node dies while two others keep falling silent": async (rig, [a, b, c]) => {
+    const stutter = async (...lengths) => {
+      for (const ms of lengths) await pause([b.child.pid, c.child.pid], ms).then(() => sleep(700));
+    };
+    await stutter(2000, 4000);
+    await both(crash(rig, a, 20_000), stutter(4000, 4000));
+  },
+  "bytes change in the scratch files of large sorts": async (rig, nodes) => {
+    for (const [index, { address }] of nodes.entries()) {
+      const [pids, note] = [nodes.flatMap(runtimes), { type: "sort", altered: 0 }];
+      const altering = setInterval(() => pids.forEach((pid) => (note.altered += tamperWithScratch(pid))), 50);
+      Object.assign(note, await send(address, { host: "audit.two.localhost", store: "cell", action: "sort", key: `sorter ${index}` }));
+      clearInterval(altering);
+      console.log(`          ${note.altered} bytes altered: ${note.error ?? `${note.wrong} wrong rows`}`);
+      rig.notes.push(note);
+      await sleep(2000);
+    }
   },
   "everything is killed, and again as it recovers": async (rig) => {
     await both(...rig.members.map((member, index) => crash(rig, member, Math.random() * 1500, index % 2 === 0)));

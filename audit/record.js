@@ -23,6 +23,7 @@ const IN_FLIGHT_PER_NODE = 300;
 const SINKS = 8;
 const SOCKETS = 6;
 const WALKERS = 6;
+const LONGEST_AFTERWORK_MS = 8000;
 
 const text = (fallback) => ({ type: "string", default: fallback });
 const options = { nodes: text(""), out: text(""), hosts: text("audit.dev.localhost"), seconds: text("120"), rate: text("200"), patience: text("180"), crowd: text("0"), witness: text(""), deploy: text("") };
@@ -107,6 +108,15 @@ async function redeploy() {
   }
 }
 
+/** Leaves work behind after each response, so that deploys and drains always meet some. */
+async function linger() {
+  while ((await sleep(200), loading)) {
+    const work = { delay: pick([0, 1000, LONGEST_AFTERWORK_MS]), through: pick(["context", "import", "nested"]) };
+    perform(pick(nodes), complete({ host: pick(hosts), store: "plain", action: "linger", ...work }));
+  }
+  await sleep(LONGEST_AFTERWORK_MS);
+}
+
 async function load(draw) {
   const [start, pending] = [now(), new Set()];
   process.on("SIGUSR2", () => (loading = false));
@@ -168,7 +178,7 @@ console.log("Recording");
 for (const host of hosts) for (let index = 0; index < SOCKETS; index++) subscribe(host, `${run}/sql/${index * 3}.`);
 for (const node of nodes) for (let index = 0; index < settings.crowd; index++) idle(node, hosts.at(-1), `${run}/crowd/${index % 50}.`);
 const deploying = settings.deploy && redeploy();
-await load(draw);
+await Promise.all([load(draw), linger()]);
 await deploying;
 console.log("Reading the final state");
 deadline = now() + settings.patience * 1000;

@@ -45,6 +45,8 @@ export class Rig {
   minioIp = `${this.subnet}.1`;
   members = [];
   wrapper = [];
+  /** Events to add to the record. */
+  notes = [];
   /** Pairs of addresses, "FROM TO", between which bytes are held. The store is "store". */
   cuts = new Set();
   /** Given a member and a request, says what befalls it: `{before, after}` in ms, `reject` or `lose`. */
@@ -52,6 +54,8 @@ export class Rig {
   /** The paths of the coordinators' files, oldest first, and of the one that has a flipped bit. */
   controlFiles = [];
   damaged;
+  /** The coordinator that last added to a control log. */
+  leader;
 
   constructor(binary, folder) {
     Object.assign(this, { binary, folder });
@@ -164,6 +168,7 @@ export class Rig {
     const bytes = Buffer.concat(await answer.toArray());
     const { pathname } = new URL(request.url, "http://store");
     if (request.method === "PUT" && answer.statusCode === 200 && pathname.includes("/control/")) this.controlFiles.push(pathname);
+    if (request.method === "PUT" && answer.statusCode === 200 && pathname.includes("/control/logs/")) this.leader = member;
     if (request.method === "GET" && answer.statusCode < 300 && pathname === this.damaged) bytes[bytes.length >> 1] ^= 4;
     if (after) await sleep(after);
     await this.passable("store", member.ip);

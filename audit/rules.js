@@ -5,7 +5,7 @@
 // A call that is marked `mixed` may have met a node of 0.1.0, which promised less.
 
 import { groups } from "./groups.js";
-import { availability, calm, overlaps } from "./timing.js";
+import { availability, calm, overlaps, owedAfterwork } from "./timing.js";
 
 /** The `cacheTtl` that the Worker reads KV with. */
 const KV_STALENESS_MS = 30_000;
@@ -144,6 +144,18 @@ function* deploys(events) {
   }
 }
 
+function* afterwork(events) {
+  const finished = new Set(events.filter((event) => event.type === "afterwork").map((fact) => fact.token));
+  for (const call of owedAfterwork(events)) if (!finished.has(call.token)) yield ["waitUntil work was cut", call];
+}
+
+/** A sort whose scratch file was altered gives the right rows, or fails as retryable. */
+function* sorts(events) {
+  for (const sort of events.filter((event) => event.type === "sort")) {
+    if (sort.ok ? sort.wrong !== 0 : !sort.retryable) yield ["altered scratch file was used", sort];
+  }
+}
+
 export function* breaches(events) {
   if (!events.some((event) => event.type === "end")) yield ["incomplete record", {}];
   for (const event of events) if (event.type === "unreadable") yield ["unreadable", event];
@@ -156,4 +168,6 @@ export function* breaches(events) {
   yield* availability(events);
   yield* deliveries(events);
   yield* deploys(events);
+  yield* afterwork(events);
+  yield* sorts(events);
 }

@@ -5,6 +5,8 @@ import { groups } from "./groups.js";
 const MAX_STALL_MS = 15_000;
 /** How long after a fault the cluster counts as calm again. */
 const RECOVERY_MS = 15_000;
+/** How long work may go on after its response. */
+const AFTERWORK_MS = 30_000;
 const OBJECTS = ["sql", "pairs", "facet", "cell", "timer"];
 /** The manual lets an object throw these when its heap or its disk is full. */
 const EXHAUSTED = [["heap", /exceeded memory limit/], ["disk is full", /SQLITE_(FULL|IOERR)/]];
@@ -12,7 +14,7 @@ const EXHAUSTED = [["heap", /exceeded memory limit/], ["disk is full", /SQLITE_(
 const faultsOf = (events) => events.filter((event) => event.type === "fault");
 const meets = (span, other, margin = 0) => (span.start ?? span.end) < other.end + margin && other.start < span.end;
 
-/** Puts faults on the recorder's clock, and marks what came before the end of an upgrade. */
+/** Puts faults on the recorder's clock, and marks what came before the end of an upgrade from 0.1.0. */
 export function align(events) {
   const { date, end } = events.find((event) => event.type === "start") ?? {};
   const offset = end - Date.parse(date);
@@ -59,6 +61,13 @@ export function* availability(events) {
     const isReset = isObject && deploys.some((deploy) => deploy.host === call.host && meets(call, deploy));
     if (isCalm(call) && !isReset && call.error !== "the condition failed") yield ["failed in calm", call];
   }
+}
+
+/** The confirmed calls whose `waitUntil` work no fault can excuse. */
+export function owedAfterwork(events) {
+  const harsh = faultsOf(events).filter((fault) => !fault.gentle);
+  const isSpared = ({ start, end }) => !harsh.some((fault) => meets({ start, end: end + AFTERWORK_MS }, fault));
+  return faultsOf(events).length ? events.filter((call) => call.action === "linger" && call.ok && !call.mixed && isSpared(call)) : [];
 }
 
 /**

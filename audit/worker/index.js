@@ -1,5 +1,6 @@
 // Carries out one call from the recorder, and never retries it.
 
+import { waitUntil } from "cloudflare:workers";
 import { author, body } from "./bodies.js";
 import { report, walk } from "./objects.js";
 
@@ -78,6 +79,7 @@ const stores = (env, ctx) => ({
   cell: {
     put: ({ key, token, size }) => env.CELLS.getByName(key).put(token, size),
     get: async ({ key }) => ({ value: await env.CELLS.getByName(key).get() }),
+    sort: async ({ key }) => ({ wrong: await env.CELLS.getByName(key).sort() }),
     exhaust: ({ key }) => env.CELLS.getByName(key).exhaust(),
     remove: ({ key }) => env.CELLS.getByName(key).remove(),
   },
@@ -122,7 +124,15 @@ const stores = (env, ctx) => ({
     },
   },
   sink: { facts: async ({ key, n }) => ({ facts: await env.SINKS.getByName(key).after(n) }) },
-  plain: { ping() {}, prepare: async () => void (await env.D1.exec(TABLE)) },
+  plain: {
+    ping() {},
+    prepare: async () => void (await env.D1.exec(TABLE)),
+    linger({ run, token, delay, through }) {
+      const work = () => scheduler.wait(delay).then(() => report(env, run, { type: "afterwork", token }));
+      if (through === "import") waitUntil(work());
+      else ctx.waitUntil(through === "nested" ? scheduler.wait(100).then(() => ctx.waitUntil(work())) : work());
+    },
+  },
 });
 
 export default {

@@ -225,6 +225,16 @@ export class Cell extends DurableObject {
     return author(Array.from(this.ctx.storage.kv.list(), ([, piece]) => piece).join("") || null);
   }
 
+  /** Sorts 30 MB, which SQLite does in a scratch file, and counts the rows that come back wrong. */
+  sort() {
+    const [count, padding] = [30_000, "p".repeat(1000)];
+    const numbers = `WITH RECURSIVE numbers (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM numbers WHERE n + 1 < ${count})`;
+    const rows = this.ctx.storage.sql.exec(`${numbers} SELECT printf('%09d', n * 7919 % ${count}) || ? AS line FROM numbers ORDER BY line`, padding);
+    let [seen, wrong] = [0, 0];
+    for (const { line } of rows) if (line !== String(seen++).padStart(9, "0") + padding) wrong++;
+    return wrong + Math.abs(count - seen);
+  }
+
   exhaust() {
     for (const all = []; ; ) all.push(Array.from({ length: 1e5 }, () => 0.5));
   }
