@@ -65,4 +65,6 @@ const results = settings.doctor ? [...forgeries(events)] : [];
 const missed = results.filter(([, caught]) => !caught);
 for (const [name, caught] of missed) console.log(`${caught === null ? "The record has nothing to forge this from" : "NOT CAUGHT"}: ${name}`);
 if (settings.doctor) console.log(`Caught ${results.length - missed.length} of ${results.length} forgeries`);
-process.exitCode = found.length || missed.some(([, caught]) => caught === false) ? 1 : 0;
+// A record that lists its faults is one of `local.js`, and has something for every forgery.
+const isWhole = events.some((event) => event.type === "fault");
+process.exitCode = found.length || missed.some(([, caught]) => isWhole || caught === false) ? 1 : 0;

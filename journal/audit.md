@@ -1,12 +1,12 @@
 # Auditing the promises
 
-The tests that came with the system were written beside it, by its authors. It has been audited twice, each time by a model that wrote
-none of it, with a recorder, Worker, checker and fault rig of its own (`audit/`). The second audit, of 0.2.0, extended the first one's tools.
+The tests that came with the system were written by the models that wrote it. It has been audited three times, each time by a model that wrote
+none of it, with a recorder, Worker, checker and fault rig of its own (`audit/`). The audits of 0.2.0 and 0.2.1 extended the first one's tools.
 
 ## What is promised
 
-From shared/brief.md and docs/. The last column is the rule in `audit/rules.js` or `audit/timing.js`. Rules in bold
-are the second audit's.
+From docs/. The last column is the rule in `audit/rules.js` or `audit/timing.js`. Rules in bold
+are the second audit's, and those in italics the third's.
 
 | Area | Promise | Checked by |
 | --- | --- | --- |
@@ -16,6 +16,7 @@ are the second audit's.
 | | A call runs at most once. One that is refused, **gets 503 or meets a full disk** doesn't run | ran twice; refused but ran |
 | | Transactions of any size, rollbacks, and `deleteAll()` with the writes after it are whole | never written (a body names its write and its length) |
 | | Bytes that a disk altered or forgot are never served | seen, then lost; stale |
+| | Nor are altered bytes of a sort's scratch file | *altered scratch file was used* |
 | | A failed node's objects are back within 15 s, also from a full, hung or lost disk, or with a damaged control file | **stalled** |
 | | Their errors are retryable | **not retryable** |
 | | Nothing fails in calm, but objects' calls in a deploy | **failed in calm** |
@@ -30,7 +31,8 @@ are the second audit's.
 | D1 | Linearizable; a batch is a transaction | The rules for objects |
 | Crons | Each occurrence runs, never beside its repeat, and once in calm | cron never ran; **two runs at once; cron repeated in calm** |
 | Deploys | No call that starts after a deploy returns reaches an object's old code | old code |
-| Upgrades | Nodes of 0.1.0 and 0.2.0 share a cluster | Every rule, but what 0.1.0 didn't promise is judged only after the upgrade |
+| `waitUntil` | Its work finishes, through deploys and drains, and can still call objects | *waitUntil work was cut* |
+| Upgrades | Nodes of 0.1.0 and 0.2.0 share a cluster with later ones | Every rule. In an upgrade from 0.1.0, what that didn't promise is judged only afterwards |
 | Tenants | One never sees another's data | Two tenants use the same names; never written |
 
 The first audit's rules were weaker than today's promises in four ways. Stalls and errors were printed, not judged. KV was allowed
@@ -51,7 +53,7 @@ network namespace on a bridge, and each node an ext4 image. A routing rule sends
 TCP's own timeouts run. A power loss is the link deleted, then SIGKILL, then a wiped folder. `fsfreeze` hangs a disk. **These are not
 separate machines**: they share a kernel and a clock, and the store never loses power.
 
-The checker was itself checked in three ways. `--doctor` forges 45 breaches in a real record, at least one for each new rule. The rule
+The checker was itself checked in three ways. `--doctor` forges 47 breaches in a real record, at least one for each new rule. The rule
 on order, run against 0.1.0, found that release's race of `fetch` and RPC in 70 of 482 bursts, during an upgrade. And in the first audit, builds with a
 deliberate flaw ran for 50 s each:
 
@@ -61,7 +63,7 @@ deliberate flaw ran for 50 s each:
 | `no-native-gate` | 56: lost writes, stale reads, lost messages |
 | `no-lease-check` | 12: stale reads, old code |
 
-The faults are the 30 in `audit/faults.js`, and an upgrade. Most overlap two failures, such as a drain into a paused node, or puts that
+The faults are the 34 in `audit/faults.js`, and an upgrade. Most overlap two failures, such as a drain into a paused node, or puts that
 land after their sender has died.
 
 ## The second audit, of 0.2.0
@@ -149,8 +151,8 @@ what else can fail while the node lives on. The first four have a test that fail
 | 1 | A sleeping object whose local file was deleted woke **empty** and answered. Its `deleteAll()` was confirmed and lost | Reading `Pages::open`, then a script. The recorder then caught the lost delete | 0048855: the node compares the file's length with storage before any output |
 | 2 | A batch sent to a frozen workerd counted as an attempt. With `max_retries` 0, the message was **dropped unseen** | Reading `consume`, then a script | 6092d83: a close with unread bytes means that nothing ran |
 | 3 | A node whose data folder was gone kept its shards and reported ready. KV was still failing 24 s later, with nothing to end it | The script for 1, taken further | 427e148: it drains and exits |
-| 4 | After one object exhausted the heap, workerd replaced the isolate, which lost the grants. **The process's other objects kept failing**, not as retryable | A guess by the author of D1, then a script | 7e4f7d5: the node checks the isolate, and restarts the process |
-| 5 | A dead letter's retention counted from its first send | Reading only | 7c4950f, by the author of Queues |
+| 4 | After one object exhausted the heap, workerd replaced the isolate, which lost the grants. **The process's other objects kept failing**, not as retryable | A guess by the model that wrote D1, then a script | 7e4f7d5: the node checks the isolate, and restarts the process |
+| 5 | A dead letter's retention counted from its first send | Reading only | 7c4950f, by the model that wrote Queues |
 | 6 | A delete of several keys could report "did not run" after some had been deleted | Reading only | 7c4950f, by the same |
 
 For 4, a marker on the process's output would have been quicker than asking twice a second. But a function that logs its visitors'
