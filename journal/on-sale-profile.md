@@ -81,8 +81,7 @@ with either of two nodes.
 | CPU µs for each | 744; 677 | 818; 739 |
 | On-sale at 2,200 requests/s: write p99 ms | 111; 168 | 103; 287 |
 
-It is kept for the hot object. By the profile it could give the on-sale up to a tenth, and these runs neither show nor exclude that.
-The controller's constants were chosen on paper and not tuned.
+It was kept for the hot object in 0.2.0, on that evidence. Measured properly it gained nothing, and it is gone (see the last section).
 
 ## A stateless request
 
@@ -120,4 +119,35 @@ that; a longer window would. The baseline is the better build above 2,900 reques
 there mostly had requests shed at the door, perhaps only while cold. Admission and the sandbox are the first things to rule out.
 
 The batch policy did engage in that sitting. The hot object's 1.12x shows nothing of the gain that spilling had in the pairs above.
-Neither change was measured on its own there, and both should be before anyone builds on them.
+
+## Measuring side by side
+
+The idle machine is a guest on a shared host. One build's `hello` ranged from 25,600 to 35,100 requests/s within two minutes, so
+taking turns can't resolve a tenth. Running both builds *at once*, on halves of the machine that swap each round, can: the host's
+noise falls on both. The clusters' folders were in memory, since they would otherwise share a disk. Each row's columns are rounds.
+The switches were variables in a build of 583f74a's code, and were not kept.
+
+| Question | Measure | With | Without | Verdict |
+| --- | --- | --- | --- | --- |
+| The batch policy | `hello`, requests/s | 30,251; 30,399 | 27,632; 28,089 | 8–9% more: kept |
+| | On-sale at 2,900/s, CPU µs (in turn, on disk) | 1,790; 1,744 | 1,890; 1,904 | 5–8% less |
+| Spilling a warm function's requests | `hot`, writes/s | 5,226; 5,096; 5,098 | 5,524; 5,024; 4,945 | Nothing |
+| | On-sale at 2,500/s, write p99 ms | 56; 43; 48 | 45; 43; 52 | Nothing: removed by a0ed833 |
+| Building `request.cf` | `hello`, requests/s (in turn) | 35,095; 26,849 | 32,586; 30,353 | Lost in the noise. Serialising it is 0.25% of a profile, so it stays as it is |
+| One tokio worker | `hello`, requests/s (in turn) | 24,757; 22,195 | 35,095; 26,849 | Worse |
+
+I had suspected the batch policy of leaving cores idle, and it is the one change that pays.
+
+| Against older builds | Now | Then | Ratio |
+| --- | --- | --- | --- |
+| 0.1.0: `hello`, requests/s | 31,659; 31,744; 27,708 | 35,192; 32,815; 29,767 | 0.90–0.97 |
+| 0.1.0: `hello`, CPU µs | 166; 168; 184 | 157; 171; 189 | The same |
+| Baseline: on-sale at 2,500/s, write p99 ms | 43; 63 | 45; 59 | The same |
+| Baseline: on-sale, CPU µs | 1,766; 1,868 | 1,806; 1,931 | 0.97–0.98 |
+
+So most of the fall of `hello` from 0.45x to 0.35x of the peer was the sitting: the peer's own figure went from 58,000 to 69,000. The
+3–10% that is left is idle time and not work, and I did not find its cause. Idle cores as such have one: 256 clients pick nodes at random, so
+they pile up at whichever node is slowest just then, and the others run short. The on-sale's 0.86x does not show at a fixed rate. The search
+for the peak was not repeated, so above 2,900 requests/s the baseline may still be better.
+
+New profiles of the node under both loads are as flat as the first. The largest symbol is the allocator, at 1.3% of all time.

@@ -63,6 +63,35 @@ The same runs failed 11 to 79 calls a size with "reset because it moved". A move
 they queue for longer. A longer fixed wait would stall the neighbours of every long poll. So the wait is renewed only while a tenth of
 the calls finish in each 0.4 s, up to 4 s.
 
+## Why 20 nodes did 57%
+
+My guess was the system: functions spread over every node, and so running cold. That is backwards. In a cluster of three every node runs
+every function, 36 processes a core. From nine nodes on a group starts on two of them, and a core has 28.
+
+The control is the same 20 cores and crowds as six separate clusters. Single runs, as requests/s and the share of the nodes' cores in use:
+
+| Set-up | One cluster | Six clusters |
+| --- | --- | --- |
+| Folders on the one disk, MinIO on four cores | 5,344, 88% | 4,578, 83% |
+| Folders in memory, MinIO on the clients' cores too | 7,082, 99% | 7,447, 99% |
+
+Two things were the machine's. The idle time was the store, or the one disk that it shares with every node's objects; we changed both at
+once. And a busy core slows its neighbours: a request that costs 2.0 ms on three cores costs 2.7 on twenty with no link between the clusters at all. A
+loop in Python did 1,661 turns a second on each of 3 cores and 1,394 on each of 20.
+
+What is the system's is a hop. On 20 nodes nearly every request is forwarded to its function's home, which makes the node's share of the
+CPU 33% against 24%. The workerds are fewer and warmer, and give most of that back.
+
+SPILL
+
+| Also tried, side by side on 12 nodes | With | Without | Verdict |
+| --- | --- | --- | --- |
+| The batch policy on a node that many light tenants fill | 4,526; 4,252 | 4,369; 4,026 | 4–6% more. Not taken: quiet tenants would wait for it, and we did not measure their latency |
+| Never start a function on a node just because it is busy there | 4,304 | 4,239 | Nothing |
+
+Not built: letting an answer renew "ready", which saves at most one question in five forwards at 20 nodes and fewer beyond; and giving
+`request.cf` a header of its own, so that HPACK sends it once. A profile puts each near 1%.
+
 ## The install guide
 
 It was followed by a script that takes the commands from docs/operations.md itself, on three empty Debian 12 systems. They were
