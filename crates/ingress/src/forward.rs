@@ -33,12 +33,8 @@ const READY_PATH: &str = "/ingress/ready";
 const RUN_PATH: &str = "/ingress/run";
 const ENVELOPE: &str = "leasehold-envelope";
 const KV_NEWS: &str = "leasehold-kv-news";
-/// Missing from the answer of a 0.1 node, which then counts as full.
-const BUSY_PERCENT: &str = "leasehold-busy-percent";
 /// A node that said that it was ready this recently is not asked again.
 const FRESH: Duration = Duration::from_millis(100);
-/// For how long it is taken to be as busy as it said.
-const REMEMBERED: Duration = Duration::from_millis(300);
 /// Long enough to connect across regions.
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long after a node said that it was ready a request may still reach it.
@@ -60,8 +56,8 @@ struct Envelope {
 pub(crate) struct Forwarder {
     peers: Peers,
     kv_writes: KvWrites,
-    /// When each node last said that it was ready, and how busy it was then.
-    heard: Mutex<HashMap<Address, (Instant, f64)>>,
+    /// When each node last said that it was ready.
+    heard: Mutex<HashMap<Address, Instant>>,
     shunned: Shunned,
     /// A crowd of requests for one node asks it once, and then goes on one by one.
     askers: Mutex<HashMap<Address, Arc<tokio::sync::Mutex<()>>>>,
@@ -80,53 +76,39 @@ impl Forwarder {
 
     /// Whether a request may be sent to the node now.
     pub async fn answers(&self, node: &Address) -> bool {
-        self.hear_from(node, FRESH).await.is_some()
-    }
-
-    /// The share of its processors that is in use, if the node takes requests.
-    pub async fn busy(&self, node: &Address) -> Option<f64> {
-        self.hear_from(node, REMEMBERED).await
-    }
-
-    /// Asks, unless the node has answered `within` this time.
-    async fn hear_from(&self, node: &Address, within: Duration) -> Option<f64> {
-        let known = || {
-            if self.shunned.has(node) {
-                return Some(None);
-            }
-            self.heard.lock().get(node).filter(|(at, _)| at.elapsed() < within).map(|(_, busy)| Some(*busy))
-        };
-        if let Some(known) = known() {
-            return known;
+        if let Some(answers) = self.opinion(node) {
+            return answers;
         }
         let queue = self.queue_for(node);
         let _first = queue.lock().await;
-        if let Some(known) = known() {
-            return known;
+        if let Some(answers) = self.opinion(node) {
+            return answers;
         }
-        let Some(busy) = self.ask(node).await else {
+        let question = Request::get(READY_PATH).body(Body::empty()).expect("the path is valid");
+        let answer = tokio::time::timeout(ASK_TIMEOUT, self.peers.request(node, question)).await;
+        if !matches!(answer, Ok(Ok(response)) if response.status().is_success()) {
             self.shunned.add(node);
-            return None;
-        };
-        let mut heard = self.heard.lock();
-        if heard.insert(node.clone(), (Instant::now(), busy)).is_none() {
-            heard.retain(|_, (at, _)| at.elapsed() < SHUNNED);
+            return false;
         }
-        Some(busy)
+        let mut heard = self.heard.lock();
+        if heard.insert(node.clone(), Instant::now()).is_none() {
+            heard.retain(|_, at| at.elapsed() < SHUNNED);
+        }
+        true
+    }
+
+    /// Whether the node takes requests, if that is known without asking.
+    fn opinion(&self, node: &Address) -> Option<bool> {
+        if self.shunned.has(node) {
+            return Some(false);
+        }
+        self.heard.lock().get(node).filter(|at| at.elapsed() < FRESH).map(|_| true)
     }
 
     fn queue_for(&self, node: &Address) -> Arc<tokio::sync::Mutex<()>> {
         let mut askers = self.askers.lock();
         askers.retain(|_, queue| Arc::strong_count(queue) > 1);
         askers.entry(node.clone()).or_default().clone()
-    }
-
-    async fn ask(&self, node: &Address) -> Option<f64> {
-        let question = Request::get(READY_PATH).body(Body::empty()).expect("the path is valid");
-        let answer = tokio::time::timeout(ASK_TIMEOUT, self.peers.request(node, question)).await;
-        let answer = answer.ok()?.ok().filter(|response| response.status().is_success())?;
-        let percent = answer.headers().get(BUSY_PERCENT).and_then(|it| it.to_str().ok()?.parse::<u8>().ok());
-        Some(f64::from(percent.unwrap_or(100)) / 100.0)
     }
 
     pub async fn send(
@@ -170,10 +152,8 @@ impl Ingress {
     }
 }
 
-async fn ready(State(ingress): State<Arc<Ingress>>) -> impl IntoResponse {
-    let status = if ingress.member.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    let percent = (100.0 * ingress.admission.busy()).round() as u16;
-    (status, [(BUSY_PERCENT, HeaderValue::from(percent))])
+async fn ready(State(ingress): State<Arc<Ingress>>) -> StatusCode {
+    if ingress.member.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
 }
 
 async fn run(

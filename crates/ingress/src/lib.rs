@@ -14,7 +14,6 @@ mod location;
 mod processors;
 mod refusal;
 mod resolve;
-mod spill;
 
 use std::{pin::pin, sync::Arc, time::Instant};
 
@@ -145,17 +144,9 @@ impl Ingress {
     }
 
     async fn run_at_home(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
-        let demand = self.homes.count(&self.member, target.function);
-        let mut nodes = demand.elsewhere(&self.member, &target, &self.runtimes);
-        if let Some(home) = nodes.first()
-            && let Some(spare) = demand.spare(&self.member, &target)
-            && self.spills(home, &spare).await
-        {
-            nodes.insert(0, spare);
-        }
-        for node in nodes.iter().take_while(|node| node.address != *self.member.address()) {
-            if self.forwarder.answers(&node.address).await {
-                return self.forwarder.send(&node.address, &target, request).await;
+        for home in self.homes.elsewhere(&self.member, &target, &self.runtimes) {
+            if self.forwarder.answers(&home.address).await {
+                return self.forwarder.send(&home.address, &target, request).await;
             }
         }
         self.run_here(target, request).await

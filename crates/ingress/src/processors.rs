@@ -22,22 +22,6 @@ pub(crate) struct Processors {
     node_cpu: Duration,
 }
 
-/// What happened between two moments.
-pub(crate) struct Usage {
-    pub length: Duration,
-    cores: f64,
-    /// The share of them that any program used.
-    pub busy: f64,
-    /// How many the node and its runtimes used.
-    own_cores: f64,
-}
-
-impl Usage {
-    pub fn was_full(&self) -> bool {
-        1.0 - self.busy < LEAST_IDLE && self.own_cores >= LEAST_OWN * self.cores
-    }
-}
-
 impl Processors {
     /// `/proc/stat` is a few microseconds a processor.
     pub fn now() -> Self {
@@ -55,21 +39,15 @@ impl Processors {
         now
     }
 
-    pub fn age(&self) -> Duration {
-        self.at.elapsed()
-    }
-
-    /// Moves on to `now`. The node's runtimes have kept `runtime_cores` busy.
-    pub fn advance(&mut self, now: Self, runtime_cores: f64) -> Usage {
+    /// Moves on to `now`, and says whether they were full meanwhile. `runtime_cores` gives how many
+    /// cores the node's runtimes keep busy.
+    pub fn were_full(&mut self, now: Self, runtime_cores: impl FnOnce() -> f64) -> bool {
         let before = std::mem::replace(self, now);
-        let (length, all) = (self.at - before.at, self.all_ticks.saturating_sub(before.all_ticks));
+        let all = self.all_ticks.saturating_sub(before.all_ticks);
         let busy = all.saturating_sub(self.idle_ticks.saturating_sub(before.idle_ticks));
-        Usage {
-            length,
-            cores: self.count.max(1).into(),
-            busy: busy as f64 / all.max(1) as f64,
-            own_cores: runtime_cores + self.node_cpu.saturating_sub(before.node_cpu).div_duration_f64(length),
-        }
+        let node_cores = self.node_cpu.saturating_sub(before.node_cpu).div_duration_f64(self.at - before.at);
+        1.0 - (busy as f64 / all.max(1) as f64) < LEAST_IDLE
+            && node_cores + runtime_cores() >= LEAST_OWN * f64::from(self.count.max(1))
     }
 }
 
@@ -99,7 +77,7 @@ mod tests {
             node_cpu: Duration::from_secs(node_cores),
             ..before
         };
-        before.advance(now, runtime_cores).was_full()
+        before.were_full(now, || runtime_cores)
     }
 
     #[test]

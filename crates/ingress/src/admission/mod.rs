@@ -15,19 +15,15 @@ use leasehold_runtime::Runtimes;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{processors::Processors, refusal::Refusal, spill::smoothed};
+use crate::{processors::Processors, refusal::Refusal};
 
 const MAX_WAIT: Duration = Duration::from_millis(1200);
-/// How often the processors are read while the node runs no request.
-const IDLE_TICK: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct State {
     lanes: HashMap<FunctionId, Lane<oneshot::Sender<()>>>,
     /// Requests that have a turn or once had one, and have no answer yet.
     in_progress: HashMap<TenantId, u32>,
-    /// The share of the node's processors that has been in use of late.
-    busy: f64,
 }
 
 pub(crate) struct Admission(Arc<Mutex<State>>);
@@ -63,24 +59,17 @@ impl Admission {
         std::thread::spawn(move || {
             let mut processors = Processors::now();
             while let Some(state) = watched.upgrade() {
-                if !state.lock().lanes.is_empty() || processors.age() >= IDLE_TICK {
-                    let usage = processors.advance(Processors::now(), runtimes.busy_cores());
-                    let mut state = state.lock();
-                    state.busy = smoothed(state.busy, usage.busy, usage.length);
-                    state.lanes.retain(|_, lane| {
-                        let in_use = lane.tick(usage.was_full());
-                        promote(lane);
-                        in_use
-                    });
-                }
+                let idle = state.lock().lanes.is_empty();
+                let full = !idle && processors.were_full(Processors::now(), || runtimes.busy_cores());
+                state.lock().lanes.retain(|_, lane| {
+                    let in_use = lane.tick(full);
+                    promote(lane);
+                    in_use
+                });
                 std::thread::sleep(TICK);
             }
         });
         Self(state)
-    }
-
-    pub fn busy(&self) -> f64 {
-        self.0.lock().busy
     }
 
     /// Runs `work` when it is the request's turn, or refuses without having started it.
