@@ -112,13 +112,13 @@ write p99 in ms:
 | --- | --- | --- | --- |
 | 1 | 2,550: 46; 2,678: 59; 2,952: 92; 3,588: 234; 3,255: 209; 3,100: 291 | 2,300: 82; 2,415: 104 | 260: 133; 248: 78 |
 | 2 | 2,952: 186; 2,811: 168; 2,550: 100.4; 2,098: 55; 2,313: 54; 2,429: 111 | 2,300: 89; 2,415: 61; 2,663: 77; 3,236: 112; 2,935: 115; 2,796: 118 | 248: 90; 260: 97; 287: 101; 273: 87 |
-| 3 | 2,313: 67; 2,429: 100.4 | 2,663: 83, then out of time | |
+| 3 | 2,313: 67; 2,429: 100.4 | 2,663: 83, not finished | |
 
 A 10 s window holds 4,000 writes, so its p99 is the slowest 40, and one or two pauses decide it. A finer search doesn't help with
 that; a longer window would. The baseline is the better build above 2,900 requests/s, where it stayed near 115 ms. Leasehold's runs
 there mostly had requests shed at the door, perhaps only while cold. Admission and the sandbox are the first things to rule out.
 
-The batch policy did engage in that sitting. The hot object's 1.12x shows nothing of the gain that spilling had in the pairs above.
+The batch policy did engage in those runs. The hot object's 1.12x shows nothing of the gain that spilling had in the pairs above.
 
 ## Measuring side by side
 
@@ -145,7 +145,7 @@ I had suspected the batch policy of leaving cores idle, and it is the one change
 | Baseline: on-sale at 2,500/s, write p99 ms | 43; 63 | 45; 59 | The same |
 | Baseline: on-sale, CPU µs | 1,766; 1,868 | 1,806; 1,931 | 0.97–0.98 |
 
-So most of the fall of `hello` from 0.45x to 0.35x of the peer was the sitting: the peer's own figure went from 58,000 to 69,000. The
+So most of the fall of `hello` from 0.45x to 0.35x of the peer was the machine: the peer's own figure went from 58,000 to 69,000. The
 3–10% that is left is idle time and not work, and I did not find its cause. Idle cores as such have one: 256 clients pick nodes at random, so
 they pile up at whichever node is slowest just then, and the others run short. The on-sale's 0.86x does not show at a fixed rate. The search
 for the peak was not repeated, so above 2,900 requests/s the baseline may still be better.

@@ -1,6 +1,6 @@
 # Three runs on 277 machines
 
-We asked for 300 nodes and 277 started. There was time for three runs, and no rehearsal between 10 nodes and these. The set-up and
+Of 300 nodes, 277 started. There were three runs, with no rehearsal between 10 nodes and these. The set-up and
 the third run's figures are in docs/scale.md.
 
 | Run | Code | Aim | What happened |
@@ -43,7 +43,7 @@ gets in a move is too short on a saturated node, and the kill adds a start. Run 
 
 ## Scaling on one machine
 
-No more machines could be had, so `cargo xtask bench scaling` gives each node one core of a 32-core machine, up to 20, and beyond
+`cargo xtask bench scaling` needs no fleet. It gives each node one core of a 32-core machine, up to 20, and beyond
 that shares the 20 out. The first version (c6db108) drew one crowd over all functions by Zipf 0.99. Three runs, on an idle machine:
 
 | Nodes | Requests/s for each core | CPU for each request, ms |
@@ -82,7 +82,25 @@ loop in Python did 1,661 turns a second on each of 3 cores and 1,394 on each of 
 What is the system's is a hop. On 20 nodes nearly every request is forwarded to its function's home, which makes the node's share of the
 CPU 33% against 24%. The workerds are fewer and warmer, and give most of that back.
 
-SPILL
+### Spilling from a full home
+
+The nodes were unevenly full, and 0.2.0's spilling could not help, since it acted only on requests that would run where they entered. So
+583f74a and a0ed833 let the entry node send a request to a less busy node than its home, with a chance that grew with the difference.
+Requests/s, and the share of the cores in use:
+
+| | With | Without |
+| --- | --- | --- |
+| 12 nodes, side by side | 4,032, 96%; 4,275, 98% | 4,094, 95%; 3,658, 89% |
+| 20 nodes, in turn (bacc9c2 and 9f4a5de) | 7,419, 98%; 6,902, 97%; 7,544, 98% | 6,980, 96%; 7,924, 97%; 6,972, 96% |
+
+It fills about one more point of the cores, and may prevent the odd bad run, but the ranges of throughput overlap. 4375d43 removed it. Its
+likelier use is latency below saturation in a large cluster, which we did not measure.
+
+### More nodes than cores
+
+At 100 nodes the node processes take half of the 20 cores, against a third at 20. At 300 they take the same half for 6 requests a second
+each, and the balancer has spread each function's objects over 15 nodes, since there are only 60 tenants to fill them with. These sizes show
+what a node costs when it has almost nothing to do. They say little of nodes with cores of their own.
 
 | Also tried, side by side on 12 nodes | With | Without | Verdict |
 | --- | --- | --- | --- |
