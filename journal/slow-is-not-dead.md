@@ -80,6 +80,18 @@ at 7 s, in 2 seeds of 24 with stalls of up to 4 s.
 Wrong guesses. We blamed that column on nodes that stop renewing while they hear nothing, and began to design a new message for them.
 But the flat rule gave the very same times, so no return had been over 9 s. And remembering the longest return for 30 s, not 6, saved no nodes.
 
+## Each new leader began to count again
+
+The audit then killed one node of four while two others paused for 4 s at a time. With three silent, each leader resigned, and its successor gave the
+dead node its whole time afresh: 15.2 s in that run, and without end in principle. The two burials of 16 s above were probably the same.
+
+Entries now carry each late node's silence, and a successor counts on from there. It still waits out a whole lease from its own start, so safety rests on
+nothing new. That alone was not enough: with pauses of 4 s, three resignations in a row kept the verdict from ever falling late enough in a term, even
+when no successor could resign in its first 3.5 s. So a successor now keeps its predecessor's doubt, and doesn't resign, for as long as the fleet is strained.
+
+With stalls of up to 10 s every burial of the 24 is now within 12.6 s. The price is paid where live nodes stall for up to 20 s: 5–29 of 60 are lost,
+with a median of 14 for 8. Two limits in `saturation.rs` hold for its two seeds and not for all 24: a third of the fleet there, and a tenth with late messages (7 in one seed).
+
 ## Two smaller changes
 
 Both came from reading the code. A new leader now tells the nodes of itself, where before the whole fleet polled the

@@ -5,10 +5,12 @@
 //! that counts: every leader who could still answer a node is then fenced, and the end of each log
 //! is used by exactly one term that counts.
 
+use std::time::Duration;
+
 use futures::{StreamExt, stream};
 use leasehold_bucket::{Bucket, persist};
 use leasehold_log::{Log, ReadError, SealedLog};
-use leasehold_model::{Env, Slot, catalog::Catalog, flaw, record::Record};
+use leasehold_model::{Env, Incarnation, Slot, catalog::Catalog, flaw, record::Record};
 use leasehold_storage::{Assignment, Roots};
 
 use super::{
@@ -40,6 +42,7 @@ impl Unrecoverable {
 pub(super) struct Recovered {
     pub state: State,
     pub doubts: u32,
+    pub silences: Vec<(Incarnation, Duration)>,
     /// The last batches, for nodes that the last leader had yet to send them to.
     pub feed: Feed,
     pub sealed: Vec<SealedLog>,
@@ -74,7 +77,8 @@ async fn replay(
         read_snapshot(env, bucket, snapshot_keys(term, base.version)),
         entries.buffered(READS_AT_ONCE).collect::<Vec<_>>()
     );
-    let (mut state, Entry { version, doubts, .. }, name) = (state?, last.clone(), log.key(Slot(last_slot)));
+    let (mut state, Entry { version, doubts, silences, .. }, name) =
+        (state?, last.clone(), log.key(Slot(last_slot)));
     entries.push(Ok(last));
     env.offload(move || {
         let (mut feed, mut damage) = (Feed::default(), Vec::new());
@@ -100,7 +104,7 @@ async fn replay(
             }
             tracing::error!(damage, "control files can't be read; the others hold all that they did");
         }
-        Ok(Some(Recovered { state, doubts, feed, sealed: Vec::new() }))
+        Ok(Some(Recovered { state, doubts, silences, feed, sealed: Vec::new() }))
     })
     .await
 }

@@ -60,7 +60,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim) {
     // With this flaw, a standby that lost the claim leads too, from a log of its own.
     let log_term = if flaw("two-leaders") && !is_winner(shared, claim).await { Term(claim.id) } else { term };
     let writer = log_of(env, bucket, log_term).writer(WINDOW);
-    let Recovered { state, doubts, feed, sealed } = tokio::select! {
+    let Recovered { state, doubts, silences, feed, sealed } = tokio::select! {
         biased;
         Deposed = show_life(env, &writer) => return,
         () = until(&shared.stopping, |stopping| *stopping) => return,
@@ -71,7 +71,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim) {
     };
     tracing::info!(term = term.0, version = state.version.0, nodes = state.map.nodes.len(), "leading");
     let base = Base { version: state.version, slot: writer.next_slot() };
-    let leader = Leader::new(env.now(), term, state.clone(), doubts);
+    let leader = Leader::new(env.now(), term, state.clone(), doubts, &silences);
     let reign = Arc::new(Reign {
         env: env.clone(),
         buckets: shared.buckets.clone(),
@@ -191,7 +191,9 @@ impl Reign {
         let mut core = self.core.lock();
         let (version, patience) = (core.leader.state().version, core.leader.short_patience());
         let (base, doubts) = (Some(core.base), core.leader.doubts());
-        let mut entry = Entry { base, doubts, version: Some(version), patience, ..Entry::default() };
+        let silences = core.leader.silences(self.env.now());
+        let mut entry =
+            Entry { base, doubts, version: Some(version), patience, silences, ..Entry::default() };
         if let Some(batch) = core.leader.take_batch() {
             let bytes = batch.encode();
             let slot = self.writer.append(Entry { batch: Some(bytes.clone()), ..entry.clone() }.encode());

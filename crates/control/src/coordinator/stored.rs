@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_bucket::Bucket;
 use leasehold_log::Log;
-use leasehold_model::{Env, Slot, record::Record};
+use leasehold_model::{Env, Incarnation, Slot, record::Record};
 use serde::{Deserialize, Serialize};
 
 use crate::{state::Version, term::Term};
@@ -42,6 +42,9 @@ pub(crate) struct Entry {
     /// Shards are being handed over, so standbys should take over after so short a silence.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub patience: Option<Duration>,
+    /// For how long each late node has been silent, so that a successor need not count from nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silences: Vec<(Incarnation, Duration)>,
 }
 
 /// The state is this term's snapshot of `version`, and then the batches from `slot` on.

@@ -28,7 +28,8 @@ impl Leader {
             self.alone_at = now;
         }
         if 2 * heard >= fleet {
-            if now - self.started > UNHEARD {
+            // A strained fleet may keep falling silent, and a change of leader each time helps nobody.
+            if now - self.started > UNHEARD && !self.silences.is_high() {
                 self.doubts = 0;
             }
             return true;

@@ -22,6 +22,9 @@ pub(super) struct Lease {
     pub heard: Tick,
     /// False until the node is heard in this term.
     pub has_spoken: bool,
+    /// Until then, for how long earlier leaders had not heard it. That shortens the leader's patience
+    /// with it, and never the wait for its lease.
+    pub earlier_silence: Duration,
     pub applied: Version,
     pub log_lag: Duration,
     pub accuses: Vec<Incarnation>,
@@ -87,7 +90,8 @@ impl Leader {
         if lease.dismissed {
             return Reply::GiveUp;
         }
-        self.returns.note(now, now - std::mem::replace(&mut lease.heard, now));
+        let gap = now - std::mem::replace(&mut lease.heard, now);
+        self.returns.note(now, gap + std::mem::take(&mut lease.earlier_silence));
         lease.has_spoken = true;
         lease.applied = lease.applied.max(applied);
         lease.log_lag = Duration::from_millis(log_lag_ms);
@@ -131,13 +135,24 @@ impl Leader {
         let wait = self.longest_silence(least);
         let overdue = self.leases.iter().filter(|(_, lease)| now - lease.heard >= least);
         for node in overdue.map(|(node, _)| *node).collect::<Vec<_>>() {
-            let Some(bucket_back) = self.bucket_up_since(now, node) else { continue };
-            // When a cut heals, the first node or bucket to be heard says nothing about the rest.
-            let chance_began = self.leases[&node].heard.max(self.alone_at).max(bucket_back);
-            if now - chance_began >= wait || self.has_restarted(now, node) {
+            let Some(silence) = self.unexcused_silence(now, node) else { continue };
+            if silence >= wait || self.has_restarted(now, node) {
                 self.expire(node, "its lease ran out");
             }
         }
+    }
+
+    /// What a successor should know of the nodes that are late.
+    pub fn silences(&self, now: Tick) -> Vec<(Incarnation, Duration)> {
+        let late = self.leases.iter().filter(|(_, lease)| lease.is_suspect(now));
+        late.filter_map(|(node, _)| Some((*node, self.unexcused_silence(now, *node)?))).collect()
+    }
+
+    /// `None` unless the node's bucket takes writes.
+    fn unexcused_silence(&self, now: Tick, node: Incarnation) -> Option<Duration> {
+        // When a cut heals, the first node or bucket to be heard says nothing about the rest.
+        let (lease, excused) = (&self.leases[&node], self.alone_at.max(self.bucket_up_since(now, node)?));
+        Some(if excused > lease.heard { now - excused } else { now - lease.heard + lease.earlier_silence })
     }
 
     fn expire(&mut self, node: Incarnation, reason: &str) {

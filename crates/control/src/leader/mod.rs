@@ -87,7 +87,13 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(now: Tick, term: Term, state: State, doubts: u32) -> Self {
+    pub fn new(
+        now: Tick,
+        term: Term,
+        state: State,
+        doubts: u32,
+        silences: &[(Incarnation, Duration)],
+    ) -> Self {
         let mut leader = Self {
             term,
             leases: state.map.live_nodes().map(|node| (node.incarnation, Lease::inherited(now))).collect(),
@@ -112,6 +118,9 @@ impl Leader {
             shards_moved: 0,
             shards_failed_over: 0,
         };
+        for (node, silence) in silences {
+            leader.leases.entry(*node).and_modify(|lease| lease.earlier_silence = *silence);
+        }
         let nodes = leader.state.map.nodes.clone();
         for node in nodes.values().filter(|node| node.standing == Standing::Expired) {
             leader.settle(node.incarnation);

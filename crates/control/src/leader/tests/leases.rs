@@ -161,6 +161,22 @@ fn while_nodes_keep_coming_back_from_long_silences_the_rest_get_a_little_longer(
 }
 
 #[test]
+fn leaders_that_keep_resigning_do_not_keep_a_dead_node_alive() {
+    for pause in [2.5, 3.0, 4.0, 6.0] {
+        let mut world = World::with_tenants(4, 1);
+        world.actor(0).is_heard = false;
+        let (died, round) = (world.now, pause + 0.7);
+        while world.map().is_live(World::nth(0)) {
+            let time = (world.now - died).as_secs_f32();
+            assert!(time < 13.0, "with pauses of {pause} s, after {} resignations", world.resignations);
+            (1..3).for_each(|node| world.actor(node).is_heard = time % round >= pause);
+            world.run(0.05);
+        }
+        assert!(world.resignations > 0);
+    }
+}
+
+#[test]
 fn many_logs_that_stall_together_are_given_longer() {
     let mut world = World::with_tenants(30, 1);
     (0..10).for_each(|node| world.actor(node).stalled_since = Some(world.now));

@@ -47,7 +47,7 @@ struct World {
 impl World {
     fn new(nodes: usize) -> Self {
         let now = Tick(Duration::from_secs(1000));
-        let leader = Leader::new(now, Term(1), State::default(), 0);
+        let leader = Leader::new(now, Term(1), State::default(), 0, &[]);
         let (actors, loads, sockets, memory) = Default::default();
         let mut world = Self {
             leader,
@@ -144,8 +144,8 @@ impl World {
     }
 
     fn take_over(&mut self) {
-        self.leader =
-            Leader::new(self.now, self.leader.term.next(), self.leader.state.clone(), self.leader.doubts);
+        let (Leader { term, state, doubts, .. }, silences) = (&self.leader, self.leader.silences(self.now));
+        self.leader = Leader::new(self.now, term.next(), state.clone(), *doubts, &silences);
     }
 
     fn run(&mut self, seconds: f32) {
