@@ -34,7 +34,7 @@ the first release. A function that wants more than one home now runs where it en
 - **Heirs by function** would need about 100 starts. But a shard is a hash over all of a group's functions, and that mapping is stored.
 - **Reading packs while the lease runs out.** The first answer comes 0.3–0.8 s after the 3.2 s of the lease, so little is there to win.
 - **Restores at a lower priority.** Niceness can't be undone without privilege, and the idle class has faults of its own
-  ([supervising-functions.md](supervising-functions.md)). Waves, below, need neither.
+  ([supervising-functions.md](supervising-functions.md)). Waves, below, needed neither.
 
 ## On an idle machine
 
@@ -69,7 +69,7 @@ Eight heirs of two cores, on the idle machine, with the variants as switches in 
 | Variant | Result | Verdict |
 | --- | --- | --- |
 | A wave ends after 5 ms an object, and grants are sent ahead | 15 processes stayed ready on two cores. Under load each wave overran, which let in the next | Replaced |
-| **A wave includes its grants, and lasts while its process wants a core** | 2–3 ready processes | Kept |
+| **A wave includes its grants, and lasts while its process wants a core** | 2–3 ready processes | Best of the two |
 | Four threads write files, on two cores | Slowest probe after the lease 48 ms | |
 | One does | 36, 28, 23 ms. But two heirs of eight cores then ended at 4.90 and 4.84 s, against 4.10 | **One for every two cores** |
 | Accept as fast as possible, and each request asks its home if it is ready | Slowest probe in the first 0.3 s: 108, 108, 90 ms | |
@@ -85,6 +85,7 @@ I had expected the reserved core to matter most, since the model's heirs were a 
 **No gain that the drill can see** (docs/benchmarks.md). With the drill corrected, `9f4a5de` gives other objects a p99 of 47–113 ms,
 and the build with every kept change 48–135. With two heirs it is 57–117 against 73–178, which if anything is worse. The old drill
 gives the new build 492–664 ms, against 418–860 before. So the improvement from 400 ms was the drill's alone.
+Waves and the limit on threads were therefore removed again. They are in `48e7965`.
 
 The probes' gains above were in reads, and mostly against other variants of the new code. My first look at the old build under the
 new drill (287 ms) was also a freshly started machine's first run, which is always slow, and I took it for typical.

@@ -14,10 +14,9 @@ use std::sync::{Arc, Weak};
 use futures::{FutureExt, future::BoxFuture};
 use leasehold_model::{ObjectKey, flaw};
 use leasehold_runtime::{Closed, Gate};
-use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::{host::Host, waves::Part};
+use crate::host::Host;
 
 /// For output that is known to be one object's. It waits for that object's commits alone.
 pub struct ObjectGate {
@@ -26,13 +25,10 @@ pub struct ObjectGate {
     pub saved: leasehold_storage::Gate,
     /// Cancelled before the grant ends.
     pub cut: CancellationToken,
-    /// Kept until the first sign that the process has got to the object.
-    pub wave: Mutex<Option<Part>>,
 }
 
 impl Gate for ObjectGate {
     fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
-        self.wave.lock().take();
         let passed = pass(&self.host, Some(self.key), &self.saved);
         // Checked after the drain: until the cut, the object's commits are still this grant's.
         if self.cut.is_cancelled() { closed() } else { passed }

@@ -34,7 +34,6 @@ use crate::{
     intake::{Breach, Intake},
     orders::Orders,
     pool::Backlog,
-    waves::Gathering,
 };
 
 /// How long the ring is left to the gates after the doorbell has been answered. They drain it
@@ -107,7 +106,6 @@ pub struct Host {
     pub folder: Folder,
     pub orders: Orders,
     pub backlog: Backlog,
-    pub gathering: Gathering,
     /// Calls in flight.
     pub calls: AtomicUsize,
     /// Grants, from the choice of this process to their end.
@@ -140,7 +138,6 @@ impl Host {
             folder,
             orders: Orders::default(),
             backlog: Backlog::of_new_process(),
-            gathering: Gathering::default(),
             calls: AtomicUsize::new(0),
             grants: AtomicUsize::new(0),
             instances: AtomicUsize::new(0),

@@ -18,7 +18,6 @@
 //! | `lull` | A move doesn't begin while its objects wait on each other |
 //! | `patience` | A move kills a process that is stuck, and waits for one that is slow |
 //! | `pool` | A busy function gets more processes, and a quiet one has one or none |
-//! | `waves` | Thousands of restored objects don't crowd out those that are open already |
 //! | `follow` | Deploys, due alarms and failovers take effect with no call to prompt them |
 
 mod admission;
@@ -35,7 +34,6 @@ mod pool;
 mod probe;
 mod target;
 mod visit;
-mod waves;
 
 pub use grant::Busy;
 pub use objects::{Objects, Options, StartError};

@@ -26,7 +26,6 @@ use crate::{
     pool::Pool,
     probe,
     target::Target,
-    waves::Waves,
 };
 
 /// How long a call waits for its object to open. The opening itself goes on.
@@ -72,7 +71,6 @@ pub struct Objects {
 pub(crate) struct Node {
     pub member: Member,
     pub pool: Pool,
-    pub waves: Waves,
     pub grants: Mutex<HashMap<ObjectKey, Arc<Grant>>>,
     runtimes: Runtimes,
     database_code: OnceLock<fn(&Namespace) -> Version>,
@@ -94,7 +92,6 @@ impl Objects {
         let node = Arc::new(Node {
             member,
             pool,
-            waves: Waves::new(options.cores),
             grants: Mutex::default(),
             runtimes,
             database_code: OnceLock::new(),

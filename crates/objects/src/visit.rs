@@ -124,7 +124,6 @@ impl Visit {
 impl Drop for Visit {
     fn drop(&mut self) {
         self.idle();
-        self.placement.gate.wave.lock().take();
         self.grant.finish_visit(self.is_socket);
     }
 }

@@ -34,7 +34,6 @@ mod starts;
 mod supervisor;
 mod tail;
 mod tools;
-mod turns;
 mod versions;
 mod watchdog;
 
@@ -53,7 +52,6 @@ pub use relay::CfBlob;
 pub use runtimes::{Runtimes, StartError};
 pub use tail::Tail;
 pub use tools::{InstallError, Tools, WORKERD_VERSION, WRANGLER_VERSION, quiet_wrangler};
-pub use turns::Turns;
 pub use versions::{Neighbours, VersionError, Versions};
 
 pub type Request = http::Request<axum::body::Body>;

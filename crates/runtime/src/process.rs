@@ -93,11 +93,6 @@ impl Process {
         self.life().child.cpu_time()
     }
 
-    /// Whether the thread that runs JavaScript is running, or ready to.
-    pub fn wants_core(&self) -> bool {
-        self.life().child.is_runnable()
-    }
-
     pub fn kill(&self) {
         self.life().kill(Exit::Stopped);
     }

@@ -4,12 +4,18 @@
 //! and warm functions get no processor either. So only a few run at a time, and tenants alternate.
 //! Starts that a visitor could get on another node, or later, stand behind the rest and may be refused.
 
-use std::{pin::pin, time::Duration};
+use std::{
+    collections::HashMap,
+    pin::pin,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use leasehold_model::TenantId;
+use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{RunError, Turns};
+use crate::RunError;
 
 /// A start that takes longer is computing at its top level, and the next needn't wait for it.
 const LONGEST_TURN: Duration = Duration::from_secs(1);
@@ -20,20 +26,26 @@ const QUEUE_A_TURN: usize = 64;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Starts {
-    turns: Turns,
-    /// Starts for visitors queue here as well, so that only a few stand ahead of any other.
+    at_once: usize,
+    turns: Semaphore,
+    /// Starts for visitors queue here next, so that only a few stand ahead of any other.
     visitors: Semaphore,
     places_in_queue: Semaphore,
+    /// A tenant's starts queue here first, so that only a few stand ahead of another tenant's.
+    tenants: Mutex<HashMap<TenantId, Weak<Semaphore>>>,
 }
 
 impl Starts {
     pub fn new(at_once: usize) -> Self {
-        let [visitors, places_in_queue] = [at_once, at_once * QUEUE_A_TURN].map(Semaphore::new);
-        Self { turns: Turns::new(at_once), visitors, places_in_queue }
+        let [turns, visitors, places_in_queue] =
+            [at_once, at_once, at_once * QUEUE_A_TURN].map(Semaphore::new);
+        Self { at_once, turns, visitors, places_in_queue, tenants: Mutex::default() }
     }
 
     pub async fn in_turn<T>(&self, tenant: TenantId, start: impl Future<Output = T>) -> T {
-        run(self.turns.take(tenant).await, start).await
+        let own_queue = self.queue_of(tenant);
+        let own = own_queue.acquire().await;
+        run((own, self.turns.acquire().await), start).await
     }
 
     pub async fn for_visitor<T>(
@@ -41,13 +53,24 @@ impl Starts {
         tenant: TenantId,
         start: impl Future<Output = Result<T, RunError>>,
     ) -> Result<T, RunError> {
+        let own_queue = self.queue_of(tenant);
         let wait = async {
-            let own = self.turns.lead_own_queue(tenant).await;
+            let own = own_queue.acquire().await;
             let _place = self.places_in_queue.try_acquire().ok()?;
-            Some((own, self.visitors.acquire().await, self.turns.take_next().await))
+            Some((own, self.visitors.acquire().await, self.turns.acquire().await))
         };
         let turn = timeout(LONGEST_WAIT, wait).await.ok().flatten();
         run(turn.ok_or(RunError::not_started("too many functions are starting"))?, start).await
+    }
+
+    fn queue_of(&self, tenant: TenantId) -> Arc<Semaphore> {
+        let mut tenants = self.tenants.lock();
+        tenants.get(&tenant).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let queue = Arc::new(Semaphore::new(self.at_once));
+            tenants.retain(|_, queue| queue.strong_count() > 0);
+            tenants.insert(tenant, Arc::downgrade(&queue));
+            queue
+        })
     }
 }
 
@@ -64,7 +87,6 @@ async fn run<T>(turn: impl Sized, start: impl Future<Output = T>) -> T {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use parking_lot::Mutex;
 
     use super::*;
 

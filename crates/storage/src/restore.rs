@@ -21,9 +21,6 @@ const WRITE_BYTES: usize = 1 << 20;
 
 /// Where restored files go. It is called away from other tasks, so it may block.
 pub trait Sink: Send + 'static {
-    /// Such sinks take turns. Any other must not wait behind a slow disk.
-    const IS_DISK: bool = false;
-
     /// Makes a file of zeros, unless it has been made already.
     fn create(&mut self, suffix: &Suffix, length: u64) -> io::Result<()>;
     fn write(&mut self, suffix: &Suffix, offset: u64, bytes: &[u8]) -> io::Result<()>;
@@ -79,8 +76,6 @@ impl Drop for Disk {
 }
 
 impl Sink for Disk {
-    const IS_DISK: bool = true;
-
     fn create(&mut self, suffix: &Suffix, length: u64) -> io::Result<()> {
         if let Entry::Vacant(free) = self.files.entry(suffix.clone()) {
             let mut path = self.stem.clone();
@@ -106,7 +101,6 @@ pub async fn restore<S: Sink>(files: &Files, links: &[Link], sink: S) -> Result<
     let mut merge = Merge::new(files, links);
     let mut state = (Image::default(), sink);
     while let Some(patch) = merge.next().await? {
-        let _turn = if S::IS_DISK { Some(files.restore_threads.acquire().await) } else { None };
         let painted = files.env.offload(move || paint(&patch, &mut state.0, &mut state.1).map(|()| state));
         state = painted
             .await

@@ -164,9 +164,6 @@ async fn join(settings: &Arguments, process: &Process) -> anyhow::Result<Member>
     config.jurisdictions.clone_from(&settings.jurisdiction);
     config.log_bucket = log_bucket;
     config.storage.puts_per_second = settings.puts_per_second;
-    // The other cores open what has been restored, and serve what was open already.
-    config.storage.restore_threads =
-        std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
     Ok(Member::start(process.env.clone(), process.buckets.clone(), Arc::new(process.peers.clone()), config))
 }
 

@@ -106,7 +106,7 @@ impl<'a> Stay<'a> {
     }
 
     async fn serve(&self, node: &Node) -> Result<(), Refusal> {
-        self.grant.enter_phase(Phase::Serving(Box::pin(self.place(node)).await?));
+        self.grant.enter_phase(Phase::Serving(Box::pin(self.place()).await?));
         counter!("leasehold_object_opens_total").increment(1);
         // A deploy that landed during the opening has not seen this grant.
         let current = Target::version_of(&node.member.catalog(), self.key().namespace);
@@ -139,18 +139,12 @@ impl<'a> Stay<'a> {
     }
 
     /// Puts the object's files in place, and tells the process that the object is its own.
-    async fn place(&self, node: &Node) -> Result<Arc<Placement>, Refusal> {
+    async fn place(&self) -> Result<Arc<Placement>, Refusal> {
         let (host, key) = (self.host(), *self.key());
-        let is_restored = !self.object.is_new();
-        if is_restored {
+        if !self.object.is_new() {
             self.object.restore_into(&host.folder.of(key.namespace)).await?;
         }
         let process = host.process().await?.clone();
-        let mut wave = None;
-        if is_restored {
-            let (tenant, process) = (host.version.tenant, process.clone());
-            wave = Some(node.waves.join(tenant, &host.gathering, move || process.wants_core()).await);
-        }
         let name = self.object.name().or_else(|| self.grant.state.lock().name.take());
         self.grant.state.lock().name.clone_from(&name);
         // An inert instance may have opened the database before its file was there...
@@ -161,8 +155,8 @@ impl<'a> Stay<'a> {
         // ...or have been made just before the grant arrived.
         self.stop_instances().await;
 
-        let (saved, cut) = (self.object.gate(), self.cut.clone());
-        let gate = ObjectGate { host: self.seat.0.clone(), key, saved, cut, wave: wave.into() };
+        let gate =
+            ObjectGate { host: self.seat.0.clone(), key, saved: self.object.gate(), cut: self.cut.clone() };
         let class = self.class.clone();
         Ok(Arc::new(Placement { process, class, gate: gate.into(), named, woken: AtomicBool::new(false) }))
     }

@@ -110,12 +110,6 @@ impl Child {
             .is_some()
     }
 
-    /// Whether its first thread is running, or waits only for a core.
-    pub fn is_runnable(&self) -> bool {
-        let stat = fs::read_to_string(format!("/proc/{0}/task/{0}/stat", self.pid())).unwrap_or_default();
-        stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('R'))
-    }
-
     /// The CPU time of all its threads.
     pub fn cpu_time(&self) -> Duration {
         let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });

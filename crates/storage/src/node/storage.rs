@@ -35,8 +35,6 @@ pub struct Options {
     pub fold_interval: Duration,
     pub fold_slots: u64,
     pub fold_bytes: u64,
-    /// How many threads write restored files at once.
-    pub restore_threads: usize,
 }
 
 impl Default for Options {
@@ -49,7 +47,6 @@ impl Default for Options {
             fold_interval: Duration::from_secs(4),
             fold_slots: 512,
             fold_bytes: 16 << 20,
-            restore_threads: 2,
         }
     }
 }
@@ -108,8 +105,7 @@ impl Storage {
         incarnation: Incarnation,
         options: Options,
     ) -> Self {
-        let files = Files::new(env.clone(), buckets).with_restore_threads(options.restore_threads);
-        let home = Home::new(&files, &bucket, incarnation);
+        let home = Home::new(&Files::new(env.clone(), buckets), &bucket, incarnation);
         let node = Arc::new(Node {
             writer: home.log.writer(options.window),
             pins: Mutex::new(Pins::new(home.file(0))),

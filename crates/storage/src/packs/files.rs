@@ -26,19 +26,11 @@ pub struct Files {
     pub buckets: Buckets,
     cache: Arc<Cache>,
     reads: Arc<Semaphore>,
-    /// Each write of a restore takes a thread, and thousands may be ready at once.
-    pub restore_threads: Arc<Semaphore>,
 }
 
 impl Files {
     pub fn new(env: Env, buckets: Buckets) -> Self {
-        let [reads, restore_threads] =
-            [READS_IN_FLIGHT, Semaphore::MAX_PERMITS].map(Semaphore::new).map(Arc::new);
-        Self { env, buckets, cache: Arc::default(), reads, restore_threads }
-    }
-
-    pub fn with_restore_threads(self, most: usize) -> Self {
-        Self { restore_threads: Arc::new(Semaphore::new(most)), ..self }
+        Self { env, buckets, cache: Arc::default(), reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)) }
     }
 
     /// Lets the cache empty itself while nothing is read.
