@@ -66,6 +66,64 @@ deliberate flaw ran for 50 s each:
 The faults are the 34 in `audit/faults.js`, and an upgrade. Most overlap two failures, such as a drain into a paused node, or puts that
 land after their sender has died.
 
+## The third audit, of 0.2.1
+
+Reading the changes since 9f4a5de found no way to a wrong answer. Four faults and two rules were added for them: a leader that loses the store, or the
+nodes, as a drain begins; a death while two other nodes keep pausing; altered scratch files; and five requests a second that leave `waitUntil` work
+behind. That work is owed unless a fault that may kill its process comes within 30 s. An upgrade from 0.2.0 is held to every rule. `--doctor` used to
+take any exception for "nothing to forge" and pass, and now fails on it in a record of `local.js`.
+
+| | What happened | Fix |
+| --- | --- | --- |
+| 1 | With three nodes of four silent, each leader resigned, and its successor **counted a dead node's silence afresh**. That took 15.2 s, and had no bound | e29c7bb |
+| 2 | The promise of 15 s left out an assumption that the simulation's test made: that messages are not seconds late | e4a663c, in the manual |
+
+### Runs
+
+| Code | Rig | Faults | Calls | Longest stall | Breaches |
+| --- | --- | --- | --- | --- | --- |
+| 9f4a5de (0.2.0), to try the new rules | Loopback | 3 | 33,928 | 13.3 s | 4 of 4 sorts gave altered rows, which 0.2.0 didn't promise to notice |
+| A debug build of about 304748b | Namespaces | 3 | 26,961 | 15.2 s | Finding 1 |
+| eea9c22, the release | Namespaces, first half | 17 of 33 | 92,406 | 15.2 s | **One stall**, below |
+| | Namespaces, second half | The other 16 | 86,253 | 9.9 s | None |
+| | Loopback, first half | 16 of 31 | 91,605 | 14.8 s | None |
+| | Loopback, second half | The other 15 | 71,311 | 10.3 s | None |
+| | Namespaces, crowded | 4, with the annexes' | 38,416 | 6.3 s | None |
+| | Loopback | An upgrade from 0.2.0, and 4 | 85,750 | 10.9 s | None |
+
+The first two had 7 cores of a busy machine. The six of eea9c22 ran once, side by side on 26 cores, with a soak on the other 6, at load averages of
+19 to 140. Each run caught 47 of 47 forgeries. In those six, all 2,299 pieces of `waitUntil` work that were owed finished, and all 8 sorts whose files were altered failed as retryable.
+
+The breach came in the fault of finding 1, and its run was not repeated. The leader resigned once, and its successor expired the dead node 11.3 s after
+the death, as designed. That node's other objects answered from 11.7 s on, and the last call failed at 12.6 s. The object in question was called at 11.0 s, which
+failed, and through a live node not again until 15.0 s, which succeeded in 0.17 s. The rule counts from one call to the next success, idle time included. So it gives an upper bound,
+and this object was probably back in time, but the record can't show it. The rule was left as it is. A recorder that retried each failed key at once would settle
+such cases. Either way, this fault leaves under 4 s to spare: on loopback it cost 14.3 s.
+
+No rule judges these:
+
+- Of seven drains whose leader was cut off, three had no call over 1 s. In the others the slowest call around the cut took 1.0, 2.1, 3.7 and 8.6 s.
+  In the last, at a load of about 110, the standby took 3.4 s to lead after the resignation, and the node logged "stopping without a hand-over".
+- 17 calls to KV and R2 failed as "internal error", all on nodes whose data folder had just been deleted.
+
+### Tests that were changed
+
+Each change from 9f4a5de to eea9c22 was read, not run.
+
+| Test | Verdict |
+| --- | --- |
+| `faults::moves`, and `recovery.rs` in the simulation | Stricter. The old cases keep their limits, and each has two more: a leader without the nodes, and one without the store |
+| The leader's wait among long silences | The promise changed on purpose, and the test pins it: 11, 11, 16 and 30 s. It now plants the returns, where the old one made nodes fall silent. Real returns are left to `saturation.rs` |
+| Leaders that keep resigning | New. It requires a resignation, and a verdict within 13 s, for four lengths of pause. It hands the silences over in memory, so only the simulation and the audit take them through the log |
+| `saturation.rs` | The old limits and seeds are unchanged, and two tests are new. One allows 17.2 s with late messages, which the manual now says. Two limits hold for its 2 seeds and [not for all of 24](slow-is-not-dead.md), so they guard against regressions and are not bounds |
+| `nextest.toml` | No timeout or retry changed. `faults::damage` gets 2 threads for 8, and has no limit in seconds |
+| `crates/testbed`, `crates/check`, the paused clock, the split of `isolation.rs` | Helpers moved, with the same assertions. `crates/control`'s cluster tests now abort on a task's panic, which is stricter |
+| The crowded room, the heap, a drain with an open socket, four fuzz tests | Stricter or new |
+| Spilling's unit tests | Removed with spilling |
+| The restore drill | The same objects, states and checks, on **an easier layout**: heirs have cores of their own, and share none with the dying node or the clients. Its figures can't be compared with earlier ones, and the manual gives 0.2.0 on the same layout |
+| The scaling drill | The same load and checks, and a control. The store has more cores, and CPU time now counts everything on the nodes' cores, so earlier figures can't be compared |
+| The fleet drill | New, and checked. Only 100 tenants of each region get traffic, one object in ten is audited, and clients avoid the victim |
+
 ## The second audit, of 0.2.0
 
 No run showed a lost, stale or forked write. The findings were all in code of that same day.
@@ -116,11 +174,11 @@ The first set was recorded as 69574b8 by mistake. Its binary had the crates of b
 scheduling class, and only the `leasehold` crate's start-up change of 5c00016. A second build had not finished when the file was
 copied. It was noticed because the archive's binary differed. A model that wrote none of the system then ran the second set, on the release build of 31bb9bd.
 
-The breach on 31bb9bd is not fixed, and its run was not repeated. An append to an object failed after 0.26 s with "Network connection
+The run with the breach on 31bb9bd was not repeated. An append to an object failed after 0.26 s with "Network connection
 lost.", which is retryable. That was 23 s after the end of the fault in which objects exhaust their heap, and calm begins at 15 s. The write
 is not in the final log, and nothing confirmed was lost. During the call a node logged "resetting an object process", because "its isolate was replaced,
 as when it runs out of memory". The object's previous call, 28 s earlier and during the fault, had failed with "Worker has exceeded memory limit."
-The likely cause, from the logs and not reproduced: an isolate was replaced during the fault, and the node noticed only at this call.
+An isolate was replaced during the fault, and the node noticed only at this call. That was reproduced, and fixed in b825278.
 
 Three more runs ended before their final reads, and count for nothing. Two met bugs in the new rig. In the third, something outside
 the rig woke a paused node and told it to stop.
@@ -198,9 +256,10 @@ so two of them failed their probe and had to be started again. The longest stall
 
 ## Not checked
 
-- 0.2.0 on separate machines, and a store that loses power.
+- 0.2.0 and 0.2.1 on separate machines, and a store that loses power.
 - The limits of 5 s and 1 s. Stalls are printed, but judged against 15 s, and only for keys that are called once a second or more.
 - That other objects and stateless functions are undisturbed during a fault, and how soon a silent WebSocket is closed.
-- Overload and a swamped fleet, where the manual allows 35 s; clock drift and jumps; damage to objects' files in the bucket; regions; scale.
-- Requests that a busy node spills to another: no run shows whether any were.
-- Altered bytes in local files other than databases, a WebSocket through a passed stub, class migrations, assets, the cache, tokens and the sandbox.
+- Overload, and a swamped fleet of more than four nodes; clock drift and jumps; damage to objects' files in the bucket; regions; scale.
+- An upgrade from 0.1.0 to 0.2.1, and a change of leader between releases while a node is silent.
+- `waitUntil` work under a shortage of memory, in a service-worker script, or within 30 s of a kill, pause or cut of a node.
+- Altered bytes in a large transaction's scratch file or a facet's copy, a WebSocket through a passed stub, class migrations, assets, the cache, tokens and the sandbox.
