@@ -92,6 +92,10 @@ when no successor could resign in its first 3.5 s. So a successor now keeps its 
 With stalls of up to 10 s every burial of the 24 is now within 12.6 s. The price is paid where live nodes stall for up to 20 s: 5–29 of 60 are lost,
 with a median of 14 for 8. Two limits in `saturation.rs` hold for its two seeds and not for all 24: a third of the fleet there, and a tenth with late messages (7 in one seed).
 
+With that fixed, the same fault still cost one object 15.2 s in the next audit. The verdict came at 11.3 s as designed, and the heirs were the nodes that kept
+pausing. But the 11 s were there only for a node that stalls twice in a row, and with pauses of 4 s that takes 9. So the wait is now twice the longest return,
+between 7 and 11 s. Over the 24 seeds, burial with late messages fell from 12–16 s to 11–14 s, and the median of live nodes lost there rose from 2 to 3. The rest hardly moved.
+
 ## Two smaller changes
 
 Both came from reading the code. A new leader now tells the nodes of itself, where before the whole fleet polled the

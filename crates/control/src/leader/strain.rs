@@ -7,8 +7,8 @@
 //!
 //! So while more than a few nodes have lately been in trouble, every verdict waits for [`PATIENCE`].
 //! A slow node gets a word in by then, and a dead rack or region does not. If even that is
-//! too short, nodes keep coming back from long silences, and then the silent get [`LAST_CHANCE`], or a
-//! little longer than the living have lately needed.
+//! too short, nodes keep coming back from long silences, and then the silent get up to [`LAST_CHANCE`], or
+//! a little longer than the living have lately needed.
 //! Safety needs none of this, since waiting longer is always safe.
 
 use std::{
@@ -57,7 +57,9 @@ impl Returns {
     /// How long to wait for a verdict, if nodes keep coming back.
     fn last_chance(&self, fleet: usize) -> Option<Duration> {
         let longest = self.0.iter().map(|(_, silence)| *silence).max()?;
-        (2 * self.0.len() > coincidence(fleet)).then(|| (longest + LEEWAY).clamp(LAST_CHANCE, LONGEST_WAIT))
+        // Two such silences may follow each other with no renewal between.
+        let wait = (2 * longest).min(LAST_CHANCE).max(longest + LEEWAY).clamp(PATIENCE, LONGEST_WAIT);
+        (2 * self.0.len() > coincidence(fleet)).then_some(wait)
     }
 }
 

@@ -157,7 +157,7 @@ fn wait_among_silences_of(seconds: u64) -> usize {
 
 #[test]
 fn while_nodes_keep_coming_back_from_long_silences_the_rest_get_a_little_longer() {
-    assert_eq!([4, 9, 14, 29].map(wait_among_silences_of), [11, 11, 16, 30]);
+    assert_eq!([4, 6, 9, 14, 29].map(wait_among_silences_of), [8, 11, 11, 16, 30]);
 }
 
 #[test]
