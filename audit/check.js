@@ -26,7 +26,7 @@ const tally = (items, keyOf) => [...groups(items, keyOf)].map(([key, group]) => 
 const longest = (some) => some.reduce((worst, stall) => (stall.ms > worst.ms ? stall : worst), { ms: 0, start: origin });
 
 const found = [...breaches(events)];
-console.log("store    calls  confirmed  longest stall of a busy key");
+console.log("store    calls  confirmed  longest stall");
 for (const [store, some] of [...groups(calls, (call) => call.store)].sort()) {
   const stall = longest(stalls(some));
   const confirmed = some.filter((call) => call.ok).length;
@@ -34,9 +34,9 @@ for (const [store, some] of [...groups(calls, (call) => call.store)].sort()) {
   if (!confirmed) found.push(["nothing confirmed", { store }]);
   if (stall.ms > settings["max-stall"] * 1000) found.push(["stalled", stall]);
 }
-const busy = stalls(calls);
+const waits = stalls(calls);
 for (const { name, start, end } of events.filter((event) => event.type === "fault")) {
-  const { ms, key = "" } = longest(busy.filter((stall) => stall.start > start - 500 && stall.start < end + 4000));
+  const { ms, key = "" } = longest(waits.filter((stall) => stall.start > start - 500 && stall.start < end + 4000));
   console.log(`${seconds(ms).padStart(6)} s  ${name}, at ${seconds(start - origin)} s ${key}`);
 }
 console.log(`${calls.length} calls, ${calls.filter(calm(events)).length} of them in calm`);

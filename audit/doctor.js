@@ -65,7 +65,7 @@ const FORGERIES = [
   }],
   ["an object is out of reach for 16 s", "stalled", (events) => {
     const read = latest(events, (call) => call.store === "sql" && call.action === "read");
-    for (let index = 0; index < 2000; index++) events.push({ ...read, store: "forged", start: index * 8 - 1e6, end: 16_000 - 1e6 });
+    events.push({ ...read, store: "forged", start: -1e6, end: 16_000 - 1e6 });
   }],
   ...["sql", "pairs", "facet", "d1", "swap"].flatMap((store) => [
     [`${store}: a confirmed write is lost`, "seen, then lost", (events) => {

@@ -8,6 +8,7 @@ import http from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { openSocket, send } from "./client.js";
+import { Retries } from "./retries.js";
 import { missedMinutes, owed } from "./rules.js";
 import { pick, workload } from "./workload.js";
 
@@ -35,6 +36,8 @@ if (!settings.nodes || !settings.out || ![settings.seconds, settings.rate, setti
 
 const [nodes, hosts, run] = [settings.nodes.split(","), settings.hosts.split(","), randomBytes(4).toString("hex")];
 const [events, file, inFlight] = [[], createWriteStream(settings.out), new Map(nodes.map((node) => [node, 0]))];
+/** By node: when an object last answered through it. */
+const [retries, servedAt] = [new Retries(), new Map()];
 const now = () => performance.now();
 let [tokens, loading, deadline] = [0, true, now() + settings.patience * 1000];
 
@@ -49,12 +52,22 @@ async function perform(node, call) {
   const start = now();
   inFlight.set(node, inFlight.get(node) + 1);
   const parts = call.ways?.map((by, index) => ({ ...call, ways: undefined, action: "append", by, token: `${call.token}.${index}`, burst: call.token, index }));
+  if (!call.final && !call.closable) retries.began(call);
   const answer = await send(node, { ...call, parts });
+  const ok = answer.answers?.some((part) => part.ok) ?? answer.ok;
+  retries.ended(call, ok);
+  if (ok && call.store === "sql") servedAt.set(node, now());
   inFlight.set(node, inFlight.get(node) - 1);
   const { facts, answers, ...rest } = answer;
   for (const [index, part] of (parts ?? [call]).entries()) note({ type: "call", ...part, node, start, end: now(), ...(answers?.[index] ?? rest) });
   for (const fact of facts ?? []) note({ ...fact, host: call.host, end: now() });
   return answer;
+}
+
+/** The same call under a new token, without its bulk, through a node that serves if there is one. */
+function retry(call) {
+  const serving = nodes.filter((node) => now() - servedAt.get(node) < 1000);
+  perform(pick(serving.length ? serving : nodes), complete({ ...call, size: call.size && 50, retry: true }));
 }
 
 /** Repeats a read until it is answered. The checker reports one that never was. */
@@ -178,7 +191,13 @@ console.log("Recording");
 for (const host of hosts) for (let index = 0; index < SOCKETS; index++) subscribe(host, `${run}/sql/${index * 3}.`);
 for (const node of nodes) for (let index = 0; index < settings.crowd; index++) idle(node, hosts.at(-1), `${run}/crowd/${index % 50}.`);
 const deploying = settings.deploy && redeploy();
+let loadedAt = Infinity;
+const retrying = retries.run(retry, settings.rate, (isWaiting) => now() > loadedAt + (isWaiting ? settings.patience * 1000 : 0));
 await Promise.all([load(draw), linger()]);
+loadedAt = now();
+await retrying;
+// A retry that is still on its way could write after the final read.
+while ([...inFlight.values()].some(Boolean)) await sleep(100);
 await deploying;
 console.log("Reading the final state");
 deadline = now() + settings.patience * 1000;

@@ -28,19 +28,19 @@ export function calm(events) {
   return (span) => faults.length > 0 && !faults.some((fault) => meets(span, fault, RECOVERY_MS));
 }
 
-/** Each wait from a call to a busy key until the next success of any call to it. */
+/** A key, and the object that passes a call on to it, if that is fixed. One way to a key may be dead while others work. */
+export const route = (call) => `${call.host} ${call.store} ${call.key} ${call.relay}`;
+
+/** Each wait from a call until the next success on its route, which the recorder keeps trying meanwhile. */
 export function stalls(calls) {
   const found = [];
-  const seconds = calls.reduce((last, call) => Math.max(last, call.start), 0) / 1000;
-  for (const group of groups(calls, (call) => `${call.host} ${call.store} ${call.key}`).values()) {
-    // A key that is seldom called says little about when it came back.
-    if (group.length < seconds) continue;
+  for (const group of groups(calls.filter((call) => !call.closable), route).values()) {
     const ends = group.filter((call) => call.ok).map((call) => call.end).sort((a, b) => a - b);
     let [next, last] = [0, -1];
-    for (const { start, key, store } of group.sort((a, b) => a.start - b.start)) {
+    for (const { start, host, key, store, relay } of group.sort((a, b) => a.start - b.start)) {
       while (ends[next] < start) next++;
       const end = ends[next] ?? group.at(-1).start;
-      if (next !== last) found.push({ ms: end - start, start, end, key: key ?? store });
+      if (next !== last) found.push({ ms: end - start, start, end, host, key: key ?? store, relay });
       last = next;
     }
   }
