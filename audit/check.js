@@ -49,14 +49,15 @@ for (const { socket, start, end } of events.filter((event) => event.type === "cl
   silences.push(times.reduce((most, time, index) => Math.max(most, time - (times[index - 1] ?? time)), 0));
 }
 console.log(`${silences.length} WebSockets; the longest that one was open and silent is ${seconds(Math.max(0, ...silences))} s`);
-const others = events.filter(({ type }) => ["sighting", "alarm", "message", "cron", "deploy", "step"].includes(type));
-const kind = (event) => (event.by ? `seen by ${event.by}` : event.kind ? `${event.kind} step` : event.error ? "failed deploy" : event.type);
+const others = events.filter(({ type }) => ["sighting", "alarm", "message", "cron", "deploy", "closure", "token", "step"].includes(type));
+const kind = (event) => (event.by ? `seen by ${event.by}` : event.kind ? `${event.kind} step` : event.error ? `failed ${event.type}` : event.type);
 console.log(`\n${tally(others, kind).map(([name, count]) => `${name} ${count}`).join("; ")}\n\nErrors:`);
-const cause = (call) => `${call.transport ? "client" : call.store}${call.retryable ? ", retryable" : ""}: ${call.error.replace(/[0-9a-z]{16,}/g, "…").slice(0, 150).trim()}`;
+const cause = (call) => `${call.transport ? "client" : call.store}${call.closable ? " (may be shut off)" : ""}${call.retryable ? ", retryable" : ""}: ${call.error.replace(/[0-9a-z]{16,}/g, "…").slice(0, 150).trim()}`;
 for (const [text, count] of tally(calls.filter((call) => call.error), cause)) console.log(`${String(count).padStart(7)}  ${text}`);
 
 for (const [rule, some] of groups(found, ([broken]) => broken)) {
-  console.log(`\nBREACH: ${rule} (${some.length})`);
+  const subjects = tally(some.filter(([, { call }]) => call?.subject), ([, { call }]) => call.subject).map((pair) => `; ${pair.join(" ")}`);
+  console.log(`\nBREACH: ${rule} (${some.length}${subjects.join("")})`);
   for (const [, evidence] of some.slice(0, 3)) console.log(`  ${JSON.stringify(evidence)}`);
 }
 console.log(found.length ? `\n${found.length} breaches` : "\nNo breach");

@@ -35,10 +35,15 @@ function lag(events) {
   events.push({ ...call, token: "a", ...at(0) }, { ...call, token: "b", ...at(10) }, { ...call, action: "get", node: "other", value: "a", ...at(1111) });
 }
 
+/** Has a deploy return just before a call began. */
+function supersede(events, { host, subject, start }) {
+  events.push({ type: "deploy", ok: true, host, subject, version: Infinity, start: start - 2, end: start - 1 });
+}
+
 const latest = (events, test) => events.findLast((event) => event.ok && !event.mixed && !event.final && test(event));
 
 const FORGERIES = [
-  ...["passed", "door", "lent"].map((by) => [`a stub that was passed on (${by}) reaches another object`, "never written", (events) => {
+  ...["passed", "door", "lent", "service", "service fetch", "forwarded"].map((by) => [`a call that was passed on (${by}) reaches another object`, "never written", (events) => {
     latest(events, (call) => call.by === by).key = longest(events, "pairs").key;
   }]),
   ["a call overtakes the one before it", "calls out of order", (events) => {
@@ -67,7 +72,7 @@ const FORGERIES = [
     const read = latest(events, (call) => call.store === "sql" && call.action === "read");
     events.push({ ...read, store: "forged", start: -1e6, end: 16_000 - 1e6 });
   }],
-  ...["sql", "pairs", "facet", "d1", "swap"].flatMap((store) => [
+  ...["sql", "pairs", "facet", "d1", "swap", "kept"].flatMap((store) => [
     [`${store}: a confirmed write is lost`, "seen, then lost", (events) => {
       const dump = longest(events, store);
       dump.tokens.length = lastAppend(events, dump).n - 1;
@@ -97,7 +102,17 @@ const FORGERIES = [
   ["a cron run is skipped", "cron never ran", (events) => (events.find((event) => event.type === "stop").seconds += 1000)],
   ["work after a response is lost", "waitUntil work was cut", (events) => forget(events, "afterwork", owedAfterwork(events)[0])],
   ["a sort gives an altered row", "altered scratch file was used", (events) => events.push({ type: "sort", ok: true, wrong: 1 })],
-  ["old code answers", "old code", (events) => events.push({ type: "deploy", ok: true, host: events[0].host, version: Infinity, end: 0 })],
+  ["old code answers", "old code", (events) => supersede(events, latest(events, (call) => call.version && !call.subject))],
+  ["a renamed class's old code answers", "old code", (events) => supersede(events, latest(events, (call) => call.subject === "rename"))],
+  ["an old function answers in calm", "old function in calm", (events) => supersede(events, confirmed(events, "plain", "ping").find(calm(events)))],
+  ...[["suspend", "served while suspended"], ["delete", "deleted class answered"], ["revoke", "revoked token accepted"]].map(([subject, rule]) => [rule, rule, (events) => {
+    events.push(...["closure", "token"].map((type, index) => ({ type, subject, ok: true, start: index - 1e6, end: index - 1e6 })));
+  }]),
+  ["a change is refused", "change failed", (events) => events.push({ type: "closure", subject: "suspend", error: "503" })],
+  ["one object can't reach another for 16 s", "stalled", (events) => {
+    const { start, end, ...call } = latest(events, ({ by }) => by === "forwarded");
+    events.push({ ...call, relay: "forged", ok: false, start, end }, { ...call, relay: "forged", start: start + 16_000, end: end + 16_000 });
+  }],
 ];
 
 /** Yields each forgery's name, and whether the rule that it breaks then found more than before: null if the record lacks what it needs. */

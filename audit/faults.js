@@ -58,6 +58,18 @@ async function drainAndCutLeader(rig, node, others) {
   await sleep(20_000);
 }
 
+/** Changes the catalog through `node`, `ms` into a fault, and watches every node from before it until after. */
+async function change(rig, node, ms, fault) {
+  await rig.order("watch", rig.members.filter(({ role }) => role === "node").map(({ admin }) => admin));
+  await sleep(1500);
+  await both(fault(), after(ms, () => rig.order("change", node.admin)));
+  await sleep(2000);
+  await rig.order("undo");
+}
+
+/** A short silence of two nodes strains the fleet, so that they outlast their leases in a long one and are not expired. */
+const strain = (silence) => silence(2000).then(() => sleep(700)).then(() => silence(6000));
+
 /** Alters each large file that a process holds open with no name, and says how many there were. */
 function tamperWithScratch(pid) {
   let count = 0;
@@ -226,6 +238,14 @@ export const FAULTS = {
       await sleep(2000);
     }
   },
+  "changes meet two paused nodes": (rig, [a, b, c]) => change(rig, c, 2800, () => strain((ms) => pause([a.child.pid, b.child.pid], ms))),
+  "changes meet two nodes that lose the coordinators, and come back": (rig, [a, b, c], coordinators) =>
+    change(rig, c, 2800, () => strain((ms) => cut(rig, between([a, b], coordinators), ms))),
+  "changes meet a node without the coordinators, whose store is slow": (rig, [a, b], coordinators) =>
+    change(rig, b, 100, () => both(cut(rig, between([a], coordinators), 8000), store(rig, ({ role }) => (role === "coordinator" ? { before: 150 } : {}), 8000))),
+  "changes meet a node with only the store, and the leader's death": (rig, [a, b]) =>
+    change(rig, b, 100, () => both(cut(rig, between([a], rig.members), 10_000), after(2500, () => crash(rig, rig.leader, 1000)))),
+  "changes meet a drain and a death": (rig, [a, b, c]) => change(rig, c, 0, () => both(drain(rig, a), after(Math.random() * 600, () => crash(rig, b, 5000)))),
   "everything is killed, and again as it recovers": async (rig) => {
     await both(...rig.members.map((member, index) => crash(rig, member, Math.random() * 1500, index % 2 === 0)));
     await sleep(Math.random() * 3000);

@@ -56,10 +56,13 @@ const recorder = spawn(process.execPath, [
   `--crowd=${settings.crowded ? 350 : 0}`,
   `--witness=${rig.witness}`,
   `--out=${record}`,
+  `--cluster=${cluster}`,
   '--deploy="$BINARY" deploy "$WORKER" --tenant=one -- --var "VERSION:$VERSION"',
-], { stdio: ["ignore", "pipe", "inherit"], env: { ...process.env, BINARY: rig.binary, WORKER: `${here}worker`, LEASEHOLD_CLUSTER: cluster } });
+], { stdio: ["ignore", "pipe", "inherit", "ipc"], env: { ...process.env, BINARY: rig.binary, WORKER: `${here}worker`, LEASEHOLD_CLUSTER: cluster } });
 const recorded = once(recorder, "exit");
 await Promise.race([once(recorder.stdout, "data"), recorded]);
+if (recorder.exitCode !== null) throw new Error(`the recorder could not start; the logs are in ${folder}`);
+rig.order = (...order) => recorder.connected && (recorder.send(order), Promise.race([once(recorder, "message"), recorded]));
 
 const start = performance.now();
 const elapsed = () => (performance.now() - start) / 1000;

@@ -7,6 +7,7 @@ import { createWriteStream } from "node:fs";
 import http from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
+import { accepts, Catalog, CLOSABLE, OPEN } from "./changes.js";
 import { openSocket, send } from "./client.js";
 import { Retries } from "./retries.js";
 import { missedMinutes, owed } from "./rules.js";
@@ -19,15 +20,17 @@ const USAGE = `node audit/record.js --nodes HOST:PORT,... --out FILE
   --patience N       seconds to wait afterwards for alarms, messages and final reads (180)
   --crowd N          idle WebSockets to keep open on each node (0)
   --witness IP       this machine's address, if nodes allow outbound requests to it
+  --cluster FILE     also load two tenants of its own, and change them when a parent process asks, as local.js does
   --deploy COMMAND   run every 20 s; it must deploy the first host's Worker with the variable VERSION set to $VERSION`;
 const IN_FLIGHT_PER_NODE = 300;
 const SINKS = 8;
 const SOCKETS = 6;
 const WALKERS = 6;
+const SUBJECT_KEYS = 8;
 const LONGEST_AFTERWORK_MS = 8000;
 
 const text = (fallback) => ({ type: "string", default: fallback });
-const options = { nodes: text(""), out: text(""), hosts: text("audit.dev.localhost"), seconds: text("120"), rate: text("200"), patience: text("180"), crowd: text("0"), witness: text(""), deploy: text("") };
+const options = { nodes: text(""), out: text(""), hosts: text("audit.dev.localhost"), seconds: text("120"), rate: text("200"), patience: text("180"), crowd: text("0"), witness: text(""), cluster: text(""), deploy: text("") };
 const { values: settings } = parseArgs({ options });
 if (!settings.nodes || !settings.out || ![settings.seconds, settings.rate, settings.patience].every((number) => number > 0)) {
   console.error(USAGE);
@@ -121,6 +124,37 @@ async function redeploy() {
   }
 }
 
+const subjectKey = ({ subject }, index) => `${run}/${subject}/${index}.`;
+const callSubject = (subject) => ({ ...subject, key: subjectKey(subject, Math.floor(Math.random() * SUBJECT_KEYS)), action: pick(["read", "append"]) });
+
+/** Calls the subjects of changes through every node, and more of them more often while a fault is aimed at them. */
+async function changeOnRequest(catalog) {
+  let [admins, changes] = [[], {}];
+  const attempt = async (event, action) => {
+    const start = now();
+    const error = await action().then(() => {}, ({ message }) => message);
+    note({ ...event, start, end: now(), ok: !error, error });
+  };
+  const each = (action) => Promise.all(Object.entries(changes).map(([subject, change]) => action(subject, change)));
+  const orders = {
+    watch: (addresses) => (admins = addresses),
+    change(admin) {
+      [catalog.admin, changes] = [admin, catalog.next()];
+      return each((subject, { version, make, undo }) => attempt(undo ? { type: "closure", subject } : { type: "deploy", host: OPEN[0].host, subject, version }, make));
+    },
+    async undo() {
+      admins = [];
+      await each((subject, { undo }) => undo && attempt({ type: "opening", subject }, undo));
+    },
+  };
+  process.on("message", async ([order, argument]) => process.send((await orders[order](argument), "done")));
+  const tryToken = async (node, start = now()) => note({ type: "token", subject: "revoke", node, ok: await accepts(node, catalog.token), start, end: now() });
+  while ((await sleep(admins.length ? 12 : 80), loading)) {
+    perform(pick(nodes), complete(callSubject(pick(admins.length ? [...OPEN, ...CLOSABLE] : OPEN))));
+    if (admins.length && Math.random() < 0.1) tryToken(pick(admins));
+  }
+}
+
 /** Leaves work behind after each response, so that deploys and drains always meet some. */
 async function linger() {
   while ((await sleep(200), loading)) {
@@ -160,8 +194,8 @@ async function collect() {
 }
 
 async function readEverything() {
-  const finals = { sql: ["dump"], pairs: ["dump"], facet: ["dump"], d1: ["dump"], swap: ["dump"], cell: ["get"], kv: ["list", "get"], r2: ["list", "get"] };
-  const keys = new Map(events.filter(({ store, key }) => key && store in finals).map(({ host, store, key }) => [host + key, { host, store, key }]));
+  const finals = { sql: ["dump"], kept: ["dump"], doomed: ["read"], pairs: ["dump"], facet: ["dump"], d1: ["dump"], swap: ["dump"], cell: ["get"], kv: ["list", "get"], r2: ["list", "get"] };
+  const keys = new Map(events.filter(({ store, key }) => key && store in finals).map(({ host, store, key, subject }) => [host + key, { host, store, key, subject }]));
   const reads = [...keys.values()].flatMap((key) => finals[key.store].map((action) => ({ ...key, action })));
   await Promise.all(Array.from({ length: 16 }, async () => {
     while (reads.length) await insist(reads.pop());
@@ -179,6 +213,8 @@ for (const host of hosts) {
   console.error(`${host} does not answer: ${events.at(-1).error}`);
   process.exit(1);
 }
+const catalog = settings.cluster && new Catalog(settings.cluster);
+if (catalog) await catalog.prepare();
 const witness = settings.witness ? await listenForOutbound() : undefined;
 const draw = workload(run, witness);
 for (const host of witness ? hosts : []) {
@@ -193,7 +229,7 @@ for (const node of nodes) for (let index = 0; index < settings.crowd; index++) i
 const deploying = settings.deploy && redeploy();
 let loadedAt = Infinity;
 const retrying = retries.run(retry, settings.rate, (isWaiting) => now() > loadedAt + (isWaiting ? settings.patience * 1000 : 0));
-await Promise.all([load(draw), linger()]);
+await Promise.all([load(draw), linger(), catalog && changeOnRequest(catalog)]);
 loadedAt = now();
 await retrying;
 // A retry that is still on its way could write after the final read.

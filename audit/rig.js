@@ -47,6 +47,8 @@ export class Rig {
   wrapper = [];
   /** Events to add to the record. */
   notes = [];
+  /** Gives the recorder an order about changes to the catalog, and waits until it is carried out. */
+  order;
   /** Pairs of addresses, "FROM TO", between which bytes are held. The store is "store". */
   cuts = new Set();
   /** Given a member and a request, says what befalls it: `{before, after}` in ms, `reject` or `lose`. */

@@ -12,7 +12,7 @@ const KV_STALENESS_MS = 30_000;
 const KV_CALM_STALENESS_MS = 1000;
 /** Between the clocks of two nodes. */
 const CLOCK_SKEW_MS = 1000;
-const LOGS = ["sql", "pairs", "facet", "d1", "swap"];
+const LOGS = ["sql", "pairs", "facet", "d1", "swap", "kept"];
 const REGISTERS = ["cell", "kv", "r2"];
 /** The errors that the manual says mean "did not run". */
 const NOT_RUN = /Too many requests queued|The request was not run|too many requests are waiting|the service is unavailable; try again|SQLITE_(FULL|IOERR)/;
@@ -134,14 +134,32 @@ function* deliveries(events) {
   }
 }
 
-/** No call that starts after a deploy has returned reaches an object's old code. */
+/** No call that starts after a deploy has returned reaches an object's old code, nor a function's unless a node may have been silent. */
 function* deploys(events) {
-  const all = events.filter((event) => event.type === "deploy");
-  const unsure = new Set(all.filter((deploy) => !deploy.ok).map((deploy) => deploy.version));
-  for (const call of events.filter((event) => event.type === "call" && event.version && !unsure.has(Number(event.version)))) {
-    const deploy = all.findLast(({ ok, host, end }) => ok && host === call.host && end < call.start);
-    if (deploy?.version > Number(call.version)) yield ["old code", { call, deploy }];
+  const subjectOf = (event) => `${event.host} ${event.subject}`;
+  const [all, isCalm] = [groups(events.filter((event) => event.type === "deploy"), subjectOf), calm(events)];
+  for (const call of events.filter((event) => event.type === "call" && all.has(subjectOf(event)))) {
+    const own = all.get(subjectOf(call));
+    const deploy = own.findLast(({ ok, end }) => ok && end < call.start);
+    const mayServe = (other) => other.start < call.end && (!other.ok || other.start >= deploy.start);
+    const isOld = (version) => deploy && version && !own.some((other) => other.version === Number(version) && mayServe(other));
+    if (isOld(call.version)) yield ["old code", { call, deploy }];
+    if ((isOld(call.front) || isOld(call.desk)) && isCalm(call)) yield ["old function in calm", { call, deploy }];
   }
+}
+
+const REOPENED = { suspend: "served while suspended", delete: "deleted class answered", revoke: "revoked token accepted" };
+
+/** Nothing gets through from when a tenant is suspended, a class deleted or a token revoked, until that is undone. */
+function* closures(events) {
+  const named = events.filter((event) => event.subject);
+  for (const closure of named.filter(({ type, ok }) => type === "closure" && ok)) {
+    const later = named.filter(({ subject, start }) => subject === closure.subject && start > closure.end);
+    const until = later.find(({ type }) => type === "opening")?.start ?? Infinity;
+    for (const call of later.filter(({ ok, end }) => ok && end < until)) yield [REOPENED[closure.subject], { call, closure }];
+  }
+  // These go through a node that no fault touches.
+  for (const change of named) if (change.error && change.type !== "call") yield ["change failed", change];
 }
 
 function* afterwork(events) {
@@ -168,6 +186,7 @@ export function* breaches(events) {
   yield* availability(events);
   yield* deliveries(events);
   yield* deploys(events);
+  yield* closures(events);
   yield* afterwork(events);
   yield* sorts(events);
 }

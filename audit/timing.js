@@ -7,7 +7,7 @@ const MAX_STALL_MS = 15_000;
 const RECOVERY_MS = 15_000;
 /** How long work may go on after its response. */
 const AFTERWORK_MS = 30_000;
-const OBJECTS = ["sql", "pairs", "facet", "cell", "timer"];
+const OBJECTS = ["sql", "pairs", "facet", "cell", "timer", "kept"];
 /** The manual lets an object throw these when its heap or its disk is full. */
 const EXHAUSTED = [["heap", /exceeded memory limit/], ["disk is full", /SQLITE_(FULL|IOERR)/]];
 
@@ -28,7 +28,7 @@ export function calm(events) {
   return (span) => faults.length > 0 && !faults.some((fault) => meets(span, fault, RECOVERY_MS));
 }
 
-/** A key, and the object that passes a call on to it, if that is fixed. One way to a key may be dead while others work. */
+/** A key, and the object that forwards to it, if any. That way may be dead while others work. */
 export const route = (call) => `${call.host} ${call.store} ${call.key} ${call.relay}`;
 
 /** Each wait from a call until the next success on its route, which the recorder keeps trying meanwhile. */
@@ -53,7 +53,7 @@ export function* availability(events) {
   for (const stall of faults.length ? stalls(calls) : []) {
     if (stall.ms > MAX_STALL_MS && !faults.some((fault) => fault.unbounded && meets(stall, fault))) yield ["stalled", stall];
   }
-  for (const call of calls.filter(({ error, mixed }) => error && !mixed)) {
+  for (const call of calls.filter(({ error, mixed, closable }) => error && !mixed && !closable)) {
     const isObject = OBJECTS.includes(call.store);
     const isExhausted = EXHAUSTED.some(([cause, text]) => text.test(call.error) && faults.some((fault) => fault.name?.includes(cause) && meets(call, fault, RECOVERY_MS)));
     // A stream that breaks has no way to say that it is retryable.

@@ -5,6 +5,8 @@ const skewed = (count) => Math.floor(count ** Math.random()) - 1;
 const chance = (odds) => Math.random() < odds;
 const size = () => (chance(0.1) ? pick([9_000, 40_000, 100_000]) : pick([50, 700]));
 
+/** Objects that pass calls on. Each stays busy, so it keeps whatever connection it has. */
+const RELAYS = 12;
 const WAYS_OUT = ["reply", "fetch", "stream", "error", "object", "kv", "r2", "queue"];
 
 export function workload(run, witness) {
@@ -20,7 +22,8 @@ export function workload(run, witness) {
   };
   const ways = witness ? [...WAYS_OUT, "outbound", "outbound"] : WAYS_OUT;
   const mix = [
-    [34, log("sql", 300, [...ways, "passed", "door", "lent"])],
+    [34, log("sql", 300, [...ways, "passed", "door", "lent", "service", "service fetch"])],
+    [8, () => ({ store: "sql", key: key("sql", 300), action: "append", size: 50, by: "forwarded", relay: Math.floor(Math.random() * RELAYS) })],
     [2, (store = pick(["sql", "pairs"])) => ({ store, key: key(store, 60), size: 50, action: "burst", ways: Array.from({ length: 6 }, () => pick(["reply", "fetch"])) })],
     [4, log("facet", 12, ["reply"])],
     [14, () => ({ store: "kv", action: chance(0.08) ? "put" : "get", key: `${run}/kv/hot.`, size: 50 })],

@@ -2,19 +2,15 @@
 
 import { waitUntil } from "cloudflare:workers";
 import { author, body } from "./bodies.js";
-import { report, walk } from "./objects.js";
+import { inHeader, report, walk } from "./objects.js";
 
-export { Cell, Door, FacetLog, PairLog, Relay, Sink, SqlLog, Timer, Walker } from "./objects.js";
+export { Cell, Desk, Door, FacetLog, PairLog, Relay, Sink, SqlLog, Timer, Walker } from "./objects.js";
 
 const PART = 5 * 1024 * 1024;
 const TABLE = "CREATE TABLE IF NOT EXISTS log (key TEXT, n INTEGER, token TEXT, PRIMARY KEY (key, n))";
 const HEAD = "SELECT n, token AS last FROM log WHERE key = ? ORDER BY n DESC LIMIT 1";
 
 const failure = (error) => ({ error: String(error.message), retryable: error.retryable, overloaded: error.overloaded, refused: error.refused });
-
-async function inHeader(stub, call) {
-  return (await stub.fetch("http://log/", { headers: { call: JSON.stringify(call) } })).json();
-}
 
 function objectLog(namespace, env, ctx) {
   return {
@@ -26,6 +22,9 @@ function objectLog(namespace, env, ctx) {
       if (call.by === "passed") return relay().use(stub, call);
       if (call.by === "door") return relay().use(ctx.exports.Door({ props: { key: call.key } }), call);
       if (call.by === "lent") return (await relay().lend(call.key)).append(call);
+      if (call.by === "forwarded") return env.RELAYS.getByName(`forwarder ${call.relay}`).forward(call);
+      if (call.by === "service") return env.DESK.append(call);
+      if (call.by === "service fetch") return inHeader(env.DESK, call);
       if (call.by !== "fetch" && call.by !== "stream") return stub.append(call);
       const text = await (await stub.fetch("http://log/", { method: "POST", body: JSON.stringify(call) })).text();
       if (!text) throw new Error("a stream ended cleanly, but early");

@@ -18,6 +18,10 @@ export async function report(env, run, fact, attempts = 60) {
   }
 }
 
+export async function inHeader(stub, call) {
+  return (await stub.fetch("http://log/", { headers: { call: JSON.stringify(call) } })).json();
+}
+
 export class Sink extends DurableObject {
   sql = this.ctx.storage.sql;
   created = this.sql.exec("CREATE TABLE IF NOT EXISTS facts (n INTEGER PRIMARY KEY, fact TEXT)");
@@ -166,6 +170,17 @@ export class Door extends WorkerEntrypoint {
   }
 }
 
+/** Is called through a service binding. */
+export class Desk extends WorkerEntrypoint {
+  async append(call) {
+    return { ...(await this.env.SQL.getByName(call.key).append(call)), desk: this.env.VERSION };
+  }
+
+  fetch(request) {
+    return this.env.SQL.getByName(JSON.parse(request.headers.get("call")).key).fetch(request);
+  }
+}
+
 /** Appends through the first stub that it was given for a log, until that fails. */
 export class Relay extends DurableObject {
   kept = new Map();
@@ -179,6 +194,10 @@ export class Relay extends DurableObject {
       this.kept.delete(name);
       throw error;
     }
+  }
+
+  forward(call) {
+    return inHeader(this.env.SQL.getByName(call.key), call);
   }
 
   lend(key) {
