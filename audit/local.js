@@ -2,7 +2,7 @@
 
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { appendFileSync, mkdtempSync, rmSync } from "node:fs";
+import { appendFileSync, existsSync, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -16,12 +16,28 @@ const text = (fallback) => ({ type: "string", default: fallback });
 const flag = { type: "boolean" };
 const options = { binary: text("target/debug/leasehold"), "upgrade-from": text(""), seconds: text(""), rate: text("200"), faults: text("."), part: text("1/1"), namespaces: flag, crowded: flag, keep: flag };
 const { values: settings } = parseArgs({ options });
+const here = fileURLToPath(new URL(".", import.meta.url));
+
+/** Namespaces have no way to npm, so a small cluster outside them installs workerd and Wrangler, if the cache lacks them. */
+async function install(binary) {
+  const data = mkdtempSync(`${tmpdir()}/leasehold-install-`);
+  const dev = spawn(resolve(binary), ["dev", `${here}worker`, "--nodes=1", "--coordinators=1", "--port=0", `--data=${data}`], { stdio: ["ignore", "ignore", "pipe"] });
+  const [ended, output, served] = [once(dev, "exit"), dev.stderr.toArray(), () => existsSync(`${data}/cluster.json`)];
+  while (dev.exitCode === null && dev.signalCode === null && !served()) await sleep(50);
+  const hasServed = served();
+  dev.kill("SIGTERM");
+  await ended;
+  rmSync(data, { recursive: true, maxRetries: 20 });
+  if (!hasServed) throw new Error(`${binary} could not install workerd and Wrangler, or deploy with them:\n${Buffer.concat(await output)}`);
+}
+
 // Its hosts, bridge and mounts are out of everyone else's sight, and end with it.
 if (settings.namespaces && !process.env.AUDIT_UNSHARED) {
+  for (const binary of [settings["upgrade-from"], settings.binary].filter(Boolean)) await install(binary);
   process.exit(spawnSync("unshare", ["--net", "--mount", ...process.argv], { stdio: "inherit", env: { ...process.env, AUDIT_UNSHARED: "1" } }).status ?? 1);
 }
 const CALM_MS = 20_000;
-const [binary, here, folder] = [resolve(settings.binary), fileURLToPath(new URL(".", import.meta.url)), mkdtempSync(`${tmpdir()}/leasehold-audit-`)];
+const [binary, folder] = [resolve(settings.binary), mkdtempSync(`${tmpdir()}/leasehold-audit-`)];
 const rig = new (settings.namespaces ? Hosts : Rig)(resolve(settings["upgrade-from"] || binary), folder);
 const shuffled = (items) => items.map((item) => [Math.random(), item]).sort((a, b) => a[0] - b[0]).map(([, item]) => item);
 const all = (role) => rig.members.filter((member) => member.role === role);
