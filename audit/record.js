@@ -70,7 +70,7 @@ async function perform(node, call) {
 /** The same call under a new token, without its bulk, through a node that serves if there is one. */
 function retry(call) {
   const serving = nodes.filter((node) => now() - servedAt.get(node) < 1000);
-  perform(pick(serving.length ? serving : nodes), complete({ ...call, size: call.size && 50, retry: true }));
+  perform(pick(serving.length ? serving : nodes), complete({ ...call, size: call.size && Math.min(call.size, 700), retry: true }));
 }
 
 /** Repeats a read until it is answered. The checker reports one that never was. */
@@ -134,6 +134,7 @@ async function changeOnRequest(catalog) {
     const start = now();
     const error = await action().then(() => {}, ({ message }) => message);
     note({ ...event, start, end: now(), ok: !error, error });
+    return !error;
   };
   const each = (action) => Promise.all(Object.entries(changes).map(([subject, change]) => action(subject, change)));
   const orders = {
@@ -144,7 +145,9 @@ async function changeOnRequest(catalog) {
     },
     async undo() {
       admins = [];
-      await each((subject, { undo }) => undo && attempt({ type: "opening", subject }, undo));
+      await each(async (subject, { undo }) => {
+        for (let left = undo ? 10 : 0; left && !(await attempt({ type: "opening", subject }, undo)); left--) await sleep(1000);
+      });
     },
   };
   process.on("message", async ([order, argument]) => process.send((await orders[order](argument), "done")));
