@@ -35,3 +35,12 @@ made 400 million steps.
 
 Trying it by hand over TLS, with a limit of 1,000, killed the function's process, which inherits the limit and exits when it has no
 descriptor left. A process is now also full at a quarter of the limit.
+
+## A connection that stays broken
+
+An object keeps one connection to its node for all its `fetch` calls. If an annex held it and died, workerd still made stubs on it, and each failed as
+"Network connection lost." An object that was kept busy never slept, so it never got another. We found it by reading, and the audit then saw 2,800 such failures.
+
+Killing the process would have mended it, but not where the node drops a new connection for want of room. A call that waits for the connection to end would keep
+the object awake. Forgetting the connection after every failure would leak one each time, since it closes only with the object. So after a
+retryable failure the glue calls an empty address. A live node refuses that as permanent, and only a broken connection makes it retryable too.

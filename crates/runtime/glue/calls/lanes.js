@@ -4,7 +4,7 @@
 // order between those and a `fetch`, so each `fetch` is a lane of its own. Every lane names the
 // one before it, and the node waits for that to end.
 
-import { fetcher, fitsGateway, gateway } from "leasehold:ways";
+import { callOn, fetcher, fitsGateway, gateway } from "leasehold:ways";
 
 /** Longer than the node holds a call, and shorter than it remembers a lane. */
 const RECENT_MS = 15_000;
@@ -93,7 +93,7 @@ export function alone(route) {
  * @param {boolean} [isProxy]
  */
 export function send(route, call, isProxy) {
-  const stub = fetcher(alone(route), route, isProxy);
+  const address = alone(route);
   const { lane } = route;
   /** The call may not have been sent, as when its URL is invalid. Its lane must end all the same. */
   const failed = (/** @type {unknown} */ error) => {
@@ -106,7 +106,7 @@ export function send(route, call, isProxy) {
     return answer;
   };
   try {
-    const result = call(stub);
+    const result = callOn(address, call, route, isProxy);
     return result.then ? result.then(answered, failed) : result;
   } catch (error) {
     return failed(error);

@@ -6,7 +6,7 @@
 
 import { addressOf, remoteProperty, send } from "leasehold:lanes";
 import { apply, defineProperty, deleteProperty, getPrototypeOf, setPrototypeOf } from "leasehold:primordials";
-import { fetcher, fitsGateway, gateway, openWays } from "leasehold:ways";
+import { callOn, fetcher, fitsGateway, gateway, openWays } from "leasehold:ways";
 
 /** @typedef {import("leasehold:lanes").Route} Route */
 const ROUTE = Symbol("route");
@@ -43,7 +43,7 @@ export function connectStubs(bindings) {
       [key](...args) {
         const route = routeOf(this);
         const call = (/** @type {unknown} */ stub) => apply(method, stub, args);
-        return route.stub ? send(route, call) : call(fetcher(addressOf(route.target)));
+        return route.stub ? send(route, call) : callOn(addressOf(route.target), call);
       },
     };
     defineProperty(Fetcher.prototype, key, { value, writable: true, configurable: true });

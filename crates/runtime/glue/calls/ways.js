@@ -69,6 +69,38 @@ export function fetcher(address, route, isProxy = false) {
 }
 
 /**
+ * Makes a call that isn't RPC, on a native stub for `address`.
+ * @param {string} address
+ * @param {(stub: any) => any} call
+ * @param {object} [route]
+ * @param {boolean} isProxy
+ */
+export function callOn(address, call, route, isProxy = false) {
+  const result = call(fetcher(address, route, isProxy));
+  if (!result.then) return result;
+  return result.then(undefined, (/** @type {{ retryable?: boolean } | undefined} */ error) => {
+    if (error?.retryable) forgetIfBroken(isProxy ? 0 : runningObject(), route);
+    throw error;
+  });
+}
+
+/**
+ * A connection breaks if the node has no room for it, or if the annex that holds it dies. Its stubs then fail
+ * just as calls to a lost object do. But the node never calls an empty address retryable.
+ * @param {number} owner
+ * @param {object} [route]
+ */
+function forgetIfBroken(owner, route) {
+  const connection = (route && lastUsed.get(route)) ?? connections.get(owner);
+  const refused = (/** @type {{ retryable?: boolean }} */ { retryable }) => {
+    if (!retryable) return;
+    if (route) lastUsed.delete(route);
+    if (connections.get(owner) === connection) connections.delete(owner);
+  };
+  through(connection, "")?.fetch("http://nowhere/").catch(refused);
+}
+
+/**
  * @param {DebugPortClient | undefined} connection
  * @param {string} address
  */

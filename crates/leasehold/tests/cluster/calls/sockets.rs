@@ -96,6 +96,10 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
     assert!(Reply::to(echo).await.ok().body == body);
     assert!(join_all(sockets.iter_mut().map(exchange)).await.iter().all(Option::is_some));
 
+    // These connections for calls are lent too: a process's own, and an object's.
+    let late = fleet.deploy(rooms("late")).await;
+    late.get("/guest/visit/1").await.ok();
+
     let is_annex = |process: &Process| {
         std::fs::read(format!("/proc/{}/cmdline", process.pid))
             .is_ok_and(|line| line == b"leasehold\0annex\0")
@@ -104,4 +108,5 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
     let answers = join_all(sockets.iter_mut().map(exchange)).await;
     assert!(answers[0].is_some() && answers[599].is_none(), "only the later sockets were lent");
     assert!(exchange(&mut join(0).await).await.is_some());
+    assert_eq!(late.get_when_served("/guest/visit/3").await.json(), 3);
 }
