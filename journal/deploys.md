@@ -60,3 +60,23 @@ uploads one after another each took a median of 202 ms, and at most 408 ms, to s
 - Hiding Wrangler's banner doesn't stop its update check: it looks again after an unexpected error. It now finds a fresh answer in
   its cache.
 - The first overlap test for hosts said that `*.x.com` takes `x.com`. A table of pairs, tried in both orders, caught it.
+
+## A deploy and a silent owner
+
+A deploy waited for every node that had a lease. That assumed that a node without one serves nothing, but it serves on, and confirms each answer
+with a put until its log is sealed. While expiry followed the lease by 0.2 s the gap was hard to hit. Once a strained fleet got 7 s and more, the audit
+hit it in one run of six: two nodes woke from a pause of 4 s, 0.8 s after a deploy had returned, and answered six reads with the old code.
+
+| Option | Verdict |
+| --- | --- |
+| A node without a lease runs no object | Breaks "every coordinator is gone, and objects keep serving" |
+| Wait for every node until it has the change or is sealed | One region that is cut off with its buckets would stop every tenant's deploys |
+| Wait for the owners of the tenant's shards until then, and for other nodes as before | Chosen. Only a tenant whose own objects are out of reach waits |
+
+The leader's answer names the groups that have an owner behind, and the node asks again while its own is among them. A new request that named the group
+would have needed a fallback for older leaders. This way an older node can't read the new answer, and so waits too.
+
+Stateless requests keep their exception. A put could not help them: the change is not in any log that their node writes.
+
+The simulation had only checked that deploys arrive in the end. It now checks each answer, and the old rule, kept as the flaw `deploy-skips-silent`,
+fails 10 seeds of 200. Our first two tests on real processes passed on the old build. Their deploy went through the node that was cut off, and so waited for the cut to heal.

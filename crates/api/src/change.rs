@@ -7,7 +7,7 @@ use http::StatusCode;
 use leasehold_bucket::Backoff;
 use leasehold_control::{CatalogVersion, CommitError};
 use leasehold_model::{
-    TenantId,
+    GroupId, TenantId,
     catalog::{Catalog, Conflict, Edit, Function, Namespace, Transaction},
 };
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
@@ -90,6 +90,8 @@ impl Draft {
 pub struct Saved<T> {
     value: T,
     version: Option<CatalogVersion>,
+    /// Where the tenant's objects are, unless it is new.
+    group: Option<GroupId>,
     replaced: Vec<String>,
 }
 
@@ -161,7 +163,7 @@ impl Api {
         while self.env.now() < deadline {
             let draft = self.draft(tenant);
             let before = draft.catalog.clone();
-            let revision = before.revision(tenant);
+            let (revision, group) = (before.revision(tenant), before.tenant(tenant).map(|it| it.group));
             let (draft, value) = match attempt(draft).await {
                 Ok(drafted) => drafted,
                 // The files that it read may have been replaced meanwhile.
@@ -169,15 +171,15 @@ impl Api {
                 Err(error) => return Err(error),
             };
             if draft.edits.is_empty() {
-                return Ok(Saved { value, version: None, replaced: Vec::new() });
+                return Ok(Saved { value, version: None, group, replaced: Vec::new() });
             }
             // A request that was authenticated before its tenant was deleted must not revive it.
-            if revision > 0 && before.tenant(tenant).is_none() {
+            if revision > 0 && group.is_none() {
                 return Err(ApiError::forbidden("the tenant has been deleted"));
             }
             let (replaced, written) = draft.histories(&before);
             match self.member.commit(Transaction { tenant, revision, edits: draft.edits }).await {
-                Ok(version) => return Ok(Saved { value, version: Some(version), replaced }),
+                Ok(version) => return Ok(Saved { value, version: Some(version), group, replaced }),
                 Err(CommitError::Conflict(Conflict::Stale)) => self.retire_soon(written),
                 Err(CommitError::Conflict(Conflict::Taken(name))) => {
                     return Err(ApiError::conflict(10020, format!("{name} is taken by another tenant")));
@@ -191,9 +193,9 @@ impl Api {
 
     pub(crate) async fn spread<T>(&self, saved: Saved<T>) -> Result<T> {
         if let Some(version) = saved.version {
-            self.member.everywhere(version).await.map_err(|_| {
+            self.member.everywhere(version, saved.group).await.map_err(|_| {
                 ApiError::unavailable(
-                    "the change is saved, but no coordinator could confirm that every node has it",
+                    "the change is saved, but a node that is out of reach may not have it yet",
                 )
             })?;
         }

@@ -33,7 +33,7 @@ pub(crate) enum Request {
         have: Option<Version>,
     },
     Commit(u64, Transaction),
-    /// A long poll until every live node has applied this version.
+    /// A long poll until every node with a lease has applied this version.
     Everywhere(Version),
     ChooseGroup(Option<String>),
     /// Someone wants an object in a group that is not yet in use.
@@ -54,6 +54,8 @@ pub(crate) enum Reply {
     Interrupted,
     /// The long poll ran out.
     NotYet,
+    /// Every node with a lease has applied the version, but an owner of each of these groups may not have.
+    DoneExcept(BTreeSet<GroupId>),
     /// This release can't read the request.
     Unreadable(String),
     Granted(Grant),

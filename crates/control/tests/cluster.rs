@@ -101,7 +101,7 @@ impl Cluster {
     async fn add_tenant(&self, number: u8) -> GroupId {
         let node = self.node("n0");
         let group = node.choose_group(None).await.unwrap();
-        node.everywhere(node.commit(new_tenant(number, group)).await.unwrap()).await.unwrap();
+        node.everywhere(node.commit(new_tenant(number, group)).await.unwrap(), None).await.unwrap();
         group
     }
 

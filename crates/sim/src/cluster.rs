@@ -114,7 +114,7 @@ impl Cluster {
         for node in cluster.nodes() {
             cluster.on(node, async |member| member.ready().await).await;
         }
-        while !cluster.add_tenant(0, GroupId(0)).await {}
+        while !cluster.add_tenant(0).await {}
         cluster
     }
 
@@ -272,14 +272,17 @@ impl Cluster {
         self.on(*self.nodes().first()?, async |member| member.status().await.ok()).await?
     }
 
-    /// Returns whether the tenant is known to exist.
-    pub async fn add_tenant(&self, number: u64, group: GroupId) -> bool {
-        let id = tenant_id(number);
+    /// Stands in for a deploy to the objects' group. Returns whether the tenant is known to exist.
+    pub async fn add_tenant(&self, number: u64) -> bool {
+        let (id, group) = (tenant_id(number), GroupId(0));
         let edits = vec![Edit::PutTenant(Tenant::new(id, format!("tenant{number}"), group))];
         let Some(node) = self.any(&self.nodes()) else { return false };
+        let history = self.history.clone();
         let commit = async move |member: Member| {
-            if let Ok(version) = member.commit(Transaction { tenant: id, revision: 0, edits }).await {
-                let _ = member.everywhere(version).await;
+            if let Ok(version) = member.commit(Transaction { tenant: id, revision: 0, edits }).await
+                && member.everywhere(version, Some(group)).await.is_ok()
+            {
+                history.deployed(id);
             }
             member.catalog().tenant(id).is_some()
         };

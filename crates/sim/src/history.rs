@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use leasehold_model::{TenantId, catalog::Catalog};
 use parking_lot::Mutex;
 
 #[derive(Default)]
@@ -17,20 +18,33 @@ struct Object {
     refused: BTreeSet<u64>,
 }
 
-pub struct History(Vec<Mutex<Object>>);
+pub struct History {
+    objects: Vec<Mutex<Object>>,
+    /// What the last deploy that returned put in the catalog.
+    deployed: Mutex<Option<TenantId>>,
+}
 
 impl History {
     pub fn new(objects: usize) -> Self {
-        Self((0..objects).map(|_| Mutex::default()).collect())
+        Self { objects: (0..objects).map(|_| Mutex::default()).collect(), deployed: Mutex::default() }
+    }
+
+    pub fn deployed(&self, tenant: TenantId) {
+        *self.deployed.lock() = Some(tenant);
+    }
+
+    /// Whether a call that begins now under this catalog must not be answered.
+    pub fn is_outdated(&self, catalog: &Catalog) -> bool {
+        self.deployed.lock().is_some_and(|tenant| catalog.tenant(tenant).is_none())
     }
 
     /// What a call that begins now must see at least.
     pub fn floor(&self, object: usize) -> usize {
-        self.0[object].lock().seen.len()
+        self.objects[object].lock().seen.len()
     }
 
     pub fn answered(&self, number: usize, floor: usize, list: &[u64]) {
-        let object = &mut *self.0[number].lock();
+        let object = &mut *self.objects[number].lock();
         let fork = object.seen.iter().zip(list).position(|(seen, now)| seen != now);
         assert!(fork.is_none(), "lost write: object {number} has changed at entry {}", fork.unwrap_or(0));
         assert!(list.len() >= floor, "stale read: object {number} showed {} of {floor} entries", list.len());
@@ -42,12 +56,12 @@ impl History {
     }
 
     pub fn refused(&self, number: usize, write: u64) {
-        let mut object = self.0[number].lock();
+        let mut object = self.objects[number].lock();
         assert!(!object.members.contains(&write), "a refused write ran on object {number}");
         object.refused.insert(write);
     }
 
     pub fn writes(&self) -> usize {
-        self.0.iter().map(|object| object.lock().seen.len()).sum()
+        self.objects.iter().map(|object| object.lock().seen.len()).sum()
     }
 }

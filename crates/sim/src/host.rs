@@ -114,7 +114,8 @@ impl Host {
             if self.sim.dice.per_mille(self.dawdling) {
                 self.env.sleep(self.sim.dice.millis(0..1500)).await;
             }
-            let floor = self.history.floor(number);
+            let (floor, is_outdated) =
+                (self.history.floor(number), self.history.is_outdated(&self.member.catalog()));
             match self.execute(&object, &mut file, call) {
                 Ok(()) => {}
                 Err(CommitError::Deposed) => {
@@ -128,6 +129,7 @@ impl Host {
             let storage = storage.clone();
             answers.push(self.env.task(async move {
                 let passed = passed.await.map(|()| history.answered(number, floor, &list));
+                assert!(passed.is_err() || !is_outdated, "old code: object {number} answered after a deploy");
                 // While its node stands, only a release closes a gate, and that must refuse commits too.
                 let was_let_go = passed.is_err() && !storage.is_deposed();
                 assert!(!was_let_go || call == Call::Read, "object {number} committed after its release");

@@ -30,7 +30,7 @@ pub use seeded::{Report, run_seed};
 pub use store::Weather;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 18] = [
+pub const FLAWS: [(&str, &str); 19] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -49,4 +49,5 @@ pub const FLAWS: [(&str, &str); 18] = [
     ("unsealed-term", "a new leader doesn't seal the last term"),
     ("early-grant", "a lease is granted before the leader has shown that it still leads"),
     ("early-expiry", "a node is expired while its lease runs"),
+    ("deploy-skips-silent", "a deploy doesn't wait for a silent node that still serves its objects"),
 ];

@@ -5,7 +5,6 @@
 use std::{sync::Arc, time::Duration};
 
 use leasehold_control::Standing;
-use leasehold_model::GroupId;
 use leasehold_storage::Options;
 use parking_lot::Mutex;
 
@@ -91,7 +90,7 @@ async fn deploy(cluster: Arc<Cluster>, made: Arc<Mutex<Vec<u64>>>, until: Durati
         if cluster.sim.now() >= until {
             break;
         }
-        if cluster.add_tenant(number, GroupId(0)).await {
+        if cluster.add_tenant(number).await {
             made.lock().push(number);
         }
     }

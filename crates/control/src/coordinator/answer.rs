@@ -1,6 +1,7 @@
 //! Answers nodes. Each answer waits for a slot that was first sent after its request arrived, so a
 //! whole fleet's renewals share a few puts a second, and a sealed leader can grant nothing.
 
+use futures::FutureExt;
 use leasehold_model::{Tick, flaw};
 
 use super::reign::Reign;
@@ -58,11 +59,9 @@ impl Reign {
                     self.core.lock().leader.applied(node, have);
                 }
                 let news = until(&self.feed, |feed| Some(feed.version) > have);
-                self.long_poll(news, || self.feed.borrow().since(have)).await
+                self.long_poll(news.map(|()| self.feed.borrow().since(have))).await
             }
-            Request::Everywhere(version) => {
-                self.long_poll(self.applied_by_all(version), || Reply::Done).await
-            }
+            Request::Everywhere(version) => self.long_poll(self.applied_by_all(version)).await,
             // Operators want this most when the log is stuck, so it doesn't wait.
             Request::Status => Reply::Status(
                 self.decide(|leader, now| leader.status(now, self.claim.address.clone())).0.into(),
@@ -78,21 +77,21 @@ impl Reign {
         self.saved(slot).await.map_or(Reply::Interrupted, |()| reply)
     }
 
-    async fn applied_by_all(&self, version: Version) {
+    async fn applied_by_all(&self, version: Version) -> Reply {
         self.note_applied();
         until(&self.everywhere, |applied| *applied >= version).await;
         // To a deposed leader, every node looks as if its lease had run out.
-        let ((), slot) = self.decide(|_, _| ());
-        self.wanted.notify_one();
-        if self.saved(slot).await.is_err() {
-            std::future::pending().await
-        }
+        self.promptly(|leader, _| match leader.groups_behind(version) {
+            groups if groups.is_empty() || flaw("deploy-skips-silent") => Reply::Done,
+            groups => Reply::DoneExcept(groups),
+        })
+        .await
     }
 
-    async fn long_poll(&self, event: impl Future<Output = ()>, reply: impl FnOnce() -> Reply) -> Reply {
+    async fn long_poll(&self, reply: impl Future<Output = Reply>) -> Reply {
         tokio::select! {
             biased;
-            () = event => reply(),
+            reply = reply => reply,
             () = until(&self.is_over, |over| *over) => Reply::NotLeader,
             () = self.env.sleep(LONG_POLL) => Reply::NotYet,
         }

@@ -3,7 +3,7 @@
 //! A node is expired only once it can't be answering reads on its lease: [`EXPIRY`] after its last
 //! renewal arrived, as long after this term began, or when it says that it has stopped.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use leasehold_model::{Address, GroupId, Incarnation, Tick, flaw};
 
@@ -122,6 +122,20 @@ impl Leader {
     pub fn applied_everywhere(&self, now: Tick) -> Version {
         let leases = self.leases.values().filter(|lease| now - lease.heard < EXPIRY);
         leases.map(|lease| lease.applied).min().unwrap_or(self.state.version)
+    }
+
+    /// The groups with an owner that may not have applied `version`. A node serves its objects without
+    /// a lease, and even once it is expired, until its log is sealed.
+    pub fn groups_behind(&self, version: Version) -> BTreeSet<GroupId> {
+        let is_behind =
+            |node: &&Incarnation| self.leases.get(node).is_none_or(|lease| lease.applied < version);
+        let nodes: BTreeSet<_> = self.state.map.nodes.keys().filter(is_behind).collect();
+        if nodes.is_empty() {
+            return BTreeSet::new();
+        }
+        let runs = self.state.map.runs();
+        let held = runs.filter(|(_, holding)| holding.owner.is_some_and(|owner| nodes.contains(&owner)));
+        held.map(|(span, _)| span.group()).collect()
     }
 
     /// The nodes that may not know of this term yet.

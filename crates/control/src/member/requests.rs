@@ -17,6 +17,7 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(15);
+const RETRY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 #[error("no coordinator answers")]
@@ -63,8 +64,22 @@ impl Member {
     }
 
     /// Waits until every node has applied `version`, or has been silent for longer than its lease.
-    pub async fn everywhere(&self, version: CatalogVersion) -> Result<(), Unavailable> {
-        self.insist(&Request::Everywhere(version), &mut false).await.map(drop)
+    /// An owner of `group`'s shards has no such excuse: it must apply it, or lose them.
+    pub async fn everywhere(
+        &self,
+        version: CatalogVersion,
+        group: Option<GroupId>,
+    ) -> Result<(), Unavailable> {
+        let (env, request) = (&self.shared.env, Request::Everywhere(version));
+        let confirmed = async {
+            while let Reply::DoneExcept(behind) = self.insist(&request, &mut false).await?
+                && group.is_some_and(|group| behind.contains(&group))
+            {
+                env.sleep(RETRY).await;
+            }
+            Ok(())
+        };
+        env.timeout(PATIENCE, confirmed).await.unwrap_or(Err(Unavailable))
     }
 
     /// The group for a new tenant, in its home region if it has one.
@@ -92,7 +107,7 @@ impl Member {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => *unanswered |= failure == NoAnswer::MayHaveRun,
             }
-            link.pause(Duration::from_millis(200)).await;
+            link.pause(RETRY).await;
         }
         Err(Unavailable)
     }

@@ -112,7 +112,7 @@ fn a_late_join_does_not_bring_an_expired_node_back() {
 }
 
 #[test]
-fn a_silent_node_holds_a_deploy_up_for_no_longer_than_its_lease() {
+fn a_silent_node_holds_deploys_up_for_its_lease_and_those_of_its_groups_until_it_is_sealed() {
     let mut world = World::with_tenants(3, 1);
     world.bucket_is_up = false;
     world.actor(0).is_heard = false;
@@ -122,6 +122,11 @@ fn a_silent_node_holds_a_deploy_up_for_no_longer_than_its_lease() {
     assert!(world.leader.applied_everywhere(world.now) < version);
     world.run(0.25);
     assert_eq!(world.leader.applied_everywhere(world.now), version);
+    world.run(20.0);
+    assert!(world.leader.groups_behind(version).contains(&GroupId(0)));
+    world.bucket_is_up = true;
+    world.run(5.0);
+    assert_eq!(world.leader.groups_behind(version), [].into());
 }
 
 #[test]

@@ -1,3 +1,8 @@
+use std::time::Duration;
+
+use futures::future::join_all;
+use leasehold_testbed::{Cut, Launch, Minio};
+
 use super::*;
 
 fn bound_to(class: &str) -> Value {
@@ -27,6 +32,36 @@ async fn a_deploy_resets_its_own_objects_and_no_later_call_reaches_old_code() {
         assert!(!matches!(socket.next().await, Some(Ok(Message::Text(_)))), "the socket is closed");
         assert_eq!(exchange(&mut bystander).await.unwrap()["life"], life);
     }
+}
+
+/// The leader can't seal the first node's log either, so that node serves on without its lease.
+/// Deploys go through the last.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_call_after_a_deploy_reaches_old_code_on_an_owner_that_is_cut_off_with_its_bucket() {
+    let mut fleet = Fleet::empty(Minio::start().await);
+    let bucket = fleet.store.place("far");
+    let far =
+        fleet.add_node(Launch::default().env("LEASEHOLD_LOG_BUCKET", fleet.minio.add_bucket("far"))).await.ip;
+    fleet.replenish(1, 2).await;
+    fleet.deploy(witness()).await;
+    let app = fleet.deploy(things(1)).await;
+    eventually("it has shards", async || fleet.shards_of(&fleet.nodes[0]).await.filter(|n| *n > 0)).await;
+    for near in [fleet.coordinators[0].ip, fleet.nodes[1].ip] {
+        fleet.network.cut(near, Cut::Both, &[far, bucket]);
+    }
+
+    let deploy_and_call = async {
+        fleet.deploy(things(2).again()).await;
+        let describe = async |object| app.via(0).get_when_served(&format!("/{object}/describe")).await;
+        for described in join_all((0..24).map(describe)).await {
+            assert_eq!(described.json()["version"], 2);
+        }
+    };
+    let heal = async {
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        fleet.network.heal();
+    };
+    tokio::join!(deploy_and_call, heal);
 }
 
 #[tokio::test]
