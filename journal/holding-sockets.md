@@ -44,3 +44,17 @@ An object keeps one connection to its node for all its `fetch` calls. If an anne
 Killing the process would have mended it, but not where the node drops a new connection for want of room. A call that waits for the connection to end would keep
 the object awake. Forgetting the connection after every failure would leak one each time, since it closes only with the object. So after a
 retryable failure the glue calls an empty address. A live node refuses that as permanent, and only a broken connection makes it retryable too.
+
+## Requests that pile up
+
+Only lasting connections were counted. With half of a limit of 1,500 held by idle sockets, the audit paused two nodes, and 300 to 450 requests that waited for
+their shards took the rest. Log puts then failed on the healthy nodes too. Bindings and outbound requests were not counted either.
+
+| Option | Verdict |
+| --- | --- |
+| Lend these connections too | An annex turns a reset into a clean end, which would pass a cut response for a whole one. It would also lose an answer that came before the request's body was read |
+| A budget for each kind of connection | The budgets must add up to less than the limit, with a guess for files and processes, so each refuses long before it must |
+| Refuse by the new descriptor's number | Chosen. The kernel gives out the lowest free one, so the number counts everything, with no bookkeeping |
+
+The same rule replaced the count of lasting connections. New requests stop at three quarters and their subrequests at seven eighths. With one threshold, new
+requests would take each descriptor that was freed, and those under way would fail for want of it.

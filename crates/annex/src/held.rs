@@ -15,7 +15,7 @@ use crate::lender::Lent;
 
 pub struct Held<S> {
     place: Place<S>,
-    permits: Vec<OwnedSemaphorePermit>,
+    _permit: Option<OwnedSemaphorePermit>,
 }
 
 enum Place<S> {
@@ -23,22 +23,21 @@ enum Place<S> {
     Lent(Lent),
 }
 
-/// A connection that is bounded in some other way, and so stays in this process uncounted.
+/// A connection that stays in this process.
 impl<S> From<S> for Held<S> {
     fn from(stream: S) -> Self {
-        Self { place: Place::Own(stream), permits: Vec::new() }
+        Self { place: Place::Own(stream), _permit: None }
     }
 }
 
 impl<S> Held<S> {
     pub(crate) fn lent(lent: Lent) -> Self {
-        Self { place: Place::Lent(lent), permits: Vec::new() }
+        Self { place: Place::Lent(lent), _permit: None }
     }
 
     /// Keeps a permit for as long as the connection, whatever protocol takes that over.
-    pub fn with(mut self, permit: OwnedSemaphorePermit) -> Self {
-        self.permits.push(permit);
-        self
+    pub fn with(self, permit: OwnedSemaphorePermit) -> Self {
+        Self { _permit: Some(permit), ..self }
     }
 }
 

@@ -1,13 +1,15 @@
 //! A node's connections never use up its descriptors, which objects' files and the store need too.
 //!
-//! A client's WebSocket to an object is three connections on the node that it came in at. Half of
-//! the node's descriptors are for such connections. Past that, it lends each new one to an *annex*:
+//! A client's WebSocket to an object is three connections on the node that it came in at. Once half
+//! of the node's descriptors are in use, it lends each new such connection to an *annex*:
 //! a helper process, which holds the descriptor and relays its bytes as one stream of a shared
 //! HTTP/2 connection. A node with a high enough limit never starts one.
 //!
 //! ```text
 //! client ── annex ══ one connection ══ node
 //! ```
+//!
+//! Connections that last only for a request are not lent, and are refused when too few are left.
 
 mod held;
 mod helper;
@@ -15,14 +17,12 @@ mod lender;
 
 use std::{
     io,
-    os::fd::AsFd,
-    sync::{Arc, LazyLock},
+    os::fd::{AsFd, AsRawFd},
 };
 
 pub use held::Held;
 pub use helper::serve;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::Semaphore;
 
 /// The argument with which this program must call [`serve`].
 pub const COMMAND: &str = "annex";
@@ -33,7 +33,24 @@ const STREAM_WINDOW_BYTES: u32 = 64 << 10;
 /// The most that HTTP/2 allows, so that streams which have stalled don't stop the others.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 
-static OWN: LazyLock<Arc<Semaphore>> = LazyLock::new(|| Semaphore::new(descriptor_limit() / 2).into());
+/// What a new connection is for, and so how many eighths of the descriptors may be in use before it.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Lasting = 4,
+    NewRequest = 6,
+    /// A binding's or an outbound one. These come last, so that requests under way can finish.
+    Subrequest = 7,
+}
+
+/// Fails if the node can't spare a descriptor that was just made.
+pub fn afford(descriptor: impl AsFd, purpose: Purpose) -> io::Result<()> {
+    // The kernel gives out the lowest number that is free, so all below it are in use.
+    let in_use = descriptor.as_fd().as_raw_fd() as usize;
+    if in_use < descriptor_limit() / 8 * purpose as usize {
+        return Ok(());
+    }
+    Err(io::Error::other("the node is short of descriptors"))
+}
 
 /// Of this process, and so of those that it starts.
 pub fn descriptor_limit() -> usize {
@@ -52,8 +69,8 @@ pub fn capacity() -> usize {
 
 /// Takes charge of a connection. It fails at [`capacity`], or if an annex can't be started.
 pub async fn hold<S: AsFd + Send + 'static>(stream: S) -> io::Result<Held<S>> {
-    match OWN.clone().try_acquire_owned() {
-        Ok(place) => Ok(Held::from(stream).with(place)),
+    match afford(&stream, Purpose::Lasting) {
+        Ok(()) => Ok(stream.into()),
         // A lending that stopped halfway would leave the descriptor in the annex for good.
         Err(_) => tokio::spawn(lender::lend(stream)).await?.map(Held::lent),
     }

@@ -14,6 +14,7 @@ use std::{
 use axum::body::Body;
 use hyper::client::conn::http1::{Builder, SendRequest};
 use hyper_util::rt::TokioIo;
+use leasehold_annex::{Purpose, afford};
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, fstat, openat};
 use tokio::net::UnixStream;
@@ -97,7 +98,7 @@ impl Connections {
                 RunError::failed(error)
             }
         };
-        // A WebSocket keeps its connection for good, so it gets one that counts against the node's descriptors.
+        // A WebSocket keeps its connection for good, so it gets one that can be lent.
         let is_socket = request.headers().contains_key(http::header::UPGRADE);
         while !is_socket && let Some(mut connection) = self.take() {
             match connection.sender.try_send_request(request).await {
@@ -108,7 +109,7 @@ impl Connections {
                 },
             }
         }
-        let mut connection = self.open(is_socket).await.map_err(RunError::not_started)?;
+        let mut connection = self.open(is_socket, is_read_first).await.map_err(RunError::not_started)?;
         let response = connection.sender.send_request(request).await;
         let response = response.map_err(|error| broken(&connection, error))?;
         Ok((response, Connection { answered: Instant::now(), ..connection }))
@@ -131,8 +132,11 @@ impl Connections {
         Some(idle.remove(newest)).filter(Connection::is_fresh)
     }
 
-    async fn open(&self, is_socket: bool) -> io::Result<Connection> {
+    async fn open(&self, is_socket: bool, is_nodes_own: bool) -> io::Result<Connection> {
         let stream = self.socket.connect().await?;
+        if !is_socket && !is_nodes_own {
+            afford(&stream, Purpose::NewRequest)?;
+        }
         let stream =
             AnswerFirst::new(if is_socket { leasehold_annex::hold(stream).await? } else { stream.into() });
         let left_unread = stream.left_unread.clone();

@@ -17,6 +17,7 @@ use axum::{body::Body, response::IntoResponse};
 use http::{Method, StatusCode, header::UPGRADE};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
+use leasehold_annex::{Purpose, afford, descriptor_limit};
 use tokio::{
     net::{UnixListener, UnixStream},
     sync::Semaphore,
@@ -40,8 +41,7 @@ const MOST_CONNECTIONS: usize = 8192;
 
 /// Each WebSocket that a function passes on to an object keeps a connection to the stub socket.
 fn most_stub_connections() -> usize {
-    let descriptors = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-    descriptors.map_or(u64::MAX, |limit| limit / 3).min(65_536) as usize
+    (descriptor_limit() / 3).min(65_536)
 }
 
 /// Listens in a process's folder until `exited` is cancelled.
@@ -106,6 +106,9 @@ impl Sockets {
     }
 
     async fn serve_http(self: Arc<Self>, stream: UnixStream) {
+        if afford(&stream, Purpose::Subrequest).is_err() {
+            return;
+        }
         // What comes in on a socket is a new event, as the answer to a request is not.
         let is_socket = Arc::new(AtomicBool::new(false));
         let (events, counts) = (self.events.clone(), is_socket.clone());

@@ -8,11 +8,15 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use leasehold_annex::{Purpose, afford};
 use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, ServerName},
 };
-use tokio::{net::TcpStream, sync::Semaphore};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    sync::Semaphore,
+};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use super::{cluster::Cluster, failures::lasting, guard::Guard};
@@ -129,7 +133,9 @@ async fn attempt((address, place): (SocketAddr, u32)) -> io::Result<TcpStream> {
     if place > 0 {
         tokio::time::sleep(STAGGER * place).await;
     }
-    let stream = TcpStream::connect(address).await?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    afford(&socket, Purpose::Subrequest)?;
+    let stream = socket.connect(address).await?;
     stream.set_nodelay(true)?;
     Ok(stream)
 }

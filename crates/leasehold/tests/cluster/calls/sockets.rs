@@ -108,5 +108,27 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
     let answers = join_all(sockets.iter_mut().map(exchange)).await;
     assert!(answers[0].is_some() && answers[599].is_none(), "only the later sockets were lent");
     assert!(exchange(&mut join(0).await).await.is_some());
+    assert_eq!(late.get("/guest/visit/3").await.json()["retryable"], true);
     assert_eq!(late.get_when_served("/guest/visit/3").await.json(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_that_pile_up_are_refused_before_they_use_up_the_descriptors() {
+    let fleet = Fleet::start_with(1, vec![Launch::inside(&["prlimit", "--nofile=1000"])]).await;
+    let silent = std::net::TcpListener::bind((fleet.outside, 0)).unwrap();
+    let code = "export default { fetch: (_, env) =>
+        fetch(env.URL, { signal: AbortSignal.timeout(4000) }).catch(() => new Response()) }";
+    let url = format!("http://{}/", silent.local_addr().unwrap());
+    let (waiter, app) =
+        (fleet.deploy(Script::new("waiter", code).var("URL", url)).await, fleet.deploy(rooms("rooms")).await);
+    waiter.get("/").await.ok();
+    let mut socket = app.websocket("/hall/socket").await;
+
+    let replies = join_all((0..900).map(|_| waiter.get("/"))).await;
+    let (served, refused): (Vec<_>, Vec<_>) = replies.iter().partition(|reply| reply.status == 200);
+    assert!(!served.is_empty() && !refused.is_empty());
+    assert!(refused.iter().all(|reply| reply.status == 503 && reply.headers.contains_key("retry-after")));
+    let log = std::fs::read_to_string(&fleet.nodes[0].log).unwrap();
+    assert!(!log.contains("Too many open files"), "{log}");
+    assert!(exchange(&mut socket).await.is_some());
 }
