@@ -110,6 +110,12 @@ what a node costs when it has almost nothing to do. They say little of nodes wit
 Not built: letting an answer renew "ready", which saves at most one question in five forwards at 20 nodes and fewer beyond; and giving
 `request.cf` a header of its own, so that HPACK sends it once. A profile puts each near 1%.
 
+## 300 nodes on one machine
+
+`bench fleet` keeps the scenario's nodes, tenants and regions, and gives up its load. The first attempt had 900 requests a second, sent every node's store
+traffic through one proxy, and shared the machine with other work. The rig ran out of its 20,000 descriptors, and then the machine of its 32,768 process ids.
+Nodes that could not start a thread aborted. The runs in docs/scale.md have 500 requests a second and the machine to themselves.
+
 ## The install guide
 
 It was followed by a script that takes the commands from docs/operations.md itself, on three empty Debian 12 systems. They were
