@@ -34,8 +34,8 @@ for (const [store, some] of [...groups(calls, (call) => call.store)].sort()) {
   if (!confirmed) found.push(["nothing confirmed", { store }]);
   if (stall.ms > settings["max-stall"] * 1000) found.push(["stalled", stall]);
 }
-const waits = stalls(calls);
-for (const { name, start, end } of events.filter((event) => event.type === "fault")) {
+const [waits, faults] = [stalls(calls), events.filter((event) => event.type === "fault")];
+for (const { name, start, end } of faults) {
   const { ms, key = "" } = longest(waits.filter((stall) => stall.start > start - 500 && stall.start < end + 4000));
   console.log(`${seconds(ms).padStart(6)} s  ${name}, at ${seconds(start - origin)} s ${key}`);
 }
@@ -58,6 +58,8 @@ for (const [text, count] of tally(calls.filter((call) => call.error), cause)) co
 for (const [rule, some] of groups(found, ([broken]) => broken)) {
   const subjects = tally(some.filter(([, { call }]) => call?.subject), ([, { call }]) => call.subject).map((pair) => `; ${pair.join(" ")}`);
   console.log(`\nBREACH: ${rule} (${some.length}${subjects.join("")})`);
+  const during = ([, { call, start = call?.start }]) => faults.findLast((fault) => fault.start < start)?.name;
+  for (const [name, count] of tally(some.filter(during), during)) console.log(`  ${count} in or after: ${name}`);
   for (const [, evidence] of some.slice(0, 3)) console.log(`  ${JSON.stringify(evidence)}`);
 }
 console.log(found.length ? `\n${found.length} breaches` : "\nNo breach");
@@ -67,5 +69,5 @@ const missed = results.filter(([, caught]) => !caught);
 for (const [name, caught] of missed) console.log(`${caught === null ? "The record has nothing to forge this from" : "NOT CAUGHT"}: ${name}`);
 if (settings.doctor) console.log(`Caught ${results.length - missed.length} of ${results.length} forgeries`);
 // A record that lists its faults is one of `local.js`, and has something for every forgery.
-const isWhole = events.some((event) => event.type === "fault");
+const isWhole = faults.length > 0;
 process.exitCode = found.length || missed.some(([, caught]) => isWhole || caught === false) ? 1 : 0;

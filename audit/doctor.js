@@ -103,7 +103,14 @@ const FORGERIES = [
   ["work after a response is lost", "waitUntil work was cut", (events) => forget(events, "afterwork", owedAfterwork(events)[0])],
   ["a sort gives an altered row", "altered scratch file was used", (events) => events.push({ type: "sort", ok: true, wrong: 1 })],
   ["old code answers", "old code", (events) => supersede(events, latest(events, (call) => call.version && !call.subject))],
-  ["a renamed class's old code answers", "old code", (events) => supersede(events, latest(events, (call) => call.subject === "rename"))],
+  ["a renamed class's old code answers", "old code", (events) => supersede(events, latest(events, (call) => call.subject === "rename" && call.action === "read"))],
+  ["old code gets a WebSocket's message", "old code", (events) => {
+    const { last } = events.findLast((event) => event.by === "socket");
+    const message = events.find((event) => event.token === last);
+    events.push({ ...message, subject: "forged" });
+    supersede(events, events.at(-1));
+  }],
+  ["a transferred class loses an alarm", "alarm never ran", (events) => forget(events, "alarm", latest(events, (call) => call.subject === "transfer" && call.action === "arm"))],
   ["an old function answers in calm", "old function in calm", (events) => supersede(events, confirmed(events, "plain", "ping").find(calm(events)))],
   ...[["suspend", "served while suspended"], ["delete", "deleted class answered"], ["revoke", "revoked token accepted"]].map(([subject, rule]) => [rule, rule, (events) => {
     events.push(...["closure", "token"].map((type, index) => ({ type, subject, ok: true, start: index - 1e6, end: index - 1e6 })));

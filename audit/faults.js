@@ -67,8 +67,11 @@ async function change(rig, node, ms, fault) {
   await rig.order("undo");
 }
 
-/** A short silence of two nodes strains the fleet, so that they outlast their leases in a long one and are not expired. */
-const strain = (silence) => silence(2000).then(() => sleep(700)).then(() => silence(6000));
+/** A short pause of two nodes strains the fleet, so that they outlast their leases in a silence of 6 s and are not expired. */
+function changeInSilence(rig, [a, b, c], silence) {
+  const pids = [a.child.pid, b.child.pid];
+  return change(rig, c, 2800, () => pause(pids, 2000).then(() => after(700, () => silence([a, b], pids))));
+}
 
 /** Alters each large file that a process holds open with no name, and says how many there were. */
 function tamperWithScratch(pid) {
@@ -238,9 +241,9 @@ export const FAULTS = {
       await sleep(2000);
     }
   },
-  "changes meet two paused nodes": (rig, [a, b, c]) => change(rig, c, 2800, () => strain((ms) => pause([a.child.pid, b.child.pid], ms))),
-  "changes meet two nodes that lose the coordinators, and come back": (rig, [a, b, c], coordinators) =>
-    change(rig, c, 2800, () => strain((ms) => cut(rig, between([a, b], coordinators), ms))),
+  "changes meet two paused nodes": (rig, nodes) => changeInSilence(rig, nodes, (_two, pids) => pause(pids, 6000)),
+  "changes meet two nodes that lose the coordinators, and come back": (rig, nodes, coordinators) => changeInSilence(rig, nodes, (two) => cut(rig, between(two, coordinators), 6000)),
+  "changes meet two nodes with only the store, which come back": (rig, nodes) => changeInSilence(rig, nodes, (two) => cut(rig, between(two, rig.members), 6000)),
   "changes meet a node without the coordinators, whose store is slow": (rig, [a, b], coordinators) =>
     change(rig, b, 100, () => both(cut(rig, between([a], coordinators), 8000), store(rig, ({ role }) => (role === "coordinator" ? { before: 150 } : {}), 8000))),
   "changes meet a node with only the store, and the leader's death": (rig, [a, b]) =>

@@ -45,8 +45,8 @@ const all = (role) => rig.members.filter((member) => member.role === role);
 process.on("exit", () => signal(descendants(process.pid).map(({ pid }) => pid), "SIGKILL"));
 for (const name of ["SIGINT", "SIGTERM"]) process.on(name, () => process.exit(130));
 
-async function run(program, args, output = "ignore") {
-  const [code] = await once(spawn(program, args, { stdio: ["ignore", output, "inherit"], env: { ...process.env, ...rig.keys } }), "exit");
+async function run(program, args) {
+  const [code] = await once(spawn(program, args, { stdio: ["ignore", "ignore", "inherit"], env: { ...process.env, ...rig.keys } }), "exit");
   if (code !== 0) throw new Error(`${args.join(" ")} failed; the logs and the record are in ${folder}`);
 }
 
@@ -113,6 +113,9 @@ await recorded;
 appendFileSync(record, notes.map((note) => `${JSON.stringify(note)}\n`).join(""));
 for (const member of [...rig.members, { child: rig.minio }]) await rig.kill(member);
 await rig.close();
-await run(process.execPath, [`${here}check.js`, record, "--doctor"], "inherit");
+if (spawnSync(process.execPath, [`${here}check.js`, record, "--doctor"], { stdio: "inherit" }).status !== 0) {
+  console.error(`The audit failed; the logs and the record are in ${folder}`);
+  process.exit(1);
+}
 if (!settings.keep) rmSync(folder, { recursive: true, maxRetries: 20 });
 process.exit(0);

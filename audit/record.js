@@ -128,7 +128,7 @@ const subjectKey = ({ subject }, index) => `${run}/${subject}/${index}.`;
 const callSubject = (subject) => ({ ...subject, key: subjectKey(subject, Math.floor(Math.random() * SUBJECT_KEYS)), action: pick(["read", "append"]) });
 
 /** Calls the subjects of changes through every node, and more of them more often while a fault is aimed at them. */
-async function changeOnRequest(catalog) {
+async function changeOnRequest(catalog, witness) {
   let [admins, changes] = [[], {}];
   const attempt = async (event, action) => {
     const start = now();
@@ -154,6 +154,7 @@ async function changeOnRequest(catalog) {
   const tryToken = async (node, start = now()) => note({ type: "token", subject: "revoke", node, ok: await accepts(node, catalog.token), start, end: now() });
   while ((await sleep(admins.length ? 12 : 80), loading)) {
     perform(pick(nodes), complete(callSubject(pick(admins.length ? [...OPEN, ...CLOSABLE] : OPEN))));
+    if (witness && Math.random() < 0.05) perform(pick(nodes), complete({ ...pick(OPEN), store: "timer", action: "arm", rounds: 1, delay: pick([3000, 25_000]), witness }));
     if (admins.length && Math.random() < 0.1) tryToken(pick(admins));
   }
 }
@@ -232,7 +233,7 @@ for (const node of nodes) for (let index = 0; index < settings.crowd; index++) i
 const deploying = settings.deploy && redeploy();
 let loadedAt = Infinity;
 const retrying = retries.run(retry, settings.rate, (isWaiting) => now() > loadedAt + (isWaiting ? settings.patience * 1000 : 0));
-await Promise.all([load(draw), linger(), catalog && changeOnRequest(catalog)]);
+await Promise.all([load(draw), linger(), catalog && changeOnRequest(catalog, witness)]);
 loadedAt = now();
 await retrying;
 // A retry that is still on its way could write after the final read.

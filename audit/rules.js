@@ -138,7 +138,10 @@ function* deliveries(events) {
 function* deploys(events) {
   const subjectOf = (event) => `${event.host} ${event.subject}`;
   const [all, isCalm] = [groups(events.filter((event) => event.type === "deploy"), subjectOf), calm(events)];
-  for (const call of events.filter((event) => event.type === "call" && all.has(subjectOf(event)))) {
+  // A WebSocket's message has no answer but the frame that tells of it.
+  const frames = new Map(events.filter((event) => event.by === "socket").map((frame) => [frame.last, frame]));
+  const answered = (call) => (call.by === "message" ? { ...call, end: frames.get(call.token)?.end, version: frames.get(call.token)?.version } : call);
+  for (const call of events.filter((event) => event.type === "call" && all.has(subjectOf(event))).map(answered)) {
     const own = all.get(subjectOf(call));
     const deploy = own.findLast(({ ok, end }) => ok && end < call.start);
     const mayServe = (other) => other.start < call.end && (!other.ok || other.start >= deploy.start);
@@ -159,7 +162,7 @@ function* closures(events) {
     for (const call of later.filter(({ ok, end }) => ok && end < until)) yield [REOPENED[closure.subject], { call, closure }];
   }
   // These go through a node that no fault touches.
-  for (const change of named) if (change.error && change.type !== "call") yield ["change failed", change];
+  for (const change of named) if (change.error && ["deploy", "closure", "opening"].includes(change.type)) yield ["change failed", change];
 }
 
 function* afterwork(events) {

@@ -39,7 +39,7 @@ export class Sink extends DurableObject {
 class Log extends DurableObject {
   async append(call) {
     const view = { ...(await this.write(call)), version: this.env.VERSION };
-    const fact = { type: "sighting", log: call.key, by: call.by, n: view.n, last: view.last };
+    const fact = { type: "sighting", log: call.key, by: call.by, n: view.n, last: view.last, version: view.version };
     const text = JSON.stringify(fact);
     for (const socket of this.ctx.getWebSockets()) {
       try {

@@ -16,6 +16,16 @@ export class Log extends DurableObject {
     return { ...head, version: this.env.VERSION };
   }
 
+  async arm(call) {
+    this.ctx.storage.kv.put("timer", { ...call, due: Date.now() + call.delay });
+    await this.ctx.storage.setAlarm(Date.now() + call.delay);
+  }
+
+  async alarm() {
+    const { witness, host, token, rounds, due } = this.ctx.storage.kv.get("timer");
+    await (await fetch(witness, { method: "POST", body: JSON.stringify({ type: "alarm", host, token, rounds, late: Date.now() - due }) })).text();
+  }
+
   dump() {
     return { tokens: this.sql.exec("SELECT token FROM log ORDER BY n").toArray().map((row) => row.token) };
   }
@@ -25,7 +35,7 @@ export default {
   async fetch(request, env) {
     const call = await request.json();
     try {
-      return Response.json({ ok: true, ...(await env[call.subject].getByName(call.key)[call.action](call)) });
+      return Response.json({ ok: true, ...(await env[call.subject].getByName(call.key ?? call.token)[call.action](call)) });
     } catch ({ message, retryable, overloaded }) {
       return Response.json({ error: message, retryable, overloaded });
     }
