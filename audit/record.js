@@ -67,10 +67,11 @@ async function perform(node, call) {
   return answer;
 }
 
-/** The same call under a new token, without its bulk, through a node that serves if there is one. */
+/** The same call under a new token, through a node that serves if there is one. It has no bulk, and passes no stub, which 0.1.0 may refuse for good. */
 function retry(call) {
   const serving = nodes.filter((node) => now() - servedAt.get(node) < 1000);
-  perform(pick(serving.length ? serving : nodes), complete({ ...call, size: call.size && Math.min(call.size, 700), retry: true }));
+  const by = ["passed", "door", "lent"].includes(call.by) ? "reply" : call.by;
+  perform(pick(serving.length ? serving : nodes), complete({ ...call, by, size: call.size && Math.min(call.size, 700), retry: true }));
 }
 
 /** Repeats a read until it is answered. The checker reports one that never was. */
