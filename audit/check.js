@@ -5,7 +5,7 @@ import { parseArgs } from "node:util";
 import { forgeries } from "./doctor.js";
 import { groups } from "./groups.js";
 import { breaches } from "./rules.js";
-import { align, calm, owedAfterwork, stalls } from "./timing.js";
+import { align, bystanders, calm, owedAfterwork, stalls } from "./timing.js";
 
 const options = { doctor: { type: "boolean" }, "max-stall": { type: "string" } };
 const { values: settings, positionals: [path] } = parseArgs({ options, allowPositionals: true });
@@ -41,6 +41,8 @@ for (const { name, start, end } of faults) {
 }
 console.log(`${calls.length} calls, ${calls.filter(calm(events)).length} of them in calm`);
 console.log(`${owedAfterwork(events).length} of ${calls.filter((call) => call.action === "linger").length} calls with waitUntil work are judged`);
+const spared = bystanders(events);
+console.log(`${spared.length} stateless calls went through healthy nodes during faults; the slowest took ${seconds(Math.max(0, ...spared.map(({ start, end }) => end - start)))} s`);
 // Each socket writes twice a second, so it must get frames or be closed.
 const silences = [];
 const frames = groups(events.filter((event) => event.by === "socket"), (frame) => frame.socket);

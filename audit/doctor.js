@@ -65,6 +65,9 @@ const FORGERIES = [
   ["a function fails in calm", "failed in calm", (events) => {
     Object.assign(confirmed(events, "plain", "ping").find(calm(events)), { ok: false, error: "HTTP 502", mixed: false });
   }],
+  ["a healthy node's function waits for a failover", "a healthy node's function was disturbed", (events) => {
+    events.push({ type: "fault", spared: ["forged"], start: -1e6, end: -1e6 }, { type: "call", store: "plain", node: "forged", ok: true, start: -1e6, end: 3200 - 1e6 });
+  }],
   ["an object's error isn't retryable", "not retryable", (events) => {
     Object.assign(latest(events, (call) => call.store === "sql" && call.action === "read"), { ok: false, error: "internal error" });
   }],

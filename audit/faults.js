@@ -130,6 +130,9 @@ export const UNBOUNDED = /MinIO is killed|everything is killed/;
 /** These stop no function's process by force, so `waitUntil` work must finish. */
 export const GENTLE = /the leader loses|rolling upgrade/;
 
+/** These may harm more than their first two nodes. */
+export const WIDE = /two others|vanish|heap|scratch|MinIO|everything is killed|rolling upgrade/;
+
 /** These need a disk for each node. */
 export const DISK_FAULTS = {
   "a disk is full": async (rig, [a]) => {

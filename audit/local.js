@@ -8,7 +8,7 @@ import { resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
-import { ANNEX_FAULTS, DISK_FAULTS, FAULTS, GENTLE, UNBOUNDED, upgrade } from "./faults.js";
+import { ANNEX_FAULTS, DISK_FAULTS, FAULTS, GENTLE, UNBOUNDED, upgrade, WIDE } from "./faults.js";
 import { Hosts } from "./hosts.js";
 import { descendants, Rig, signal } from "./rig.js";
 
@@ -88,7 +88,8 @@ async function inflict(name, fault) {
   const [nodes, from] = [shuffled(all("node")), Date.now()];
   console.log(`${elapsed().toFixed(1).padStart(6)} s  ${name} (${nodes[0].name}, ${nodes[1].name})`);
   await fault(rig, nodes, shuffled(all("coordinator")));
-  notes.push({ type: "fault", name, from, to: Date.now(), unbounded: UNBOUNDED.test(name), gentle: GENTLE.test(name), upgrade: fault === upgrade && promisedLess });
+  const spared = WIDE.test(name) ? [] : nodes.slice(2).map((node) => node.address);
+  notes.push({ type: "fault", name, from, to: Date.now(), spared, unbounded: UNBOUNDED.test(name), gentle: GENTLE.test(name), upgrade: fault === upgrade && promisedLess });
   const ended = rig.members.find((member) => !rig.family(member).length);
   if (ended) throw new Error(`${ended.name} ended by itself; its log is in ${folder}`);
 }

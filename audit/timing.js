@@ -3,6 +3,8 @@
 import { groups } from "./groups.js";
 
 const MAX_STALL_MS = 15_000;
+/** Less than a failover, so that a function which waits for one shows. */
+const MAX_BYSTANDER_MS = 3000;
 /** How long after a fault the cluster counts as calm again. */
 const RECOVERY_MS = 15_000;
 /** How long work may go on after its response. */
@@ -53,6 +55,7 @@ export function* availability(events) {
   for (const stall of faults.length ? stalls(calls) : []) {
     if (stall.ms > MAX_STALL_MS && !faults.some((fault) => fault.unbounded && meets(stall, fault))) yield ["stalled", stall];
   }
+  for (const call of bystanders(events)) if (!call.ok || call.end - call.start > MAX_BYSTANDER_MS) yield ["a healthy node's function was disturbed", call];
   for (const call of calls.filter(({ error, mixed, closable }) => error && !mixed && !closable)) {
     const isObject = OBJECTS.includes(call.store);
     const isExhausted = EXHAUSTED.some(([cause, text]) => text.test(call.error) && faults.some((fault) => fault.name?.includes(cause) && meets(call, fault, RECOVERY_MS)));
@@ -61,6 +64,15 @@ export function* availability(events) {
     const isReset = isObject && deploys.some((deploy) => deploy.host === call.host && meets(call, deploy));
     if (isCalm(call) && !isReset && call.error !== "the condition failed") yield ["failed in calm", call];
   }
+}
+
+/** The stateless calls during faults, through nodes that no recent fault has touched. */
+export function bystanders(events) {
+  const faults = faultsOf(events);
+  return events.filter((call) => {
+    const met = call.store === "plain" && !call.final && !call.mixed ? faults.filter((fault) => meets(call, fault, RECOVERY_MS)) : [];
+    return met.length > 0 && met.every((fault) => fault.spared?.includes(call.node));
+  });
 }
 
 /** The confirmed calls whose `waitUntil` work no fault can excuse. */
