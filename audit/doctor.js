@@ -100,7 +100,7 @@ const FORGERIES = [
   ["R2 loses its keys", "seen, then lost", (events) => confirmed(events, "r2", "get").forEach((read) => read.final && (read.value = null))],
   ["an R2 body is torn", "never written", (events) => (confirmed(events, "r2", "get")[0].value = "torn")],
   ["an alarm is lost", "alarm never ran", (events) => forget(events, "alarm", confirmed(events, "timer", "arm").find((call) => !call.cancel))],
-  ["a message is lost", "message never came", (events) => forget(events, "message", confirmed(events, "queue", "send")[0])],
+  ["a message is lost", "message never came", (events) => forget(events, "message", latest(events, (call) => call.fate === "ack"))],
   ["a message is early", "early", (events) => (events.find((event) => event.type === "message").late = -4000)],
   ["a cron run is skipped", "cron never ran", (events) => (events.find((event) => event.type === "stop").seconds += 1000)],
   ["work after a response is lost", "waitUntil work was cut", (events) => forget(events, "afterwork", owedAfterwork(events)[0])],
