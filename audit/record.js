@@ -11,7 +11,7 @@ import { accepts, Catalog, CLOSABLE, OPEN } from "./changes.js";
 import { openSocket, send } from "./client.js";
 import { Retries } from "./retries.js";
 import { missedMinutes, owed } from "./rules.js";
-import { pick, workload } from "./workload.js";
+import { pick, plainer, workload } from "./workload.js";
 
 const USAGE = `node audit/record.js --nodes HOST:PORT,... --out FILE
   --hosts A,B        the Worker's host, once for each tenant (audit.dev.localhost)
@@ -67,11 +67,10 @@ async function perform(node, call) {
   return answer;
 }
 
-/** The same call under a new token, through a node that serves if there is one. It has no bulk, and passes no stub, which 0.1.0 may refuse for good. */
+/** Goes through a node that serves, if there is one. */
 function retry(call) {
   const serving = nodes.filter((node) => now() - servedAt.get(node) < 1000);
-  const by = ["passed", "door", "lent"].includes(call.by) ? "reply" : call.by;
-  perform(pick(serving.length ? serving : nodes), complete({ ...call, by, size: call.size && Math.min(call.size, 700), retry: true }));
+  perform(pick(serving.length ? serving : nodes), complete({ ...plainer(call), retry: true }));
 }
 
 /** Repeats a read until it is answered. The checker reports one that never was. */

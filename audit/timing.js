@@ -30,8 +30,8 @@ export function calm(events) {
   return (span) => faults.length > 0 && !faults.some((fault) => meets(span, fault, RECOVERY_MS));
 }
 
-/** A key, and the object that forwards to it, if any. That way may be dead while others work. */
-export const route = (call) => `${call.host} ${call.store} ${call.key} ${call.relay}`;
+/** What a call shows to be in reach: its key, or the relay that forwards it, whose way out may be dead while its targets serve. */
+export const route = (call) => `${call.host} ${call.store} ${call.relay ?? call.key}`;
 
 /** Each wait from a call until the next success on its route, which the recorder keeps trying meanwhile. */
 export function stalls(calls) {
@@ -42,7 +42,7 @@ export function stalls(calls) {
     for (const { start, host, key, store, relay } of group.sort((a, b) => a.start - b.start)) {
       while (ends[next] < start) next++;
       const end = ends[next] ?? group.at(-1).start;
-      if (next !== last) found.push({ ms: end - start, start, end, host, key: key ?? store, relay });
+      if (next !== last) found.push({ ms: end - start, start, end, host, key: relay === undefined ? (key ?? store) : `relay ${relay}` });
       last = next;
     }
   }

@@ -9,6 +9,15 @@ const size = () => (chance(0.1) ? pick([9_000, 40_000, 100_000]) : pick([50, 700
 const RELAYS = 12;
 const WAYS_OUT = ["reply", "fetch", "stream", "error", "object", "kv", "r2", "queue"];
 
+/**
+ * The call to make when one has stalled. It has no bulk and needs no second object, whose outage would be added to the first one's.
+ * A relay does need one, so it tries a different one each time.
+ */
+export function plainer(call) {
+  if (call.by === "forwarded") return { ...call, key: `${call.run}/sql/${Math.floor(Math.random() * 30)}.` };
+  return { ...call, by: call.by && "reply", size: call.size && Math.min(call.size, 700) };
+}
+
 export function workload(run, witness) {
   const key = (store, count) => `${run}/${store}/${skewed(count)}.`;
   const log = (store, count, ways) => () => ({
