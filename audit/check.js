@@ -25,7 +25,7 @@ const tally = (items, keyOf) => [...groups(items, keyOf)].map(([key, group]) => 
 
 const longest = (some) => some.reduce((worst, stall) => (stall.ms > worst.ms ? stall : worst), { ms: 0, start: origin });
 
-const found = [...breaches(events)];
+const found = breaches(events);
 console.log("store    calls  confirmed  longest stall");
 for (const [store, some] of [...groups(calls, (call) => call.store)].sort()) {
   const stall = longest(stalls(some));

@@ -1,6 +1,6 @@
 // Forges one breach at a time in a sound record, to show that the rules would have caught it.
 
-import { breaches } from "./rules.js";
+import { CHECKS } from "./rules.js";
 import { calm, owedAfterwork } from "./timing.js";
 
 const confirmed = (events, store, action) => events.filter((event) => event.ok && event.store === store && event.action === action);
@@ -127,7 +127,9 @@ const FORGERIES = [
 
 /** Yields each forgery's name, and whether the rule that it breaks then found more than before: null if the record lacks what it needs. */
 export function* forgeries(events) {
-  const before = [...breaches(events)];
+  const before = new Map(CHECKS.map((check) => [check, [...check(events)]]));
+  // To save time, the checks that have found a rule broken are the first to be asked about it again.
+  const finders = new Map();
   const count = (found, rule) => found.filter(([broken]) => broken === rule).length;
   for (const [name, rule, forge] of FORGERIES) {
     const copy = events.map((event) => ({ ...event, tokens: event.tokens?.slice() }));
@@ -137,6 +139,9 @@ export function* forgeries(events) {
       yield [name, null];
       continue;
     }
-    yield [name, count([...breaches(copy)], rule) > count(before, rule)];
+    const known = finders.get(rule) ?? [];
+    const finder = [...new Set([...known, ...CHECKS])].find((check) => count([...check(copy)], rule) > count(before.get(check), rule));
+    if (finder) finders.set(rule, [finder, ...known]);
+    yield [name, Boolean(finder)];
   }
 }

@@ -177,19 +177,24 @@ function* sorts(events) {
   }
 }
 
-export function* breaches(events) {
+function* completeness(events) {
   if (!events.some((event) => event.type === "end")) yield ["incomplete record", {}];
   for (const event of events) if (event.type === "unreadable") yield ["unreadable", event];
+}
+
+function* logs(events) {
   for (const group of byKey(events.filter((event) => LOGS.includes(event.store) || event.type === "sighting"))) yield* log(group);
+}
+
+function* registers(events) {
   // KV is fresh in calm, unless this machine is so busy that some owner took a second to answer.
-  const [isCalm, slow] = [calm(events), events.filter(({ store, start, end }) => store === "kv" && end - start > KV_CALM_STALENESS_MS)];
+  const isCalm = calm(events);
+  const slow = events.filter(({ store, start, end }) => store === "kv" && end - start > KV_CALM_STALENESS_MS && (isCalm({ end: start }) || isCalm({ end })));
   const isPrompt = (read) => isCalm(read) && !slow.some((call) => call.host === read.host && call.start < read.end && read.start < call.end);
   for (const group of byKey(events.filter((event) => event.type === "call" && REGISTERS.includes(event.store) && event.key))) yield* register(group, isPrompt);
-  yield* overlaps(events);
-  yield* availability(events);
-  yield* deliveries(events);
-  yield* deploys(events);
-  yield* closures(events);
-  yield* afterwork(events);
-  yield* sorts(events);
 }
+
+/** The quickest come first. */
+export const CHECKS = [completeness, sorts, closures, afterwork, overlaps, deliveries, deploys, availability, logs, registers];
+
+export const breaches = (events) => CHECKS.flatMap((check) => [...check(events)]);
