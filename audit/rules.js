@@ -10,6 +10,8 @@ import { availability, calm, overlaps, owedAfterwork } from "./timing.js";
 /** The `cacheTtl` that the Worker reads KV with. */
 const KV_STALENESS_MS = 30_000;
 const KV_CALM_STALENESS_MS = 1000;
+/** An open WebSocket is a call in flight, which a deploy gives 0.4 s to finish, and up to 4 s more on a busy node. */
+const SOCKET_GRACE_MS = 4400;
 /** Between the clocks of two nodes. */
 const CLOCK_SKEW_MS = 1000;
 const LOGS = ["sql", "pairs", "facet", "d1", "swap", "kept"];
@@ -143,7 +145,7 @@ function* deploys(events) {
   const answered = (call) => (call.by === "message" ? { ...call, end: frames.get(call.token)?.end, version: frames.get(call.token)?.version } : call);
   for (const call of events.filter((event) => event.type === "call" && all.has(subjectOf(event))).map(answered)) {
     const own = all.get(subjectOf(call));
-    const deploy = own.findLast(({ ok, end }) => ok && end < call.start);
+    const deploy = own.findLast(({ ok, end }) => ok && end + (call.by === "message" ? SOCKET_GRACE_MS : 0) < call.start);
     const mayServe = (other) => other.start < call.end && (!other.ok || other.start >= deploy.start);
     const isOld = (version) => deploy && version && !own.some((other) => other.version === Number(version) && mayServe(other));
     if (isOld(call.version)) yield ["old code", { call, deploy }];
