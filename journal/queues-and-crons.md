@@ -71,6 +71,16 @@ innocent batches one after another. The price is that a message that does crash 
 Not the API, which can die after its commit. Each node compares the catalog with what it has woken, for the shards that it owns
 and at their epochs. A new owner has woken nothing, so it needs no hand-over.
 
+It first compared settings by value, twice a second. A pause and a resume between two looks left them equal, but a send in between had
+seen the pause and set no alarm, so the backlog waited for the next call.
+
+| Option | Why not |
+| --- | --- |
+| Look at every catalog | A turn reads the catalog for itself, and a watcher can still skip one |
+| Compare the tenant's revision | Every deploy would restore all of the tenant's queues |
+| A paused queue wakes itself every few seconds | It would never close, nor would one with no consumer |
+| **Compare the records by identity** | Chosen. A node that is sent the whole state wakes its queues and schedules once for nothing |
+
 ## What the tests found
 
 - The first fault run reported lost messages. The queue was right: the test's consumer wrote to KV, threw when KV failed over, and

@@ -2,6 +2,13 @@
 //!
 //! Nobody has to remember to tell an object: each node compares what it owns with what it has
 //! woken. A new owner has woken nothing yet, so a change made during a failover is not lost.
+//!
+//! It compares records by identity, not by value. A setting that is changed and changed back between
+//! two looks is equal to what it was, but a turn in between has acted on the other value:
+//!
+//! ```text
+//! look ── pause ── turn: nothing to do until woken ── resume ── look
+//! ```
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -13,8 +20,29 @@ use crate::{Native, Object, Place, WAKING};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
+/// One of the catalog's records, which equals only itself.
+pub struct Edition<T>(Arc<T>);
+
+impl<T> Edition<T> {
+    pub fn of(record: &Arc<T>) -> Self {
+        Self(record.clone())
+    }
+}
+
+impl<T> Clone for Edition<T> {
+    fn clone(&self) -> Self {
+        Self::of(&self.0)
+    }
+}
+
+impl<T> PartialEq for Edition<T> {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 impl<O: Object> Native<O> {
-    /// `configured` lists objects, each with the part of the catalog that matters to it.
+    /// `configured` lists objects, each with the [`Edition`]s that matter to it.
     pub fn follow_catalog<S>(&self, configured: fn(&Catalog) -> Vec<(Place, S)>)
     where
         S: PartialEq + Clone + Send + 'static,

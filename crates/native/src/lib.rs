@@ -37,6 +37,7 @@ use self::resident::{Mail, Request, Resident};
 pub use self::{
     cbor::Cbor,
     database::{Database, Effects, Moment},
+    follow::Edition,
     object::{Call, Object, Place, Result, Turn},
     route::Unserved,
 };

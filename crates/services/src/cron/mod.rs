@@ -18,7 +18,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use axum::Router;
 use futures::{FutureExt, future::BoxFuture};
 use leasehold_model::{FunctionId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog};
-use leasehold_native::{Call, Native, Node, Place};
+use leasehold_native::{Call, Edition, Native, Node, Place};
 use leasehold_runtime::{Closed, Gate, Runtimes};
 use leasehold_storage::Storage;
 use parking_lot::Mutex;
@@ -63,13 +63,13 @@ impl Crons {
     }
 
     /// A schedule that has dropped out of this list finds that out at its next occurrence.
-    fn configured(catalog: &Catalog) -> Vec<(Place, Vec<String>)> {
+    fn configured(catalog: &Catalog) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
         let functions = catalog.functions().filter(|function| !function.crons.is_empty());
         let schedules = functions.filter_map(|function| {
             let (tenant, _) = crate::runnable(catalog, function.id)?;
             let key =
                 ObjectKey { kind: Kind::Cron, namespace: NamespaceId(function.id.0), id: ObjectId([0; 32]) };
-            Some((Place::new(key, tenant.group), function.crons.clone()))
+            Some((Place::new(key, tenant.group), (Edition::of(function), Edition::of(tenant))))
         });
         schedules.collect()
     }

@@ -15,7 +15,7 @@ use leasehold_model::{
     Kind, NamespaceId, ObjectId, ObjectKey,
     catalog::{Catalog, Detail, Tenant},
 };
-use leasehold_native::{Native, Node, Place};
+use leasehold_native::{Edition, Native, Node, Place};
 use leasehold_runtime::{Format, Runtimes};
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +77,8 @@ impl Queues {
             let Detail::Queue(settings) = &queue.detail else { return None };
             let runs =
                 settings.consumer.as_ref().and_then(|consumer| crate::runnable(catalog, consumer.function));
-            Some((place(queue.id, catalog.tenant(queue.tenant)?), (settings.clone(), runs.is_some())))
+            let tenant = catalog.tenant(queue.tenant)?;
+            Some((place(queue.id, tenant), (Edition::of(queue), Edition::of(tenant), runs.is_some())))
         });
         queues.collect()
     }

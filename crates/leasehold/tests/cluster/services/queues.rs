@@ -109,3 +109,22 @@ async fn the_end_of_a_process_costs_an_attempt_only_to_the_message_that_caused_i
     send(json!({"id": 3, "harm": "memory"})).await;
     assert_eq!(drained().await, json!([1, 2]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_sent_during_a_brief_pause_is_delivered_with_no_call_to_wake_its_queue() {
+    let shop = Shop::start(1).await;
+    shop.add_consumer(json!({"max_wait_time_ms": 0})).await;
+    let path = format!("/queues/{}", shop.queue);
+    let pause =
+        async |paused| shop.api(Method::PATCH, &path, json!({"settings": {"delivery_paused": paused}})).await;
+    for last in 1..=4 {
+        // The last batch has been settled by then, which would wake the queue too.
+        tokio::time::sleep(std::time::Duration::from_millis(700)).await;
+        pause(true).await;
+        shop.api(Method::POST, &format!("{path}/messages"), json!({"body": {"id": last}})).await;
+        pause(false).await;
+        let all = json!(Vec::from_iter(1..=last));
+        eventually("it arrives", async || (shop.run(0, "queueAudit", json!([])).await == all).then_some(()))
+            .await;
+    }
+}
