@@ -19,7 +19,7 @@ use axum::Router;
 use futures::{FutureExt, future::BoxFuture};
 use leasehold_model::{FunctionId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog};
 use leasehold_native::{Call, Edition, Native, Node, Place};
-use leasehold_runtime::{Closed, Gate, Runtimes};
+use leasehold_runtime::{Closed, Gate, RunError, Runtimes};
 use leasehold_storage::Storage;
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
@@ -30,6 +30,7 @@ use self::{
 };
 
 const ASK_AGAIN: Duration = Duration::from_millis(500);
+const START_AGAIN: Duration = Duration::from_secs(2);
 
 /// Says what is wrong with a cron expression, if anything.
 pub fn check_cron(text: &str) -> Result<(), String> {
@@ -99,12 +100,15 @@ impl Crons {
         self.taken.lock().remove(&key);
     }
 
+    /// If it returns with no `Finish`, the run goes to another node once this one has departed.
     async fn run(&self, place: Place, run: Run, me: Incarnation, storage: &Storage) {
-        let (function, cron) = (FunctionId(place.key.namespace.0), &run.cron);
-        let catalog = self.schedules.node().member.catalog();
-        let mut retry = false;
-        if let Some((tenant, version)) = crate::runnable(&catalog, function) {
-            metrics::counter!("leasehold_cron_runs_total").increment(1);
+        let (function, cron, node) = (FunctionId(place.key.namespace.0), &run.cron, self.schedules.node());
+        let retry = loop {
+            let catalog = node.member.catalog();
+            let is_wanted = catalog.function(function).is_some_and(|function| function.crons.contains(cron));
+            let Some((tenant, version)) = crate::runnable(&catalog, function).filter(|_| is_wanted) else {
+                break false;
+            };
             let gate = Arc::new(NodeGate(storage.gate()));
             let ran = tokio::select! {
                 biased;
@@ -115,9 +119,19 @@ impl Crons {
             if storage.is_deposed() {
                 return;
             }
+            // The handler has not had its turn, so this uses none of its retries.
+            if let Err(error @ RunError::NotStarted(_)) = &ran {
+                tracing::warn!(%function, cron, %error, "a cron run has yet to start; will try again");
+                node.env.sleep(START_AGAIN).await;
+                if self.runs.is_closed() {
+                    return;
+                }
+                continue;
+            }
+            metrics::counter!("leasehold_cron_runs_total").increment(1);
             let ran = ran.inspect_err(|error| tracing::warn!(%function, cron, %error, "a cron run failed"));
-            retry = !ran.is_ok_and(|outcome| outcome.ok || outcome.no_retry);
-        }
+            break !ran.is_ok_and(|outcome| outcome.ok || outcome.no_retry);
+        };
         self.insist(storage, place, Finish::new(run, me, retry)).await;
     }
 

@@ -8,7 +8,10 @@ use std::{
 };
 
 use axum::{Router, extract::Path, routing::get};
-use leasehold_testbed::{Cut, Fleet, STORE, Script, Signal, api_result, client, eventually, reqwest::Method};
+use leasehold_testbed::{
+    Cut, Fleet, STORE, Script, Signal, Treatment, api_result, client, eventually,
+    reqwest::{Method, StatusCode},
+};
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::{net::TcpListener, time::sleep};
@@ -124,6 +127,27 @@ async fn is_not_lost_when_no_node_is_alive_at_its_time() {
     sleep(Duration::from_secs(2)).await;
     fleet.replenish(1, 3).await;
     assert_eq!(runs(&heard, &functions).await, [[2]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_whose_process_cannot_start_waits_without_using_its_retries() {
+    let mut fleet = Fleet::start(1, 1).await;
+    let functions = [("nightly".to_owned(), 1)];
+    let (time_ms, heard) = schedule(&fleet, &functions).await;
+    fleet.store.treat(|request| match request.path.contains("/versions/") {
+        true => Treatment::Reject(StatusCode::NOT_FOUND),
+        false => Treatment::Pass,
+    });
+    // A new node has no copy of the code.
+    fleet.nodes[0].destroy();
+    fleet.replenish(1, 1).await;
+    // Retries would come 2, 6, 14 and 30 s after its time, and the last after 126 s.
+    sleep(Duration::from_millis(time_ms + 16_000 - now_ms())).await;
+    assert!(heard.lock().is_empty());
+    fleet.store.heal();
+    eventually("it runs", async || heard.lock().contains_key("nightly").then_some(())).await;
+    assert!(now_ms() < time_ms + 28_000, "it backed off as if its handler had thrown");
+    assert_eq!(runs(&heard, &functions).await, [[1]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
