@@ -2,7 +2,8 @@
 //!
 //! An entry lives on the owner of the shard that its URL hashes to, under that shard's epoch. So a
 //! delete through any node takes effect everywhere, and an entry left on an earlier owner can never
-//! be served again. While an owner can't be reached, its entries miss.
+//! be served again. While an owner can't be reached, its entries miss. So they do for an owner that
+//! can't show that it still is one, since a delete may have gone to its heir.
 
 mod policy;
 mod store;
@@ -20,6 +21,7 @@ use hyper::ext::ReasonPhrase;
 use leasehold_control::Owner;
 use leasehold_model::{Kind, NamespaceId, ObjectId, ObjectKey, ShardId, catalog::Tenant};
 use leasehold_native::Node;
+use leasehold_storage::Storage;
 use sha2::{Digest, Sha256};
 
 use self::store::Store;
@@ -48,7 +50,7 @@ impl Cache {
             .member
             .owner(ShardId(shard))
         {
-            Some(Owner::Local(_)) => cache.serve(ShardId(shard), id, request).await,
+            Some(Owner::Local(storage)) => cache.serve(&storage, ShardId(shard), id, request).await,
             _ => unanswered(request.method()),
         };
         Router::new().route("/services/cache/{shard}/{id}", any(serve))
@@ -61,7 +63,7 @@ impl Cache {
         let shard = ObjectKey { kind: Kind::Kv, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);
         let method = request.method().clone();
         let response = match self.node.member.owner(shard) {
-            Some(Owner::Local(_)) => Some(self.serve(shard, id, request).await),
+            Some(Owner::Local(storage)) => Some(self.serve(&storage, shard, id, request).await),
             Some(Owner::Remote { address, epoch }) => {
                 *request.uri_mut() =
                     format!("/services/cache/{shard}/{id}").parse().expect("the path is ours");
@@ -83,14 +85,21 @@ impl Cache {
         response
     }
 
-    async fn serve(&self, shard: ShardId, id: ObjectId, request: Request) -> Response {
-        let key = (id, self.node.member.epoch(shard));
-        match request.method().as_str() {
-            "GET" => self.store.find(&key, request.headers()).unwrap_or_else(miss),
-            "PUT" => self.store.put(key, request).await.into_response(),
+    async fn serve(&self, storage: &Storage, shard: ShardId, id: ObjectId, request: Request) -> Response {
+        let (key, method) = ((id, self.node.member.epoch(shard)), request.method().clone());
+        let response = match method.as_str() {
+            "GET" => match self.store.find(&key, request.headers()) {
+                Some(hit) => hit,
+                None => return miss(),
+            },
+            "PUT" => return self.store.put(key, request).await.into_response(),
             "PURGE" if self.store.remove(&key) => StatusCode::OK.into_response(),
             _ => StatusCode::NOT_FOUND.into_response(),
-        }
+        };
+        // With a lease, it needn't wait for other objects' commits as the gate would.
+        let is_unsealed = storage.is_leased()
+            || matches!(self.node.env.timeout(PATIENCE, storage.gate().pass()).await, Ok(Ok(())));
+        if is_unsealed && !storage.has_released(shard) { response } else { unanswered(&method) }
     }
 }
 

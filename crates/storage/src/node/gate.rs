@@ -91,7 +91,7 @@ impl Node {
         outcome
     }
 
-    fn is_leased(&self, standing: &Standing) -> bool {
+    pub(super) fn is_leased(&self, standing: &Standing) -> bool {
         self.env.now() < standing.lease_until || flaw("no-lease-check")
     }
 

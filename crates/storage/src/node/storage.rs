@@ -155,6 +155,12 @@ impl Storage {
         });
     }
 
+    /// Whether the lease alone shows that the log has not been sealed.
+    pub fn is_leased(&self) -> bool {
+        let now = *self.node.standing.borrow();
+        !now.deposed && self.node.is_leased(&now)
+    }
+
     /// Ends the lease for good, so that the coordinator need not wait for it to run out.
     pub fn end_lease(&self) {
         self.node.standing.send_modify(|standing| {
@@ -286,6 +292,15 @@ impl Storage {
     pub fn serving_epoch(&self, shard: ShardId) -> Option<Epoch> {
         self.node.grants.read(|book| {
             book.shards.get(&shard).filter(|held| matches!(held.phase, Phase::Serving)).map(|held| held.epoch)
+        })
+    }
+
+    /// Whether a shard that was held here may have another owner by now, though this log is unsealed.
+    pub fn has_released(&self, shard: ShardId) -> bool {
+        self.node.grants.read(|book| {
+            book.shards
+                .get(&shard)
+                .is_some_and(|held| matches!(held.phase, Phase::Released(_) | Phase::Discarded))
         })
     }
 

@@ -13,6 +13,7 @@ mod regions;
 mod restarts;
 mod saturation;
 mod services;
+mod stale;
 mod store;
 
 use std::net::SocketAddr;
