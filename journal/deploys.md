@@ -80,3 +80,19 @@ Stateless requests keep their exception. A put could not help them: the change i
 
 The simulation had only checked that deploys arrive in the end. It now checks each answer, and the old rule, kept as the flaw `deploy-skips-silent`,
 fails 10 seeds of 200. Our first two tests on real processes passed on the old build. Their deploy went through the node that was cut off, and so waited for the cut to heal.
+
+## The API on a node with an old catalog
+
+The API had the same gap. A node that was cut off gave a function's code to a revoked token. It also confirmed the removal of a schedule that it had
+never heard of, since a draft with no edits asked nobody.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for every node before `revoke` returns | A node that is cut off can't be reached, and its seal doesn't stop it from answering |
+| Ask the leader at each request | Sound, but it costs a put, and KV and queue traffic through the API would land on the leader |
+| Require a live lease | Leaves the moment between a node's first new grant and its catching up |
+| Require a live lease, and the catalog that its first grant named | Chosen. It takes no message. Under a leader of 0.2.0, which names none, it is the option above |
+
+The price is that the API's data requests stop while no coordinator leads. They can't both go on and honour a revocation.
+
+A draft with no edits may also be the retry of a change that has yet to spread, so it now waits like any other.

@@ -89,7 +89,7 @@ impl Draft {
 #[must_use]
 pub struct Saved<T> {
     value: T,
-    version: Option<CatalogVersion>,
+    version: CatalogVersion,
     /// Where the tenant's objects are, unless it is new.
     group: Option<GroupId>,
     replaced: Vec<String>,
@@ -171,7 +171,9 @@ impl Api {
                 Err(error) => return Err(error),
             };
             if draft.edits.is_empty() {
-                return Ok(Saved { value, version: None, group, replaced: Vec::new() });
+                // This may be the retry of a change that was saved, and has yet to spread.
+                let version = self.member.catalog_version();
+                return Ok(Saved { value, version, group, replaced: Vec::new() });
             }
             // A request that was authenticated before its tenant was deleted must not revive it.
             if revision > 0 && group.is_none() {
@@ -179,7 +181,7 @@ impl Api {
             }
             let (replaced, written) = draft.histories(&before);
             match self.member.commit(Transaction { tenant, revision, edits: draft.edits }).await {
-                Ok(version) => return Ok(Saved { value, version: Some(version), group, replaced }),
+                Ok(version) => return Ok(Saved { value, version, group, replaced }),
                 Err(CommitError::Conflict(Conflict::Stale)) => self.retire_soon(written),
                 Err(CommitError::Conflict(Conflict::Taken(name))) => {
                     return Err(ApiError::conflict(10020, format!("{name} is taken by another tenant")));
@@ -192,13 +194,9 @@ impl Api {
     }
 
     pub(crate) async fn spread<T>(&self, saved: Saved<T>) -> Result<T> {
-        if let Some(version) = saved.version {
-            self.member.everywhere(version, saved.group).await.map_err(|_| {
-                ApiError::unavailable(
-                    "the change is saved, but a node that is out of reach may not have it yet",
-                )
-            })?;
-        }
+        self.member.everywhere(saved.version, saved.group).await.map_err(|_| {
+            ApiError::unavailable("the change is saved, but a node that is out of reach may not have it yet")
+        })?;
         self.retire_soon(saved.replaced);
         Ok(saved.value)
     }

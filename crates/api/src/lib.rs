@@ -20,7 +20,13 @@ mod tenants;
 
 use std::{collections::HashMap, ops::Deref, sync::Arc};
 
-use axum::{Router, routing::post};
+use axum::{
+    Router,
+    extract::{Request, State},
+    middleware::{Next, from_fn_with_state},
+    response::Response,
+    routing::post,
+};
 use http::{Method, Uri};
 use leasehold_assets::Assets;
 use leasehold_bucket::Bucket;
@@ -87,8 +93,9 @@ impl Api {
 
     /// For the admin port: `/client/v4`, and the signed URLs of D1's imports and exports.
     pub fn router(&self) -> Router {
+        let endpoints = endpoints(&self.secret).route_layer(from_fn_with_state(self.clone(), once_caught_up));
         Router::new()
-            .nest("/client/v4", endpoints(&self.secret).with_state(self.clone()))
+            .nest("/client/v4", endpoints.with_state(self.clone()))
             .merge(self.services.public_router())
     }
 
@@ -110,6 +117,12 @@ fn endpoints(secret: &Secret) -> Router<Api> {
         .merge(require_operator(secret, Router::new().route("/accounts", post(tenants::create_account))))
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
+}
+
+/// An old catalog would let a revoked token in, and take a change to be made already.
+async fn once_caught_up(State(api): State<Api>, request: Request, next: Next) -> Result<Response, ApiError> {
+    api.member.catch_up().await.map_err(ApiError::unavailable)?;
+    Ok(next.run(request).await)
 }
 
 async fn unknown(method: Method, uri: Uri) -> ApiError {

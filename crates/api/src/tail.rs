@@ -134,7 +134,8 @@ async fn create(call: Call, uri: Uri, headers: HeaderMap, Json(NewTail { filters
 }
 
 impl Tail {
-    fn allowed(&self, api: &Api) -> Result<()> {
+    async fn allowed(&self, api: &Api) -> Result<()> {
+        api.member.catch_up().await.map_err(ApiError::unavailable)?;
         self.caller.tenant(&api.member.catalog(), &self.tenant.to_string()).map(drop)
     }
 }
@@ -145,7 +146,7 @@ pub async fn connect(
     upgrade: WebSocketUpgrade,
 ) -> Result<Response> {
     let tail: Tail = api.redeem(&ticket)?;
-    tail.allowed(&api)?;
+    tail.allowed(&api).await?;
     let place = api.tail_place(tail.tenant)?;
     // Wrangler's first frame is not masked, although the protocol says that it must be.
     let upgrade = upgrade.protocols(["trace-v1"]).accept_unmasked_frames(true).max_message_size(1 << 16);
@@ -163,7 +164,7 @@ async fn relay(api: &Api, tail: &Tail, mut socket: WebSocket) {
     loop {
         tokio::select! {
             _ = review.tick() => {
-                if tail.allowed(api).is_err() || api.member.catalog().function(tail.function).is_none() {
+                if tail.allowed(api).await.is_err() || api.member.catalog().function(tail.function).is_none() {
                     break;
                 }
                 while tasks.try_join_next().is_some() {}

@@ -80,7 +80,7 @@ fn request() -> Request {
 }
 
 fn reply() -> Reply {
-    Reply::Granted(Grant { inheriting: vec![GroupId(4)] })
+    Reply::Granted(Grant { inheriting: vec![GroupId(4)], ..Grant::default() })
 }
 
 fn reads_golden<T: Record + Debug>(name: &str, expected: T) {

@@ -129,6 +129,9 @@ pub struct Usage {
 pub(crate) struct Grant {
     /// The groups that the node will get shards of if a silent peer is expired.
     pub inheriting: Vec<GroupId>,
+    /// The last change to the catalog so far. A leader of 0.2.0 doesn't say.
+    #[serde(default)]
+    pub catalog: Version,
 }
 
 /// Where an owner left its shards, and the epochs at which it held them.

@@ -97,7 +97,7 @@ impl Leader {
         lease.log_lag = Duration::from_millis(log_lag_ms);
         lease.accuses = unreachable;
         lease.has_bad_disk = bad_disk;
-        let grant = Grant { inheriting: lease.inheriting.clone() };
+        let grant = Grant { inheriting: lease.inheriting.clone(), catalog: self.state.catalog_version };
         if let Some(load) = load {
             let is_first = !std::mem::replace(&mut lease.has_reported_load, true);
             self.weights.report(&self.state.map, node, &load, is_first);

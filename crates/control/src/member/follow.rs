@@ -115,6 +115,7 @@ fn publish(shared: &Shared, state: &State) {
     }
     // The catalog goes first: storage erases inherited objects whose namespace it doesn't show.
     if state.catalog_version > applied {
+        *shared.catalog_version.lock() = state.catalog_version;
         shared.catalog.send_replace(Arc::new(state.catalog.clone()));
     }
     if state.map.version > applied {

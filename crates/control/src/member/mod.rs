@@ -4,6 +4,7 @@
 //! [`Storage`] in step with the map. When it is deposed it joins again as a new incarnation. Losing
 //! the coordinator changes nothing but the lease: the last map and catalog keep serving.
 
+mod catch_up;
 mod follow;
 mod life;
 mod link;
@@ -28,7 +29,7 @@ use leasehold_storage::Storage;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::{link::Link, shards::Holder};
+use self::{catch_up::Awaited, link::Link, shards::Holder};
 pub use self::{
     requests::{ChooseError, CommitError, Unavailable},
     route::{Miss, NotHere, Owner, RouteError},
@@ -94,8 +95,11 @@ struct Shared {
     holder: Mutex<Option<Holder>>,
     view: watch::Sender<Arc<View>>,
     catalog: watch::Sender<Arc<Catalog>>,
+    /// Set before the catalog, which is therefore no newer.
+    catalog_version: Mutex<Version>,
     /// The view and the catalog are at least this new.
     applied: watch::Sender<Version>,
+    awaited: watch::Sender<Awaited>,
     storage: watch::Sender<Option<Storage>>,
     inheriting: watch::Sender<BTreeSet<GroupId>>,
     /// Whether the node should go on serving, or drain.
@@ -124,7 +128,9 @@ impl Member {
             holder: Mutex::default(),
             view: watch::Sender::new(View::new(Map::default(), None)),
             catalog: watch::Sender::default(),
+            catalog_version: Mutex::default(),
             applied: watch::Sender::default(),
+            awaited: watch::Sender::default(),
             storage: watch::Sender::default(),
             inheriting: watch::Sender::default(),
             wish: watch::Sender::new(Intent::Serve),
@@ -184,6 +190,11 @@ impl Member {
 
     pub fn catalog(&self) -> Arc<Catalog> {
         self.shared.catalog.borrow().clone()
+    }
+
+    /// A version that has every change of any [`Self::catalog`] so far.
+    pub fn catalog_version(&self) -> Version {
+        *self.shared.catalog_version.lock()
     }
 
     pub fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {

@@ -75,11 +75,13 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage) {
                     link.answered();
                     if !surrendered {
                         storage.extend_lease(sent + LEASE);
+                        shared.awaited.send_modify(|it| it.extend(env.now(), grant.catalog, sent + LEASE));
                     }
                     shared.expect_to_inherit(grant.inheriting);
                 }
                 Reply::GiveUp if !surrendered => {
                     storage.end_lease();
+                    shared.awaited.send_replace(Default::default());
                     surrendered = true;
                     break;
                 }

@@ -16,7 +16,7 @@ use crate::{
     wire::{Reply, Request},
 };
 
-const PATIENCE: Duration = Duration::from_secs(15);
+pub(super) const PATIENCE: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]

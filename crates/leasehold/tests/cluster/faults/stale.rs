@@ -1,8 +1,76 @@
 //! A node that is cut off from the cluster still hears clients, and has an old map and an old catalog.
 
+use std::time::{Duration, Instant};
+
 use futures::join;
-use leasehold_testbed::{Cut, Fleet, Script, eventually};
+use leasehold_testbed::{
+    Account, Cut, Fleet, Reply, STORE, Script, api_result, client, eventually, reqwest::Method,
+};
 use serde_json::json;
+
+const SCHEDULES: &str = "/workers/scripts/app/schedules";
+
+/// The account goes through the last node.
+async fn start() -> (Fleet, Account) {
+    let fleet = Fleet::start(1, 3).await;
+    fleet.deploy(Script::new("app", "export default { scheduled() {} }")).await;
+    let account = fleet.account().await;
+    (fleet, account)
+}
+
+/// Cuts the first node off from all but the store.
+fn cut_off_the_first(fleet: &Fleet) {
+    let others: Vec<_> = fleet.nodes[1..].iter().chain(&fleet.coordinators).map(|member| member.ip).collect();
+    fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &others);
+}
+
+async fn schedule(account: &Account, crons: &[&str]) -> u16 {
+    let crons: Vec<_> = crons.iter().map(|cron| json!({"cron": cron})).collect();
+    Reply::to(account.request(&client(), Method::PUT, SCHEDULES).json(&crons)).await.status.as_u16()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_change_waits_for_it_as_the_first_try_does() {
+    let (fleet, account) = start().await;
+    cut_off_the_first(&fleet);
+    let cut_at = Instant::now();
+    let repeat = async {
+        let shown = async || api_result(account.request(&client(), Method::GET, SCHEDULES)).await.unwrap();
+        eventually("the first try is saved", async || shown().await["schedules"].get(0).map(drop)).await;
+        (schedule(&account, &["0 0 1 1 *"]).await, cut_at.elapsed())
+    };
+    let (first, (second, took)) = join!(schedule(&account, &["0 0 1 1 *"]), repeat);
+    assert_eq!((first, second), (200, 200));
+    assert!(took > Duration::from_secs(2), "confirmed after {took:?}, while the node still had its lease");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_accepts_no_revoked_token_and_confirms_no_change() {
+    let (fleet, account) = start().await;
+    let operate = async |method, path: &str| {
+        let request = client().request(method, format!("{}/operator/tenants/dev/{path}", account.api_url));
+        api_result(request.bearer_auth(&account.api_token)).await.unwrap()
+    };
+    let token = operate(Method::POST, "tokens").await;
+    let stale = Account { api_url: format!("http://{}/client/v4", fleet.nodes[0].admin), ..account.clone() };
+    let holder = Account { api_token: token["token"].as_str().unwrap().into(), ..stale.clone() };
+    let read_code = async || {
+        Reply::to(holder.request(&client(), Method::GET, "/workers/scripts/app/content/v2"))
+            .await
+            .status
+            .as_u16()
+    };
+    assert_eq!(read_code().await, 200);
+
+    cut_off_the_first(&fleet);
+    operate(Method::DELETE, &format!("tokens/{}", token["id"].as_str().unwrap())).await;
+    assert_eq!(schedule(&account, &["0 0 1 1 *"]).await, 200);
+    // By its own catalog, the function has no schedule to remove.
+    assert_eq!(join!(read_code(), schedule(&stale, &[])), (503, 503));
+
+    fleet.network.heal();
+    assert_eq!(read_code().await, 401);
+}
 
 /// Does one thing to each of many entries, and answers with how many were found.
 const CACHER: &str = "export default { async fetch(request) {
@@ -28,10 +96,10 @@ async fn it_serves_no_cache_entry_that_was_deleted_elsewhere() {
 
     // With no lease, its log can still show that it is the owner.
     fleet.coordinators[0].pause();
-    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
     assert_eq!(found("/match").await, 32);
 
-    fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[fleet.coordinators[0].ip, leasehold_testbed::STORE]);
+    fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[fleet.coordinators[0].ip, STORE]);
     fleet.coordinators[0].resume();
     let heir = fleet.add_node(Default::default()).await.ip;
     fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[heir]);
