@@ -99,6 +99,10 @@ const FORGERIES = [
   ["a KV get is older than cacheTtl", "stale", (events) => rewind(events, "kv", "get", 30_000)],
   ["R2 loses its keys", "seen, then lost", (events) => confirmed(events, "r2", "get").forEach((read) => read.final && (read.value = null))],
   ["an R2 body is torn", "never written", (events) => (confirmed(events, "r2", "get")[0].value = "torn")],
+  ["a deleted cache entry is served", "deleted cache entry served", (events) => {
+    const hit = latest(events, (call) => call.store === "cache" && call.value && events.some(({ token, start, end }) => token === call.value && end - start < 1000 && end + 3 < call.start));
+    events.push({ ...hit, action: "remove", value: undefined, start: hit.start - 2, end: hit.start - 1 });
+  }],
   ["an alarm is lost", "alarm never ran", (events) => forget(events, "alarm", confirmed(events, "timer", "arm").find((call) => !call.cancel))],
   ["a message is lost", "message never came", (events) => forget(events, "message", latest(events, (call) => call.fate === "ack"))],
   ["a message is early", "early", (events) => (events.find((event) => event.type === "message").late = -4000)],

@@ -12,6 +12,8 @@ const KV_STALENESS_MS = 30_000;
 const KV_CALM_STALENESS_MS = 1000;
 /** An open WebSocket is a call in flight, which a deploy gives 0.4 s to finish, and up to 4 s more on a busy node. */
 const SOCKET_GRACE_MS = 4400;
+/** A cache put returns after this long even if its node has not answered, and may land later. */
+const CACHE_PATIENCE_MS = 2000;
 /** Between the clocks of two nodes. */
 const CLOCK_SKEW_MS = 1000;
 const LOGS = ["sql", "pairs", "facet", "d1", "swap", "kept"];
@@ -100,6 +102,21 @@ function* register(events, isPrompt) {
     if (missed) yield ["seen, then lost", { read, write: missed.write }];
     const own = cached(read) && !read.mixed && writes.find((write) => write.node === read.node && !write.mixed && write.start > written && ended(write) < read.start);
     if (own) yield ["stale on the writer's node", { read, write: own }];
+  }
+}
+
+/** The cache may miss at any time, but gives only whole values, and none that a delete has removed. */
+function* caches(events) {
+  for (const calls of byKey(events.filter(({ type, store }) => type === "call" && store === "cache"))) {
+    const puts = new Map(calls.filter((call) => call.action === "put").map((put) => [put.token, put]));
+    const removals = calls.filter((call) => call.action === "remove" && call.ok && !call.mixed);
+    for (const call of calls.filter(({ value }) => value)) {
+      const put = puts.get(call.value);
+      const hasLanded = put?.ok && put.end - put.start < CACHE_PATIENCE_MS;
+      const removal = hasLanded && removals.find(({ start, end }) => put.end < start && end < call.start);
+      if (!put) yield ["never written", call];
+      if (removal) yield ["deleted cache entry served", { call, put, removal }];
+    }
   }
 }
 
@@ -197,6 +214,6 @@ function* registers(events) {
 }
 
 /** The quickest come first. */
-export const CHECKS = [completeness, sorts, closures, afterwork, overlaps, deliveries, deploys, availability, logs, registers];
+export const CHECKS = [completeness, sorts, closures, caches, afterwork, overlaps, deliveries, deploys, availability, logs, registers];
 
 export const breaches = (events) => CHECKS.flatMap((check) => [...check(events)]);

@@ -43,6 +43,7 @@ export function workload(run, witness) {
     [8, register("cell", 30, ["get"], 4_000_000)],
     [12, register("kv", 200, ["get", "list"], 4_300_000)],
     [12, register("r2", 200, ["get", "get", "list"], 5_300_000)],
+    [8, register("cache", 30, ["get"])],
     [3, () => ({ store: "timer", action: "arm", ...pick(TIMERS) })],
     [10, () => ({ store: "queue", action: "send", fate: pick(["ack", "ack", "ack", "retry", "poison", "once", "once", "once"]), delay: pick([0, 0, 0, 5000]) })],
     [3, () => ({ store: "plain", action: "ping" })],

@@ -112,6 +112,11 @@ const stores = (env, ctx) => ({
       return { facts: page.objects.map((file) => JSON.parse(file.customMetadata.text)), cursor: page.cursor };
     },
   },
+  cache: {
+    put: ({ key, token, size }) => caches.default.put(`http://cache/${key}`, new Response(body(token, size), { headers: { "cache-control": "max-age=3600" } })),
+    get: async ({ key }) => ({ value: author(await (await caches.default.match(`http://cache/${key}`))?.text()) }),
+    remove: async ({ key }) => void (await caches.default.delete(`http://cache/${key}`)),
+  },
   timer: { arm: (call) => env.TIMERS.getByName(call.token).arm(call) },
   walker: {
     begin: (call) => env.WALKERS.getByName(call.job).begin(call),
