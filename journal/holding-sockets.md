@@ -52,9 +52,17 @@ their shards took the rest. Log puts then failed on the healthy nodes too. Bindi
 
 | Option | Verdict |
 | --- | --- |
-| Lend these connections too | An annex turns a reset into a clean end, which would pass a cut response for a whole one. It would also lose an answer that came before the request's body was read |
-| A budget for each kind of connection | The budgets must add up to less than the limit, with a guess for files and processes, so each refuses long before it must |
-| Refuse by the new descriptor's number | Chosen. The kernel gives out the lowest free one, so the number counts everything, with no bookkeeping |
+| A budget for each kind of connection | The budgets must add up to less than the limit, with a guess for files and processes, so each is spent long before it must be |
+| Refuse with 503 from three quarters (8ea11ea) | Puts no longer failed. But the audit counted 3,564 refusals, 22 of them for a function that used no object, on healthy nodes |
+| Lend these connections too, from three quarters | Chosen |
 
-The same rule replaced the count of lasting connections. New requests stop at three quarters and their subrequests at seven eighths. With one threshold, new
-requests would take each descriptor that was freed, and those under way would fail for want of it.
+How many are in use is read off the new descriptor's number. The kernel gives out the lowest free one, so that counts everything, with no bookkeeping.
+
+We had ruled lending out at first for two reasons. An annex ended both ways at the first error, which would lose the answer of a process that closes before it has
+read a body. Now each way ends by itself. And it passes a reset on as a clean end. Between a node and its processes every body has a length or a last chunk, but
+an outside server's may have neither. So outbound connections are not lent, and are refused from seven eighths.
+
+The test then failed now and then all the same: a burst of 900 connections waited to be lent, each with its descriptor. So only 32 may be on their way at once. That
+let more requests reach the function, whose process exited with four descriptors for each of 250. A process is now full at an eighth of the limit, as it already was at 20,000.
+
+The same audit paused an annex, and an object's calls stalled for all 20 s. Nothing watched it. It is now pinged, and killed after 7 s of silence.

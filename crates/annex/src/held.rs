@@ -35,6 +35,10 @@ impl<S> Held<S> {
         Self { place: Place::Lent(lent), _permit: None }
     }
 
+    pub fn is_lent(&self) -> bool {
+        matches!(self.place, Place::Lent(_))
+    }
+
     /// Keeps a permit for as long as the connection, whatever protocol takes that over.
     pub fn with(self, permit: OwnedSemaphorePermit) -> Self {
         Self { _permit: Some(permit), ..self }

@@ -15,7 +15,10 @@ use hyper::{body::Incoming, server::conn::http2::Builder, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
-use tokio::{io::copy_bidirectional_with_sizes, net::UnixStream};
+use tokio::{
+    io::{AsyncBufRead, AsyncWrite, AsyncWriteExt, BufReader, copy_buf, sink},
+    net::UnixStream,
+};
 
 use crate::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 
@@ -64,6 +67,19 @@ fn take(arrived: &mut HashMap<u64, OwnedFd>, wanted: u64) -> io::Result<OwnedFd>
 async fn relay(descriptor: OwnedFd, request: Request<Incoming>) -> io::Result<()> {
     // Reading, writing and shutting down are the same calls on a TCP socket.
     let mut connection = UnixStream::from_std(descriptor.into())?;
-    let mut stream = TokioIo::new(hyper::upgrade::on(request).await.map_err(io::Error::other)?);
-    copy_bidirectional_with_sizes(&mut connection, &mut stream, BUFFER_BYTES, BUFFER_BYTES).await.map(drop)
+    let stream = TokioIo::new(hyper::upgrade::on(request).await.map_err(io::Error::other)?);
+    let ((from_far, to_far), (from_node, to_node)) = (connection.split(), tokio::io::split(stream));
+    let mut from_node = BufReader::with_capacity(BUFFER_BYTES, from_node);
+    // Each way ends by itself: a process may answer and close while the node is still sending.
+    let outward = async {
+        pass_on(&mut from_node, to_far).await;
+        copy_buf(&mut from_node, &mut sink()).await.map(drop)
+    };
+    tokio::join!(pass_on(BufReader::with_capacity(BUFFER_BYTES, from_far), to_node), outward).1
+}
+
+/// An error at either end is passed on as the end.
+async fn pass_on(mut from: impl AsyncBufRead + Unpin, mut to: impl AsyncWrite + Unpin) {
+    _ = copy_buf(&mut from, &mut to).await;
+    _ = to.shutdown().await;
 }

@@ -21,7 +21,7 @@ use hyper::{
     client::conn::http2::{Builder, SendRequest},
     upgrade::Upgraded,
 };
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tokio::{
     io::{AsyncWriteExt, Interest},
@@ -30,10 +30,13 @@ use tokio::{
     sync::{Mutex, OwnedSemaphorePermit, Semaphore},
 };
 
-use crate::{COMMAND, CONNECTION_WINDOW_BYTES, MOST_ANNEXES, STREAM_WINDOW_BYTES, annex_capacity};
+use crate::{COMMAND, CONNECTION_WINDOW_BYTES, MOST_ANNEXES, STREAM_WINDOW_BYTES, Turn, annex_capacity};
 
 /// How long what was written to a connection may take to leave, once that has been dropped.
 const LINGER: Duration = Duration::from_secs(30);
+/// An annex that has sent nothing for the first time is asked, and is killed if it takes the second to answer.
+const PING_AFTER: Duration = Duration::from_secs(1);
+const LONGEST_SILENCE: Duration = Duration::from_secs(6);
 
 static ANNEXES: Mutex<Vec<Arc<Annex>>> = Mutex::const_new(Vec::new());
 
@@ -69,12 +72,12 @@ impl Drop for Lent {
     }
 }
 
-pub(crate) async fn lend(stream: impl AsFd) -> io::Result<Lent> {
+pub(crate) async fn lend(stream: impl AsFd, turn: Turn) -> io::Result<Lent> {
     let (annex, place) = find_room().await?;
     let number = annex.last_number.fetch_add(1, Relaxed);
     let descriptor = stream.as_fd();
     annex.descriptors.async_io(Interest::WRITABLE, || send(&annex.descriptors, number, descriptor)).await?;
-    drop(stream);
+    drop((stream, turn));
     let request = http::Request::connect(number.to_string()).body(Empty::new()).map_err(io::Error::other)?;
     let response = annex.streams.clone().send_request(request).await.map_err(io::Error::other)?;
     let upgraded = hyper::upgrade::on(response).await.map_err(io::Error::other)?;
@@ -114,6 +117,10 @@ impl Annex {
         let mut child = command.spawn()?;
         drop(command);
         let (streams, connection) = Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(PING_AFTER)
+            .keep_alive_timeout(LONGEST_SILENCE)
+            .keep_alive_while_idle(true)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .handshake(TokioIo::new(streams))
@@ -123,7 +130,9 @@ impl Annex {
             "short of descriptors, so lending connections to an annex; a higher limit would be faster"
         );
         tokio::spawn(async move {
-            let (ended, status) = (connection.await, child.wait().await);
+            let ended = connection.await;
+            _ = child.start_kill();
+            let status = child.wait().await;
             tracing::warn!(?ended, ?status, "an annex ended, and its connections with it");
         });
         let (descriptors, room) =

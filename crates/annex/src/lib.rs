@@ -9,7 +9,7 @@
 //! client ── annex ══ one connection ══ node
 //! ```
 //!
-//! Connections that last only for a request are not lent, and are refused when too few are left.
+//! Connections for single requests are lent later, so that idle sockets don't slow them down.
 
 mod held;
 mod helper;
@@ -23,11 +23,13 @@ use std::{
 pub use held::Held;
 pub use helper::serve;
 use rustix::process::{Resource, getrlimit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// The argument with which this program must call [`serve`].
 pub const COMMAND: &str = "annex";
 
 const MOST_ANNEXES: usize = 8;
+const MOST_TURNS: usize = 32;
 /// What each stream may have on its way, in each direction.
 const STREAM_WINDOW_BYTES: u32 = 64 << 10;
 /// The most that HTTP/2 allows, so that streams which have stalled don't stop the others.
@@ -37,9 +39,9 @@ const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 #[derive(Clone, Copy)]
 pub enum Purpose {
     Lasting = 4,
-    NewRequest = 6,
-    /// A binding's or an outbound one. These come last, so that requests under way can finish.
-    Subrequest = 7,
+    Request = 6,
+    /// These can't be lent: an annex passes a reset on as a clean end, which some responses can't tell from their own.
+    Outbound = 7,
 }
 
 /// Fails if the node can't spare a descriptor that was just made.
@@ -67,11 +69,24 @@ pub fn capacity() -> usize {
     descriptor_limit() / 2 + MOST_ANNEXES * annex_capacity()
 }
 
-/// Takes charge of a connection. It fails at [`capacity`], or if an annex can't be started.
-pub async fn hold<S: AsFd + Send + 'static>(stream: S) -> io::Result<Held<S>> {
-    match afford(&stream, Purpose::Lasting) {
-        Ok(()) => Ok(stream.into()),
-        // A lending that stopped halfway would leave the descriptor in the annex for good.
-        Err(_) => tokio::spawn(lender::lend(stream)).await?.map(Held::lent),
+/// The right to bring one connection. A burst would otherwise use the descriptors up while it waits to be lent.
+pub struct Turn {
+    _permit: SemaphorePermit<'static>,
+}
+
+impl Turn {
+    /// To be awaited before connecting, or before accepting the next.
+    pub async fn wait() -> Self {
+        static TURNS: Semaphore = Semaphore::const_new(MOST_TURNS);
+        Self { _permit: TURNS.acquire().await.expect("it is never closed") }
+    }
+
+    /// Takes charge of a connection. It fails at [`capacity`], or if an annex can't be started.
+    pub async fn hold<S: AsFd + Send + 'static>(self, stream: S, purpose: Purpose) -> io::Result<Held<S>> {
+        match afford(&stream, purpose) {
+            Ok(()) => Ok(stream.into()),
+            // A lending that stopped halfway would leave the descriptor in the annex for good.
+            Err(_) => tokio::spawn(lender::lend(stream, self)).await?.map(Held::lent),
+        }
     }
 }

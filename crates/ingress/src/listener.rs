@@ -11,6 +11,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto,
 };
+use leasehold_annex::{Purpose, Turn};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -84,7 +85,9 @@ impl Listeners {
             while let Ok(place) = this.room.clone().acquire_owned().await {
                 let (stream, from) = leasehold_peer::accept(&listener).await;
                 let connection = Connection { peer: from.ip().to_canonical(), tls: None };
-                let serve = this.clone().accepted(stream, place, connection, tls.clone(), handle.clone());
+                let turn = Turn::wait().await;
+                let serve =
+                    this.clone().accepted(stream, turn, place, connection, tls.clone(), handle.clone());
                 this.tasks.spawn(async move {
                     if let Err(error) = serve.await {
                         tracing::trace!(%from, %error, "a client connection failed");
@@ -106,6 +109,7 @@ impl Listeners {
     async fn accepted<H, F>(
         self,
         stream: TcpStream,
+        turn: Turn,
         place: OwnedSemaphorePermit,
         connection: Connection,
         tls: Option<TlsAcceptor>,
@@ -117,7 +121,7 @@ impl Listeners {
     {
         rustix::net::sockopt::set_tcp_user_timeout(&stream, STALLED_READER_TIMEOUT.as_millis() as u32)?;
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
-        let stream = leasehold_annex::hold(stream).await?.with(place);
+        let stream = turn.hold(stream, Purpose::Lasting).await?.with(place);
         match tls {
             Some(tls) => {
                 let stream = tokio::time::timeout(FIRST_REQUEST_TIMEOUT, tls.accept(stream)).await??;

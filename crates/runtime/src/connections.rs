@@ -14,7 +14,7 @@ use std::{
 use axum::body::Body;
 use hyper::client::conn::http1::{Builder, SendRequest};
 use hyper_util::rt::TokioIo;
-use leasehold_annex::{Purpose, afford};
+use leasehold_annex::{Purpose, Turn};
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, fstat, openat};
 use tokio::net::UnixStream;
@@ -63,6 +63,7 @@ pub(crate) struct ReadFirst;
 pub(crate) struct Connection {
     sender: SendRequest<Body>,
     left_unread: Arc<AtomicBool>,
+    is_lent: bool,
     /// When its last response began. workerd may have been idle since, however slowly that was read.
     answered: Instant,
 }
@@ -109,14 +110,16 @@ impl Connections {
                 },
             }
         }
-        let mut connection = self.open(is_socket, is_read_first).await.map_err(RunError::not_started)?;
+        // An annex would hide that a request was left unread.
+        let lend_as = (!is_read_first).then_some(if is_socket { Purpose::Lasting } else { Purpose::Request });
+        let mut connection = self.open(lend_as).await.map_err(RunError::not_started)?;
         let response = connection.sender.send_request(request).await;
         let response = response.map_err(|error| broken(&connection, error))?;
         Ok((response, Connection { answered: Instant::now(), ..connection }))
     }
 
     pub fn keep(&self, connection: Connection) {
-        if !connection.sender.is_closed() && connection.is_fresh() {
+        if !connection.sender.is_closed() && !connection.is_lent && connection.is_fresh() {
             self.idle.lock().push(connection);
         }
     }
@@ -132,17 +135,16 @@ impl Connections {
         Some(idle.remove(newest)).filter(Connection::is_fresh)
     }
 
-    async fn open(&self, is_socket: bool, is_nodes_own: bool) -> io::Result<Connection> {
-        let stream = self.socket.connect().await?;
-        if !is_socket && !is_nodes_own {
-            afford(&stream, Purpose::NewRequest)?;
-        }
-        let stream =
-            AnswerFirst::new(if is_socket { leasehold_annex::hold(stream).await? } else { stream.into() });
+    async fn open(&self, lend_as: Option<Purpose>) -> io::Result<Connection> {
+        let stream = match lend_as {
+            Some(purpose) => Turn::wait().await.hold(self.socket.connect().await?, purpose).await?,
+            None => self.socket.connect().await?.into(),
+        };
+        let (is_lent, stream) = (stream.is_lent(), AnswerFirst::new(stream));
         let left_unread = stream.left_unread.clone();
         let handshake = Builder::new().max_headers(MOST_HEADERS).handshake(TokioIo::new(stream));
         let (sender, connection) = handshake.await.map_err(io::Error::other)?;
         tokio::spawn(connection.with_upgrades());
-        Ok(Connection { sender, left_unread, answered: Instant::now() })
+        Ok(Connection { sender, left_unread, is_lent, answered: Instant::now() })
     }
 }

@@ -17,7 +17,7 @@ use axum::{body::Body, response::IntoResponse};
 use http::{Method, StatusCode, header::UPGRADE};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
-use leasehold_annex::{Purpose, afford, descriptor_limit};
+use leasehold_annex::{Held, Purpose, Turn, descriptor_limit};
 use tokio::{
     net::{UnixListener, UnixStream},
     sync::Semaphore,
@@ -59,22 +59,29 @@ pub(crate) fn listen(
     let for_stubs = sockets.clone();
     let serve = async move {
         tokio::join!(
-            accept(node, MOST_CONNECTIONS, move |stream| sockets.clone().serve_http(stream)),
-            accept(stub, most_stub_connections(), move |stream| for_stubs.clone().serve_stub(stream)),
+            accept(node, MOST_CONNECTIONS, Purpose::Request, move |it| sockets.clone().serve_http(it)),
+            accept(stub, most_stub_connections(), Purpose::Lasting, move |it| for_stubs
+                .clone()
+                .serve_stub(it)),
         )
     };
     tokio::spawn(exited.clone().run_until_cancelled_owned(serve));
     Ok(())
 }
 
-async fn accept<F>(listener: UnixListener, most: usize, serve: impl Fn(UnixStream) -> F)
-where
+async fn accept<F>(
+    listener: UnixListener,
+    most: usize,
+    purpose: Purpose,
+    serve: impl Fn(Held<UnixStream>) -> F,
+) where
     F: Future<Output = ()> + Send + 'static,
 {
     let room = Arc::new(Semaphore::new(most));
     while let Ok(permit) = room.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, _)) => {
+                let Ok(stream) = Turn::wait().await.hold(stream, purpose).await else { continue };
                 let serving = serve(stream);
                 tokio::spawn(async move {
                     serving.await;
@@ -97,18 +104,13 @@ struct Sockets {
 }
 
 impl Sockets {
-    async fn serve_stub(self: Arc<Self>, stream: UnixStream) {
-        if let Some(backend) = self.launcher.backend.get()
-            && let Ok(stream) = leasehold_annex::hold(stream).await
-        {
+    async fn serve_stub(self: Arc<Self>, stream: Held<UnixStream>) {
+        if let Some(backend) = self.launcher.backend.get() {
             backend.stub(self.origin.clone(), stream).await;
         }
     }
 
-    async fn serve_http(self: Arc<Self>, stream: UnixStream) {
-        if afford(&stream, Purpose::Subrequest).is_err() {
-            return;
-        }
+    async fn serve_http(self: Arc<Self>, stream: Held<UnixStream>) {
         // What comes in on a socket is a new event, as the answer to a request is not.
         let is_socket = Arc::new(AtomicBool::new(false));
         let (events, counts) = (self.events.clone(), is_socket.clone());

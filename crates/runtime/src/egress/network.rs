@@ -134,7 +134,7 @@ async fn attempt((address, place): (SocketAddr, u32)) -> io::Result<TcpStream> {
         tokio::time::sleep(STAGGER * place).await;
     }
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    afford(&socket, Purpose::Subrequest)?;
+    afford(&socket, Purpose::Outbound)?;
     let stream = socket.connect(address).await?;
     stream.set_nodelay(true)?;
     Ok(stream)

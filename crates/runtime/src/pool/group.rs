@@ -20,9 +20,9 @@ use super::afterwork::{AFTERWORK_TIME, Afterwork};
 use crate::{Process, RunError, life::Life};
 
 /// A process with this many requests in flight gets no more. They are WebSockets, as a rule, and each
-/// takes 90 KB and two descriptors there, so more would run it into its limits.
+/// takes 90 KB and two descriptors there. One with subrequests takes more, and workerd exits when it has none left.
 static FULL_REQUESTS: LazyLock<u32> =
-    LazyLock::new(|| (leasehold_annex::descriptor_limit() / 4).min(2500) as u32);
+    LazyLock::new(|| (leasehold_annex::descriptor_limit() / 8).min(2500) as u32);
 
 /// With each process this busy, the function gets another.
 const HOT_PERCENT: u32 = 75;

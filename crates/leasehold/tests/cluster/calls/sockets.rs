@@ -104,31 +104,43 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
         std::fs::read(format!("/proc/{}/cmdline", process.pid))
             .is_ok_and(|line| line == b"leasehold\0annex\0")
     };
-    fleet.nodes[0].family().into_iter().filter(is_annex).for_each(Process::kill);
+    let annexes = || fleet.nodes[0].family().into_iter().filter(is_annex);
+    annexes().for_each(Process::kill);
     let answers = join_all(sockets.iter_mut().map(exchange)).await;
     assert!(answers[0].is_some() && answers[599].is_none(), "only the later sockets were lent");
     assert!(exchange(&mut join(0).await).await.is_some());
     assert_eq!(late.get("/guest/visit/3").await.json()["retryable"], true);
     assert_eq!(late.get_when_served("/guest/visit/3").await.json(), 3);
+
+    let mut sockets: Vec<_> = stream::iter(0..200).map(join).buffered(8).collect().await;
+    let hung = annexes().next().unwrap();
+    hung.pause();
+    assert!(exchange(&mut sockets[199]).await.is_none() && !hung.is_running(), "the node has killed it");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn requests_that_pile_up_are_refused_before_they_use_up_the_descriptors() {
+async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_requests() {
     let fleet = Fleet::start_with(1, vec![Launch::inside(&["prlimit", "--nofile=1000"])]).await;
-    let silent = std::net::TcpListener::bind((fleet.outside, 0)).unwrap();
+    let silent = tokio::net::TcpListener::bind((fleet.outside, 0)).await.unwrap();
     let code = "export default { fetch: (_, env) =>
-        fetch(env.URL, { signal: AbortSignal.timeout(4000) }).catch(() => new Response()) }";
+        fetch(env.URL).catch(() => scheduler.wait(8000)).then(() => new Response()) }";
     let url = format!("http://{}/", silent.local_addr().unwrap());
-    let (waiter, app) =
-        (fleet.deploy(Script::new("waiter", code).var("URL", url)).await, fleet.deploy(rooms("rooms")).await);
-    waiter.get("/").await.ok();
-    let mut socket = app.websocket("/hall/socket").await;
+    let waiter = fleet.deploy(Script::new("waiter", code).var("URL", url)).await;
+    let hasty =
+        fleet.deploy(Script::new("hasty", "export default { fetch: () => new Response('no') }")).await;
+    let app = fleet.deploy(rooms("rooms")).await;
 
-    let replies = join_all((0..900).map(|_| waiter.get("/"))).await;
-    let (served, refused): (Vec<_>, Vec<_>) = replies.iter().partition(|reply| reply.status == 200);
-    assert!(!served.is_empty() && !refused.is_empty());
-    assert!(refused.iter().all(|reply| reply.status == 503 && reply.headers.contains_key("retry-after")));
+    let meanwhile = async {
+        let node = fleet.nodes[0].process;
+        eventually("they have piled up", async || (node.descriptors() > 750).then_some(())).await;
+        assert_eq!(app.get("/hall/burst/0").await.ok().json(), 40);
+        // Its process closes the connection with most of this unread.
+        let upload = hasty.request(Method::POST, "/").body(vec![0; 900_000]);
+        assert_eq!(Reply::to(upload).await.ok().text(), "no");
+        drop(silent);
+    };
+    let (replies, ()) = tokio::join!(join_all((0..900).map(|_| waiter.get("/"))), meanwhile);
+    replies.into_iter().for_each(|reply| drop(reply.ok()));
     let log = std::fs::read_to_string(&fleet.nodes[0].log).unwrap();
     assert!(!log.contains("Too many open files"), "{log}");
-    assert!(exchange(&mut socket).await.is_some());
 }
