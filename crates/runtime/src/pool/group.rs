@@ -121,6 +121,11 @@ impl Group {
         self.serving().next().is_some()
     }
 
+    /// Whether the newest process is sound, and has all the requests that it may.
+    pub fn is_full(&self) -> bool {
+        self.members.last().is_some_and(|newest| newest.life().is_alive() && newest.is_full())
+    }
+
     /// A lease on the serving process with the fewest requests in flight.
     pub fn lease(&self) -> Option<Lease> {
         Self::lease_among(self.serving())

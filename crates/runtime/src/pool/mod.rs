@@ -120,7 +120,8 @@ impl Pool {
             };
             self.groups.write().entry(key).or_insert_with(new).clone()
         });
-        for _ in 0..3 {
+        let mut tries = 0;
+        while tries < 3 {
             let starting = {
                 let mut locked = group.lock();
                 let lease = locked.lease().or_else(|| {
@@ -133,6 +134,8 @@ impl Pool {
                     Some(_) => return Err(RunError::not_started("the version belongs to another tenant")),
                     None => locked.tenant = tenant.clone(),
                 }
+                // A burst may fill one new process after another.
+                tries += usize::from(!locked.is_full());
                 locked.starting.get_or_insert_with(|| self.grow(&group, tenant, key)).clone()
             };
             starting.await?;
