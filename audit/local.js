@@ -67,7 +67,7 @@ const recorder = spawn(process.execPath, [
   `${here}record.js`,
   `--nodes=${all("node").map((node) => node.address)}`,
   `--hosts=${tenants.map((tenant) => `audit.${tenant}.localhost`)}`,
-  `--seconds=${settings.seconds || 3600}`,
+  `--seconds=${Number(settings.seconds) + 3600}`,
   `--rate=${settings.rate}`,
   `--crowd=${settings.crowded ? 350 : 0}`,
   `--witness=${rig.witness}`,
@@ -103,13 +103,13 @@ const faults = { ...FAULTS, ...(settings.namespaces && DISK_FAULTS), ...(setting
 const [part, parts] = settings.part.split("/").map(Number);
 const chosen = Object.keys(faults).filter((name, index) => new RegExp(settings.faults).test(name) && index % parts === part - 1);
 // Each fault once, or over and over for `--seconds`.
-for (let left = shuffled(chosen); (await sleep(5000), settings.seconds ? chosen.length && elapsed() < settings.seconds - 10 : left.length); ) {
+for (let left = shuffled(chosen); (await sleep(5000), settings.seconds ? chosen.length && elapsed() < settings.seconds : left.length); ) {
   if (!left.length) left = shuffled(chosen);
   const name = left.pop();
   await inflict(name, faults[name]);
 }
 console.log(`Faults not reached: ${chosen.filter((name) => !notes.some((note) => note.name === name)).join("; ") || "none"}`);
-if (!settings.seconds) await sleep(CALM_MS).then(() => recorder.kill("SIGUSR2"));
+await sleep(CALM_MS).then(() => recorder.kill("SIGUSR2"));
 await recorded;
 appendFileSync(record, notes.map((note) => `${JSON.stringify(note)}\n`).join(""));
 for (const member of [...rig.members, { child: rig.minio }]) await rig.kill(member);
