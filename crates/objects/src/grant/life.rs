@@ -99,7 +99,8 @@ impl<'a> Stay<'a> {
             biased;
             () = self.object.wanted_back() => Ok(()),
             served = self.serve(node) => served,
-            () = self.host().ended() => Ok(()),
+            // Callers that heard nothing of a failed start would ask for another at once.
+            () = self.host().ended() => self.host().process().await.map(drop),
         };
         Box::pin(self.hand_over()).await;
         outcome

@@ -136,6 +136,10 @@ export default {
     if (method === "socket") return stub.fetch(request);
     if (method === "id") return Response.json(stub.id.toString());
     if (method === "byId") return Response.json(await env.THINGS.get(env.THINGS.idFromString(name)).describe());
+    if (method === "hogging") {
+      globalThis.ballast = new Uint8Array(values.shift() << 20).fill(1);
+      await sleep(1500);
+    }
     const call = (method, ...values) => stub[method](...values.map(Number));
     if (method === "flood") {
       const [count, ...rest] = values;
@@ -146,7 +150,7 @@ export default {
       return Response.json(tally);
     }
     try {
-      return Response.json((await call(method, ...values)) ?? null);
+      return Response.json((await call(method === "hogging" ? "add" : method, ...values)) ?? null);
     } catch (error) {
       return Response.json({ error: error.message, retryable: error.retryable }, { status: 500 });
     }

@@ -1,5 +1,7 @@
 use std::{os::unix::fs::FileExt, time::Duration};
 
+use leasehold_testbed::Dev;
+
 use super::*;
 
 #[tokio::test]
@@ -103,6 +105,20 @@ async fn a_process_whose_last_object_exhausted_the_heap_is_replaced_before_the_n
     let is_reset = async || cluster.logs().contains("resetting an object process").then_some(());
     eventually("the process is reset", is_reset).await;
     assert_eq!(call(&app, "/greedy/add").await, 1);
+}
+
+#[tokio::test]
+async fn a_stored_object_whose_process_cannot_start_is_refused_after_one_try() {
+    let cluster = Dev::nodes(1).env("LEASEHOLD_MEMORY_BUDGET_MB", "60").start().await;
+    cluster.deploy(witness()).await;
+    // Restoring this takes longer than the start takes to fail.
+    call(&cluster.deploy(things(1)).await, "/stored/grow/8").await;
+    let app = cluster.deploy(things(2).again()).await;
+
+    let refusal = app.get("/stored/hogging/100").await.json();
+    let tries = cluster.logs().matches("an object process did not start").count();
+    let error = "the Durable Object is unavailable: its process did not start";
+    assert_eq!((refusal, tries), (json!({ "error": error, "retryable": true }), 1));
 }
 
 #[tokio::test]
