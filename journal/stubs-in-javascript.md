@@ -72,6 +72,11 @@ the flag in its place.
 | No props or `request.cf` through assets | The asset router speaks HTTP, and props can only be given over the debug port. It would take an HTTP client over Cap'n Proto in the node |
 | A method read before a `fetch` and called after it | Its run was fixed when it was read |
 
+A stub and its proxy first had the same number, so that calls through both stood in one queue. But each has a route of its own. When the
+proxy was used inside the stub's own process, 15 s after its last use, the node gave up on all earlier lanes of that number, among them the
+stub's open one, whose RPCs then failed for as long as it was kept. One route for both would need a table of all live stubs. They now have two numbers, and no
+order between them, as with a stub that is passed to another process.
+
 ## Connections made inside objects
 
 A debug-port connection closes only with its request or object, or when it is collected. With one for each stub, 12,000 calls broke

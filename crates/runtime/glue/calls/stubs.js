@@ -131,11 +131,12 @@ const field = (value) => ({ value, writable: true, enumerable: true, configurabl
 export function objectStub(namespace, id, hex) {
   const { name } = id;
   const target = name === undefined ? `object ${namespace} ${hex}` : `object ${namespace} ${hex} ${name}`;
-  const number = ++stubs;
-  const stub = proxyStub({ target, stub: number }) ?? {};
+  // The proxy has a route, and so needs a number, of its own. The node would otherwise give up on one
+  // route's open lane when the other began a later one.
+  const stub = proxyStub({ target, stub: ++stubs }) ?? {};
   defineProperty(stub, "name", field(name));
   defineProperty(stub, "id", field(id));
-  return direct(stub, DurableObject, { target, stub: number, lane: undefined });
+  return direct(stub, DurableObject, { target, stub: ++stubs, lane: undefined });
 }
 
 /**

@@ -61,12 +61,22 @@ export class Badge extends WorkerEntrypoint {
   holder() {
     return this.ctx.props.holder;
   }
+
+  async nameOf(room) {
+    return (await room.about()).name;
+  }
 }
 
 const scripts = {
   callNothing: () => null,
   give: (room, _, env, ctx) =>
     room.keep([env.ROOMS.getByName(`${room.name}'s friend`), ctx.exports.Badge({ props: { holder: room.name } })]),
+  async share(room, pauseMs, _, ctx) {
+    const both = async () => [(await room.about()).name, await ctx.exports.Badge.nameOf(room)];
+    const names = [await both(), await both()];
+    await scheduler.wait(pauseMs);
+    return [...names, await both(), await both()].flat();
+  },
   burst: (room, after) => Promise.all(times(40, (i) => room.next(after + 1 + i))).then((all) => all.pop()),
   inEurope: (room, _, env) => env.ROOMS.jurisdiction("eu").getByName(room.name).about(),
 };

@@ -56,6 +56,13 @@ async fn stubs_that_were_passed_on_work_after_their_sender_has_gone() {
     assert_eq!(app.get("/a/useKept").await.ok().json(), json!(["a's friend", "a"]));
 }
 
+/// The pause is long enough for the node to give up on calls from before it.
+#[tokio::test]
+async fn a_stub_that_is_shared_within_its_process_works_for_both_holders_after_a_pause() {
+    let (_cluster, app) = start(1).await;
+    assert_eq!(app.get("/a/share/15500").await.ok().json(), json!(vec!["a"; 8]));
+}
+
 #[tokio::test]
 async fn stubs_that_an_object_makes_and_drops_leave_no_connections() {
     let (cluster, app) = start(1).await;
