@@ -149,8 +149,14 @@ async fn start_remotely(
     call: &ObjectCall,
     frames: &[u8],
 ) -> Result<Callee, Miss<Failure>> {
-    let trunk = node.trunks.to(owner).await.ok_or(Miss::NotSent)?;
-    let line = trunk.open(epoch, call, frames).await.ok_or(Miss::NotSent)?;
+    let send = async { node.trunks.to(owner).await?.open(epoch, call, frames).await };
+    // A silent owner may be replaced while it is still being dialled. Its heir can have the call.
+    let line = tokio::select! {
+        biased;
+        line = send => line,
+        () = node.member.deposed(call.shard, epoch) => None,
+    };
+    let line = line.ok_or(Miss::NotSent)?;
     match line.verdict().await.map_err(Miss::Failed)? {
         Verdict::Accepted => Ok(Callee::Remote(line, epoch)),
         Verdict::NotHere(epoch) => Err(Miss::NotHere { epoch }),

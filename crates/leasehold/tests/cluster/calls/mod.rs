@@ -64,6 +64,16 @@ async fn a_stub_that_is_shared_within_its_process_works_for_both_holders_after_a
 }
 
 #[tokio::test]
+async fn calls_that_could_not_be_sent_to_a_paused_owner_are_held_for_its_heir() {
+    let (cluster, app) = start(3).await;
+    // This opens no connection between nodes.
+    app.get("/a/callNothing").await.ok();
+    cluster.node(2).process.family().into_iter().for_each(|process| process.pause());
+    let about = async |room| app.get(&format!("/{room}/about")).await.ok();
+    join_all((0..40).map(about)).await;
+}
+
+#[tokio::test]
 async fn stubs_that_an_object_makes_and_drops_leave_no_connections() {
     let (cluster, app) = start(1).await;
     let descriptors = || cluster.node(0).process.family().iter().map(|it| it.descriptors()).sum::<usize>();
