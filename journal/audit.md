@@ -1,12 +1,12 @@
 # Auditing the promises
 
-The tests that came with the system were written by the models that wrote it. It has been audited three times, each time by a model that wrote
-none of it, with a recorder, Worker, checker and fault rig of its own (`audit/`). The audits of 0.2.0 and 0.2.1 extended the first one's tools.
+The tests that came with the system were written by the models that wrote it. It has been audited four times, each time by a model that wrote
+none of it, with a recorder, Worker, checker and fault rig of its own (`audit/`). The later audits extended the first one's tools.
 
 ## What is promised
 
 From docs/. The last column is the rule in `audit/rules.js` or `audit/timing.js`. Rules in bold
-are the second audit's, and those in italics the third's.
+are the second audit's, those in italics the third's, and those with a dagger the fourth's.
 
 | Area | Promise | Checked by |
 | --- | --- | --- |
@@ -20,7 +20,10 @@ are the second audit's, and those in italics the third's.
 | | A failed node's objects are back within 15 s, also from a full, hung or lost disk, or with a damaged control file | **stalled** |
 | | Their errors are retryable | **not retryable** |
 | | Nothing fails in calm, but objects' calls in a deploy | **failed in calm** |
-| Stubs | One that is passed, returned or kept, or an entrypoint with props, reaches its own object | never written |
+| | One object can reach others by `fetch`, whatever befell its connection | stalled, for each relay† |
+| | A renamed or transferred class keeps its data and alarms. A deleted one doesn't answer | The rules for objects and alarms†; deleted class answered† |
+| Functions | They keep serving on healthy nodes through a fault | a healthy node's function was disturbed† |
+| Stubs | One that is passed, returned or kept, an entrypoint with props, or a service binding†, reaches its own object | never written |
 | | Calls on one stub, RPC and `fetch` alike, start in order | **calls out of order** |
 | Outbound effects | No reply, error, stream chunk, `fetch`, call, or KV, R2 or queue write shows an unsaved commit | seen, then lost, on each way out |
 | WebSockets | Frames wait for the gate and keep their order; a reset closes the socket | The same; frames skipped or reordered; silence is printed |
@@ -29,11 +32,15 @@ are the second audit's, and those in italics the third's.
 | R2 | Linearizable for each key, lists, ranges, conditional puts and multipart uploads included; bodies are whole | stale; a log kept by conditional puts |
 | Queues | A confirmed message comes at least once, **even with `max_retries` 0**, not before its delay, and to the dead-letter queue when out of retries | message never came; early |
 | D1 | Linearizable; a batch is a transaction | The rules for objects |
+| Cache | A hit is a whole value, and not one that was deleted | deleted cache entry served† |
 | Crons | Each occurrence runs, never beside its repeat, and once in calm | cron never ran; **two runs at once; cron repeated in calm** |
-| Deploys | No call that starts after a deploy returns reaches an object's old code | old code |
+| Deploys | No call that starts after a deploy, or a secret, rollback or migration†, returns reaches an object's old code | old code |
+| | Nor a function's, unless its node was silent | old function in calm† |
+| | A change through a healthy node succeeds | change failed† |
 | `waitUntil` | Its work finishes, through deploys and drains, and can still call objects | *waitUntil work was cut* |
 | Upgrades | Nodes of 0.1.0 and 0.2.0 share a cluster with later ones | Every rule. In an upgrade from 0.1.0, what that didn't promise is judged only afterwards |
 | Tenants | One never sees another's data | Two tenants use the same names; never written |
+| | A suspended one's objects don't serve, and keep their data. No node accepts a revoked token | served while suspended†; revoked token accepted† |
 
 The first audit's rules were weaker than today's promises in four ways. Stalls and errors were printed, not judged. KV was allowed
 30 s at all times. Only some texts counted as a refusal, where the manual says so of every 503. And its only queues had retries to spare.
@@ -53,7 +60,7 @@ network namespace on a bridge, and each node an ext4 image. A routing rule sends
 TCP's own timeouts run. A power loss is the link deleted, then SIGKILL, then a wiped folder. `fsfreeze` hangs a disk. **These are not
 separate machines**: they share a kernel and a clock, and the store never loses power.
 
-The checker was itself checked in three ways. `--doctor` forges 47 breaches in a real record, at least one for each new rule. The rule
+The checker was itself checked in three ways. `--doctor` forges 63 breaches in a real record, at least one for each new rule. The rule
 on order, run against 0.1.0, found that release's race of `fetch` and RPC in 70 of 482 bursts, during an upgrade. And in the first audit, builds with a
 deliberate flaw ran for 50 s each:
 
@@ -63,8 +70,90 @@ deliberate flaw ran for 50 s each:
 | `no-native-gate` | 56: lost writes, stale reads, lost messages |
 | `no-lease-check` | 12: stale reads, old code |
 
-The faults are the 34 in `audit/faults.js`, and an upgrade. Most overlap two failures, such as a drain into a paused node, or puts that
+The faults are the 40 in `audit/faults.js`, and an upgrade. Most overlap two failures, such as a drain into a paused node, or puts that
 land after their sender has died.
+
+## The fourth audit, after 0.2.1
+
+It began from two leads on f8dc6d2, the release with one more fix.
+
+- A repeat of the third audit reported one breach in its crowded run, and was interrupted before that was diagnosed. Its record was lost, so
+  **its rule is unknown**, and nothing shows that it is among the findings below.
+- The model that led the work then made six crowded runs in namespaces. One had six calls reach old code: a deploy had returned while two paused
+  nodes were silent past their lease but not expired. In those runs, drains that lost their leader showed stalls of 2.7 to 6.1 s, against a
+  documented 1 s. By that model's reading no call took over 0.9 s, and the rest was idle time after a refused connection.
+
+Both came down to luck in the tools, so those were changed first. Six faults now each meet eight kinds of change to the catalog. The recorder calls a
+stalled key again, with a new token, every 0.5 s and from 10 s on every 0.15 s, up to its own rate and oldest first. So every key's stalls are judged,
+where only busy keys' were. `--namespaces` installs workerd and Wrangler before it leaves the network; with an empty cache it used to give up after two minutes.
+
+No run showed a lost, stale or forked write to an object that still existed.
+
+| | What happened | Fix |
+| --- | --- | --- |
+| 1 | A node that outlasted its lease without being expired served **old code** after a deploy, secret, rollback, rename or transfer. It also served a suspended tenant, and **confirmed writes to a deleted class**. So did a cut-off node while the leader changed, for old code | 2e2329b |
+| 2 | When an annex died, three objects that called others by `fetch` **kept their dead connection**, and failed for 35 s. The leading model had suspected it | 533db9e |
+| 3 | Calls that piled up behind two paused nodes **used up every node's descriptors**. Log puts, peers' connections and a deploy failed | 8ea11ea |
+| 4 | That fix refused requests instead, so **healthy nodes' functions got 503** in a crowded failover | a9770c4 |
+| 5 | A paused annex **stalled objects' calls to others** for all of its 20 s | a9770c4 |
+| 6 | A silent or cut-off node **accepted a revoked token** | 7c7921d |
+| 7 | A node that woke cut off **served a deleted cache entry**. A reviewing model had found this by then, which prompted the rule | 1edb0c4 |
+| 8 | While one node died and two kept pausing, ten objects that call others had **no success for 15.1 to 16.5 s** | Open |
+
+Finding 8 came in one of the nine such faults that ran with today's retries, at a load of about 50. The stalls ran from the first pause to just after the last.
+Direct calls got through in the gaps of 0.7 s, as did the other tenant's relays, but none of this tenant's twelve did. The likely cause, not confirmed: they were on
+the two nodes that were paused for 14 s of 16 and never expired, and a second hop didn't fit in a gap. The record doesn't name their owners, so it can't rule out
+that something held all of that tenant's calls between objects. The rule was left as it is.
+
+The faults that aim changes at a silence found old code in all 6 runs of f8dc6d2 that had one. Two nodes with only the store gave it in 2 of 2 tries, and two paused nodes
+in 5 of 6. Nodes that lost only the coordinators never did. With retries, seven drains that lost their leader stalled for 0.6 to 1.2 s.
+
+Three rules or retries of this audit were wrong as first written, and were changed after they had fired:
+
+| As first written | Why it was wrong | Now |
+| --- | --- | --- |
+| A retry repeated its call as it was | 0.1.0 can't pass an entrypoint, so in an upgrade the same call failed for 34 s on an object that served | A retry is a plain call to the same object |
+| A stall was counted for each pair of relay and target | It added the pause of one's node to the death of the other's, up to 17.1 s | Each relay and each key is judged alone, and a relay's retries vary the target |
+| A WebSocket's message after a deploy must not reach old code | The manual gives an open socket 0.4 s, and 4 s more on a busy node. One came after 0.2 s | It has those 4.4 s. No earlier audit judged messages |
+
+### Runs
+
+Release builds. The six that came first were the leading model's. The rest ran up to four at a time on 16 cores, at load averages of 7 to 85, with
+builds on the machine, while the tools were still changing. Every run is listed, and none was repeated to make it pass. Stalls leave out faults that break the
+promise's assumptions. Those in brackets are by an earlier rule: they include idle time, or two objects' outages.
+
+| Code | Rig | Faults | Calls | Longest stall | Breaches |
+| --- | --- | --- | --- | --- | --- |
+| f8dc6d2, the third audit's tools | Namespaces, crowded, three runs | The annexes', 5 times each | 31,232, 30,694, 31,067 | (7.0 s) | None |
+| | The same, three runs | 6 each | 45,105, 49,627, 45,246 | (8.8 s) | Finding 1, in the last |
+| | The same, in thirds | All 34 | 71,456, 53,289, 63,009 | (10.5 s) | None |
+| f8dc6d2 | Namespaces, crowded | 5 with changes; the annexes' | 46,570 | (35.6 s) | Findings 1, 2, 3 and 6 |
+| | Loopback | 5 with changes | 39,936 | (8.7 s) | Findings 1 and 6 |
+| | Namespaces, crowded | 1 with changes | 15,979 | (8.7 s) | Finding 1; descriptors ran out as in 3 |
+| | Namespaces | 6 with changes | 50,421 | (11.6 s) | Findings 1 and 6 |
+| | Loopback | 19 of 37 | 121,398 | (17.1 s) | Findings 1 and 6; 8 stalls of two objects together |
+| | Loopback | An upgrade from 0.1.0, and 2 | 45,114 | (34.5 s) | Finding 1; 6 stalls of retries that 0.1.0 refuses |
+| | Namespaces | An upgrade from 0.1.0, and 4 | 51,864 | (7.0 s) | None |
+| | Namespaces | An upgrade from 0.2.0, and 3 | 90,520 | (4.4 s) | None |
+| 8ea11ea | Namespaces, crowded | 6 with changes; the annexes' | 58,472 | (19.1 s) | Findings 4, 5 and 6; the WebSocket's message |
+| | Loopback | 13 with changes | 83,038 | (10.2 s) | Finding 6 |
+| | Loopback | A death while two nodes keep pausing, 6 times | 69,152 | (16.8 s) | 4 stalls of two objects together. By today's rule none, and 14.5 s |
+| | Namespaces, in halves | All 39 | 131,723, 102,963 | 11.3 s | Finding 6, in the first |
+| | Loopback, crowded | 19 of 38 | 117,474 | 20.1 s | Findings 4 and 5 |
+| | Loopback | 7 | 44,266 | 7.1 s | Findings 6 and 7 |
+| | Loopback | An upgrade from 0.1.0, and 4 | 59,656 | 8.1 s | None |
+| | Loopback | An upgrade from 0.2.0, and 4 | 88,146 | 6.6 s | Finding 6 |
+| 7c7921d | Loopback | 7 | 49,172 | 7.0 s | None |
+| | Namespaces | 9 | 62,943 | 9.7 s | None |
+| ed787fe | Namespaces, crowded | 6 with changes; the annexes' | 56,088 | 7.9 s | None |
+| | Loopback, crowded | 6, with the annexes' | 51,117 | 11.3 s | None |
+| | Namespaces, crowded | The annexes', 6 times | 40,374 | 7.4 s | None |
+| | Loopback | An upgrade from 0.1.0, and 6 with changes | 64,202 | 6.5 s | None |
+| | Namespaces, crowded, in thirds | All 40 | 95,013, 75,805, 92,318 | 11.7 s | None |
+| | Loopback | A death while two nodes keep pausing, 5 times | 63,372 | 16.5 s | **Finding 8** |
+
+Every forgery was caught but two. One, in the second upgrade from 0.1.0, removed a message that 0.1.0 didn't promise to deliver, and now takes one that is owed.
+The other had no `waitUntil` work to remove, in the run of six annex faults, so a timed run now ends in calm too.
 
 ## The third audit, of 0.2.1
 
@@ -256,10 +345,11 @@ so two of them failed their probe and had to be started again. The longest stall
 
 ## Not checked
 
-- 0.2.0 and 0.2.1 on separate machines, and a store that loses power.
-- The limits of 5 s and 1 s. Stalls are printed, but judged against 15 s, and only for keys that are called once a second or more.
-- That other objects and stateless functions are undisturbed during a fault, and how soon a silent WebSocket is closed.
+- Anything since 0.1.0 on separate machines, and a store that loses power.
+- The limits of 5 s and 1 s. Stalls are printed, but judged against 15 s. Any success ends one, so a key that can be read but not written doesn't count.
+- That other objects are undisturbed during a fault, since the recorder doesn't know their owners. How soon a silent WebSocket is closed, or a suspended tenant's.
 - Overload, and a swamped fleet of more than four nodes; clock drift and jumps; damage to objects' files in the bucket; regions; scale.
-- An upgrade from 0.1.0 to 0.2.1, and a change of leader between releases while a node is silent.
+- A change of leader between releases while a node is silent, and changes other than deploys in the middle of an upgrade.
 - `waitUntil` work under a shortage of memory, in a service-worker script, or within 30 s of a kill, pause or cut of a node.
-- Altered bytes in a large transaction's scratch file or a facet's copy, a WebSocket through a passed stub, class migrations, assets, the cache, tokens and the sandbox.
+- Altered bytes in a large transaction's scratch file or a facet's copy, a WebSocket through a passed stub, assets and the sandbox.
+- Migrations by declared `exports`, split deployments, changes to routes, deleting a tenant, and which code consumers, crons and alarms run after a deploy.
