@@ -100,7 +100,7 @@ No run showed a lost, stale or forked write to an object that still existed.
 | 7 | A node that woke cut off **served a deleted cache entry**. A reviewing model had found this by then, which prompted the rule | 1edb0c4 |
 | 8 | While one node died and two kept pausing, ten objects that call others had **no success for 15.1 to 16.5 s** | Open |
 
-Finding 8 came in one of the nine such faults that ran with today's retries, at a load of about 50. The stalls ran from the first pause to just after the last.
+Finding 8 came in one of the ten such faults that ran with today's retries, at a load of about 50. The stalls ran from the first pause to just after the last.
 Direct calls got through in the gaps of 0.7 s, as did the other tenant's relays, but none of this tenant's twelve did. The likely cause, not confirmed: they were on
 the two nodes that were paused for 14 s of 16 and never expired, and a second hop didn't fit in a gap. The record doesn't name their owners, so it can't rule out
 that something held all of that tenant's calls between objects. The rule was left as it is.
