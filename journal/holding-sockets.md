@@ -66,3 +66,15 @@ The test then failed now and then all the same: a burst of 900 connections waite
 let more requests reach the function, whose process exited with four descriptors for each of 250. A process is now full at an eighth of the limit, as it already was at 20,000.
 
 The same audit paused an annex, and an object's calls stalled for all 20 s. Nothing watched it. It is now pinged, and killed after 7 s of silence.
+
+## A descriptor that nobody closed
+
+The node ended a loan by ending its half of the stream, and the annex passed that on as a shutdown. It closed the descriptor only when the far end
+did. A client that kept its socket, as an idle pool does, kept the descriptor for good, while the node gave its place to another after 30 s. A test
+with 100 such clients still found them open after 90 s.
+
+| Option | Verdict |
+| --- | --- |
+| Close when the node's half ends | A TCP socket's server may shut one way and go on reading |
+| Have the annex look for the reset that came after 30 s | hyper shows a reset only to a writer, so it would poll. A process would also learn 30 s late that its client had gone |
+| Say so, with a `DELETE` that is answered once the descriptor is closed | Chosen. It costs one more stream for each lent connection, and the node's count of places is exact |

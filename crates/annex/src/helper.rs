@@ -6,10 +6,11 @@ use std::{
     io::{self, IoSliceMut},
     mem::MaybeUninit,
     os::fd::{AsFd, OwnedFd},
+    time::Duration,
 };
 
 use bytes::Bytes;
-use http::{Request, Response};
+use http::{Method, Request, Response};
 use http_body_util::Empty;
 use hyper::{body::Incoming, server::conn::http2::Builder, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -18,25 +19,56 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg}
 use tokio::{
     io::{AsyncBufRead, AsyncWrite, AsyncWriteExt, BufReader, copy_buf, sink},
     net::UnixStream,
+    sync::oneshot,
+    task::JoinHandle,
+    time::timeout,
 };
 
-use crate::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
+use crate::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES, then_wait};
 
 /// Every connection has two, and most are idle.
 const BUFFER_BYTES: usize = 2048;
+/// How long what the node wrote to a connection may take to leave, once it has dropped that.
+const LINGER: Duration = Duration::from_secs(60);
+
+struct Relay {
+    wanted: oneshot::Sender<()>,
+    task: JoinHandle<io::Result<()>>,
+}
+
+impl Relay {
+    fn start(descriptor: OwnedFd, request: Request<Incoming>) -> Self {
+        let (wanted, unwanted) = oneshot::channel();
+        Self { wanted, task: tokio::spawn(relay(descriptor, request, unwanted)) }
+    }
+
+    async fn close(mut self) {
+        drop(self.wanted);
+        _ = timeout(LINGER, &mut self.task).await;
+        self.task.abort();
+    }
+}
 
 /// Runs an annex until its node has gone.
 pub async fn serve() -> io::Result<()> {
     let shared = UnixStream::from_std(io::stdin().as_fd().try_clone_to_owned()?.into())?;
-    let arrived = Mutex::new(HashMap::new());
-    let open = |request: Request<Incoming>| {
+    let (arrived, relays) = (Mutex::new(HashMap::new()), Mutex::new(HashMap::new()));
+    let answer = |request: Request<Incoming>| {
         let number = request.uri().host().and_then(|number| number.parse().ok());
-        let descriptor = number.ok_or(io::ErrorKind::InvalidInput.into());
-        let descriptor = descriptor.and_then(|number| take(&mut arrived.lock(), number));
-        std::future::ready(descriptor.map(|descriptor| {
-            tokio::spawn(relay(descriptor, request));
-            Response::new(Empty::<Bytes>::new())
-        }))
+        let to_close = number.ok_or(io::ErrorKind::InvalidInput.into()).and_then(|number| {
+            if request.method() == Method::DELETE {
+                return Ok(relays.lock().remove(&number));
+            }
+            let descriptor = take(&mut arrived.lock(), number)?;
+            relays.lock().insert(number, Relay::start(descriptor, request));
+            io::Result::Ok(None)
+        });
+        async move {
+            if let Some(relay) = to_close? {
+                relay.close().await;
+            }
+            io::Result::Ok(Response::new(Empty::<Bytes>::new()))
+        }
     };
     Builder::new(TokioExecutor::new())
         .max_concurrent_streams(None)
@@ -44,7 +76,7 @@ pub async fn serve() -> io::Result<()> {
         .max_local_error_reset_streams(None)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .serve_connection(TokioIo::new(shared), service_fn(open))
+        .serve_connection(TokioIo::new(shared), service_fn(answer))
         .await
         .map_err(io::Error::other)
 }
@@ -64,7 +96,11 @@ fn take(arrived: &mut HashMap<u64, OwnedFd>, wanted: u64) -> io::Result<OwnedFd>
     }
 }
 
-async fn relay(descriptor: OwnedFd, request: Request<Incoming>) -> io::Result<()> {
+async fn relay(
+    descriptor: OwnedFd,
+    request: Request<Incoming>,
+    unwanted: oneshot::Receiver<()>,
+) -> io::Result<()> {
     // Reading, writing and shutting down are the same calls on a TCP socket.
     let mut connection = UnixStream::from_std(descriptor.into())?;
     let stream = TokioIo::new(hyper::upgrade::on(request).await.map_err(io::Error::other)?);
@@ -73,9 +109,14 @@ async fn relay(descriptor: OwnedFd, request: Request<Incoming>) -> io::Result<()
     // Each way ends by itself: a process may answer and close while the node is still sending.
     let outward = async {
         pass_on(&mut from_node, to_far).await;
-        copy_buf(&mut from_node, &mut sink()).await.map(drop)
+        _ = copy_buf(&mut from_node, &mut sink()).await;
+        _ = unwanted.await;
     };
-    tokio::join!(pass_on(BufReader::with_capacity(BUFFER_BYTES, from_far), to_node), outward).1
+    tokio::select! {
+        () = then_wait(pass_on(BufReader::with_capacity(BUFFER_BYTES, from_far), to_node)) => {}
+        () = outward => {}
+    }
+    Ok(())
 }
 
 /// An error at either end is passed on as the end.

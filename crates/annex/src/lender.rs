@@ -1,5 +1,5 @@
 //! The node's side. A descriptor goes to an annex with a number, and a `CONNECT` to that number
-//! then opens its stream.
+//! then opens its stream. A `DELETE` closes it, which the stream's end can't: that shuts only one way.
 
 use std::{
     io::{self, IoSlice},
@@ -30,10 +30,10 @@ use tokio::{
     sync::{Mutex, OwnedSemaphorePermit, Semaphore},
 };
 
-use crate::{COMMAND, CONNECTION_WINDOW_BYTES, MOST_ANNEXES, STREAM_WINDOW_BYTES, Turn, annex_capacity};
+use crate::{
+    COMMAND, CONNECTION_WINDOW_BYTES, MOST_ANNEXES, STREAM_WINDOW_BYTES, Turn, annex_capacity, then_wait,
+};
 
-/// How long what was written to a connection may take to leave, once that has been dropped.
-const LINGER: Duration = Duration::from_secs(30);
 /// An annex that has sent nothing for the first time is asked, and is killed if it takes the second to answer.
 const PING_AFTER: Duration = Duration::from_secs(1);
 const LONGEST_SILENCE: Duration = Duration::from_secs(6);
@@ -47,27 +47,42 @@ struct Annex {
     last_number: AtomicU64,
 }
 
-pub(crate) struct Lent(Option<(TokioIo<Upgraded>, OwnedSemaphorePermit)>);
+pub(crate) struct Lent(Option<Loan>);
+
+struct Loan {
+    annex: Arc<Annex>,
+    number: u64,
+    stream: TokioIo<Upgraded>,
+    _place: OwnedSemaphorePermit,
+}
 
 impl Lent {
     pub fn stream(&mut self) -> &mut TokioIo<Upgraded> {
-        &mut self.0.as_mut().expect("only `drop` takes it").0
+        &mut self.0.as_mut().expect("only `drop` takes it").stream
     }
 }
 
 impl Drop for Lent {
-    /// Dropping a stream would reset it, and so lose what the annex has yet to pass on.
     fn drop(&mut self) {
-        if let (Some((mut stream, place)), Ok(tokio)) = (self.0.take(), tokio::runtime::Handle::try_current())
-        {
-            tokio.spawn(async move {
-                let close = async {
-                    stream.shutdown().await?;
-                    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
-                };
-                _ = tokio::time::timeout(LINGER, close).await;
-                drop(place);
-            });
+        if let (Some(loan), Ok(tokio)) = (self.0.take(), tokio::runtime::Handle::try_current()) {
+            tokio.spawn(loan.end());
+        }
+    }
+}
+
+impl Loan {
+    /// The place is kept until the annex has closed the descriptor. So is the stream, since dropping
+    /// it would reset it, and lose what the annex has yet to pass on.
+    async fn end(mut self) {
+        let request = http::Request::delete(format!("http://{}/", self.number)).body(Empty::new());
+        let closed = self.annex.streams.clone().send_request(request.expect("a number is a host"));
+        let finish = async {
+            self.stream.shutdown().await?;
+            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await
+        };
+        tokio::select! {
+            _ = closed => {}
+            () = then_wait(finish) => {}
         }
     }
 }
@@ -81,7 +96,7 @@ pub(crate) async fn lend(stream: impl AsFd, turn: Turn) -> io::Result<Lent> {
     let request = http::Request::connect(number.to_string()).body(Empty::new()).map_err(io::Error::other)?;
     let response = annex.streams.clone().send_request(request).await.map_err(io::Error::other)?;
     let upgraded = hyper::upgrade::on(response).await.map_err(io::Error::other)?;
-    Ok(Lent(Some((TokioIo::new(upgraded), place))))
+    Ok(Lent(Some(Loan { annex, number, stream: TokioIo::new(upgraded), _place: place })))
 }
 
 fn send(socket: &UnixDatagram, number: u64, descriptor: BorrowedFd) -> io::Result<usize> {

@@ -64,6 +64,12 @@ fn annex_capacity() -> usize {
     descriptor_limit().saturating_sub(64).min((CONNECTION_WINDOW_BYTES / STREAM_WINDOW_BYTES) as usize)
 }
 
+/// For the branch of a `select!` that must be driven, but whose end decides nothing.
+async fn then_wait(work: impl Future) {
+    work.await;
+    std::future::pending().await
+}
+
 /// How many connections can be held at once.
 pub fn capacity() -> usize {
     descriptor_limit() / 2 + MOST_ANNEXES * annex_capacity()

@@ -5,13 +5,21 @@ use std::process::Stdio;
 use futures::{StreamExt, stream};
 use leasehold_testbed::{Fleet, Launch, Process, Reply, eventually, exchange, tools};
 use tokio::{
-    io::{AsyncBufReadExt, BufReader},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
     process::Command,
 };
 
 use super::*;
 
 const MANY: usize = 20_000;
+
+fn annexes_of(fleet: &Fleet) -> impl Iterator<Item = Process> + use<> {
+    fleet.nodes[0].family().into_iter().filter(|process| {
+        std::fs::read(format!("/proc/{}/cmdline", process.pid))
+            .is_ok_and(|line| line == b"leasehold\0annex\0")
+    })
+}
 
 #[tokio::test]
 async fn a_hibernated_object_wakes_with_its_name_and_its_sockets_on_every_node() {
@@ -100,11 +108,7 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
     let late = fleet.deploy(rooms("late")).await;
     late.get("/guest/visit/1").await.ok();
 
-    let is_annex = |process: &Process| {
-        std::fs::read(format!("/proc/{}/cmdline", process.pid))
-            .is_ok_and(|line| line == b"leasehold\0annex\0")
-    };
-    let annexes = || fleet.nodes[0].family().into_iter().filter(is_annex);
+    let annexes = || annexes_of(&fleet);
     annexes().for_each(Process::kill);
     let answers = join_all(sockets.iter_mut().map(exchange)).await;
     assert!(answers[0].is_some() && answers[599].is_none(), "only the later sockets were lent");
@@ -143,4 +147,26 @@ async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_req
     replies.into_iter().for_each(|reply| drop(reply.ok()));
     let log = std::fs::read_to_string(&fleet.nodes[0].log).unwrap();
     assert!(!log.contains("Too many open files"), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_that_never_hang_up_leave_nothing_in_an_annex() {
+    let fleet = Fleet::start_with(1, vec![Launch::inside(&["prlimit", "--nofile=1000"])]).await;
+    let app = fleet.deploy(rooms("rooms")).await;
+    let join = async |_| app.websocket("/hall/socket").await;
+    let _sockets: Vec<_> = stream::iter(0..200).map(join).buffered(8).collect().await;
+    let lent = || annexes_of(&fleet).map(Process::descriptors).sum::<usize>();
+    let before = lent();
+    assert!(before > 0, "new connections are not lent");
+
+    let mut clients = Vec::new();
+    for _ in 0..100 {
+        let mut client = TcpStream::connect(app.address()).await.unwrap();
+        client.write_all(b"GET / HTTP/1.1\r\nhost: nobody\r\nconnection: close\r\n\r\n").await.unwrap();
+        let mut answer = String::new();
+        client.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.ends_with("for this host and path.\n"), "{answer}");
+        clients.push(client);
+    }
+    eventually("the annex has closed them", async || (lent() <= before).then_some(())).await;
 }
