@@ -1,7 +1,8 @@
 //! TLS certificates from a folder, chosen by SNI and reloaded while serving.
 //!
 //! Each `NAME.crt` is a PEM chain, with its key in `NAME.key`. A pair that stops loading, as it
-//! does between the two writes of a renewal, keeps serving as it last was.
+//! does between the two writes of a renewal, keeps serving as it last was, and is tried again in
+//! every round: its cure, such as a `chown`, may leave no mark on the files' times.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -33,6 +34,8 @@ pub struct CertificateError {
 #[derive(Default)]
 struct Pair {
     modified: [Option<SystemTime>; 2],
+    /// Why the last load failed, so that each cause is reported once.
+    failure: Option<String>,
     loaded: Option<(Vec<String>, Arc<CertifiedKey>)>,
 }
 
@@ -88,10 +91,17 @@ impl Folder {
             let mut pair = before.remove(&path).unwrap_or_default();
             let key = path.with_extension("key");
             let modified = [&path, &key].map(|file| file.metadata().and_then(|file| file.modified()).ok());
-            if std::mem::replace(&mut pair.modified, modified) != modified {
+            let is_changed = std::mem::replace(&mut pair.modified, modified) != modified;
+            let failure = pair.failure.take();
+            if is_changed || failure.is_some() {
                 match load(&path, &key) {
                     Ok(loaded) => pair.loaded = Some(loaded),
-                    Err(cause) => errors.push(CertificateError { path: path.clone(), cause }),
+                    Err(cause) => {
+                        pair.failure = Some(cause.to_string());
+                        if is_changed || pair.failure != failure {
+                            errors.push(CertificateError { path: path.clone(), cause });
+                        }
+                    }
                 }
             }
             self.pairs.insert(path, pair);
@@ -114,4 +124,31 @@ fn load(chain: &Path, key: &Path) -> Result<(Vec<String>, Arc<CertifiedKey>), Bo
     let keys = read_pem::<PrivateKeyDer>(key).map_err(|error| format!("{}: {error}", key.display()))?;
     let key = keys.into_iter().next().ok_or_else(|| format!("{} holds no PEM key", key.display()))?;
     Ok((names, CertifiedKey::from_der(chain, key, &leasehold_peer::crypto())?.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+
+    use super::*;
+
+    #[test]
+    fn a_pair_that_failed_is_loaded_once_it_can_be_though_its_times_are_the_same() {
+        let path = tempfile::tempdir().unwrap();
+        let write = |name, text: String| {
+            fs::write(path.path().join(name), text).unwrap();
+            File::open(path.path().join(name)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        };
+        let mut folder =
+            Folder { path: path.path().into(), pairs: BTreeMap::new(), resolver: Arc::default() };
+        let issued = rcgen::generate_simple_self_signed(["shop.example".to_owned()]).unwrap();
+        write("shop.crt", issued.cert.pem());
+        // Permissions would not stop a test that runs as root.
+        write("shop.key", String::new());
+        assert_eq!((folder.reload().len(), folder.reload().len()), (1, 0));
+
+        write("shop.key", issued.signing_key.serialize_pem());
+        assert!(folder.reload().is_empty());
+        assert!(folder.resolver.0.load().contains_key("shop.example"));
+    }
 }
