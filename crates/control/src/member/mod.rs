@@ -170,6 +170,10 @@ impl Member {
         update(&self.shared.has_bad_disk, is_bad);
     }
 
+    pub fn has_bad_disk(&self) -> bool {
+        *self.shared.has_bad_disk.borrow()
+    }
+
     /// Waits until the node has joined, and has the map and the catalog as they were then.
     pub async fn ready(&self) {
         until(&self.shared.storage, Option::is_some).await;

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use leasehold_check::apps;
-use leasehold_testbed::{Fleet, Launch, Scratch, Treatment, Trial, Verdict, eventually};
+use leasehold_testbed::{Fleet, Launch, Scratch, Script, Treatment, Trial, Verdict, eventually};
 
 #[track_caller]
 fn assert_the_sale_went_on(verdict: &Verdict, from: usize) {
@@ -48,17 +48,41 @@ async fn deploys_race_with_alarms() {
     assert_the_sale_went_on(verdict.is_correct().answers_within(5), from);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_local_disk_fills_up() {
-    // Each node mounts a small disk of its own over this folder, in a namespace of its own.
-    let disk = Scratch::default();
-    let mount = r#"mount -t tmpfs -o size=200m disk "$0" && exec "$@""#;
-    let wrapper = ["unshare", "--mount", "--map-root-user", "sh", "-c", mount, disk.path().to_str().unwrap()];
+/// Each node mounts a small disk of its own over this folder, in a namespace of its own.
+fn on_small_disk(disk: &Scratch, options: &str) -> Launch {
+    let mount = format!(r#"mount -t tmpfs -o {options} disk "$0" && exec "$@""#);
+    let wrapper =
+        ["unshare", "--mount", "--map-root-user", "sh", "-c", &mount, disk.path().to_str().unwrap()];
     // Root needs no user namespace, and a node that is root in one could not give up that privilege.
     let is_root = rustix::process::geteuid().is_root();
     let wrapper =
         wrapper.into_iter().filter(|word| !is_root || *word != "--map-root-user").map(String::from).collect();
-    let launch = Launch { wrapper, data_dir: Some(disk.join("node")), ..Launch::default() };
+    Launch { wrapper, data_dir: Some(disk.join("node")), ..Launch::default() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_disk_has_no_room_for_a_process_forwards_even_a_busy_function() {
+    let disk = Scratch::default();
+    let fleet = Fleet::start_with(1, vec![on_small_disk(&disk, "nr_inodes=500"), Launch::default()]).await;
+    let victim = &fleet.nodes[0];
+    let ballast = |number| format!("/proc/{}/root{}/{number}", victim.pid, disk.path().display());
+    let mut numbers = 0..;
+    let is_emptied = async || {
+        while fs::write(ballast(numbers.next()?), "").is_ok() {}
+        let is_bad = fleet.metric(victim, "leasehold_node_bad_disk").await == 1.0;
+        (is_bad && fleet.shards_of(victim).await == Some(0)).then_some(())
+    };
+    eventually("the node owns nothing", is_emptied).await;
+    let app = fleet.deploy(Script::new("new", "export default { fetch: () => new Response() }")).await;
+    for _ in 0..300 {
+        app.get("/").await.ok();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_local_disk_fills_up() {
+    let disk = Scratch::default();
+    let launch = on_small_disk(&disk, "size=200m");
     let trial = Trial::on(Fleet::start_with(1, vec![launch; 3]).await, 400.0).await;
 
     let victim = trial.busiest();
