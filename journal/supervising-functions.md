@@ -132,3 +132,15 @@ starts a thread.
 
 Two rivals were not built. Cgroup weights need a delegated cgroup, which no machine at hand gave. Admission for each tenant can't
 help against loops, where one request a function fills every core.
+
+## A drain that cut forwarded responses
+
+A draining node waited for the heads of forwarded responses, and not for their bodies. The wait for `waitUntil` work hid that for most functions, but not for assets.
+
+| Option | Verdict |
+| --- | --- |
+| Count a response until its body ends | hyper takes an asset as one chunk and drops the body at once, with megabytes unsent |
+| Shut the peer port down gracefully | It would wait for every stream between nodes, tails included |
+| Count each chunk until HTTP/2 drops it | Chosen. It costs an allocation for each forwarded chunk |
+
+We had guessed that a reset stream would pass for a whole body across a forward. hyper 1.13 reports every reset of a body as an error.

@@ -27,7 +27,7 @@ use leasehold_services::{KvNews, KvWrites};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ingress, refusal::Refusal, resolve::Target};
+use crate::{Ingress, refusal::Refusal, resolve::Target, unsent::Unsent};
 
 const READY_PATH: &str = "/ingress/ready";
 const RUN_PATH: &str = "/ingress/run";
@@ -170,11 +170,11 @@ async fn run(
     let tenant = catalog.function(function).and_then(|function| catalog.tenant(function.tenant));
     // The first node may know of a function that this one has yet to hear of.
     let tenant = tenant.ok_or(Refusal::CodeUnavailable)?.clone();
-    let _working = ingress.forwarded.token();
+    let working = ingress.forwarded.token();
     let running = kv_news.map(|news| ingress.forwarder.kv_writes.hear(tenant.id, &news));
     let mut response = ingress.run_here(Target { tenant, function, version }, request).await.into_response();
     if let Some(running) = running {
         response.headers_mut().insert(KV_NEWS, to_header(&running.news())?);
     }
-    Ok(response)
+    Ok(response.map(|body| Unsent::track(body, working)))
 }

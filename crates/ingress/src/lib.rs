@@ -14,6 +14,7 @@ mod location;
 mod processors;
 mod refusal;
 mod resolve;
+mod unsent;
 
 use std::{pin::pin, sync::Arc, time::Instant};
 
@@ -63,7 +64,7 @@ pub struct Ingress {
     admission: Admission,
     homes: Homes,
     forwarder: Forwarder,
-    /// Requests from other nodes that have no answer yet.
+    /// Requests from other nodes whose answers have yet to be sent in full.
     forwarded: TaskTracker,
     latency: metrics::Histogram,
 }
@@ -130,7 +131,11 @@ impl Ingress {
     pub async fn finish_forwarded(&self) {
         tokio::time::sleep(forward::LONGEST_TRUST).await;
         self.forwarded.close();
-        self.forwarded.wait().await;
+        if !self.forwarded.is_empty() {
+            self.forwarded.wait().await;
+            // The last bytes are on their way, and an exit could reset their connection.
+            tokio::time::sleep(forward::LONGEST_TRUST).await;
+        }
     }
 
     async fn dispatch(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {

@@ -7,8 +7,9 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use leasehold_testbed::{
-    App, Cluster, Dev, Reply, Scratch, Script, eventually, free_address,
+    App, Cluster, Dev, Fleet, Launch, Reply, Scratch, Script, eventually, free_address,
     reqwest::{self, Body, Certificate, Method, Version},
+    succeeds,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -207,4 +208,31 @@ async fn with_no_room_a_function_runs_in_one_place_and_outlives_it() {
     cluster.node(1).process.kill();
     let lost = slow.next().await.unwrap();
     assert_eq!((lost.status.as_u16(), lost.header("retry-after")), (502, None), "{}", lost.text());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_waits_until_a_forwarded_response_has_been_sent() {
+    let mut fleet = Fleet::start(1, 2).await;
+    let config =
+        r#"{ "name": "site", "compatibility_date": "2026-04-01", "assets": { "directory": "public" } }"#;
+    let film = "x".repeat(24 * MIB);
+    let project = Scratch::with_files(&[("wrangler.json", config), ("public/film", &film)]);
+    fleet.account().await;
+    succeeds(fleet.run(&["deploy", project.path().to_str().unwrap()]).await, "");
+    // A node outside the tenant's region forwards to one inside it.
+    fleet.add_node(Launch::default().env("LEASEHOLD_REGION", "far")).await.ready().await;
+    let download = fleet.app("site").via(2).request(Method::GET, "/film").send().await.unwrap();
+    let mut homes = Vec::new();
+    for node in &fleet.nodes {
+        if fleet.metric(node, "leasehold_requests_forwarded_total").await == 0.0 {
+            homes.push(node.process.terminate());
+        }
+    }
+    assert_eq!(homes.len(), 2, "it was not forwarded");
+
+    let read_late = async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        download.bytes().await.unwrap()
+    };
+    assert!(tokio::join!(read_late, futures::future::join_all(homes)).0 == film);
 }
