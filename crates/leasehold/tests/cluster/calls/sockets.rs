@@ -119,7 +119,9 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
     let mut sockets: Vec<_> = stream::iter(0..200).map(join).buffered(8).collect().await;
     let hung = annexes().next().unwrap();
     hung.pause();
-    assert!(exchange(&mut sockets[199]).await.is_none() && !hung.is_running(), "the node has killed it");
+    assert!(exchange(&mut sockets[199]).await.is_none());
+    // The kernel closes a killed process's sockets just before it shows it as ended.
+    tokio::time::timeout(Duration::from_secs(1), hung.ended()).await.expect("the node has killed it");
 }
 
 #[tokio::test(flavor = "multi_thread")]
