@@ -77,6 +77,10 @@ proxy was used inside the stub's own process, 15 s after its last use, the node 
 stub's open one, whose RPCs then failed for as long as it was kept. One route for both would need a table of all live stubs. They now have two numbers, and no
 order between them, as with a stub that is passed to another process.
 
+Lanes were first counted from 1. But workerd replaces an isolate that runs out of memory without closing its process's gateway, so the node
+took the new isolate's lanes for old ones that it had given up on. They now follow the clock. A random start would have left half of
+them below the old ones, and a name for the isolate in each address would have needed a table of isolates in the node.
+
 ## Connections made inside objects
 
 A debug-port connection closes only with its request or object, or when it is collected. With one for each stub, 12,000 calls broke

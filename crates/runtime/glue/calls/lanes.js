@@ -10,8 +10,10 @@ import { callOn, fetcher, fitsGateway, gateway } from "leasehold:ways";
 const RECENT_MS = 15_000;
 
 const { now } = Date;
+const { max } = Math;
 const ignore = () => {};
-let lanes = 0;
+/** It keeps up with the clock, since the node remembers the lanes of an isolate that workerd has replaced. */
+let lastLane = 0;
 let isGatewayOpen = false;
 
 /**
@@ -55,7 +57,7 @@ const endOf = (lane) => addressOf("nowhere", lane, true);
 function change(route, way) {
   const last = route.lane;
   last?.way?.(endOf(last), route)?.nothing?.().then(ignore, ignore);
-  const id = ++lanes;
+  const id = (lastLane = max(lastLane + 1, now() * 1000));
   const after = !last ? 0 : last.way || isRecent(last) ? last.id : id;
   return (route.lane = { id, stub: route.stub, after, began: now(), way });
 }

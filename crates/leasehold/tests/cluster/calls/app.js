@@ -77,6 +77,10 @@ const scripts = {
     await scheduler.wait(pauseMs);
     return [...names, await both(), await both()].flat();
   },
+  // It is quick, since a process that stalls is replaced whole.
+  exhaustHeap() {
+    for (const all = [], block = Array.from({ length: 1e5 }, () => 0.5); ; ) all.push(block.slice());
+  },
   burst: (room, after) => Promise.all(times(40, (i) => room.next(after + 1 + i))).then((all) => all.pop()),
   inEurope: (room, _, env) => env.ROOMS.jurisdiction("eu").getByName(room.name).about(),
 };

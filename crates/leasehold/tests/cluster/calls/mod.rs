@@ -63,6 +63,15 @@ async fn a_stub_that_is_shared_within_its_process_works_for_both_holders_after_a
     assert_eq!(app.get("/a/share/15500").await.ok().json(), json!(vec!["a"; 8]));
 }
 
+/// workerd replaces the isolate, and the node still knows which of the old one's calls it gave up on.
+#[tokio::test]
+async fn new_stubs_work_after_their_function_has_exhausted_its_heap() {
+    let (_cluster, app) = start(1).await;
+    app.get("/a/share/15500").await.ok();
+    assert!(app.get("/a/exhaustHeap").await.status.is_server_error());
+    assert_eq!(app.get("/a/share/0").await.ok().json(), json!(vec!["a"; 8]));
+}
+
 #[tokio::test]
 async fn calls_that_could_not_be_sent_to_a_paused_owner_are_held_for_its_heir() {
     let (cluster, app) = start(3).await;
