@@ -109,5 +109,9 @@ the node would have to turn that into Cap'n Proto and back.
   by its id. The caller used that id again, and the later call hung. One differential case in 154 showed it.
 - **The gateway reorders calls while it connects.** The first 30 calls of a process arrived nearly backwards. The glue now keeps
   to the debug port until one meaningless call has come back.
+- **It does so again if it must reconnect,** as when its annex dies, and the glue can't see that. A socket of its own that is never lent
+  kept the order in 3 runs of 3, where the shared one lost it in 2 of 2. But we had guessed that a process makes one such connection. In
+  the differential suite one made 55: a bound of one hung it, and no bound would let it use up the node's descriptors. So that was taken
+  out, and the fault remains. The next step is to learn which of those connections workerd keeps.
 - **We guessed that `getActor` had learnt the name,** since this binary's has a fourth parameter. Text put there changed nothing.
   The name travels with the grant.
