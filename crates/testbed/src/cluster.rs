@@ -23,6 +23,10 @@ impl Node {
     /// Loses the machine: kills the node and its children, and deletes its folder.
     pub fn destroy(&self) {
         self.kill();
+        // Until the signal lands, the node would count as living, and not be replaced.
+        for _ in (0..1000).take_while(|_| self.is_running()) {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
         // A dying process may add one last file, which makes the first pass fail.
         let gone =
             (0..100).any(|_| std::fs::remove_dir_all(&self.data_dir).is_ok() || !self.data_dir.exists());
