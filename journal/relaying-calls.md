@@ -111,7 +111,9 @@ the node would have to turn that into Cap'n Proto and back.
   to the debug port until one meaningless call has come back.
 - **It does so again if it must reconnect,** as when its annex dies, and the glue can't see that. A socket of its own that is never lent
   kept the order in 3 runs of 3, where the shared one lost it in 2 of 2. But we had guessed that a process makes one such connection. In
-  the differential suite one made 55: a bound of one hung it, and no bound would let it use up the node's descriptors. So that was taken
-  out, and the fault remains. The next step is to learn which of those connections workerd keeps.
+  the differential suite one made 55: a bound of one hung it, and no bound would let it use up the node's descriptors. Logging each
+  connection's calls showed why, and why the order is lost: every call that finds the gateway unconnected makes its own, the last is kept, and none is closed. The glue
+  made most of them itself, with one meaningless call for each real one. It now makes one a second, and the socket of its own is back, bounded as outbound connections
+  are. Calls on service bindings and passed stubs still don't wait, so a burst of those in a new process leaves a connection each.
 - **We guessed that `getActor` had learnt the name,** since this binary's has a fourth parameter. Text put there changed nothing.
   The name travels with the grant.

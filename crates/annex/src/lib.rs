@@ -40,8 +40,8 @@ const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 pub enum Purpose {
     Lasting = 4,
     Request = 6,
-    /// These can't be lent: an annex passes a reset on as a clean end, which some responses can't tell from their own.
-    Outbound = 7,
+    /// One that is refused then, and never lent.
+    Kept = 7,
 }
 
 /// Fails if the node can't spare a descriptor that was just made.
@@ -91,6 +91,7 @@ impl Turn {
     pub async fn hold<S: AsFd + Send + 'static>(self, stream: S, purpose: Purpose) -> io::Result<Held<S>> {
         match afford(&stream, purpose) {
             Ok(()) => Ok(stream.into()),
+            Err(error) if matches!(purpose, Purpose::Kept) => Err(error),
             // A lending that stopped halfway would leave the descriptor in the annex for good.
             Err(_) => tokio::spawn(lender::lend(stream, self)).await?.map(Held::lent),
         }

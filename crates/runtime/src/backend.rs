@@ -30,7 +30,7 @@ pub trait Backend: Send + Sync + 'static {
     /// A request of the Cache API. It has passed the origin's gate.
     async fn cache(&self, origin: &Origin, request: Request) -> Response;
 
-    /// Serves a connection to [`STUB_ADDRESS`](crate::config::STUB_ADDRESS) until it closes. The
+    /// Serves a connection that carries calls on stubs until it closes. The
     /// stream is not gated: only the callee can tell which object a message comes from.
     async fn stub(&self, origin: Origin, stream: Held<UnixStream>);
 }

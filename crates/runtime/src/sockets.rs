@@ -26,7 +26,9 @@ use tokio_util::{io::InspectWriter, sync::CancellationToken};
 
 use crate::{
     EventCount, Gated, Origin, Request, Response,
-    config::{AFTERWORK_HOST, CACHE, CHANNEL_HEADER, NODE_SOCKET, OUTBOUND, STUB_SOCKET, TAIL},
+    config::{
+        AFTERWORK_HOST, CACHE, CHANNEL_HEADER, GATEWAY_SOCKET, NODE_SOCKET, OUTBOUND, STUB_SOCKET, TAIL,
+    },
     connections::{MOST_HEADERS, short_path},
     early::drained,
     egress::Egress,
@@ -53,16 +55,17 @@ pub(crate) fn listen(
     exited: &CancellationToken,
 ) -> io::Result<()> {
     let bind = |name| UnixListener::bind(short_path(&folder).join(name));
-    let (node, stub) = (bind(NODE_SOCKET)?, bind(STUB_SOCKET)?);
+    let (node, stub, gateway) = (bind(NODE_SOCKET)?, bind(STUB_SOCKET)?, bind(GATEWAY_SOCKET)?);
     let sockets =
         Arc::new(Sockets { origin, events, egress: Egress::new(launcher.network.clone()), launcher });
     let for_stubs = sockets.clone();
+    let serve_stub = move |it| for_stubs.clone().serve_stub(it);
     let serve = async move {
         tokio::join!(
             accept(node, MOST_CONNECTIONS, Purpose::Request, move |it| sockets.clone().serve_http(it)),
-            accept(stub, most_stub_connections(), Purpose::Lasting, move |it| for_stubs
-                .clone()
-                .serve_stub(it)),
+            accept(stub, most_stub_connections(), Purpose::Lasting, serve_stub.clone()),
+            // It must not break with an annex, since workerd reorders calls while it connects again.
+            accept(gateway, MOST_CONNECTIONS, Purpose::Kept, serve_stub),
         )
     };
     tokio::spawn(exited.clone().run_until_cancelled_owned(serve));

@@ -8,6 +8,7 @@ import { callOn, fetcher, fitsGateway, gateway } from "leasehold:ways";
 
 /** Longer than the node holds a call, and shorter than it remembers a lane. */
 const RECENT_MS = 15_000;
+const REOPEN_MS = 1000;
 
 const { now } = Date;
 const { max } = Math;
@@ -15,6 +16,7 @@ const ignore = () => {};
 /** It keeps up with the clock, since the node remembers the lanes of an isolate that workerd has replaced. */
 let lastLane = 0;
 let isGatewayOpen = false;
+let nextOpening = 0;
 
 /**
  * @typedef {object} Lane
@@ -62,10 +64,14 @@ function change(route, way) {
   return (route.lane = { id, stub: route.stub, after, began: now(), way });
 }
 
-/** Calls that wait for the gateway to connect lose their order, so one that means nothing goes first. */
+/**
+ * Each call that finds the gateway unconnected makes a connection of its own, which is never closed. So one that means
+ * nothing goes first. It is repeated if its request ends before its answer, or the node has no room.
+ */
 function openGateway() {
-  const opened = () => (isGatewayOpen = true);
-  gateway(endOf())?.nothing().then(opened, opened);
+  if (now() < nextOpening) return false;
+  nextOpening = now() + REOPEN_MS;
+  gateway(endOf())?.nothing().catch((/** @type {{ retryable?: boolean }} */ { retryable }) => (isGatewayOpen ||= !retryable));
   return false;
 }
 

@@ -10,8 +10,8 @@ use leasehold_model::{
 use serde_json::json;
 
 use super::{
-    Config, Extension, External, FUNCTION, Namespace, Role, STUB_ADDRESS, Service, Source, Storage, Target,
-    Value, Worker, es_module, prepend,
+    Config, Extension, External, FUNCTION, GATEWAY_SOCKET, Namespace, Role, STUB_ADDRESS, Service, Source,
+    Storage, Target, Value, Worker, es_module, prepend,
 };
 
 /// The entrypoint that takes [`Order`](crate::Order)s.
@@ -81,7 +81,7 @@ pub(super) fn wire(worker: &mut Worker, config: &mut Config, version: &Version, 
     }
 
     let gateway = External {
-        address: STUB_ADDRESS.into(),
+        address: format!("unix:{GATEWAY_SOCKET}"),
         capnp_connect_host: Some("node".into()),
         ..External::default()
     };

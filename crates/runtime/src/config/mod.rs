@@ -34,6 +34,7 @@ pub(crate) const HTTP_SOCKET: &str = "http";
 pub(crate) const DEBUG_SOCKET: &str = "debug";
 pub(crate) const NODE_SOCKET: &str = "node";
 pub(crate) const STUB_SOCKET: &str = "stub";
+pub(crate) const GATEWAY_SOCKET: &str = "gateway";
 
 /// Carries `request.cf`. workerd removes it before the code sees the request.
 pub(crate) const CF_HEADER: &str = "leasehold-cf";

@@ -134,7 +134,8 @@ async fn attempt((address, place): (SocketAddr, u32)) -> io::Result<TcpStream> {
         tokio::time::sleep(STAGGER * place).await;
     }
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    afford(&socket, Purpose::Outbound)?;
+    // An annex passes a reset on as a clean end, which some responses can't tell from their own.
+    afford(&socket, Purpose::Kept)?;
     let stream = socket.connect(address).await?;
     stream.set_nodelay(true)?;
     Ok(stream)

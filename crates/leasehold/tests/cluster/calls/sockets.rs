@@ -104,7 +104,7 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
     assert!(Reply::to(echo).await.ok().body == body);
     assert!(join_all(sockets.iter_mut().map(exchange)).await.iter().all(Option::is_some));
 
-    // These connections for calls are lent too: a process's own, and an object's.
+    // An object's connection for `fetch` is lent too. A process's for RPC is not, and keeps calls in order.
     let late = fleet.deploy(rooms("late")).await;
     late.get("/guest/visit/1").await.ok();
 
@@ -113,6 +113,7 @@ async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes(
     let answers = join_all(sockets.iter_mut().map(exchange)).await;
     assert!(answers[0].is_some() && answers[599].is_none(), "only the later sockets were lent");
     assert!(exchange(&mut join(0).await).await.is_some());
+    assert_eq!(late.get("/guest/burst/0").await.ok().json(), 40);
     assert_eq!(late.get("/guest/visit/3").await.json()["retryable"], true);
     assert_eq!(late.get_when_served("/guest/visit/3").await.json(), 3);
 
