@@ -147,7 +147,9 @@ async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_req
         drop(silent);
     };
     let (replies, ()) = tokio::join!(join_all((0..900).map(|_| waiter.get("/"))), meanwhile);
-    replies.into_iter().for_each(|reply| drop(reply.ok()));
+    // A burst may also fill the processors, which is another limit.
+    let admitted = replies.into_iter().filter(|reply| !reply.text().contains("This function is overloaded"));
+    assert!(admitted.map(Reply::ok).count() > 450);
     let log = std::fs::read_to_string(&fleet.nodes[0].log).unwrap();
     assert!(!log.contains("Too many open files"), "{log}");
 }
