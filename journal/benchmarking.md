@@ -38,3 +38,12 @@ store is not the limit. The eight heirs must start up to 800 object processes on
 In the benchmark, all five large objects left their nodes about 20 s into the run, while it was fetching assets flat out or deploying
 another function. Such a deploy alone left seven objects of seven in place, and the nodes logged nothing. In another run, the files
 went just as the balancer moved 84 shards and then 69 more. The gap that is largest in milliseconds, a 95 MiB body through an object at 1.8x, was not profiled.
+
+## A gain that did not hold, and a run that is not explained
+
+Side by side at 2,500 requests/s, `bacc9c2` had a write p99 of 56, 53 and 61 ms against 0.2.0's 75, 62 and 82, and we wrote that down as a gain of 14–26%.
+That build also spilled requests from full nodes, which was later removed. In turn on an idle machine, `d241197` and 0.2.0 are level (docs/benchmarks.md).
+
+One of those four runs lost over 1% of its writes to timeouts or errors. We had thrown away the output that says which. In 27 more runs on an idle machine, one had
+timeouts, all in the first 2 s, while the cold cluster worked off a backlog. Three of 14 runs on a busy machine had them too. The rate is close to the peak, so a slow
+moment of the host is a likely cause, but we did not show it.
