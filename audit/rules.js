@@ -10,7 +10,7 @@ import { availability, calm, overlaps, owedAfterwork } from "./timing.js";
 /** The `cacheTtl` that the Worker reads KV with. */
 const KV_STALENESS_MS = 30_000;
 const KV_CALM_STALENESS_MS = 1000;
-/** An open WebSocket is a call in flight, which a deploy gives 0.4 s to finish, and up to 4 s more on a busy node. */
+/** An open WebSocket is a call in flight, which a deploy gives 0.4 s to finish. The rest is this audit's allowance for a slow process. */
 const SOCKET_GRACE_MS = 4400;
 /** A cache put returns after this long even if its node has not answered, and may land later. */
 const CACHE_PATIENCE_MS = 2000;

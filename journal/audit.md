@@ -1,6 +1,6 @@
 # Auditing the promises
 
-The tests that came with the system were written by the models that wrote it. It has been audited four times, each time by a model that wrote
+The tests that came with the system were written by the models that wrote it. It has been audited five times, each time by a model that wrote
 none of it, with a recorder, Worker, checker and fault rig of its own (`audit/`). The later audits extended the first one's tools.
 
 ## What is promised
@@ -72,6 +72,69 @@ deliberate flaw ran for 50 s each:
 
 The faults are the 40 in `audit/faults.js`, and an upgrade. Most overlap two failures, such as a drain into a paused node, or puts that
 land after their sender has died.
+
+## The fifth audit, of 1f6574c
+
+It added no rule and no fault. It read what had changed since f8dc6d2, and ran the fourth audit's tools once. Nothing that the brief promises has changed.
+The manual's new promises about deploys, tokens, the cache and annexes are in the table above. The rest are [not checked](#not-checked) here.
+
+### Runs
+
+The release build of 1f6574c, in six runs side by side on 26 cores, at load averages of 13 to 83. None was repeated, and each caught 63 of 63 forgeries.
+Stalls leave out faults that break the promise's assumptions.
+
+| Rig | Faults | Calls | Longest stall | Breaches |
+| --- | --- | --- | --- | --- |
+| Namespaces, in halves | All 39 | 131,226, 106,387 | 8.8 s, 10.2 s | None |
+| Loopback, in halves | All 37 | 121,523, 107,095 | 11.3 s, 10.8 s | **One error that was not retryable**, in the second |
+| Namespaces, crowded | 6 with changes; the annexes' | 51,108 | 7.9 s | None |
+| Loopback | An upgrade from 0.2.0, and 4 | 91,701 | 7.0 s | None |
+
+As two nodes' data folders were deleted, a put of 100 kB threw `SQLITE_IOERR_FSYNC`. Nobody saw its value, and a put to that object 44 ms later was confirmed.
+A new database stays in memory up to 16 pages, and `Database::grow` hands any failure to create its file to SQLite, as it would a full disk. That code is older than f8dc6d2.
+One try on one node reproduced the error: a small put, the node's `objects` folder emptied, and a large put. That node then started no object process for as long as
+it was tried, about 18 s, and stayed up. No fault empties only that folder.
+
+No rule judges these:
+
+- In four drains that lost their leader, the slowest call took 0.3, 0.8, 1.05 and 1.05 s, and the longest stall was 0.8 to 1.1 s.
+- Eight WebSocket messages reached old code after a deploy had returned, the latest by 0.48 s.
+- Eleven of the deploys that run every 20 s failed, each during a fault or within 5 s of one.
+
+### Finding 8 is a breach
+
+The model that led the work analysed the record, and then **deleted it by mistake** while clearing disk space. Only the checker's output is left, so these
+figures are that model's reading, and can't be checked. Two nodes were paused at 60.9–62.9, 63.6–67.6, 68.3–72.3 and 73.0–77.0 s.
+
+- Of the affected tenant's confirmed direct calls that began in the second pause, 13 ended in it, 24 in the next gap, 129 in the gap after and 19 at the end.
+  So even one hop mostly took two gaps.
+- Of 12 confirmed relayed appends that began in the first pause, 7 were seen by other calls at 72.9–73.2 s, in the third gap. All 12 replies came at 77.4–77.8 s.
+
+So calls between objects were moving, about one leg a gap, and not blocked. That model left the system as it is, because expiring nodes that keep
+coming back while three of four are in trouble is [the cascade](slow-is-not-dead.md) that the long wait prevents.
+
+The auditing model finds that reading and that choice reasonable, and still counts **a breach of both the brief and the manual**, of availability only.
+Calls to an object were neither answered nor refused for over 15 s. The brief makes no exception. The manual's exceptions, as they stood, don't fit: no node was silent for over 4 s,
+and if a pause of 4 s counted as "messages seconds late", the limit of 9 s would mean nothing. One could argue that two objects in a row were each
+out for under 15 s, but nothing shows it, and their caller can't tell. The stalls began 7 s before the death and ended with the pauses, so a longer chain of calls should wait longer still.
+That fault cost 8.8 and 11.3 s in the runs above, with nothing fixed.
+
+### Tests that were changed
+
+Each change from f8dc6d2 to e055322 was read, not run.
+
+| Test or rule | Was it wrong? | Is its replacement as strict? |
+| --- | --- | --- |
+| A retry repeated its call | Yes, for 0.1.0 | No. It changed for every build, so a plain success ends the stall of a passed stub or a service binding. Only "failed in calm" would catch one that stays broken |
+| A stall for each pair of relay and target | Yes, since 15 s is promised for each object | No. A relay that reaches any target passes, so one that lost a single peer would show only in calm. It still catches a dead connection, and found finding 8. Both rules judge more keys than f8dc6d2's |
+| A WebSocket's message after a deploy | Yes. The manual already closed sockets only after 0.4 s | No, and **its reason is wrong**: the further 4 s belong to planned moves, and a deploy has none. The manual sets no limit on a slow process, so 4.4 s is the audit's own |
+| Descriptors, a9770c4 | Yes. It required the refusals that were finding 4 | Stricter in the main: all 900 requests and two other functions had to be served. It lost the check that an open WebSocket survives, and no test asserts the refusal at seven eighths |
+| The same, e055322 | Yes. The manual lets admission refuse a burst | **No: 449 of the 900 may be refused.** Only admission's text is excused, and the pile-up, the other functions and the log are checked as before. It would miss admission that refused too much |
+| A hung annex, 74b1ef7 | Yes, it raced with the kernel | Yes, but for 1 s. A paused annex can't end by itself. Neither version checks the manual's 7 s |
+| `Node::destroy`, 09ca35e | Yes, a race in the rig | Yes, no assertion changed. The benchmark of large services starts its clock after it, and so leaves out that wait, of 1 s at most |
+| A silent node and a deploy; the simulation | They allowed finding 1 | Stricter. The old assertions stay, with a new one and a 19th flaw |
+| Four forgeries; which slow KV calls excuse a read | One forged a loss that was allowed | As strict or stricter |
+| All others | No | New cases, moved helpers and new arguments. `.config` is unchanged |
 
 ## The fourth audit, after 0.2.1
 
@@ -353,3 +416,5 @@ so two of them failed their probe and had to be started again. The longest stall
 - `waitUntil` work under a shortage of memory, in a service-worker script, or within 30 s of a kill, pause or cut of a node.
 - Altered bytes in a large transaction's scratch file or a facet's copy, a WebSocket through a passed stub, assets and the sandbox.
 - Migrations by declared `exports`, split deployments, changes to routes, deleting a tenant, and which code consumers, crons and alarms run after a deploy.
+- Among the newest promises: a cron run or a restore whose process can't start, a queue paused and resumed, a drain's forwarded responses, a bad disk's
+  forwarding, an annex's leftover descriptors and certificates. Each has a test by the model that made the change.
