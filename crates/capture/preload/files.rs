@@ -280,7 +280,7 @@ impl Files {
     }
 
     fn write_facet_index(&mut self, place: Place, bytes: &[u8], offset: u64) -> Result<()> {
-        let file = File::open(place.folder_fd, &place.name.path(), 0)?;
+        let file = File::open(place.folder_fd, &place.name.path(), 0).map_err(sys::unless_lost)?;
         let (length, end) = (file.length()?, offset + bytes.len() as u64);
         let first = offset / PAGE as u64;
         let mut old = vec![0; (end.div_ceil(PAGE as u64) - first) as usize * PAGE];

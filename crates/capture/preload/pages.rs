@@ -36,6 +36,10 @@ impl Disk {
         })
     }
 
+    fn needed(&mut self, place: Place, flags: i32) -> Result<&File> {
+        self.file(place, flags).map_err(sys::unless_lost)
+    }
+
     pub fn close(&mut self, name: &FileName) {
         self.files.remove(name);
     }
@@ -68,7 +72,7 @@ impl Pages {
     pub fn read(&self, disk: &mut Disk, buffer: &mut [u8], offset: u64) -> Result<()> {
         match &self.memory {
             Some(memory) => read_from(memory, buffer, offset),
-            None => disk.file(self.place, 0)?.read(buffer, offset)?,
+            None => disk.needed(self.place, 0)?.read(buffer, offset)?,
         }
         Ok(())
     }
@@ -77,7 +81,7 @@ impl Pages {
         self.length = self.length.max(offset + bytes.len() as u64);
         match &mut self.memory {
             Some(memory) => write_to(memory, bytes, offset),
-            None => disk.file(self.place, 0)?.write(bytes, offset)?,
+            None => disk.needed(self.place, 0)?.write(bytes, offset)?,
         }
         Ok(())
     }
@@ -86,7 +90,7 @@ impl Pages {
         if length != self.length {
             match &mut self.memory {
                 Some(memory) => memory.resize(length as usize, 0),
-                None => disk.file(self.place, 0)?.set_length(length)?,
+                None => disk.needed(self.place, 0)?.set_length(length)?,
             }
             self.length = length;
         }
@@ -96,7 +100,7 @@ impl Pages {
     /// Makes sure that the pages are in the file. If this fails, they stay in memory.
     pub fn move_to_disk(&mut self, disk: &mut Disk) -> Result<()> {
         if let Some(memory) = &self.memory {
-            disk.file(self.place, sys::O_CREAT)?.write(memory, 0).inspect_err(|_| {
+            disk.needed(self.place, sys::O_CREAT)?.write(memory, 0).inspect_err(|_| {
                 // Part of a database must not be found later and taken for the whole.
                 disk.close(&self.place.name);
                 _ = sys::unlink(self.place.folder_fd, &self.place.name.path());

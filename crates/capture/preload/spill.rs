@@ -34,7 +34,7 @@ pub fn is_made_by(path: &CStr, flags: c_int) -> bool {
 }
 
 pub fn open(folder: c_int, path: &CStr, flags: c_int) -> Result<c_int> {
-    let file = File::open(folder, path, flags)?;
+    let file = File::open(folder, path, flags).map_err(sys::unless_lost)?;
     let (fd, mut spills) = (file.descriptor(), SPILLS.lock().expect("a panic ends the process"));
     spills.insert(fd, (file, Sums::default()));
     ANY.store(true, Relaxed);

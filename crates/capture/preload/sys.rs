@@ -85,6 +85,7 @@ pub const ENOENT: Errno = Errno(2);
 pub const EIO: Errno = Errno(5);
 pub const EBADF: Errno = Errno(9);
 pub const ENOSPC: Errno = Errno(28);
+const EROFS: Errno = Errno(30);
 
 pub type Result<T> = std::result::Result<T, Errno>;
 
@@ -136,14 +137,15 @@ impl File {
 
     pub fn set_length(&self, length: u64) -> Result<()> {
         // SAFETY: no memory is involved.
-        check(unsafe { syscall(FTRUNCATE, self.0, length) }).map(drop)
+        check(unsafe { syscall(FTRUNCATE, self.0, length) }).map(drop).map_err(unless_lost)
     }
 
     /// Fills `buffer`, with zeros where the file has ended.
     pub fn read(&self, mut buffer: &mut [u8], mut offset: u64) -> Result<()> {
         while !buffer.is_empty() {
             // SAFETY: the buffer is writable for its length.
-            let read = check(unsafe { syscall(PREAD, self.0, buffer.as_mut_ptr(), buffer.len(), offset) })?;
+            let read = check(unsafe { syscall(PREAD, self.0, buffer.as_mut_ptr(), buffer.len(), offset) })
+                .map_err(unless_lost)?;
             if read == 0 {
                 break;
             }
@@ -157,7 +159,8 @@ impl File {
     pub fn write(&self, mut bytes: &[u8], mut offset: u64) -> Result<()> {
         while !bytes.is_empty() {
             // SAFETY: the bytes are readable for their length.
-            let written = check(unsafe { syscall(PWRITE, self.0, bytes.as_ptr(), bytes.len(), offset) })?;
+            let written = check(unsafe { syscall(PWRITE, self.0, bytes.as_ptr(), bytes.len(), offset) })
+                .map_err(unless_lost)?;
             bytes = &bytes[written as usize..];
             offset += written as u64;
         }
@@ -175,6 +178,12 @@ impl Drop for File {
 pub fn unlink(folder: c_int, path: &CStr) -> Result<()> {
     // SAFETY: the path is a C string.
     check(unsafe { syscall(UNLINKAT, folder, path.as_ptr(), 0) }).map(drop)
+}
+
+/// Ends the process if a file that should be there is not, or its disk has failed. Its calls can then be
+/// retried, which an exception in the object would not say.
+pub fn unless_lost(error: Errno) -> Errno {
+    if [ENOENT, EIO, EROFS].contains(&error) { die("using the disk", error) } else { error }
 }
 
 /// Ends the process, because its files no longer match what it published.

@@ -158,7 +158,8 @@ impl Frames {
                 Ok(())
             }
             Self::Memory(memory) => {
-                let (file, mut sums) = (File::open(folder_fd, c".", sys::O_TMPFILE)?, Sums::default());
+                let (file, mut sums) =
+                    (File::open(folder_fd, c".", sys::O_TMPFILE).map_err(sys::unless_lost)?, Sums::default());
                 sums.write(&file, memory, 0)?;
                 *self = Self::Spilled(file, sums);
                 self.write(bytes, at, folder_fd)

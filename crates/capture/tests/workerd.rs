@@ -291,6 +291,17 @@ async fn a_write_with_no_room_fails_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn a_write_into_a_folder_that_has_gone_ends_the_process_with_no_answer() {
+    let mut workerd = Workerd::start("ulimit -c 0;").await;
+    assert_eq!(workerd.call("object/alarmTime").await, "none");
+    let entries = fs::read_dir(workerd.folder.path()).unwrap().map(|entry| entry.unwrap().path());
+    entries.filter(|path| path.is_dir()).for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    let socket = workerd.ask("object/large/1").await;
+    assert_eq!(workerd.answer(socket).await, None);
+    assert!(!workerd.process.wait().await.unwrap().success());
+}
+
+#[tokio::test]
 async fn descriptors_do_not_grow_with_open_objects() {
     let mut workerd = Workerd::start("ulimit -n 600;").await;
     for object in 0..700 {

@@ -137,6 +137,11 @@ async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_req
         fleet.deploy(Script::new("hasty", "export default { fetch: () => new Response('no') }")).await;
     let app = fleet.deploy(rooms("rooms")).await;
 
+    // A burst may also fill the processors, which is another limit.
+    let admitted = async |_| {
+        let is_admitted = |reply: &Reply| !reply.text().contains("This function is overloaded");
+        eventually("it is admitted", async || Some(waiter.get("/").await).filter(is_admitted)).await
+    };
     let meanwhile = async {
         let node = fleet.nodes[0].process;
         eventually("they have piled up", async || (node.descriptors() > 750).then_some(())).await;
@@ -146,10 +151,8 @@ async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_req
         assert_eq!(Reply::to(upload).await.ok().text(), "no");
         drop(silent);
     };
-    let (replies, ()) = tokio::join!(join_all((0..900).map(|_| waiter.get("/"))), meanwhile);
-    // A burst may also fill the processors, which is another limit.
-    let admitted = replies.into_iter().filter(|reply| !reply.text().contains("This function is overloaded"));
-    assert!(admitted.map(Reply::ok).count() > 450);
+    let (replies, ()) = tokio::join!(join_all((0..900).map(admitted)), meanwhile);
+    replies.into_iter().for_each(|reply| drop(reply.ok()));
     let log = std::fs::read_to_string(&fleet.nodes[0].log).unwrap();
     assert!(!log.contains("Too many open files"), "{log}");
 }
