@@ -22,9 +22,13 @@ const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
 const LONGEST_QUARANTINE: Duration = Duration::from_secs(1800);
 
 /// Tells `report` whether the disk is bad, and finishes, with the cause, once one of the folders is
-/// gone or can't be written for good.
-pub async fn watch(folders: [PathBuf; 3], report: impl Fn(bool)) -> anyhow::Error {
-    watch_by(move || folders.iter().try_for_each(|folder| probe(folder)), report).await
+/// gone or can't be written for good, or the `needed` file is gone.
+pub async fn watch(folders: [PathBuf; 3], needed: PathBuf, report: impl Fn(bool)) -> anyhow::Error {
+    let probe_all = move || {
+        folders.iter().try_for_each(|folder| probe(folder))?;
+        judge(&needed, needed.metadata().map(drop))
+    };
+    watch_by(probe_all, report).await
 }
 
 async fn watch_by(
@@ -68,15 +72,17 @@ fn probe(folder: &Path) -> Result<(), Fault> {
         let is_full = disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < LEAST_FREE_BYTES;
         if is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     };
-    let Err(error) = write() else { return Ok(()) };
+    judge(folder, write())
+}
+
+fn judge(path: &Path, outcome: io::Result<()>) -> Result<(), Fault> {
+    let Err(error) = outcome else { return Ok(()) };
     match error.kind() {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Err(Fault::Full),
         kind if matches!(kind, ErrorKind::NotFound | ErrorKind::ReadOnlyFilesystem)
             || Errno::from_io_error(&error) == Some(Errno::IO) =>
         {
-            Err(Fault::Lost(
-                anyhow::Error::new(error).context(format!("lost the use of {}", folder.display())),
-            ))
+            Err(Fault::Lost(anyhow::Error::new(error).context(format!("lost the use of {}", path.display()))))
         }
         // A lack of descriptors or memory says nothing about the disk.
         _ => Ok(()),

@@ -88,7 +88,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         peers: peers.clone(),
         buckets: buckets.clone(),
         runtimes: runtimes.clone(),
-        objects,
+        objects: objects.clone(),
         data_dir: settings.data.clone(),
         metrics: Box::new(move || scraped.render()),
     });
@@ -135,7 +135,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     tracing::info!(listen = %settings.listen, peers = %member.address(), "serving");
 
     let folders = ["objects", "services", "processes"].map(|name| settings.data.join(name));
-    let disk_lost = disk::watch(folders, |is_bad| member.set_bad_disk(is_bad)).map(Arc::new).shared();
+    let disk_lost =
+        disk::watch(folders, objects.library(), |is_bad| member.set_bad_disk(is_bad)).map(Arc::new).shared();
     let outcome = tokio::select! {
         () = stop => Ok(()),
         cause = disk_lost.clone() => Err(anyhow::anyhow!("{cause:#}")),

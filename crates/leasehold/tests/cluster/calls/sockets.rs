@@ -137,6 +137,8 @@ async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_req
         fleet.deploy(Script::new("hasty", "export default { fetch: () => new Response('no') }")).await;
     let app = fleet.deploy(rooms("rooms")).await;
 
+    let mut socket = app.websocket("/hall/socket").await;
+
     // A burst may also fill the processors, which is another limit.
     let admitted = async |_| {
         let is_admitted = |reply: &Reply| !reply.text().contains("This function is overloaded");
@@ -155,6 +157,7 @@ async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_req
     replies.into_iter().for_each(|reply| drop(reply.ok()));
     let log = std::fs::read_to_string(&fleet.nodes[0].log).unwrap();
     assert!(!log.contains("Too many open files"), "{log}");
+    assert!(exchange(&mut socket).await.is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use leasehold_check::apps;
-use leasehold_testbed::{Fleet, Launch, Scratch, Script, Treatment, Trial, Verdict, eventually};
+use leasehold_testbed::{Fleet, Launch, Scratch, Script, Treatment, Trial, Verdict, eventually, files_under};
 
 #[track_caller]
 fn assert_the_sale_went_on(verdict: &Verdict, from: usize) {
@@ -118,6 +118,15 @@ async fn a_node_loses_its_disk_and_lives() {
     victim.ended().await;
     trial.run_for(3.0).await;
     trial.finish().await.is_correct().answers_within(5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_folder_for_objects_is_emptied_exits() {
+    let fleet = Fleet::start(1, 1).await;
+    let node = &fleet.nodes[0];
+    files_under(&node.data_dir.join("objects")).into_iter().for_each(|file| drop(fs::remove_file(file)));
+    node.ended().await;
+    assert!(fs::read_to_string(&node.log).unwrap().contains("lost the use of"));
 }
 
 /// Shifts a process's wall clock by as many hours as the file `$CLOCK_SHIFT` has bytes, less one.
