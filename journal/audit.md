@@ -1,6 +1,6 @@
 # Auditing the promises
 
-The tests that came with the system were written by the models that wrote it. It has been audited five times, each time by a model that wrote
+The tests that came with the system were written by the models that wrote it. It has been audited six times, each time by a model that wrote
 none of it, with a recorder, Worker, checker and fault rig of its own (`audit/`). The later audits extended the first one's tools.
 
 ## What is promised
@@ -72,6 +72,47 @@ deliberate flaw ran for 50 s each:
 
 The faults are the 40 in `audit/faults.js`, and an upgrade. Most overlap two failures, such as a drain into a paused node, or puts that
 land after their sender has died.
+
+## The sixth audit, of 3ad1ac4
+
+It repeated the fifth's runs after two fixes, and changed no rule, fault or limit. It found no breach. **Finding 8 is still open**: its fault cost 8.3 s
+both times, with nothing fixed.
+
+| | What the fifth audit found | Fix |
+| --- | --- | --- |
+| 1 | A write threw `SQLITE_IOERR`, which is not retryable, as its node's data folder was deleted | 62f7431: a missing file, an I/O error or a read-only disk ends the process |
+| 2 | A node whose `objects` folder was emptied stayed up, and could start no object process | 3ad1ac4: it exits |
+
+The runs say little about either, since the first is a rare race and no fault empties only that folder. So the fifth audit's try on one node was repeated, once.
+The large put failed as retryable in 25 ms, and the node had exited with status 1 when checked 6 s later. I/O errors and a read-only disk were only read, not tried.
+
+### Runs
+
+The release build of 3ad1ac4, in six runs side by side on 26 cores, at load averages of 15 to 123. None was repeated, and each caught 63 of 63 forgeries.
+Stalls leave out faults that break the promise's assumptions. The longest of those was 11.0 s, when everything was killed twice.
+
+| Rig | Faults | Calls | Longest stall | Breaches |
+| --- | --- | --- | --- | --- |
+| Namespaces, in halves | All 39 | 124,106, 106,822 | 9.3 s, 10.1 s | None |
+| Loopback, in halves | All 37 | 121,958, 116,442 | 8.3 s, 9.4 s | None |
+| Namespaces, crowded | 6 with changes; the annexes' | 50,538 | 10.1 s | None |
+| Loopback | An upgrade from 0.2.0, and 4 | 93,245 | 6.6 s | None |
+
+No rule judges these. Runs that pass keep no record, so they were not traced.
+
+- Four drains that lost their leader stalled for 1.0, 1.0, 1.1 and 1.4 s, against a documented 1 s. That includes the waits between retries.
+- 14 calls to KV, R2 and the cache failed as "internal error", none in calm. Both runs that had them delete two nodes' data folders.
+- Five of the deploys that run every 20 s failed.
+
+### Rules and tests
+
+The rules cover the brief's promises, but for other objects serving during a fault, which is [not checked](#not-checked). The rule on stalls makes no exception for nodes that keep pausing,
+so it follows the brief, and is stricter than the manual. A WebSocket's 4.4 s after a deploy is still the audit's own allowance, where the manual gives 0.4 s.
+
+The changes to tests were read, not run. Two tests are new, one for each fix. The only one that changed is `requests_that_pile_up…`, in 62f7431.
+It is **stricter than at e055322, and as strict as before that about descriptors**. All 900 requests must be served, and an open WebSocket must survive.
+A refusal for lack of descriptors has another text, so it still fails the test. It is looser than at a9770c4 in one way: admission's refusals are retried for up to 90 s
+and not counted, so it would miss admission that refused too much. The manual lets admission refuse a burst, so that is accepted. It still doesn't assert the refusal at seven eighths.
 
 ## The fifth audit, of 1f6574c
 
