@@ -43,3 +43,14 @@ None lost a confirmed write or served a stale read.
 - `early-grant` took 3,700 seeds. A leader that is cut off with one node hears under half and resigns before the flaw can bite,
   so one defence was hiding the lack of another. With partitions that leave it half of the nodes, it fails on 3 seeds of 600.
 - An alarm set under a wall clock that was an hour fast "never rang". That was the checker's mistake: alarms are now set by true time.
+
+## Two alarms that rang late
+
+Seeds 400,000 to 499,999 all passed on b11ec4e. On 3ad1ac4, two of the next 100,000 that we drew failed with "an alarm has not rung". With 200 s to mend for 60,
+as an experiment, they rang at 137.9 and 123.2 s, where the limits were 118.8 and 116.3, and both seeds passed.
+
+Both have two objects and calls that dawdle, so the stand-in for the object host has a long queue. It drops the calls in that queue when it evicts the object, wake-ups
+among them. Storage offers the alarm again at pauses that double up to 60 s, and after several drops the pause outlasted the limit. The real host asks for another
+grant when one ends, so by reading it would not drop these. It does meet the same pauses when an object can't be opened, which docs/objects.md states.
+
+Neither the test nor the system has been changed, so both seeds still fail. The candidates are a shorter longest pause, and a stand-in that asks again as the real host does.
