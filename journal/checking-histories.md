@@ -46,3 +46,15 @@ timers round up to a millisecond.
 
 Processes on different machines share no objects. Sharing would test a hot object harder, but real-time order across machines
 needs bounded clock error, and a checker that assumes what the system may not is worth little.
+
+## Three timed tests that missed their limits
+
+The whole suite ran twice on an otherwise idle machine, on e055322 and 2de8483. No answer was wrong, but neither run passed. No test was changed.
+
+| Run | Test | Miss | Once more, to look for the cause |
+| --- | --- | --- | --- |
+| First | Two of `faults::moves`, in the same few seconds | Stalls of 1.22 and 1.42 s against 1. Their stores took up to 2 s and 0.6 s | 0.15 and 0.46 s. The disk was quick, and the host took up to 5% of the cores in bursts |
+| Second | `faults::overload` | Latency was normal 2 s after the spike, but the p99 of the ninth second was 213 ms | It passed, with a peak of 726 a second against 592 |
+
+Each passed in the other run of the suite. We suspect the shared disk or the host for the first, and did not show it. The second limit is decided by the slowest
+dozen requests of five seconds, in which the spike's carts are still expiring. That may be the cause too.
