@@ -150,13 +150,7 @@ async fn start_remotely(
     frames: &[u8],
 ) -> Result<Callee, Miss<Failure>> {
     let send = async { node.trunks.to(owner).await?.open(epoch, call, frames).await };
-    // A silent owner may be replaced while it is still being dialled. Its heir can have the call.
-    let line = tokio::select! {
-        biased;
-        line = send => line,
-        () = node.member.deposed(call.shard, epoch) => None,
-    };
-    let line = line.ok_or(Miss::NotSent)?;
+    let line = node.member.dial(call.shard, epoch, send).await?;
     match line.verdict().await.map_err(Miss::Failed)? {
         Verdict::Accepted => Ok(Callee::Remote(line, epoch)),
         Verdict::NotHere(epoch) => Err(Miss::NotHere { epoch }),

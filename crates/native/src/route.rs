@@ -94,12 +94,8 @@ impl Node {
             let outcome = match owner {
                 Owner::Local(storage) => self.outcome(place, here(storage).await),
                 Owner::Remote { address, epoch } => {
-                    // Dialling a dead owner may outlast its failover. The call is then still unsent.
-                    tokio::select! {
-                        biased;
-                        reached = self.peers.reach(&address) => reached.map_err(|_| Miss::NotSent)?,
-                        () = self.member.deposed(place.shard, epoch) => return Err(Miss::NotSent),
-                    }
+                    let reach = async { self.peers.reach(&address).await.ok() };
+                    self.member.dial(place.shard, epoch, reach).await?;
                     match self.send(&address, name, &Envelope { place, epoch, call }).await {
                         Ok(outcome) => outcome,
                         Err(CallError::NotSent(_)) => return Err(Miss::NotSent),

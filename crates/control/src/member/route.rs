@@ -128,6 +128,23 @@ impl Member {
         self.stuck(shard, epoch, owner).await;
     }
 
+    /// For an attempt of [`Self::with_owner`]: gets through to the shard's owner at `epoch`.
+    ///
+    /// Dialling a silent owner may outlast its failover, so `reach` is dropped then, and the heir can
+    /// have the call. It must have sent nothing while it is pending, or if it gives `None`.
+    pub async fn dial<T, E>(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+        reach: impl Future<Output = Option<T>>,
+    ) -> Result<T, Miss<E>> {
+        tokio::select! {
+            biased;
+            reached = reach => reached.ok_or(Miss::NotSent),
+            () = self.deposed(shard, epoch) => Err(Miss::NotSent),
+        }
+    }
+
     /// Makes a call on a shard's owner, through moves and failovers.
     ///
     /// `attempt` is called again only after a [`Miss`] that says that the call didn't run. An
