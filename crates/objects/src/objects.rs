@@ -65,7 +65,6 @@ pub enum StartError {
 pub struct Objects {
     node: Arc<Node>,
     doors: Arc<Doors>,
-    library: PathBuf,
     _following: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -89,7 +88,6 @@ impl Objects {
             let doors = doors.clone();
             move |shards| doors.clone().lull(shards).map(|lull| Box::new(lull) as _).boxed()
         });
-        let library = launcher.library.clone();
         let pool = Pool::new(launcher, options.cores);
         let node = Arc::new(Node {
             member,
@@ -100,7 +98,7 @@ impl Objects {
             max_objects: options.max_objects,
         });
         let following = AbortOnDropHandle::new(tokio::spawn(follow::follow(node.clone())));
-        Ok(Self { node, doors, library, _following: following.into() })
+        Ok(Self { node, doors, _following: following.into() })
     }
 
     /// Says what runs a D1 database. The version must have the database's id as its own.
@@ -110,7 +108,7 @@ impl Objects {
 
     /// The file without which no process for objects can start.
     pub fn library(&self) -> PathBuf {
-        self.library.clone()
+        self.node.pool.launcher.library.clone()
     }
 
     pub fn is_open(&self, key: &ObjectKey) -> bool {

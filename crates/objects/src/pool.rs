@@ -72,7 +72,7 @@ impl Drop for Seat {
 }
 
 pub struct Pool {
-    launcher: Launcher,
+    pub launcher: Launcher,
     cores: usize,
     hosts: Mutex<HashMap<VersionId, Vec<Arc<Host>>>>,
 }
