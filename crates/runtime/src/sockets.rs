@@ -72,11 +72,13 @@ pub(crate) fn listen(
     Ok(())
 }
 
+/// Connections are lent side by side, as many as have a [`Turn`]. They may be served out of order,
+/// which no call relies on: those that must keep their order say so themselves.
 async fn accept<F>(
     listener: UnixListener,
     most: usize,
     purpose: Purpose,
-    serve: impl Fn(Held<UnixStream>) -> F,
+    serve: impl FnOnce(Held<UnixStream>) -> F + Clone + Send + 'static,
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
@@ -84,10 +86,11 @@ async fn accept<F>(
     while let Ok(permit) = room.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((stream, _)) => {
-                let Ok(stream) = Turn::wait().await.hold(stream, purpose).await else { continue };
-                let serving = serve(stream);
+                let (turn, serve) = (Turn::wait().await, serve.clone());
                 tokio::spawn(async move {
-                    serving.await;
+                    if let Ok(stream) = turn.hold(stream, purpose).await {
+                        serve(stream).await;
+                    }
                     drop(permit);
                 });
             }
