@@ -78,3 +78,21 @@ with 100 such clients still found them open after 90 s.
 | Close when the node's half ends | A TCP socket's server may shut one way and go on reading |
 | Have the annex look for the reset that came after 30 s | hyper shows a reset only to a writer, so it would poll. A process would also learn 30 s late that its client had gone |
 | Say so, with a `DELETE` that is answered once the descriptor is closed | Chosen. It costs one more stream for each lent connection, and the node's count of places is exact |
+
+## Lending one at a time
+
+The node waited for each of a process's connections to be lent before it accepted the next. We ran both ways in turn, five times each, with one dev build
+on eight cores of a busy machine. The node had a limit of 3,000 descriptors and 800 idle sockets.
+
+| Median and range, a second | One at a time | Side by side |
+| --- | --- | --- |
+| Requests that `fetch` an object, from 64 clients | 1,313 (904–1,843) | 1,947 (1,864–2,720) |
+| New WebSockets, 64 at once | 798 (762–1,213) | 1,161 (1,039–1,431) |
+
+So they are lent side by side, as clients' connections are. The 32 turns still bound the descriptors that wait, and lanes keep calls in order.
+
+## The end of an answer
+
+A draining node exited once it had written its last answer, but an annex could still hold the end of that for a slow client, and ended with the node.
+In a test, the client got 90,886 of 192,000 bytes. The node now waits for the loans that are ending. It doesn't wait for those that end later,
+since open WebSockets can make more without pause. An annex that outlived its node would do too, but a service manager kills what a stopped node leaves.

@@ -27,7 +27,7 @@ use tokio::{
     io::{AsyncWriteExt, Interest},
     net::{UnixDatagram, UnixStream},
     process::Command,
-    sync::{Mutex, OwnedSemaphorePermit, Semaphore},
+    sync::{Mutex, OwnedSemaphorePermit, RwLock, Semaphore},
 };
 
 use crate::{
@@ -39,6 +39,8 @@ const PING_AFTER: Duration = Duration::from_secs(1);
 const LONGEST_SILENCE: Duration = Duration::from_secs(6);
 
 static ANNEXES: Mutex<Vec<Arc<Annex>>> = Mutex::const_new(Vec::new());
+/// Read by each loan that is ending, unless [`flush`] is already waiting for the earlier ones.
+static ENDING: RwLock<()> = RwLock::const_new(());
 
 struct Annex {
     streams: SendRequest<Empty<Bytes>>,
@@ -65,9 +67,19 @@ impl Lent {
 impl Drop for Lent {
     fn drop(&mut self) {
         if let (Some(loan), Ok(tokio)) = (self.0.take(), tokio::runtime::Handle::try_current()) {
-            tokio.spawn(loan.end());
+            let ending = ENDING.try_read();
+            tokio.spawn(async move {
+                loan.end().await;
+                drop(ending);
+            });
         }
     }
+}
+
+/// Waits until the kernel has all that was written to the connections that have been dropped so far.
+/// An annex ends with its node, and loses whatever it still holds.
+pub async fn flush() {
+    drop(ENDING.write().await);
 }
 
 impl Loan {

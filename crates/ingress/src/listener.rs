@@ -104,6 +104,7 @@ impl Listeners {
         self.closing.cancel();
         self.tasks.close();
         self.tasks.wait().await;
+        leasehold_annex::flush().await;
     }
 
     async fn accepted<H, F>(

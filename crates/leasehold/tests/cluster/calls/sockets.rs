@@ -3,10 +3,11 @@
 use std::process::Stdio;
 
 use futures::{StreamExt, stream};
-use leasehold_testbed::{Fleet, Launch, Process, Reply, eventually, exchange, tools};
+use leasehold_testbed::{Fleet, Launch, Process, Reply, Signal, WebSocket, eventually, exchange, tools};
+use socket2::SockRef;
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
     process::Command,
 };
 
@@ -160,15 +161,21 @@ async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_req
     assert!(exchange(&mut socket).await.is_some());
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn clients_that_never_hang_up_leave_nothing_in_an_annex() {
+/// A node that lends each new client's connection, for as long as the sockets are kept.
+async fn crowded() -> (Fleet, App, Vec<WebSocket>) {
     let fleet = Fleet::start_with(1, vec![Launch::inside(&["prlimit", "--nofile=1000"])]).await;
     let app = fleet.deploy(rooms("rooms")).await;
     let join = async |_| app.websocket("/hall/socket").await;
-    let _sockets: Vec<_> = stream::iter(0..200).map(join).buffered(8).collect().await;
+    let sockets = stream::iter(0..200).map(join).buffered(8).collect().await;
+    assert!(annexes_of(&fleet).next().is_some(), "new connections are not lent");
+    (fleet, app, sockets)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_that_never_hang_up_leave_nothing_in_an_annex() {
+    let (fleet, app, _sockets) = crowded().await;
     let lent = || annexes_of(&fleet).map(Process::descriptors).sum::<usize>();
     let before = lent();
-    assert!(before > 0, "new connections are not lent");
 
     let mut clients = Vec::new();
     for _ in 0..100 {
@@ -180,4 +187,38 @@ async fn clients_that_never_hang_up_leave_nothing_in_an_annex() {
         clients.push(client);
     }
     eventually("the annex has closed them", async || (lent() <= before).then_some(())).await;
+}
+
+/// A client that reads nothing has the start of its answer in the kernel, the next 64 KiB in the annex,
+/// and the rest in the node. So some answer's end is in the annex once the longer ones have been read.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_draining_node_waits_for_the_ends_of_answers_that_are_in_an_annex() {
+    let (fleet, _, _sockets) = crowded().await;
+    let code = "export default { fetch: ({ headers }) => new Response('x'.repeat(headers.get('bytes'))) }";
+    let app = fleet.deploy(Script::new("long", code)).await;
+    let mut clients = Vec::new();
+    for bytes in (1..=6).rev().map(|step| step * 48_000) {
+        // With small packets and a small window, the kernel takes about 100 KB.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        SockRef::from(&socket).set_tcp_mss(536).unwrap();
+        let mut client = socket.connect(app.address()).await.unwrap();
+        let request = format!("GET / HTTP/1.1\r\nhost: {}\r\nbytes: {bytes}\r\n\r\n", app.host);
+        client.write_all(request.as_bytes()).await.unwrap();
+        client.peek(&mut [0]).await.unwrap();
+        clients.push((bytes, client));
+    }
+
+    fleet.nodes[0].signal(Signal::TERM);
+    for (bytes, mut client) in clients {
+        // A node that has nothing more to write exits in less, unless it waits for its annex.
+        sleep(Duration::from_secs(1)).await;
+        let mut answer = String::new();
+        client.read_to_string(&mut answer).await.unwrap();
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        assert_eq!(body.len(), bytes, "{head}");
+    }
+    fleet.nodes[0].ended().await;
+    let log = std::fs::read_to_string(&fleet.nodes[0].log).unwrap();
+    assert!(!log.contains("cutting the requests"), "{log}");
 }
