@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use crate::format::{Commit, Place, Record};
 
+/// Each pause is an eighth longer than the last, so an alarm outwaits a fault by about an eighth of its length.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
 /// The wall clock may jump, so it is read at least this often.
@@ -66,7 +67,7 @@ impl Index {
         };
         let place = place.ok_or(first.into_iter().chain(again).fold(LONGEST_SLEEP, Duration::min))?;
         let alarm = self.alarms.get_mut(&place).expect("the queues hold only indexed alarms");
-        let pause = alarm.retry.map_or(FIRST_RETRY, |(_, pause)| (2 * pause).min(LONGEST_RETRY));
+        let pause = alarm.retry.map_or(FIRST_RETRY, |(_, pause)| (pause * 9 / 8).min(LONGEST_RETRY));
         alarm.retry = Some((now + pause, pause));
         self.offered.insert((now + pause, place));
         Ok(DueAlarm { shard: place.0, key: place.1, at_ms: alarm.at_ms })
