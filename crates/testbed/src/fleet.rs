@@ -106,7 +106,7 @@ pub struct Fleet {
 impl Fleet {
     pub fn empty(minio: Minio) -> Self {
         let network = Network::default();
-        let store = StoreProxy::new(minio.address, network.clone());
+        let store = StoreProxy::new(&minio, network.clone());
         let (nodes, coordinators) = (Vec::new(), Vec::new());
         Self {
             nodes,
@@ -125,7 +125,16 @@ impl Fleet {
     }
 
     pub async fn start_with(coordinators: usize, nodes: Vec<Launch>) -> Self {
-        let mut fleet = Self::empty(Minio::start().await);
+        Self::start_on(Minio::start().await, coordinators, nodes).await
+    }
+
+    /// On a [steady](Minio::steady) store.
+    pub async fn steady(coordinators: usize, nodes: Vec<Launch>) -> Self {
+        Self::start_on(Minio::steady().await, coordinators, nodes).await
+    }
+
+    async fn start_on(minio: Minio, coordinators: usize, nodes: Vec<Launch>) -> Self {
+        let mut fleet = Self::empty(minio);
         for launch in nodes {
             fleet.add_node(launch).await;
         }

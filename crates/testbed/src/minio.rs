@@ -1,7 +1,8 @@
 //! A MinIO server of the test's own.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
@@ -13,6 +14,8 @@ pub struct Minio {
     child: Child,
     scratch: Scratch,
     pub address: SocketAddr,
+    /// A proxy in front of it answers no put sooner than this.
+    pub least_put: Duration,
 }
 
 impl Minio {
@@ -27,7 +30,18 @@ impl Minio {
 
     /// Starts it inside a wrapper, such as [`Launch::on_cores`].
     pub async fn start_with(launch: &Launch) -> Self {
-        let (scratch, address) = (Scratch::default(), free_address());
+        Self::start_in(Scratch::default(), launch).await
+    }
+
+    /// For tests that time stalls. Stores on one file system stall together, as when a finished test's
+    /// bucket is deleted, so this one is in memory. Its puts take as long as they do on a disk on average.
+    pub async fn steady() -> Self {
+        let minio = Self::start_in(Scratch::under(Path::new("/dev/shm")), &Launch::default()).await;
+        Self { least_put: Duration::from_millis(8), ..minio }
+    }
+
+    async fn start_in(scratch: Scratch, launch: &Launch) -> Self {
+        let address = free_address();
         std::fs::create_dir_all(scratch.join("data").join(Self::BUCKET)).expect("creating the bucket");
         let mut command = launch.command(&tools::minio());
         command.args(["server", "--quiet", "--address", &address.to_string()]).arg(scratch.join("data"));
@@ -46,7 +60,7 @@ impl Minio {
             client.get(&health).send().await.ok()?.error_for_status().ok()
         })
         .await;
-        Self { child, scratch, address }
+        Self { child, scratch, address, least_put: Duration::ZERO }
     }
 
     /// Makes another bucket, and returns its URL.

@@ -12,12 +12,16 @@ pub struct Scratch(TempDir);
 
 impl Default for Scratch {
     fn default() -> Self {
-        // A short name, since unix sockets' paths have room for about 100 bytes.
-        Self(TempDir::with_prefix("lh").expect("creating a temporary folder"))
+        Self::under(&std::env::temp_dir())
     }
 }
 
 impl Scratch {
+    pub fn under(parent: &Path) -> Self {
+        // A short name, since unix sockets' paths have room for about 100 bytes.
+        Self(TempDir::with_prefix_in("lh", parent).expect("creating a temporary folder"))
+    }
+
     /// A folder holding these files, such as a Wrangler project.
     pub fn with_files(files: &[(&str, &str)]) -> Self {
         let scratch = Self::default();

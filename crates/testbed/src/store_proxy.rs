@@ -20,6 +20,7 @@ use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Minio;
 use crate::network::{Flow, Network, STORE};
 
 type Error = Box<dyn std::error::Error + Send + Sync>;
@@ -53,6 +54,7 @@ pub enum Treatment {
 #[derive(Clone)]
 pub struct StoreProxy {
     store: SocketAddr,
+    least_put: Duration,
     network: Network,
     rule: Arc<RwLock<Rule>>,
     /// The buckets that the network knows by an address other than [`STORE`].
@@ -62,12 +64,13 @@ pub struct StoreProxy {
 }
 
 impl StoreProxy {
-    pub fn new(store: SocketAddr, network: Network) -> Self {
+    pub fn new(store: &Minio, network: Network) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         let client = Client::builder(TokioExecutor::new()).build(connector);
         Self {
-            store,
+            store: store.address,
+            least_put: store.least_put,
             network,
             client,
             places: Arc::default(),
@@ -90,7 +93,7 @@ impl StoreProxy {
         self.treat(|_| Treatment::Pass);
     }
 
-    /// The longest that the real store has taken over a request since this was last asked.
+    /// The longest that the real store has taken over a put since this was last asked.
     pub fn take_slowest(&self) -> Duration {
         Duration::from_micros(self.slowest.swap(0, Relaxed))
     }
@@ -163,10 +166,15 @@ impl StoreProxy {
         // The Host header stays, since it is signed.
         let path = request.uri().path_and_query().map_or("/", |path| path.as_str());
         *request.uri_mut() = format!("http://{}{path}", self.store).parse()?;
-        let start = Instant::now();
+        let (start, is_put) = (Instant::now(), request.method() == Method::PUT);
         let (head, body) = self.client.request(request).await?.into_parts();
         let response = Response::from_parts(head, Full::new(body.collect().await?.to_bytes()));
-        self.slowest.fetch_max(start.elapsed().as_micros() as u64, Relaxed);
+        if is_put {
+            self.slowest.fetch_max(start.elapsed().as_micros() as u64, Relaxed);
+            if start.elapsed() < self.least_put {
+                tokio::time::sleep_until((start + self.least_put).into()).await;
+            }
+        }
         travel().await;
         Ok(response)
     }

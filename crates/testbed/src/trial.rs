@@ -7,7 +7,7 @@ use std::time::Duration;
 use leasehold_check::workload::{OnSale, Registers};
 use leasehold_check::{Load, Options, Pace, Report, Stall, Tallies, apps};
 
-use crate::{Fleet, Member, Process};
+use crate::{Fleet, Launch, Member, Process};
 
 const REGISTERS: u64 = 60;
 const SOCKETS: u64 = 20;
@@ -24,7 +24,7 @@ pub struct Trial {
 impl Trial {
     /// Three coordinators and this many nodes, at 400 requests a second.
     pub async fn start(nodes: usize) -> Self {
-        Self::on(Fleet::start(3, nodes).await, 400.0).await
+        Self::on(Fleet::steady(3, vec![Launch::default(); nodes]).await, 400.0).await
     }
 
     /// Deploys both functions, and returns once the load has warmed them.
@@ -105,7 +105,7 @@ impl Trial {
         eprintln!("On-sale:\n{}\nRegisters:\n{}", sale.summary, registers.summary);
         // A missed limit can be the machine's doing, and these tell.
         let machine = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
-        eprintln!("MinIO's slowest answer took {slowest:.0?}. Load average: {}", machine.trim());
+        eprintln!("MinIO's slowest put took {slowest:.0?}. Load average: {}", machine.trim());
         Verdict { sale, registers, fleet: self.fleet }
     }
 }

@@ -38,7 +38,7 @@ async fn a_missing_bucket() {
 #[tokio::test]
 async fn a_store_that_ignores_conditional_puts() {
     let minio = Minio::start().await;
-    let store = StoreProxy::new(minio.address, Network::default());
+    let store = StoreProxy::new(&minio, Network::default());
     store.treat(|_| Treatment::IgnoreCondition);
     let (endpoint, _serving) = store.endpoint(own_ip()).await;
     let message = refusal(&minio, |dev| {

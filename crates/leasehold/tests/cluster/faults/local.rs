@@ -83,7 +83,7 @@ async fn a_node_whose_disk_has_no_room_for_a_process_forwards_even_a_busy_functi
 async fn a_local_disk_fills_up() {
     let disk = Scratch::default();
     let launch = on_small_disk(&disk, "size=200m");
-    let trial = Trial::on(Fleet::start_with(1, vec![launch; 3]).await, 400.0).await;
+    let trial = Trial::on(Fleet::steady(1, vec![launch; 3]).await, 400.0).await;
 
     let victim = trial.busiest();
     let owned = trial.registers_in(victim.process);
@@ -156,8 +156,7 @@ async fn wall_clocks_jump_an_hour_each_way() {
         .env("LD_PRELOAD", folder.join("shift.so").display())
         .env("CLOCK_SHIFT", folder.join("hours").display());
     let trial =
-        Trial::on(Fleet::start_with(3, vec![shifted, Launch::default(), Launch::default()]).await, 400.0)
-            .await;
+        Trial::on(Fleet::steady(3, vec![shifted, Launch::default(), Launch::default()]).await, 400.0).await;
     let victim = &trial.fleet.nodes[0];
     let owned = trial.registers_in(victim.process);
     assert!(!owned.is_empty(), "the node with the bad clock has no registers");

@@ -15,7 +15,7 @@ async fn redirects(fleet: &Fleet, node: &Member) -> [f64; 2] {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fifth_more_nodes_are_added_and_then_every_process_is_upgraded_in_turn() {
     let old = std::env::var_os("LEASEHOLD_UPGRADE_FROM").map(PathBuf::from);
-    let mut fleet = Fleet::empty(Minio::start().await);
+    let mut fleet = Fleet::empty(Minio::steady().await);
     fleet.binary = old.unwrap_or_else(tools::leasehold);
     fleet.replenish(3, 5).await;
     let mut trial = Trial::on(fleet, 400.0).await;

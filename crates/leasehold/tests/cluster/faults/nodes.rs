@@ -22,7 +22,7 @@ async fn an_owner_is_killed_with_its_disk() {
 
 /// The store is slow and the owner dies, so there are always commits that the bucket never gets.
 async fn lose_unsaved_commits(launch: Launch) -> leasehold_testbed::Verdict {
-    let trial = Trial::on(Fleet::start_with(1, vec![launch; 3]).await, 400.0).await;
+    let trial = Trial::on(Fleet::steady(1, vec![launch; 3]).await, 400.0).await;
     trial.fleet.store.treat(|_| Treatment::Delay(Duration::from_millis(100)));
     trial.run_for(1.0).await;
     let (victim, ip) = (trial.busiest(), trial.busiest().ip);

@@ -39,7 +39,7 @@ struct World {
 
 impl World {
     async fn start() -> Self {
-        let (mut fleet, mut regions) = (Fleet::empty(Minio::start().await), Vec::<Region>::new());
+        let (mut fleet, mut regions) = (Fleet::empty(Minio::steady().await), Vec::<Region>::new());
         for (name, size) in REGIONS {
             let launch = Launch::default().env("LEASEHOLD_REGION", name);
             let coordinator = fleet.add_coordinator(launch.clone()).await.ip;

@@ -60,7 +60,7 @@ async fn write(record: Arc<Mutex<Record>>, service: &'static str, writer: usize)
 
 impl Run {
     async fn start(launch: Launch) -> Self {
-        let shop = Shop::on(Fleet::start_with(3, vec![launch; NODES]).await).await;
+        let shop = Shop::on(Fleet::steady(3, vec![launch; NODES]).await).await;
         // With no retries, a message that a fault cost an attempt would be lost.
         shop.add_consumer(json!({"max_wait_time_ms": 100, "max_retries": 0})).await;
         shop.run(0, "sql", json!(["CREATE TABLE items (id)"])).await;

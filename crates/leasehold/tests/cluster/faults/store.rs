@@ -4,11 +4,15 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use leasehold_testbed::reqwest::StatusCode;
-use leasehold_testbed::{Cut, Fleet, STORE, StoreRequest, Treatment, Trial};
+use leasehold_testbed::{Cut, Fleet, Launch, STORE, StoreRequest, Treatment, Trial};
 
 async fn break_the_store(seconds: f64, fault: impl FnOnce(&Trial)) {
     // Requests pile up for as long as the store is down, and one process makes them all.
-    let trial = Trial::on(Fleet::start(3, 3).await, if seconds > 20.0 { 60.0 } else { 400.0 }).await;
+    let trial = Trial::on(
+        Fleet::steady(3, vec![Launch::default(); 3]).await,
+        if seconds > 20.0 { 60.0 } else { 400.0 },
+    )
+    .await;
     trial.note("the fault begins");
     fault(&trial);
     trial.run_for(seconds).await;
