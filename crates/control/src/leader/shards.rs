@@ -181,6 +181,9 @@ impl Leader {
             [donor, taker].into_iter().for_each(|node| self.usages.outdate(now, node));
             moves.extend(spans.into_iter().map(|span| (span, Some(taker))));
         }
+        if !moves.is_empty() {
+            tracing::info!(shards = moves.iter().map(|(span, _)| span.count()).sum::<u32>(), "moving shards");
+        }
         for (span, heir) in moves {
             self.shards_moved += u64::from(span.count());
             self.record(Change::Recall(span, heir));
