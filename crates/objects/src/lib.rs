@@ -33,6 +33,7 @@ mod patience;
 mod pool;
 mod probe;
 mod target;
+mod thinning;
 mod visit;
 
 pub use grant::Busy;

@@ -26,6 +26,7 @@ use crate::{
     pool::Pool,
     probe,
     target::Target,
+    thinning::thin_out,
 };
 
 /// How long a call waits for its object to open. The opening itself goes on.
@@ -96,6 +97,10 @@ impl Objects {
             runtimes,
             database_code: OnceLock::new(),
             max_objects: options.max_objects,
+        });
+        node.member.on_recall({
+            let node = Arc::downgrade(&node);
+            move |shards| thin_out(node.clone(), shards).boxed()
         });
         let following = AbortOnDropHandle::new(tokio::spawn(follow::follow(node.clone())));
         Ok(Self { node, doors, _following: following.into() })

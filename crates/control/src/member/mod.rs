@@ -84,7 +84,7 @@ impl View {
     }
 }
 
-type BeforeRelease = dyn Fn(Vec<ShardId>) -> BoxFuture<'static, Box<dyn Send>> + Send + Sync;
+type Hook<T> = Box<dyn Fn(Vec<ShardId>) -> BoxFuture<'static, T> + Send + Sync>;
 
 struct Shared {
     env: Env,
@@ -107,7 +107,8 @@ struct Shared {
     has_left: watch::Sender<bool>,
     unreachable_peers: watch::Sender<Vec<Incarnation>>,
     has_bad_disk: watch::Sender<bool>,
-    before_release: OnceLock<Box<BeforeRelease>>,
+    on_recall: OnceLock<Hook<()>>,
+    before_release: OnceLock<Hook<Box<dyn Send>>>,
     usage: OnceLock<Box<dyn Fn() -> Usage + Send + Sync>>,
 }
 
@@ -137,6 +138,7 @@ impl Member {
             has_left: watch::Sender::default(),
             unreachable_peers: watch::Sender::default(),
             has_bad_disk: watch::Sender::default(),
+            on_recall: OnceLock::new(),
             before_release: OnceLock::new(),
             usage: OnceLock::new(),
         });
@@ -148,6 +150,15 @@ impl Member {
             env.task(watch_peers::run(shared.clone())),
         ];
         Self { shared, _tasks: Arc::new(tasks) }
+    }
+
+    /// Has `lighten` run as shards are recalled, unless that is urgent. They serve until it ends, which must
+    /// be within two seconds.
+    pub fn on_recall(
+        &self,
+        lighten: impl Fn(Vec<ShardId>) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) {
+        assert!(self.shared.on_recall.set(Box::new(lighten)).is_ok(), "it is set once");
     }
 
     /// Has `prepare` run before each planned release of shards. It must finish promptly. What it

@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
+use futures::future::OptionFuture;
 use leasehold_model::{Epoch, GroupId, Incarnation, ShardId};
 use leasehold_storage::{Assignment, Storage};
 
@@ -97,16 +98,15 @@ pub(super) async fn release_recalled(shared: &Shared, node: Incarnation, storage
         until(&shared.view, |view| !recalled(view).is_empty()).await;
         let view = shared.view.borrow().clone();
         let held = recalled(&view);
+        let shards: Vec<_> = held.iter().map(|(shard, _)| *shard).collect();
         if view.map.standing(node) != Some(Standing::Sidelined) {
-            shared.env.sleep(WARM_UP).await;
+            let lightened = OptionFuture::from(shared.on_recall.get().map(|lighten| lighten(shards.clone())));
+            futures::join!(shared.env.sleep(WARM_UP), lightened);
         }
         // Released shards have no owner until the leader hears, so don't start without one.
         shared.link.tell(&Request::Ping).await;
-        let shards: Vec<_> = held.iter().map(|(shard, _)| *shard).collect();
-        let prepared = match shared.before_release.get() {
-            Some(prepare) => Some(prepare(shards.clone()).await),
-            None => None,
-        };
+        let prepared =
+            OptionFuture::from(shared.before_release.get().map(|prepare| prepare(shards.clone()))).await;
         let Ok(estate) = storage.release(&shards).await else { return };
         drop(prepared);
         shared.link.tell(&Request::Released(node, Bequest::new(&held, &estate))).await;

@@ -116,9 +116,8 @@ impl<'a> Stay<'a> {
         let mut idle_checks = 0;
         while timeout(IDLE_CHECK, self.grant.attention.notified()).await.is_err() {
             let mut state = self.grant.state.lock();
-            let used = std::mem::take(&mut state.visited) || state.visits > 0 || !state.admission.is_empty();
-            idle_checks =
-                if used || self.host().intake().is_running(self.key()) { 0 } else { idle_checks + 1 };
+            let is_idle = state.is_idle_for(IDLE_CHECK) && !self.host().intake().is_running(self.key());
+            idle_checks = if is_idle { idle_checks + 1 } else { 0 };
             let worth_keeping = self.object.size() > 0 && !node.is_crowded();
             if idle_checks > 0 && !(worth_keeping && (self.may_linger(idle_checks) || self.alarm_is_near())) {
                 self.grant.begin_leaving(&mut state);

@@ -14,7 +14,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use leasehold_model::{ObjectKey, ShardId, VersionId};
@@ -53,9 +53,15 @@ struct State {
     visits: usize,
     /// The visits that have become sockets or streams.
     sockets: u32,
-    /// Whether a visit has ended since the grant's task last looked.
-    visited: bool,
+    /// When the last one ended.
+    visited: Instant,
     name: Option<Arc<str>>,
+}
+
+impl State {
+    fn is_idle_for(&self, time: Duration) -> bool {
+        self.visits == 0 && self.admission.is_empty() && self.visited.elapsed() >= time
+    }
 }
 
 enum Phase {
@@ -103,7 +109,7 @@ impl Grant {
             calls: 0,
             visits: 0,
             sockets: 0,
-            visited: false,
+            visited: Instant::now(),
             name: name.map(Arc::from),
         };
         Arc::new(Self {
@@ -181,6 +187,16 @@ impl Grant {
         }
     }
 
+    /// Returns whether it started the hand-over.
+    pub fn leave_if_idle_for(&self, time: Duration) -> bool {
+        let mut state = self.state.lock();
+        let leaves = matches!(state.phase, Phase::Serving(_)) && state.is_idle_for(time);
+        if leaves {
+            self.begin_leaving(&mut state);
+        }
+        leaves
+    }
+
     fn begin_leaving(&self, state: &mut State) {
         state.phase = Phase::Leaving;
         self.attention.notify_one();
@@ -220,6 +236,6 @@ impl Grant {
         let mut state = self.state.lock();
         state.sockets -= u32::from(was_socket);
         state.visits -= 1;
-        state.visited = true;
+        state.visited = Instant::now();
     }
 }
