@@ -238,8 +238,13 @@ impl Files {
         self.databases.get(name).map(|(database, inode)| Stat::regular(*inode, database.length()))
     }
 
+    /// Passes on the kernel's answer about whether a file is there.
+    pub fn looked_for<T>(&mut self, name: &FileName, answer: Result<T>) -> Result<T> {
+        answer.map_err(|error| if error == ENOENT { self.missed(name) } else { error })
+    }
+
     /// workerd takes a facet with no file for an empty one, so the node must agree that it has none.
-    pub fn missed(&mut self, name: &FileName) -> Errno {
+    fn missed(&mut self, name: &FileName) -> Errno {
         if name.file != 0 && name.file != ALARM_LIST {
             self.ring.publish(Tag::Found, name, 0, &[]);
         }

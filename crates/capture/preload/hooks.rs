@@ -102,6 +102,17 @@ unsafe extern "C" fn unlinkat(folder: c_int, path: *const c_char, flags: c_int) 
     })
 }
 
+/// How workerd asks whether a facet has anything to clone. The flags concern links and set-id
+/// programs, and the process has neither.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn faccessat(folder: c_int, path: *const c_char, mode: c_int, _flags: c_int) -> c_int {
+    let theirs = || syscall(sys::FACCESSAT, folder, path, mode);
+    by_path(folder, path, theirs, |files, place, role| match role {
+        Role::Database | Role::FacetIndex => files.looked_for(&place.name, check(theirs())),
+        _ => check(theirs()),
+    })
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn __fxstatat(
     _: c_int,
@@ -117,9 +128,7 @@ unsafe extern "C" fn __fxstatat(
             stat.write(found);
             Ok(0)
         }
-        (Role::Database | Role::FacetIndex, _) => {
-            check(theirs()).map_err(|error| if error == ENOENT { files.missed(&place.name) } else { error })
-        }
+        (Role::Database | Role::FacetIndex, _) => files.looked_for(&place.name, check(theirs())),
         _ => check(theirs()),
     })
 }

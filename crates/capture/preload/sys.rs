@@ -22,6 +22,7 @@ mod arch {
     pub const OPENAT: i64 = 257;
     pub const FSTATAT: i64 = 262;
     pub const UNLINKAT: i64 = 263;
+    pub const FACCESSAT: i64 = 269;
     pub const EPOLL_PWAIT: i64 = 281;
     pub const O_DIRECTORY: i32 = 0o200000;
     pub const O_NOFOLLOW: i32 = 0o400000;
@@ -45,6 +46,7 @@ mod arch {
     pub const FCNTL: i64 = 25;
     pub const UNLINKAT: i64 = 35;
     pub const FTRUNCATE: i64 = 46;
+    pub const FACCESSAT: i64 = 48;
     pub const FCHOWN: i64 = 55;
     pub const OPENAT: i64 = 56;
     pub const CLOSE: i64 = 57;

@@ -48,6 +48,16 @@ async fn an_object_whose_local_file_is_lost_as_it_sleeps_is_restored_and_never_s
 }
 
 #[tokio::test]
+async fn a_facet_whose_local_file_is_lost_is_restored_and_never_cloned_empty() {
+    let (cluster, app) = start(1, things(1)).await;
+    assert_eq!(call(&app, "/object/facet/1").await, 1);
+    let is_facet = |file: &PathBuf| file.to_string_lossy().ends_with(".1.sqlite");
+    std::fs::remove_file(databases(&cluster.node(0).data_dir).into_iter().find(is_facet).unwrap()).unwrap();
+    app.get_when_served("/object/clone/1/2").await;
+    assert_eq!(app.get_when_served("/object/facet/2").await.json(), 2);
+}
+
+#[tokio::test]
 async fn bytes_altered_in_a_local_file_are_never_served_or_saved() {
     let (cluster, app) = start(1, things(1)).await;
     let folder = &cluster.node(0).data_dir;
