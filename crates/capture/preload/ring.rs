@@ -33,7 +33,9 @@ impl Ring {
         let mapped = unsafe { syscall(sys::MMAP, 0_usize, MAPPED, READ_WRITE, SHARED, MEMORY_FD, 0_usize) };
         let start = sys::check(mapped).unwrap_or_else(|error| sys::die("mapping the ring", error)) as *mut u8;
         // SAFETY: the mapping is page-aligned and never unmapped, and any bytes are a valid header.
-        unsafe { Self { header: &*start.cast(), records: start.add(PAGE), published: 0 } }
+        let ring = unsafe { Self { header: &*start.cast(), records: start.add(PAGE), published: 0 } };
+        ring.header.attached.store(1, Release);
+        ring
     }
 
     pub fn publish(&mut self, tag: Tag, name: &FileName, value: u64, pages: &[&Page]) {

@@ -100,6 +100,12 @@ impl Ring {
         Ok((Self { mapping, consumed: 0, pages: Box::new([[0; PAGE]; 2]) }, doorbell, descriptors))
     }
 
+    /// Whether the library is in the process. workerd opens its list of alarms before it listens,
+    /// so this is settled by then.
+    pub fn is_attached(&self) -> bool {
+        self.mapping.header().attached.load(Acquire) != 0
+    }
+
     /// Visits every record that was published before this call, and frees their room.
     pub fn drain<E: From<Malformed>>(
         &mut self,

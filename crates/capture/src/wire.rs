@@ -38,6 +38,8 @@ pub struct Header {
     pub listening: AtomicU32,
     /// A futex, set by a library that waits for room.
     pub starved: AtomicU32,
+    /// Set by the library once it has mapped the ring.
+    pub attached: AtomicU32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

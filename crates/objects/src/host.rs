@@ -32,6 +32,7 @@ use crate::{
     Refusal,
     gate::ProcessGate,
     intake::{Breach, Intake},
+    library,
     orders::Orders,
     pool::Backlog,
 };
@@ -63,8 +64,7 @@ impl Launcher {
         }
         fs::create_dir_all(dir)?;
         let dir = dir.canonicalize()?;
-        let library = dir.join("capture.so");
-        fs::write(&library, leasehold_capture::LIBRARY)?;
+        let library = library::install(&dir)?;
         Ok(Self { runtimes, dir, library })
     }
 
@@ -160,7 +160,8 @@ impl Host {
         doorbell: Doorbell,
     ) {
         gauge!("leasehold_object_processes").increment(1);
-        match runtimes.spawn(&tenant, self.version.clone(), settings).await {
+        let library = settings.preload.clone();
+        match self.spawn(&runtimes, &tenant, settings).await {
             Ok(process) => {
                 _ = self.process.set(Ok(process.clone()));
                 tokio::select! {
@@ -179,6 +180,7 @@ impl Host {
                 tracing::warn!(function = self.version.function_name, %error, "an object process did not start");
                 _ = self.process.set(Err(Refusal::because("its process did not start", error)));
                 self.killed.cancel();
+                tokio::task::spawn_blocking(move || library::mend(&library));
             }
         }
         if let Ok(mut intake) = self.drained() {
@@ -192,6 +194,22 @@ impl Host {
             sleep(Duration::from_millis(100)).await;
         }
         tokio::task::spawn_blocking(|| drop(self));
+    }
+
+    /// The loader ignores a library that it can't load. Every gate would then find an empty ring,
+    /// and confirm writes that nothing saves.
+    async fn spawn(
+        &self,
+        runtimes: &Runtimes,
+        tenant: &Arc<Tenant>,
+        settings: ObjectHost,
+    ) -> Result<Process, String> {
+        let spawned = runtimes.spawn(tenant, self.version.clone(), settings).await;
+        let process = spawned.map_err(|error| error.to_string())?;
+        self.intake()
+            .is_attached()
+            .then_some(process)
+            .ok_or_else(|| "it did not load the capture library".into())
     }
 
     /// Drains the ring of commits that have no output behind them. While storage has no room the

@@ -95,6 +95,10 @@ impl Intake {
         self.residents.finished.send_replace(());
     }
 
+    pub fn is_attached(&self) -> bool {
+        self.ring.as_ref().is_some_and(Ring::is_attached)
+    }
+
     pub fn is_closed(&self) -> bool {
         self.ring.is_none()
     }

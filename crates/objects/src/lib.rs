@@ -26,6 +26,7 @@ mod gate;
 mod grant;
 mod host;
 mod intake;
+mod library;
 mod lull;
 mod objects;
 mod orders;

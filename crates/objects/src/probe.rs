@@ -1,7 +1,7 @@
 //! The check at start-up that a write in workerd reaches the node.
 //!
-//! If the library failed to load, say from a folder mounted `noexec`, workerd would run on without
-//! it. Every gate would then find an empty ring and let unsaved writes be confirmed.
+//! If the library failed to load, say from a folder mounted `noexec`, or missed the calls of another
+//! version of workerd, the node could save no object's writes.
 
 use std::{collections::BTreeMap, error::Error, sync::Arc, time::Duration};
 

@@ -96,6 +96,17 @@ async fn bytes_altered_in_a_local_file_are_never_served_or_saved() {
 }
 
 #[tokio::test]
+async fn no_write_is_confirmed_and_lost_because_the_capture_library_is_damaged() {
+    let (cluster, app) = start(1, things(1)).await;
+    let mut files = files_under(&cluster.node(0).data_dir).into_iter();
+    std::fs::write(files.find(|file| file.ends_with("capture.so")).unwrap(), "").unwrap();
+    assert_eq!(app.get_when_served("/object/add").await.json(), 1);
+
+    let cluster = cluster.restart().await;
+    assert_eq!(cluster.app("things").get_when_served("/object/describe").await.json()["count"], 1);
+}
+
+#[tokio::test]
 async fn objects_and_alarms_outlive_a_neighbour_that_exhausts_the_heap() {
     let (cluster, app) = start(1, things(1)).await;
     assert_eq!(call(&app, "/neighbour/add").await, 1);
