@@ -23,6 +23,11 @@ pub fn parse_path(path: &str) -> Option<Url> {
     Url::parse(&format!("https://assets.invalid{}{path}", if path.starts_with('/') { "" } else { "/" })).ok()
 }
 
+pub fn merge_slashes(path: &str) -> String {
+    let mut parts = path.split_inclusive('/');
+    parts.next().into_iter().chain(parts.filter(|part| *part != "/")).collect()
+}
+
 /// Splits `text` into literal parts and the names of its `:placeholders`.
 fn pieces(mut text: &str) -> impl Iterator<Item = (&str, Option<&str>)> {
     std::iter::from_fn(move || {
@@ -129,19 +134,22 @@ impl Redirects {
 }
 
 impl Redirect {
-    /// Where it leads. A target that was written as a path stays on this host, even if a
-    /// placeholder put more slashes at its start.
+    /// Where it leads. A target that was written as a path stays on this host, and loses the
+    /// repeated slashes that a placeholder can leave in it.
     pub fn target(&self, query: Option<&str>) -> Option<(Url, String)> {
         let local = self.to.starts_with('/');
         let mut url = match local {
             true => parse_path(self.to.trim_start_matches(['/', '\\']))?,
             false => Url::parse(&self.to).ok()?,
         };
+        if local {
+            url.set_path(&merge_slashes(url.path()));
+        }
         if url.query().is_none() {
             url.set_query(query);
         }
         let location = match local {
-            true => format!("/{}", url[Position::BeforePath..].trim_start_matches('/')),
+            true => url[Position::BeforePath..].to_owned(),
             false => url.to_string(),
         };
         Some((url, location))

@@ -9,7 +9,7 @@ use url::Url;
 use crate::{
     html::{Meaning, Pages},
     manifest::{File, HtmlHandling, Manifest, NotFoundHandling, WorkerFirst},
-    rules::{Headers, Redirects},
+    rules::{Headers, Redirects, merge_slashes},
 };
 
 /// What `encodeURIComponent` escapes, less the slash.
@@ -157,15 +157,9 @@ impl Site {
 
 /// Also merges repeated slashes, so that no redirect can begin with `//` and leave the host.
 fn decode(path: &str) -> String {
-    let mut decoded = String::with_capacity(path.len());
-    for part in path.split_inclusive('/') {
-        for c in percent_decode_str(part).decode_utf8().unwrap_or(part.into()).chars() {
-            if c != '/' || !decoded.ends_with('/') {
-                decoded.push(c);
-            }
-        }
-    }
-    decoded
+    let parts =
+        path.split_inclusive('/').map(|part| percent_decode_str(part).decode_utf8().unwrap_or(part.into()));
+    merge_slashes(&parts.collect::<String>())
 }
 
 fn encode(path: &str) -> String {

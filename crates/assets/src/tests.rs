@@ -178,6 +178,21 @@ async fn redirects_follow_the_file_and_stay_on_the_host() {
 }
 
 #[tokio::test]
+async fn a_splat_leaves_no_double_slash_in_a_local_target() {
+    let rules =
+        "/old/* /new/:splat/?from=https://a\n/shown/* /new/:splat/ 200\n/out/* https://example.org/:splat/\n";
+    let site = Deployed::new(&["/new/index.html", "/new/a/index.html"], json!({ "_redirects": rules })).await;
+    site.expect(&[
+        ("/old/a/", "302 /new/a/?from=https://a"),
+        ("/old/", "302 /new/?from=https://a"),
+        ("/shown/a/", "200 /new/a/index.html"),
+        ("/shown/", "200 /new/index.html"),
+        ("/out/a/", "302 https://example.org/a//"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn a_base_path_moves_the_whole_site() {
     let site = Deployed::new(&["/index.html", "/a.html"], json!({ "base_path": "/blog/" })).await;
     let cases = [
