@@ -105,6 +105,8 @@ pub(crate) struct Life {
     pub events: EventCount,
     pub objects: AtomicU32,
     pub alarm_changes: AtomicU64,
+    /// As of its last answer to an order. Unlike `alarm_changes`, it counts alarms that failed.
+    pub alarms_ended: AtomicU32,
     pub is_traced: bool,
     /// Asks whoever runs the process's objects to move them to a new one.
     pub superseded: CancellationToken,
@@ -163,6 +165,7 @@ impl Life {
             events,
             objects: 0.into(),
             alarm_changes: 0.into(),
+            alarms_ended: 0.into(),
             is_traced: traced,
             superseded: CancellationToken::new(),
             idle_ticks: 0.into(),
@@ -257,6 +260,7 @@ impl Life {
             self.turns.fetch_add(1, Relaxed);
         }
         let requests = self.requests.load(Relaxed);
+        let alarms = self.alarm_changes.load(Relaxed) + u64::from(self.alarms_ended.load(Relaxed));
         Sample {
             started: self.socket.get().is_some(),
             frozen: false,
@@ -264,7 +268,7 @@ impl Life {
             memory_bytes: self.memory_bytes.load(Relaxed),
             turns: self.turns.load(Relaxed),
             is_probed: watch.probe.is_some(),
-            events: requests + self.events.0.load(Relaxed) + self.alarm_changes.load(Relaxed),
+            events: requests + self.events.0.load(Relaxed) + alarms,
             in_flight: self.in_flight.load(Relaxed),
             objects: self.objects.load(Relaxed).max(self.hosts_objects().into()),
             lingering: if self.has_afterwork.load(Relaxed) { requests } else { 0 },

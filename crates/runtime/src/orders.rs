@@ -1,5 +1,7 @@
 //! What a node tells a process about the objects that it hosts. `glue/calls/objects.js` obeys.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use leasehold_model::ObjectKey;
 use serde_json::json;
 
@@ -47,7 +49,8 @@ impl Process {
             json!({ "do": verb, "namespace": key.namespace, "id": key.id, "name": name })
         };
         let body = orders.iter().map(encode).collect::<serde_json::Value>().to_string();
-        let errors: Vec<Option<String>> = self.call("/", body.into()).await?;
+        let (errors, alarms_ended): (Vec<Option<String>>, u32) = self.call("/", body.into()).await?;
+        self.life().alarms_ended.fetch_max(alarms_ended, Relaxed);
         if errors.len() != orders.len() {
             return Err(RunError::failed("the process didn't answer every order"));
         }

@@ -27,6 +27,8 @@ const grants = sealed(/** @type {Map<string, string | null>} */ (new Map()));
 let travelling = 0;
 /** False in an isolate that workerd has put in place of one that ran out of memory. That has lost the grants. */
 let hasBegun = false;
+/** Each renews the limit on CPU time. One that fails commits nothing, so the node learns of it only here. */
+let alarmsEnded = 0;
 
 /** @param {Order["do"]} order */
 function orderUrl(order) {
@@ -58,7 +60,7 @@ export function host(namespace, className, exported) {
       if (name === undefined) return obeying(ctx, inert());
       label(ctx.id, hex, name ?? undefined);
       if (name !== null) nameFacets(ctx, namespace, hex, name);
-      return obeying(ctx, construct(userClass, args));
+      return obeying(ctx, countingAlarms(construct(userClass, args)));
     },
   });
 }
@@ -91,15 +93,45 @@ function inert() {
 }
 
 /**
- * Makes an instance take orders through `fetch`, which unlike RPC reaches every kind of class.
- *
  * workerd reads an instance's handlers once, just after its constructor returns. That one read
- * gets a wrapper, and leaves the instance as it was, so user code sees no trace of it.
+ * gets the wrapper, and leaves the instance as it was, so user code sees no trace of it.
+ * @template {object} Instance
+ * @param {Instance} instance
+ * @param {string} name
+ * @param {Function} wrapper
+ */
+function wrapHandler(instance, name, wrapper) {
+  const own = getOwnPropertyDescriptor(instance, name);
+  defineProperty(instance, name, {
+    configurable: true,
+    get() {
+      if (own) defineProperty(instance, name, own);
+      else deleteProperty(instance, name);
+      return wrapper;
+    },
+  });
+  return instance;
+}
+
+/** @param {{ alarm?: unknown, fetch?: unknown }} instance */
+function countingAlarms(instance) {
+  const handler = instance.alarm;
+  if (typeof handler !== "function") return instance;
+  return wrapHandler(instance, "alarm", async (/** @type {unknown[]} */ ...args) => {
+    try {
+      return await apply(handler, instance, args);
+    } finally {
+      alarmsEnded++;
+    }
+  });
+}
+
+/**
+ * Makes an instance take orders through `fetch`, which unlike RPC reaches every kind of class.
  * @param {DurableObjectState} ctx
  * @param {{ fetch?: unknown }} instance
  */
 function obeying(ctx, instance) {
-  const own = getOwnPropertyDescriptor(instance, "fetch");
   const handler = instance.fetch;
 
   /** @param {[Request, ...unknown[]]} args */
@@ -113,15 +145,7 @@ function obeying(ctx, instance) {
     return apply(handler, instance, args);
   }
 
-  defineProperty(instance, "fetch", {
-    configurable: true,
-    get() {
-      if (own) defineProperty(instance, "fetch", own);
-      else deleteProperty(instance, "fetch");
-      return fetch;
-    },
-  });
-  return instance;
+  return wrapHandler(instance, "fetch", fetch);
 }
 
 /**
@@ -165,6 +189,6 @@ export const orders = {
     const given = parse(await body);
     const outcomes = [];
     for (let i = 0; i < given.length; i++) outcomes.push(obey(given[i]));
-    return new Response(stringify(await Promise.all(outcomes)));
+    return new Response(stringify([await Promise.all(outcomes), alarmsEnded]));
   },
 };

@@ -4,6 +4,11 @@ use super::*;
 
 const OBJECTS: usize = 30;
 
+/// Its alarms compute for this long, under a limit of one second.
+fn computing(ms: u32) -> Script {
+    things(1).var("ALARMS_COMPUTE_MS", ms).set("limits", json!({ "cpu_ms": 1000 }))
+}
+
 fn names(events: &[Value]) -> BTreeSet<&str> {
     events.iter().map(|event| event["name"].as_str().expect("the object knows its name")).collect()
 }
@@ -81,6 +86,27 @@ async fn one_that_keeps_failing_is_given_up_after_six_retries() {
     assert_eq!(cluster.app("things").get_when_served("/hopeless/alarmTime").await.json(), Value::Null);
     let alarms = events_of(&cluster, "alarm").await;
     assert_eq!(Vec::from_iter(alarms.iter().map(|alarm| alarm["retryCount"].clone())), [0, 1, 2, 3, 4, 5, 6]);
+}
+
+#[tokio::test]
+async fn one_that_ends_its_process_uses_no_retry_and_runs_once_the_code_is_mended() {
+    let (cluster, app) = start(1, computing(600_000)).await;
+    call(&app, "/endless/arm/500").await;
+    let alarms = at_least(&cluster, 2, "alarm").await;
+    assert_eq!(alarms[1]["retryCount"], 0);
+
+    cluster.deploy(things(2).again()).await;
+    assert_eq!(at_least(&cluster, 1, "done").await[0]["version"], 2);
+}
+
+#[tokio::test]
+async fn each_retry_has_a_limit_on_processor_time_of_its_own() {
+    let (cluster, app) = start(1, computing(450)).await;
+    call(&app, "/costly/arm/1/3").await;
+    let alarms = at_least(&cluster, 4, "alarm").await;
+    assert_eq!(Vec::from_iter(alarms.iter().map(|alarm| alarm["retryCount"].clone())), [0, 1, 2, 3]);
+    at_least(&cluster, 1, "done").await;
+    assert_eq!(events_of(&cluster, "alarm").await.len(), 4);
 }
 
 #[tokio::test]

@@ -91,6 +91,9 @@ export class Thing extends Facet {
     const { due, failures, takesMs, repeats } = this.kv.get("alarm");
     const run = crypto.randomUUID();
     await this.tell({ event: "alarm", run, retryCount, late: Date.now() - due });
+    for (const end = Date.now() + (this.env.ALARMS_COMPUTE_MS ?? 0); Date.now() < end; await sleep(0)) {
+      for (let step = 0; step < 5e6; step++) this.sum = step;
+    }
     if (retryCount < failures) throw new Error("not yet");
     await sleep(takesMs);
     await this.tell({ event: "done", run });
