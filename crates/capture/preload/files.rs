@@ -201,7 +201,10 @@ impl Files {
             Handle::Database(connection) => {
                 database(&mut self.databases, connection)?.write(&mut self.disk, bytes, offset)
             }
-            Handle::Wal(connection) => self.wal(connection)?.write(bytes, offset),
+            Handle::Wal(connection) => {
+                let written = self.wal(connection)?.write(bytes, offset);
+                self.unless_half_done(&connection.name, written)
+            }
             Handle::Scratch(_) => Ok(()),
         }
     }
@@ -215,12 +218,22 @@ impl Files {
     }
 
     pub fn sync(&mut self, fd: c_int) -> Result<()> {
-        if let Handle::Wal(connection) = self.handle(fd)?
-            && database(&mut self.databases, connection)?.commit(&mut self.disk, &mut self.ring)?
-        {
+        let Handle::Wal(connection) = self.handle(fd)? else { return Ok(()) };
+        let published = database(&mut self.databases, connection)?.commit(&mut self.disk, &mut self.ring);
+        if self.unless_half_done(&connection.name, published)? {
             self.uncommitted.remove(&connection.name.root());
         }
         Ok(())
+    }
+
+    /// Ends the process if there is no room to finish an object's uncommitted edits. A removal can't
+    /// be undone here, and the next poll would commit it without what was to replace it.
+    pub fn unless_half_done<T>(&self, name: &FileName, outcome: Result<T>) -> Result<T> {
+        outcome.inspect_err(|error| {
+            if error.is_lack_of_room() && self.uncommitted.contains(&name.root()) {
+                sys::die("replacing an object's files", *error);
+            }
+        })
     }
 
     pub fn stat(&mut self, fd: c_int) -> Result<Stat> {
@@ -281,7 +294,8 @@ impl Files {
     /// its end. Returns nothing for any other real file.
     pub fn write_watched(&mut self, fd: c_int, bytes: &[u8], offset: u64) -> Option<Result<()>> {
         let (place, Role::FacetIndex) = *self.watched.get(&fd)? else { return None };
-        Some(self.write_facet_index(place, bytes, offset))
+        let written = self.write_facet_index(place, bytes, offset);
+        Some(self.unless_half_done(&place.name, written))
     }
 
     fn write_facet_index(&mut self, place: Place, bytes: &[u8], offset: u64) -> Result<()> {
@@ -307,8 +321,9 @@ impl Files {
     pub fn close_watched(&mut self, fd: c_int) {
         if let Some((place, Role::Copy)) = self.watched.remove(&fd) {
             match self.publish_whole(place) {
-                Ok(()) | Err(ENOENT) => {}
-                Err(error) => sys::die("reading a copied facet", error),
+                Ok(()) => {}
+                Err(ENOENT) if !self.uncommitted.contains(&place.name.root()) => {}
+                Err(error) => sys::die("copying a facet", error),
             }
         }
     }

@@ -82,7 +82,9 @@ unsafe extern "C" fn openat(folder: c_int, path: *const c_char, flags: c_int, mo
             if role == Role::FacetIndex {
                 files.check_whole(place)?;
             }
-            check(theirs()).inspect(|fd| files.watch(*fd as c_int, place, role))
+            files
+                .unless_half_done(&place.name, check(theirs()))
+                .inspect(|fd| files.watch(*fd as c_int, place, role))
         }
     })
 }

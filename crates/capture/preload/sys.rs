@@ -86,8 +86,16 @@ pub struct Errno(pub c_int);
 pub const ENOENT: Errno = Errno(2);
 pub const EIO: Errno = Errno(5);
 pub const EBADF: Errno = Errno(9);
+const EFBIG: Errno = Errno(27);
 pub const ENOSPC: Errno = Errno(28);
 const EROFS: Errno = Errno(30);
+const EDQUOT: Errno = Errno(122);
+
+impl Errno {
+    pub fn is_lack_of_room(self) -> bool {
+        [EFBIG, ENOSPC, EDQUOT].contains(&self)
+    }
+}
 
 pub type Result<T> = std::result::Result<T, Errno>;
 

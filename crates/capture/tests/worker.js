@@ -133,6 +133,20 @@ export class Root extends Store {
     for (let step = 0; step < 1e8; step++) this.step = step;
   }
 
+  replaceWithLarge(megabytes) {
+    this.ctx.storage.deleteAll();
+    this.large(megabytes);
+  }
+
+  async fillFacets() {
+    await this.facet("a").fill(2, 1_000_000);
+    await this.facet("b").fill(1, 10);
+  }
+
+  clone() {
+    this.ctx.facets.clone("a", "b");
+  }
+
   clear() {
     return this.ctx.storage.deleteAll();
   }

@@ -291,6 +291,30 @@ async fn a_write_with_no_room_fails_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn nothing_is_deleted_when_what_replaces_it_has_no_room() {
+    // The first fails as it commits, and the second before that, as it leaves memory.
+    for replace in ["replaceWithLarge/3", "replaceWithLarge/9", "clone"] {
+        let mut workerd = Workerd::start("trap '' XFSZ; ulimit -c 0;").await;
+        workerd.call("object/put").await;
+        workerd.call("object/fillFacets").await;
+        let (id, before) = (workerd.id("object").await, workerd.mirror("object").await.committed.clone());
+        let pid = workerd.process.id().unwrap().to_string();
+        assert!(
+            Command::new("prlimit")
+                .args(["--fsize=1000000", "--pid", &pid])
+                .status()
+                .await
+                .unwrap()
+                .success()
+        );
+
+        let socket = workerd.ask(&format!("object/{replace}")).await;
+        assert_eq!(workerd.answer(socket).await, None, "{replace}");
+        assert!(workerd.mirrors[&id].committed.files == before.files, "{replace}");
+    }
+}
+
+#[tokio::test]
 async fn a_write_into_a_folder_that_has_gone_ends_the_process_with_no_answer() {
     let mut workerd = Workerd::start("ulimit -c 0;").await;
     assert_eq!(workerd.call("object/alarmTime").await, "none");
