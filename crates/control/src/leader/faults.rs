@@ -53,12 +53,11 @@ impl Leader {
         }
         let (mut heard, mut fleet) = (BTreeSet::new(), BTreeSet::new());
         for node in self.state.map.live_nodes() {
-            fleet.insert(&node.name);
-            if now - self.leases[&node.incarnation].heard < UNHEARD {
-                heard.insert(&node.name);
-            }
+            let is_heard = now - self.leases[&node.incarnation].heard < UNHEARD;
+            heard.extend(is_heard.then_some(&node.name));
+            fleet.extend((is_heard || !self.is_on_probation(now, node.incarnation)).then_some(&node.name));
         }
-        (heard.len(), fleet.len())
+        (heard.len(), fleet.len().max(1))
     }
 
     pub(super) fn has_restarted(&self, now: Tick, node: Incarnation) -> bool {

@@ -151,6 +151,7 @@ impl Leader {
         for node in overdue.map(|(node, _)| *node).collect::<Vec<_>>() {
             let Some(silence) = self.unexcused_silence(now, node) else { continue };
             if silence >= wait || self.has_restarted(now, node) {
+                self.judge_relapse(now, node);
                 self.expire(node, "its lease ran out");
             }
         }

@@ -10,6 +10,7 @@ mod faults;
 mod groups;
 mod leases;
 mod placement;
+mod probation;
 mod report;
 mod shards;
 mod sideline;
@@ -32,6 +33,7 @@ use self::{
     buckets::BucketWatch,
     leases::Lease,
     placement::{Balancer, Usages, Weights},
+    probation::Probations,
     strain::{Returns, Strain},
 };
 use crate::{
@@ -75,6 +77,7 @@ pub(crate) struct Leader {
     /// Those, and stalled logs, bad disks and peers' complaints.
     ailments: Strain,
     returns: Returns,
+    probations: Probations,
     weights: Weights,
     usages: Usages,
     balancer: Balancer,
@@ -109,6 +112,7 @@ impl Leader {
             silences: Strain::default(),
             ailments: Strain::default(),
             returns: Returns::default(),
+            probations: Probations::default(),
             weights: Weights::default(),
             usages: Usages::default(),
             balancer: Balancer::default(),

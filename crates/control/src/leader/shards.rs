@@ -126,13 +126,16 @@ impl Leader {
             assert!(holding.owner.is_none(), "only a vacant shard is assigned");
             epoch = epoch.max(holding.epoch.next());
         }
+        self.end_probation(heir);
         self.record(Change::Assign(span, heir, epoch));
     }
 
     fn fleet(&self, now: Tick) -> Fleet<'_> {
         let any_good_disk = self.any_good_disk(now);
-        Fleet::new(&self.state.map, &self.weights, &self.usages, |node| {
-            self.leases[&node].is_fit(now) && !(self.leases[&node].has_bad_disk && any_good_disk)
+        let is_fit =
+            |node| self.leases[&node].is_fit(now) && !(self.leases[&node].has_bad_disk && any_good_disk);
+        Fleet::new(&self.state.map, &self.weights, &self.usages, is_fit, |node| {
+            self.is_on_probation(now, node)
         })
     }
 

@@ -9,6 +9,7 @@
 //! A slow node gets a word in by then, and a dead rack or region does not. If even that is
 //! too short, nodes keep coming back from long silences, and then the silent get up to [`LAST_CHANCE`], or
 //! a little longer than the living have lately needed.
+//! Overload spreads, so trouble that stays with a few nodes is theirs, however often they come back.
 //! Safety needs none of this, since waiting longer is always safe.
 
 use std::{
@@ -18,7 +19,7 @@ use std::{
 
 use leasehold_model::{Incarnation, Tick};
 
-use super::Leader;
+use super::{Leader, leases::Lease};
 use crate::{EXPIRY, timing::SUSPICION};
 
 /// How long a fault must last in a strained fleet. It leaves time to move a region in 15 s.
@@ -36,12 +37,16 @@ const RETURN_COUNTS_FOR: Duration = Duration::from_secs(6);
 const MEMORY: Duration = Duration::from_secs(10);
 /// This many nodes in trouble, and one more for each hundred, can be coincidence.
 const COINCIDENCE: usize = 3;
+/// Overload reaches more nodes than that in this time.
+const SPREADS_IN: Duration = Duration::from_secs(4);
 
 /// One kind of trouble, across the fleet.
 #[derive(Default)]
 pub(super) struct Strain {
     cases: BTreeMap<Incarnation, Case>,
     is_high: bool,
+    /// It has long stayed with a few nodes, and at least as many have had none.
+    is_confined: bool,
 }
 
 /// The silences that nodes have come back from, though they could have been expired: when each ended,
@@ -68,6 +73,7 @@ fn coincidence(fleet: usize) -> usize {
 }
 
 struct Case {
+    began: Tick,
     changed: Tick,
     is_open: bool,
     /// The node has come through once, which shows that trouble here need not mean death.
@@ -79,6 +85,10 @@ impl Strain {
         self.is_high
     }
 
+    pub fn has_relapsed(&self, node: Incarnation) -> bool {
+        self.cases.get(&node).is_some_and(|case| case.is_open && case.has_recovered)
+    }
+
     /// How long to wait before acting on what would usually take `usual`.
     fn patience(&self, usual: Duration) -> Duration {
         if self.is_high { PATIENCE } else { usual }
@@ -86,45 +96,56 @@ impl Strain {
 
     /// `nodes` says of every live node whether it is in trouble now.
     fn observe(&mut self, now: Tick, nodes: impl ExactSizeIterator<Item = (Incarnation, bool)>) {
-        let limit = coincidence(nodes.len());
+        let fleet = nodes.len();
         let mut before = std::mem::take(&mut self.cases);
         for (node, is_open) in nodes {
             let case = match before.remove(&node) {
                 Some(case) if case.is_open == is_open => case,
-                Some(_) => Case { changed: now, is_open, has_recovered: true },
-                None if is_open => Case { changed: now, is_open, has_recovered: false },
+                Some(case) => Case { changed: now, is_open, has_recovered: true, ..case },
+                None if is_open => Case { began: now, changed: now, is_open, has_recovered: false },
                 None => continue,
             };
             self.cases.insert(node, case);
         }
-        self.cases.extend(before.into_iter().map(|(node, case)| (node, Case { is_open: false, ..case })));
+        let ended = |(node, case)| (node, Case { is_open: false, has_recovered: false, ..case });
+        self.cases.extend(before.into_iter().map(ended));
         // A node that stays in trouble, as behind a bucket that is down, must not slow verdicts for good.
         let is_recent = |case: &Case| now - case.changed < MEMORY;
         self.cases.retain(|_, case| case.is_open || is_recent(case));
-        let recent = self.cases.values().filter(|case| is_recent(case));
-        self.is_high = recent.map(|case| 1 + usize::from(case.has_recovered)).sum::<usize>() > limit;
+        let recent = || self.cases.values().filter(|case| is_recent(case));
+        self.is_confined = recent().count() <= coincidence(fleet).min(fleet / 2)
+            && recent().any(|case| now - case.began >= SPREADS_IN);
+        let count: usize = recent().map(|case| 1 + usize::from(case.has_recovered)).sum();
+        self.is_high = count > coincidence(fleet) && !self.is_confined;
     }
 }
 
 impl Leader {
     /// How long a node must be silent, if that is usually `usual`.
     pub(super) fn longest_silence(&self, usual: Duration) -> Duration {
-        self.returns.last_chance(self.leases.len()).unwrap_or(self.silences.patience(usual))
+        self.last_chance().unwrap_or(self.silences.patience(usual))
     }
 
     /// The same for a stalled log, a bad disk or peers' complaints.
     pub(super) fn longest_ailment(&self, usual: Duration) -> Duration {
-        self.returns.last_chance(self.leases.len()).unwrap_or(self.ailments.patience(usual))
+        self.last_chance().unwrap_or(self.ailments.patience(usual))
+    }
+
+    fn last_chance(&self) -> Option<Duration> {
+        self.returns.last_chance(self.leases.len()).filter(|_| !self.silences.is_confined)
     }
 
     pub(super) fn measure_strain(&mut self, now: Tick) {
         while self.returns.0.pop_front_if(|(at, _)| now - *at >= RETURN_COUNTS_FOR).is_some() {}
         let was_high = self.silences.is_high;
-        self.silences.observe(now, self.leases.iter().map(|(node, lease)| (*node, lease.is_suspect(now))));
-        let ailing = self.leases.iter().map(|(node, lease)| {
-            (*node, lease.is_suspect(now) || lease.log_lag >= SUSPICION || lease.is_impugned())
-        });
-        self.ailments.observe(now, ailing);
+        let judge = |(node, lease): (&Incarnation, &Lease)| {
+            let (counts, is_late) = (!self.is_on_probation(now, *node), lease.is_suspect(now));
+            let is_ailing = is_late || lease.log_lag >= SUSPICION || lease.is_impugned();
+            ((*node, counts && is_late), (*node, counts && is_ailing))
+        };
+        let (late, ailing): (Vec<_>, Vec<_>) = self.leases.iter().map(judge).unzip();
+        self.silences.observe(now, late.into_iter());
+        self.ailments.observe(now, ailing.into_iter());
         if self.silences.is_high != was_high {
             let expiry = self.silences.patience(EXPIRY);
             tracing::warn!(?expiry, "the number of late nodes has changed how long a silent one is given");

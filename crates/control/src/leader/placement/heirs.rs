@@ -117,7 +117,7 @@ impl Fleet<'_> {
     /// every group in use, so opening them all needs no balancing afterwards.
     fn opening_parts(&self, pool: &[Incarnation]) -> Vec<usize> {
         let whole = GroupId::SHARDS as usize;
-        let fair = (GROUPS_IN_USE * whole).div_ceil(self.fit.len());
+        let fair = (GROUPS_IN_USE * whole).div_ceil(self.fit.len().max(pool.len()));
         let mut left = whole;
         let take = |node| {
             let room = fair.saturating_sub(self.tallies[node].shards as usize);

@@ -43,6 +43,8 @@ pub(super) struct Fleet<'a> {
     tallies: BTreeMap<Incarnation, Tally>,
     /// The nodes that may be given shards.
     fit: Vec<&'a Node>,
+    /// Those that are given shards only if no other may take them.
+    last_resorts: Vec<&'a Node>,
 }
 
 impl<'a> Fleet<'a> {
@@ -51,11 +53,13 @@ impl<'a> Fleet<'a> {
         weights: &'a Weights,
         usages: &'a Usages,
         is_fit: impl Fn(Incarnation) -> bool,
+        is_last_resort: impl Fn(Incarnation) -> bool,
     ) -> Self {
         let fit = map.nodes.values().map(|node| &**node);
-        let fit = fit.filter(|node| node.standing == Standing::Serving && is_fit(node.incarnation)).collect();
+        let fit = fit.filter(|node| node.standing == Standing::Serving && is_fit(node.incarnation));
+        let (last_resorts, fit) = fit.partition(|node| is_last_resort(node.incarnation));
         let tallies = map.nodes.keys().map(|node| (*node, Tally::default())).collect();
-        let mut fleet = Self { map, weights, usages, tallies, fit };
+        let mut fleet = Self { map, weights, usages, tallies, fit, last_resorts };
         for (span, holding) in map.runs() {
             let Some(owner) = holding.owner else { continue };
             if holding.leaving {
@@ -100,11 +104,13 @@ impl<'a> Fleet<'a> {
     /// The nodes that a group's shards may go to. A home region gives way when it has no fit
     /// node. A jurisdiction never does.
     fn pool(&self, group: GroupId) -> Vec<Incarnation> {
-        let fit_where = |test: &dyn Fn(&Node) -> bool| -> Vec<_> {
-            self.fit.iter().filter(|node| test(node)).map(|node| node.incarnation).collect()
+        let among = |(nodes, anywhere): (&Vec<&Node>, bool)| {
+            let allowed = nodes.iter().filter(|node| anywhere || self.belongs(group, node));
+            Vec::from_iter(allowed.map(|node| node.incarnation))
         };
-        let belonging = fit_where(&|node| self.belongs(group, node));
-        if belonging.is_empty() && group.jurisdiction().is_none() { fit_where(&|_| true) } else { belonging }
+        let may_leave = group.jurisdiction().is_none();
+        let choices = [(&self.fit, false), (&self.fit, may_leave), (&self.last_resorts, may_leave)];
+        choices.into_iter().map(among).find(|pool| !pool.is_empty()).unwrap_or_default()
     }
 
     fn belongs(&self, group: GroupId, node: &Node) -> bool {
