@@ -1,7 +1,7 @@
 //! The `_redirects` and `_headers` files. As at Cloudflare, a line that makes no sense is skipped
 //! and the rest apply. Matching takes time linear in the URL, whatever a tenant wrote.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use regex_lite::{Captures, Regex};
@@ -167,13 +167,15 @@ pub struct Headers(Vec<(Pattern, Changes)>);
 
 impl Headers {
     pub fn parse(text: &str) -> Self {
-        // Cloudflare applies the rules in the order of their patterns, not of their lines.
-        let mut rules = BTreeMap::<&str, Changes>::new();
-        let mut current = None;
+        let mut rules = Vec::<(&str, Changes)>::new();
         for line in lines(text) {
             if line.starts_with('/') || (line.contains("://") && !line.contains(char::is_whitespace)) {
-                current = (rules.len() < MAX_PATTERNS).then_some(line);
-            } else if let Some(changes) = current.map(|pattern| rules.entry(pattern).or_default()) {
+                rules.pop_if(|(_, changes)| changes.set.is_empty() && changes.unset.is_empty());
+                if rules.len() == MAX_PATTERNS {
+                    break;
+                }
+                rules.push((line, Changes::default()));
+            } else if let Some((_, changes)) = rules.last_mut() {
                 match line.split_once(':').map(|(name, value)| (name.trim(), value.trim())) {
                     Some((_, "")) => {}
                     Some((name, value)) => {
@@ -196,7 +198,7 @@ impl Headers {
         Pattern::new(host, parse_path(path)?.path())
     }
 
-    /// A header that several rules set gets all their values.
+    /// Rules apply in the order of their lines. A header that several set gets all their values.
     pub fn apply(&self, host: &str, path: &str, headers: &mut HeaderMap) {
         if self.0.is_empty() {
             return;

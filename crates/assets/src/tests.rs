@@ -217,6 +217,15 @@ async fn header_rules_add_up() {
 }
 
 #[tokio::test]
+async fn header_rules_apply_in_the_order_of_their_lines() {
+    let rules = "/docs/*\n  X-Frame-Options: DENY\n  X-A: one\n/*.txt\n  ! X-Frame-Options\n  X-A: two\n";
+    let site = Deployed::new(&["/docs/a.txt"], json!({ "_headers": rules })).await;
+    let response = site.send(Request::get("/docs/a.txt")).await.unwrap();
+    assert_eq!(response.headers().get_all("x-a").iter().collect::<Vec<_>>(), ["one", "two"]);
+    assert!(!response.headers().contains_key("x-frame-options"));
+}
+
+#[tokio::test]
 async fn etags_and_methods() {
     let site = Deployed::new(&["/a.txt"], json!({})).await;
     let tags = format!("\"other\", W/\"{}\"", hash("/a.txt"));
