@@ -24,7 +24,6 @@ use axum::{
     response::Response,
     routing::any,
 };
-use http::StatusCode;
 use leasehold_bucket::Buckets;
 use leasehold_control::Member;
 use leasehold_model::{
@@ -45,7 +44,7 @@ use self::{
     kv::Kv,
     queue::Queues,
     r2::R2,
-    table::{Table, Tables},
+    table::{Refusal, Table, Tables},
     wire::{Error, Incoming},
 };
 pub use self::{
@@ -174,10 +173,11 @@ impl Services {
         Router::new().route("/transfer/{database}/{file}", any(transfer))
     }
 
-    /// Whether an R2 bucket has no objects.
-    pub async fn is_empty(&self, bucket: &Namespace) -> Result<bool, Failure> {
+    /// Whether an R2 bucket has no objects. With `close_at`, an empty one gets none for as long as
+    /// its tenant is at that revision, so a deletion that commits at that revision loses nothing.
+    pub async fn is_empty(&self, bucket: &Namespace, close_at: Option<u64>) -> Result<bool, Failure> {
         let Ok((tenant, bucket)) = self.find(bucket.tenant, Some(bucket.id)) else { return Ok(true) };
-        self.0.r2.is_empty(&table(&tenant, &bucket)).await
+        self.0.tables.is_empty(&table(&tenant, &bucket), close_at).await
     }
 
     /// A namespace, if it still exists and is this tenant's.
@@ -185,9 +185,7 @@ impl Services {
         let catalog = self.0.node.member.catalog();
         let namespace =
             id.and_then(|id| catalog.namespace(id)).filter(|namespace| namespace.tenant == tenant);
-        // Not 404, which a binding would take for a missing key.
-        let gone = || Error::new(StatusCode::BAD_REQUEST, "The bound resource has been deleted.").code(10006);
-        catalog.tenant(tenant).cloned().zip(namespace.cloned()).ok_or_else(gone)
+        catalog.tenant(tenant).cloned().zip(namespace.cloned()).ok_or_else(|| Refusal::Deleted.into())
     }
 }
 

@@ -81,7 +81,9 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::Full => Self::new(StatusCode::INSUFFICIENT_STORAGE, refusal),
-            Refusal::Lapsed => Self::new(StatusCode::SERVICE_UNAVAILABLE, refusal),
+            Refusal::Lapsed | Refusal::Closed { .. } => Self::new(StatusCode::SERVICE_UNAVAILABLE, refusal),
+            // Not 404, which a binding would take for a missing key.
+            Refusal::Deleted => Self::bad(refusal).code(10006),
         }
     }
 }

@@ -13,7 +13,7 @@ use super::{check_free, create, find, public_id, refuse_jurisdiction};
 use crate::{
     Api,
     auth::Call,
-    envelope::{ApiError, Json, Reply, ensure, ok, time},
+    envelope::{ApiError, Json, Reply, Result, ensure, ok, time},
 };
 
 pub fn router() -> Router<Api> {
@@ -99,14 +99,20 @@ async fn rename(call: Call, Json(new): Json<Named>) -> Reply {
 }
 
 async fn delete(call: Call, kind: Kind) -> Reply {
-    let resource = call.resource(kind)?;
-    if kind == Kind::R2 {
-        let empty = call.services.is_empty(&resource).await.map_err(ApiError::unavailable)?;
-        ensure(empty, || ApiError::conflict(10008, format!("the bucket {:?} is not empty", resource.name)))?;
-    }
-    let change = call.edit(call.tenant.id, |draft| {
+    let (call, resource) = (&call, &*call.resource(kind)?);
+    // This first look closes nothing, so a bucket that is in use is not disturbed.
+    check_deletable(call, resource, None).await?;
+    let change = call.change(call.tenant.id, |mut draft| async move {
+        check_deletable(call, resource, Some(draft.catalog.revision(draft.tenant))).await?;
         draft.push(Edit::DeleteNamespace(resource.id));
-        Ok(())
+        Ok((draft, ()))
     });
     ok(change.await?)
+}
+
+/// Only a bucket has to be empty.
+async fn check_deletable(call: &Call, resource: &Namespace, close_at: Option<u64>) -> Result<()> {
+    let may_go = resource.detail.kind() != Kind::R2
+        || call.services.is_empty(resource, close_at).await.map_err(ApiError::unavailable)?;
+    ensure(may_go, || ApiError::conflict(10008, format!("the bucket {:?} is not empty", resource.name)))
 }

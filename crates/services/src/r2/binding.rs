@@ -166,8 +166,7 @@ impl R2 {
                     .to_string(),
             ),
             Operation::CompleteMultipartUpload { upload_id, parts } => {
-                let head =
-                    self.tables.call(table, &key, Complete { upload: upload(upload_id), parts }).await??;
+                let head = self.set(table, &key, Complete { upload: upload(upload_id), parts }).await?;
                 answer(describe(&key, &head, None))
             }
             Operation::AbortMultipartUpload { upload_id } => {

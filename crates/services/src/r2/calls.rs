@@ -15,7 +15,7 @@ use crate::table::{Content, Entry, Files, Partition, Refusal};
 const UPLOAD_LIFE_MS: u64 = 7 * 86_400_000;
 const LEAST_PART_BYTES: u64 = 5 << 20;
 
-type Reply<T> = std::result::Result<T, Fault>;
+pub(super) type Reply<T> = std::result::Result<T, Fault>;
 
 fn new_id(turn: &Turn) -> String {
     hex::encode(turn.env.random_bytes::<16>())
@@ -39,6 +39,9 @@ impl Call for Put {
     }
 
     fn run(self, partition: &mut Partition, turn: &Turn) -> Result<Self::Reply> {
+        if let Err(refusal) = partition.check_open(turn) {
+            return Ok(Err(refusal.into()));
+        }
         if let Some(condition) = self.only_if {
             let current = partition.get(turn, &self.key, false)?.map(|entry| Head::decode(&entry.head));
             match current.transpose() {
@@ -143,6 +146,9 @@ impl Call for Complete {
     }
 
     fn run(mut self, partition: &mut Partition, turn: &Turn) -> Result<Self::Reply> {
+        if let Err(refusal) = partition.check_open(turn) {
+            return Ok(Err(refusal.into()));
+        }
         let id = &self.upload.id;
         self.parts.sort_by_key(|part| part.part);
         if self.parts.windows(2).any(|pair| pair[0].part == pair[1].part) {

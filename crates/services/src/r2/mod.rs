@@ -12,7 +12,7 @@ mod tests;
 
 use axum::Router;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
-use leasehold_native::Failure;
+use leasehold_native::Call;
 use serde::Deserialize;
 
 pub(crate) use self::digest::Digests;
@@ -22,7 +22,7 @@ use self::{
     head::{Condition, Head, Metadata},
 };
 use crate::{
-    table::{self, Content, Get, Query, Sink, Table, Tables, Upload, UploadError},
+    table::{self, Content, Get, Partition, Query, Refusal, Sink, Table, Tables, Upload, UploadError},
     wire::{Incoming, Result},
 };
 
@@ -89,8 +89,16 @@ impl R2 {
             .merge(partitions.route::<calls::Abort>())
     }
 
-    pub async fn is_empty(&self, table: &Table) -> std::result::Result<bool, Failure> {
-        Ok(self.tables.list(table, Query { limit: 1, ..Query::default() }).await?.items.is_empty())
+    /// Makes one of the calls that set a key.
+    async fn set<C>(&self, table: &Table, key: &str, call: C) -> Result<Head>
+    where
+        C: Call<Object = Partition, Reply = calls::Reply<Head>>,
+    {
+        let closed_at = |reply: &C::Reply| match reply {
+            Err(Fault::Refused(Refusal::Closed { revision })) => Some(*revision),
+            _ => None,
+        };
+        Ok(self.tables.call_reopening(table, key, call, closed_at).await??)
     }
 
     async fn get(&self, table: &Table, key: &str, content: bool) -> Result<(Head, Content)> {
@@ -112,7 +120,7 @@ impl R2 {
             content: upload.content.clone(),
             only_if: options.only_if,
         };
-        let head = self.tables.call(table, key, put).await??;
+        let head = self.set(table, key, put).await?;
         upload.claimed();
         Ok(head)
     }
@@ -176,7 +184,8 @@ impl R2 {
         if !options.start_after.is_empty() {
             from = table::after(&options.start_after).max(from);
         }
-        let query = Query { prefix: options.prefix, delimiter: options.delimiter, from, limit };
+        let query =
+            Query { prefix: options.prefix, delimiter: options.delimiter, from, limit, close_at: None };
         let page = self.tables.list(table, query).await?;
         let items = page
             .items

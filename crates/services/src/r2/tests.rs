@@ -1,12 +1,19 @@
+use leasehold_model::catalog::{Detail, Edit, Namespace};
+
 use super::{
     Fault,
     calls::{AddPart, Begin, Complete, Part, UploadKey},
     head::{Field, Head, HttpFields, Metadata},
 };
 use crate::{
-    table::{Files, Partition},
-    testing::Driven,
+    table::{Files, Partition, Query, Refusal, Scan},
+    testing::{Driven, NAMESPACE, TENANT},
 };
+
+fn bucket() -> Edit {
+    let (id, tenant) = (NAMESPACE, TENANT);
+    Edit::PutNamespace(Namespace { id, tenant, name: "files".into(), created_ms: 0, detail: Detail::R2 })
+}
 
 fn begin(partition: &mut Driven<Partition>) -> UploadKey {
     let id = partition.call(Begin { key: "film".into(), metadata: Metadata::default() }).unwrap();
@@ -22,6 +29,7 @@ fn add(partition: &mut Driven<Partition>, upload: &UploadKey, part: u32) -> (Par
 #[test]
 fn completing_an_upload_frees_only_the_parts_left_out() {
     let mut partition = Driven::new();
+    partition.edit(bucket());
     let upload = begin(&mut partition);
     let [replaced, first, left_out, last] = [1, 1, 2, 3].map(|part| add(&mut partition, &upload, part));
     assert_eq!(partition.call(Complete { upload, parts: vec![first.0, last.0] }).unwrap().size, 10 << 20);
@@ -32,6 +40,7 @@ fn completing_an_upload_frees_only_the_parts_left_out() {
 #[test]
 fn an_upload_is_dropped_after_seven_days() {
     let mut partition = Driven::new();
+    partition.edit(bucket());
     let upload = begin(&mut partition);
     let (part, files) = add(&mut partition, &upload, 1);
     partition.pass(7 * 86_400_000 - 1);
@@ -39,6 +48,30 @@ fn an_upload_is_dropped_after_seven_days() {
     partition.pass(1 + 60_000);
     assert_eq!(partition.swept(), [files]);
     assert_eq!(partition.call(Complete { upload, parts: vec![part] }), Err(Fault::NoSuchUpload));
+}
+
+#[test]
+fn a_closed_partition_takes_no_key_through_a_failover_until_its_tenant_moves_on() {
+    let mut partition = Driven::new();
+    partition.edit(bucket());
+    let upload = begin(&mut partition);
+    let complete = Complete { parts: vec![add(&mut partition, &upload, 1).0], upload };
+    let revision = partition.turn(|_, turn| Ok(turn.catalog.revision(TENANT)));
+    // The second is a late call from an earlier deletion.
+    for revision in [revision, revision - 1] {
+        assert_eq!(
+            partition.call(Scan(Query { limit: 1, close_at: Some(revision), ..Query::default() })),
+            []
+        );
+    }
+    partition.fail_over();
+    assert_eq!(partition.call(complete.clone()), Err(Refusal::Closed { revision }.into()));
+
+    partition.edit(bucket());
+    partition.call(complete.clone()).unwrap();
+    assert_eq!(partition.call(Scan(Query { limit: 9, ..Query::default() })).len(), 1);
+    partition.edit(Edit::DeleteNamespace(NAMESPACE));
+    assert_eq!(partition.call(complete), Err(Refusal::Deleted.into()));
 }
 
 #[test]

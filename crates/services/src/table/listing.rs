@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{PARTITIONS, Partition, Table, Tables};
 
 /// Sorts after every byte of UTF-8.
-const PAST_TEXT: u8 = 0xff;
+pub(super) const PAST_TEXT: u8 = 0xff;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Query {
@@ -24,6 +24,10 @@ pub(crate) struct Query {
     /// The least name to list.
     pub from: Bytes,
     pub limit: usize,
+    /// [Closes](super::closing) each partition that has no item, for this revision of its tenant.
+    /// Nodes of 0.2.1 and before ignore it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub close_at: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,7 +83,7 @@ where
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Scan(pub Query);
+pub(crate) struct Scan(pub Query);
 
 impl Call for Scan {
     type Object = Partition;
@@ -91,8 +95,8 @@ impl Call for Scan {
         self.0.limit * 512
     }
 
-    fn run(self, _: &mut Partition, turn: &Turn) -> Result<Vec<Item>> {
-        let Query { prefix, delimiter, from, limit } = self.0;
+    fn run(self, partition: &mut Partition, turn: &Turn) -> Result<Vec<Item>> {
+        let Query { prefix, delimiter, from, limit, close_at } = self.0;
         let past = |name: &str| [name.as_bytes(), &[PAST_TEXT]].concat();
         let (mut start, end) = ((&from[..]).max(prefix.as_bytes()).to_vec(), past(&prefix));
         let mut statement = turn.db.prepare_cached(
@@ -116,6 +120,10 @@ impl Call for Scan {
                     items.push(Item { name, head: None, expires_ms: None });
                 }
                 continue 'seek;
+            }
+            drop(rows);
+            if let Some(revision) = close_at.filter(|_| items.is_empty()) {
+                partition.close(turn, revision)?;
             }
             return Ok(items);
         }

@@ -7,6 +7,7 @@
 mod budgets;
 mod calls;
 mod chunk;
+mod closing;
 mod download;
 mod janitor;
 mod ledger;
@@ -33,7 +34,7 @@ pub(crate) use self::{
     calls::{Get, Write},
     chunk::Files,
     download::Keep,
-    listing::{Item, Query, after},
+    listing::{Item, Query, Scan, after},
     partition::{Partition, Refusal},
     upload::{Inspect, Sink, Upload, UploadError},
     writing::WriteError,
@@ -138,7 +139,7 @@ impl Tables {
         (self.janitor.router())
             .merge(partitions.route::<Get>())
             .merge(partitions.route::<Write>())
-            .merge(partitions.route::<listing::Scan>())
+            .merge(partitions.route::<Scan>())
             .merge(partitions.route::<ledger::Reserve>())
             .merge(partitions.route::<ledger::Hold>())
             .merge(partitions.route::<ledger::Abandon>())

@@ -18,12 +18,18 @@ pub(crate) enum Refusal {
     Full,
     #[error("the upload stalled for too long and was discarded")]
     Lapsed,
+    #[error("the bucket is being deleted; try again")]
+    Closed { revision: u64 },
+    #[error("The bound resource has been deleted.")]
+    Deleted,
 }
 
 pub(crate) struct Partition {
     /// Nothing is due before this.
     wake_ms: Option<u64>,
     pub(super) sweep: ledger::Sweeping,
+    /// The latest revision of its tenant for which it was [closed](super::closing).
+    pub(super) closed_at: Option<u64>,
 }
 
 impl Object for Partition {
@@ -46,8 +52,9 @@ impl Object for Partition {
 
     type Job = ledger::Sweep;
 
-    fn open(_: &Turn) -> Result<Self> {
-        Ok(Self { wake_ms: Some(0), sweep: ledger::Sweeping::default() })
+    fn open(turn: &Turn) -> Result<Self> {
+        let closed_at = Self::load_closed_at(turn)?;
+        Ok(Self { wake_ms: Some(0), sweep: ledger::Sweeping::default(), closed_at })
     }
 
     fn advance(&mut self, turn: &Turn, jobs: &mut Vec<Self::Job>) -> Result<Option<u64>> {

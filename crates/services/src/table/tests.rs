@@ -120,7 +120,7 @@ proptest! {
         let mut found: Vec<String> = Vec::new();
         loop {
             let from = found.last().map_or(Bytes::new(), |name| after(name));
-            let query = Query { prefix: prefix.clone(), delimiter: delimiter.clone(), from, limit };
+            let query = Query { prefix: prefix.clone(), delimiter: delimiter.clone(), from, limit, close_at: None };
             let scan = |index: u8, query| std::future::ready(Ok::<_, Infallible>(partitions[usize::from(index)].borrow_mut().call(Scan(query))));
             let Ok(page) = futures::executor::block_on(merge(query, scan));
             prop_assert_eq!(page.items.len(), limit.min(expected.len() - found.len()));

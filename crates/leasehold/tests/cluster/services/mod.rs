@@ -6,6 +6,7 @@ mod d1;
 mod kv;
 mod queues;
 mod r2;
+mod r2_deletion;
 
 use futures::future::join_all;
 use leasehold_testbed::{Account, App, Fleet, Reply, Script, api_result, client, reqwest::Method};

@@ -1,0 +1,76 @@
+//! A bucket is deleted only if it is empty, whatever is put meanwhile.
+
+use std::time::Duration;
+
+use futures::{SinkExt, channel::mpsc, join};
+use leasehold_testbed::{
+    Account, Fleet, Reply, client, eventually,
+    reqwest::{Body, Method},
+};
+use serde_json::json;
+use tokio::time::sleep;
+
+async fn create(account: &Account, bucket: &str) {
+    Reply::to(account.request(&client(), Method::POST, "/r2/buckets").json(&json!({"name": bucket})))
+        .await
+        .ok();
+}
+
+async fn succeeds(account: &Account, method: Method, path: &str, body: impl Into<Body>) -> bool {
+    let request = account.request(&client(), method, &format!("/r2/buckets/{path}")).body(body);
+    Reply::try_to(request).await.is_ok_and(|reply| reply.status.is_success())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_a_put_and_a_deletion_that_race_exactly_one_succeeds() {
+    let fleet = Fleet::start(1, 2).await;
+    let account = fleet.account().await;
+    for delay_ms in 0..24 {
+        let bucket = format!("files-{delay_ms}");
+        let object = format!("{bucket}/objects/a");
+        create(&account, &bucket).await;
+        let put = async {
+            sleep(Duration::from_millis(2 * delay_ms)).await;
+            succeeds(&account, Method::PUT, &object, "text").await
+        };
+        let (put, deleted) = join!(put, succeeds(&account, Method::DELETE, &bucket, ""));
+        assert_ne!(put, deleted, "{bucket}");
+        assert_eq!(succeeds(&account, Method::GET, &object, "").await, put, "{bucket}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_whose_body_ends_after_the_deletion_fails() {
+    let fleet = Fleet::start(1, 1).await;
+    let account = fleet.account().await;
+    create(&account, "files").await;
+    let (mut body, chunks) = mpsc::channel::<std::io::Result<&str>>(1);
+    let delete = async {
+        body.send(Ok("te")).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        assert!(succeeds(&account, Method::DELETE, "files", "").await);
+        drop(body);
+    };
+    assert!(!join!(succeeds(&account, Method::PUT, "files/objects/a", Body::wrap_stream(chunks)), delete).0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bucket_takes_puts_after_its_deletion_died_halfway() {
+    let mut fleet = Fleet::start(1, 1).await;
+    let account = fleet.account().await;
+    create(&account, "files").await;
+    // While its lease lasts, the node gets as far as the commit.
+    fleet.coordinators[0].pause();
+    let die = async {
+        sleep(Duration::from_secs(2)).await;
+        fleet.nodes[0].destroy();
+        fleet.coordinators[0].destroy();
+    };
+    assert!(!join!(succeeds(&account, Method::DELETE, "files", ""), die).0);
+
+    fleet.replenish(1, 1).await;
+    let account = fleet.account().await;
+    let lists = async || succeeds(&account, Method::GET, "files/objects", "").await.then_some(());
+    eventually("the bucket has owners", lists).await;
+    assert!(succeeds(&account, Method::PUT, "files/objects/a", "text").await);
+}
