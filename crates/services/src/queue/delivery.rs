@@ -1,15 +1,15 @@
 //! Takes a leased batch to its consumer, on a node chosen so that consumers spread with the backlog.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use leasehold_model::{Address, CallError, FunctionId, NamespaceId};
+use leasehold_model::{Address, CallError, FunctionId, NamespaceId, catalog::Catalog};
 use leasehold_native::Place;
 use leasehold_runtime::{Batch, QueueMessage, QueueOutcome};
 
 use super::{
     Queues, Verdict,
     backlog::{Delivery, Recipient},
-    calls::{Push, Settle},
+    calls::{Push, Revision, Settle},
     lease,
 };
 
@@ -17,6 +17,7 @@ pub(super) const NAME: &str = "queue.deliver";
 /// One more node is drawn on for each this many batches that are out.
 const BATCHES_PER_NODE: usize = 4;
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(5);
+const OWNER_PATIENCE: Duration = Duration::from_secs(5);
 /// For messages that never reached a handler.
 const TRY_AGAIN: Verdict = Verdict::Release { delay_seconds: 1 };
 
@@ -53,7 +54,7 @@ impl Queues {
         let (lease, count) = (delivery.lease, delivery.messages.len());
         lease::work(&self.backlogs, place, lease, async {
             let done = match delivery.to {
-                Recipient::Consumer(function) => self.consume(place.key.namespace, function, delivery).await,
+                Recipient::Consumer(function) => self.consume(place, function, delivery).await,
                 Recipient::DeadLetters(queue) => self.dead_letter(queue, delivery).await,
             };
             let (succeeded, verdicts) = done.unwrap_or_else(|| (false, vec![TRY_AGAIN; count]));
@@ -65,11 +66,11 @@ impl Queues {
     /// Whether the handler returned, and its verdicts. `None` if it may not have run.
     async fn consume(
         &self,
-        queue: NamespaceId,
+        place: Place,
         function: FunctionId,
         delivery: Delivery,
     ) -> Option<(bool, Vec<Verdict>)> {
-        let catalog = self.backlogs.node().member.catalog();
+        let (queue, catalog) = (place.key.namespace, self.current_catalog(place, function).await?);
         let (tenant, version) = crate::runnable(&catalog, function)?;
         let messages = delivery.messages.into_iter().map(|(message, failures)| QueueMessage {
             id: hex::encode(message.id),
@@ -94,6 +95,20 @@ impl Queues {
         };
         metrics::counter!("leasehold_queue_messages_delivered_total").increment(batch.messages.len() as u64);
         Some((outcome.ok, batch.messages.iter().map(|message| verdict(&outcome, &message.id)).collect()))
+    }
+
+    /// A catalog with every confirmed deploy of `function`. A deploy doesn't wait for a node that is
+    /// silent, so one without its lease asks the queue's owner, which takes no coordinator.
+    async fn current_catalog(&self, place: Place, function: FunctionId) -> Option<Arc<Catalog>> {
+        let node = self.backlogs.node();
+        let tenant = node.member.catalog().function(function)?.tenant;
+        let asked = node.env.timeout(OWNER_PATIENCE, self.backlogs.call(place, Revision(tenant)));
+        let least = tokio::select! {
+            biased;
+            Ok(()) = node.member.catch_up() => 0,
+            revision = asked => revision.ok()?.ok()?,
+        };
+        Some(node.member.catalog()).filter(|catalog| catalog.revision(tenant) >= least)
     }
 
     async fn dead_letter(&self, queue: NamespaceId, delivery: Delivery) -> Option<(bool, Vec<Verdict>)> {

@@ -1,5 +1,5 @@
 use futures::future::join_all;
-use leasehold_testbed::{Fleet, Launch, eventually, reqwest::Method};
+use leasehold_testbed::{Cut, Fleet, Launch, Script, client, eventually, reqwest::Method};
 use serde_json::json;
 
 use super::{Shop, attempt, growth_mib};
@@ -127,4 +127,42 @@ async fn a_message_sent_during_a_brief_pause_is_delivered_with_no_call_to_wake_i
         eventually("it arrives", async || (shop.run(0, "queueAudit", json!([])).await == all).then_some(()))
             .await;
     }
+}
+
+/// A consumer that logs its release with each message.
+fn release(name: &str) -> Script {
+    let code = "export default { queue({ messages }) { console.log('NAME code got ' + messages[0].body) } }";
+    Script::new("shop", &code.replace("NAME", name))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_was_paused_through_a_deploy_runs_no_batch_on_the_old_code() {
+    const DELIVERED: &str = "leasehold_queue_messages_delivered_total";
+    let launch = Launch::default().env("LEASEHOLD_LOG", "info,console=debug");
+    let mut shop = Shop::on(Fleet::start_with(1, vec![launch; 2]).await).await;
+    shop.fleet.deploy(release("old")).await;
+    shop.add_consumer(json!({"batch_size": 1, "max_wait_time_ms": 0})).await;
+    let path = format!("/queues/{}/messages/batch", shop.queue);
+    let batch = |body: &str, count| json!({"messages": vec![json!({"body": body}); count]});
+    let delivered = async |shop: &Shop, count| {
+        let all = async || Some(shop.metric(DELIVERED).await).filter(|it| it.iter().sum::<f64>() >= count);
+        eventually("the messages are delivered", all).await
+    };
+    // A lone batch runs on the queue's owner. Many at once are shared with the other node.
+    shop.api(Method::POST, &path, batch("early", 1)).await;
+    let is_second = delivered(&shop, 1.0).await[0] == 0.0;
+    shop.api(Method::POST, &path, batch("early", 40)).await;
+    delivered(&shop, 41.0).await;
+    let nodes = &shop.fleet.nodes;
+    let (owner, late) = if is_second { (&nodes[1], &nodes[0]) } else { (&nodes[0], &nodes[1]) };
+    shop.account.api_url = format!("http://{}/client/v4", owner.admin);
+
+    late.pause();
+    shop.api(Method::POST, &path, batch("late", 40)).await;
+    shop.account.upload(&client(), &release("new")).await.unwrap();
+    shop.fleet.network.cut(late.ip, Cut::Both, &[shop.fleet.coordinators[0].ip]);
+    late.resume();
+    delivered(&shop, 81.0).await;
+    let log = std::fs::read_to_string(&late.log).unwrap();
+    assert!(log.contains("old code got early") && !log.contains("old code got late"), "{log}");
 }
