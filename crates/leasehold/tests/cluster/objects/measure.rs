@@ -74,8 +74,13 @@ async fn stalls_in_a_deploy_and_a_drain_with_thousands_of_objects_running() {
     let stall = longest_stall(&app, cluster.deploy(things(2).again())).await;
     eprintln!("MEASURED the longest call during a deploy took {stall:.2?}");
     create(&app, 0..9000, "arm/300000").await;
-    let stall = longest_stall(&app, cluster.node(2).terminate()).await;
-    eprintln!("MEASURED the longest call during a drain took {stall:.2?}");
+    let start = Instant::now();
+    let drain = async {
+        cluster.node(2).terminate().await;
+        eprintln!("MEASURED the drain took {:.2?}", start.elapsed());
+    };
+    let stall = longest_stall(&app, drain).await;
+    eprintln!("MEASURED the longest call during it took {stall:.2?}");
 }
 
 #[tokio::test]
