@@ -15,6 +15,7 @@
 //! | `gate` | Nothing that follows a commit leaves the node before that commit is saved |
 //! | `host` | A process is reaped and its ring drained before its objects run elsewhere |
 //! | `admission` | An object's queue of calls is bounded |
+//! | `thinning` | A move holds calls only while the objects in use leave |
 //! | `lull` | A move doesn't begin while its objects wait on each other |
 //! | `patience` | A move kills a process that is stuck, and waits for one that is slow |
 //! | `pool` | A busy function gets more processes, and a quiet one has one or none |

@@ -16,7 +16,10 @@ mod watch_peers;
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -107,6 +110,7 @@ struct Shared {
     has_left: watch::Sender<bool>,
     unreachable_peers: watch::Sender<Vec<Incarnation>>,
     has_bad_disk: watch::Sender<bool>,
+    is_hurried: AtomicBool,
     on_recall: OnceLock<Hook<()>>,
     before_release: OnceLock<Hook<Box<dyn Send>>>,
     usage: OnceLock<Box<dyn Fn() -> Usage + Send + Sync>>,
@@ -138,6 +142,7 @@ impl Member {
             has_left: watch::Sender::default(),
             unreachable_peers: watch::Sender::default(),
             has_bad_disk: watch::Sender::default(),
+            is_hurried: AtomicBool::new(false),
             on_recall: OnceLock::new(),
             before_release: OnceLock::new(),
             usage: OnceLock::new(),
@@ -152,13 +157,18 @@ impl Member {
         Self { shared, _tasks: Arc::new(tasks) }
     }
 
-    /// Has `lighten` run as shards are recalled, unless that is urgent. They serve until it ends, which must
-    /// be within two seconds.
+    /// Has `lighten` run as shards are recalled, if they can serve meanwhile and have an heir. It must end
+    /// within two seconds.
     pub fn on_recall(
         &self,
         lighten: impl Fn(Vec<ShardId>) -> BoxFuture<'static, ()> + Send + Sync + 'static,
     ) {
         assert!(self.shared.on_recall.set(Box::new(lighten)).is_ok(), "it is set once");
+    }
+
+    /// Says that the node can't serve its shards any more, so that releases wait for nothing optional.
+    pub fn hurry(&self) {
+        self.shared.is_hurried.store(true, Ordering::Relaxed);
     }
 
     /// Has `prepare` run before each planned release of shards. It must finish promptly. What it

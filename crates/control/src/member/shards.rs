@@ -100,7 +100,10 @@ pub(super) async fn release_recalled(shared: &Shared, node: Incarnation, storage
         let held = recalled(&view);
         let shards: Vec<_> = held.iter().map(|(shard, _)| *shard).collect();
         if view.map.standing(node) != Some(Standing::Sidelined) {
-            let lightened = OptionFuture::from(shared.on_recall.get().map(|lighten| lighten(shards.clone())));
+            let can_serve = !shared.is_hurried.load(Ordering::Relaxed) && !*shared.has_bad_disk.borrow();
+            let has_heir = view.map.runs_of(node).any(|(_, holding)| holding.heir.is_some());
+            let lighten = shared.on_recall.get().filter(|_| can_serve && has_heir);
+            let lightened = OptionFuture::from(lighten.map(|lighten| lighten(shards.clone())));
             futures::join!(shared.env.sleep(WARM_UP), lightened);
         }
         // Released shards have no owner until the leader hears, so don't start without one.

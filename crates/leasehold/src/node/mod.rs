@@ -139,7 +139,10 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         disk::watch(folders, objects.library(), |is_bad| member.set_bad_disk(is_bad)).map(Arc::new).shared();
     let outcome = tokio::select! {
         () = stop => Ok(()),
-        cause = disk_lost.clone() => Err(anyhow::anyhow!("{cause:#}")),
+        cause = disk_lost.clone() => {
+            member.hurry();
+            Err(anyhow::anyhow!("{cause:#}"))
+        }
     };
     let leave = async {
         tracing::info!("draining; a second signal stops at once");
