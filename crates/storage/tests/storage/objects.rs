@@ -87,6 +87,20 @@ async fn an_alarm_outlives_its_owner_and_is_offered_until_it_is_cleared() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_pause_between_offers_of_an_alarm_grows_with_its_lateness() {
+    let node = World::new().owner_of(1);
+    node.save(place(0, 0), alarm(Some(1))).await;
+    let (mut due, start) = (node.storage.due_alarms(Kind::Durable), Instant::now());
+    due.next().await.unwrap();
+    while start.elapsed() < seconds(600) {
+        let lateness = start.elapsed();
+        due.next().await.unwrap();
+        let expected = (seconds(2) + lateness / 8).min(seconds(60));
+        assert!((start.elapsed() - lateness).abs_diff(expected) < seconds(1) / 10, "after {lateness:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn alarms_move_with_their_shard() {
     let world = World::new();
     let (from, to) = (world.owner_of(1), world.join());

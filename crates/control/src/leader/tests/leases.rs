@@ -182,6 +182,27 @@ fn leaders_that_keep_resigning_do_not_keep_a_dead_node_alive() {
 }
 
 #[test]
+fn a_node_that_kept_falling_silent_gets_shards_again_only_later_or_for_want_of_another() {
+    for others_die in [false, true] {
+        let mut world = World::with_tenants(3, 1);
+        let node = (*world.map().nodes[&World::nth(0)]).clone();
+        for (is_heard, seconds) in [(false, 2.0), (true, 1.0), (false, 3.5)] {
+            world.actor(0).is_heard = is_heard;
+            world.run(seconds);
+        }
+        let incarnation = world.node("a").incarnation;
+        let back = world.admit(Node { incarnation, ..node });
+        (1..3).for_each(|other| {
+            world.actor(other).intent = if others_die { Intent::Surrender } else { Intent::Serve }
+        });
+        world.run(8.0);
+        assert_eq!(world.shards_of(back), if others_die { GroupId::SHARDS } else { 0 });
+        world.run(5.0);
+        assert!(world.shards_of(back) > 0);
+    }
+}
+
+#[test]
 fn many_logs_that_stall_together_are_given_longer() {
     let mut world = World::with_tenants(30, 1);
     (0..10).for_each(|node| world.actor(node).stalled_since = Some(world.now));
