@@ -56,5 +56,23 @@ The whole suite ran twice on an otherwise idle machine, on e055322 and 2de8483. 
 | First | Two of `faults::moves`, in the same few seconds | Stalls of 1.22 and 1.42 s against 1. Their stores took up to 2 s and 0.6 s | 0.15 and 0.46 s. The disk was quick, and the host took up to 5% of the cores in bursts |
 | Second | `faults::overload` | Latency was normal 2 s after the spike, but the p99 of the ninth second was 213 ms | It passed, with a peak of 726 a second against 592 |
 
-Each passed in the other run of the suite. We suspect the shared disk or the host for the first, and did not show it. The second limit is decided by the slowest
-dozen requests of five seconds, in which the spike's carts are still expiring. That may be the cause too.
+Each passed in the other run of the suite. Then CI failed three tests of 1 s, and we looked for the causes.
+
+**The stores stalled each other.** The gauge that each test printed, MinIO's slowest answer, was no help: it was nearly always a bulk delete, which nothing waits for.
+So we logged every store request of 18 tests, four at a time, on a machine with other builds running.
+
+| Log puts, ms | p50 | p99 | p99.9 | Longest | Mean |
+| --- | --- | --- | --- | --- | --- |
+| Stores on one ext4 disk | 5.5 | 68 | 184 | 316 | 8.4 |
+| Stores in memory | 1.8 | 5.2 | 43 | 130 | 2.0 |
+
+On the disk, separate clusters' puts were slow in the same half second, often some 5 s after a finished test's bucket was deleted. The device itself mostly took 0.2 ms.
+A fifth of one MinIO's time went to ext4's search for an inode that was not recently deleted, which it makes when it has no journal. A hand-over is about ten
+puts in a row, so a test of one fault was getting a slow store as a second. Those runs passed, so this is the likely cause of the failures, and not a proven one.
+
+Tests that time stalls now keep their store in memory, and its proxy answers no put in under 8 ms, so the usual put is slower than it was. No limit, workload or fault changed.
+The gauge now counts only puts. [The audit](audit.md) has a second opinion.
+
+**Moves stalled their neighbours.** The overload test is unchanged. Its worst seconds came from [a real fault in hand-overs](handing-over-objects.md#idle-objects-go-first).
+Its margins stay thin, since two cores are about 80% busy at 40% of their peak. In 14 runs beside other work, goodput in the spike was 79.8% to 112% of peak. Two of them failed,
+one on each limit, both before that fix and with other programs on the nodes' cores.

@@ -56,6 +56,28 @@ CPU with no answer at all. I considered subtracting the kernel's run-queue time 
 long queue. The clock remains at 12 s, because the other objects of the moving shards are promised 15. In the test, a process that
 shares a core with twenty loops lets go after 8 s and is not killed.
 
+## Idle objects go first
+
+The overload test kept showing one second with a p99 of 500 to 700 ms, at 40% of peak. A profile showed one object process busy for 350 ms, and a new
+log line showed that such seconds had a balancing move, of about 46 shards. Stopping an instance costs its process over a millisecond, workerd keeps every
+cart for 10 s, and the release stopped them 64 at a time while it held the shards' calls. I had blamed the store, and then expiring carts.
+
+| Option | Verdict |
+| --- | --- |
+| Smaller batches | Not built. Each costs a fold and a round of the control log, and a drain needs more of them |
+| Fewer aborts at once | Not built. It spares the neighbours, and holds the moving shards for longer |
+| **Stop the idle objects while the shards still serve, one every 5 ms** | Chosen. What is held then grows with the objects in use, not with those that are open |
+
+`objects::measure::stalls_in_a_deploy_and_a_drain…` drains a node with about 3,000 running objects. These are release builds in alternate runs, on ten cores of a busy machine.
+
+| | Longest call | The drain |
+| --- | --- | --- |
+| 3ad1ac4 | 195, 189, 200 ms | 4.4, 4.7, 4.8 s |
+| 1daa9f4 | 63, 66, 58 ms | 12.9, 13.3, 12.3 s |
+
+In the overload test, two moves at that load gave seconds with a write p99 of 696 and 679 ms before, and the one that we saw afterwards gave 57.
+The price is the longer drain. That matters only if the node can't serve meanwhile, so one whose disk is bad or lost skips this.
+
 ## Alarms stay with workerd
 
 The node could have run alarms itself, by replacing `setAlarm` in the glue. That would copy workerd's retry rules and its

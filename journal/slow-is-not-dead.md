@@ -96,6 +96,43 @@ With that fixed, the same fault still cost one object 15.2 s in the next audit. 
 pausing. But the 11 s were there only for a node that stalls twice in a row, and with pauses of 4 s that takes 9. So the wait is now twice the longest return,
 between 7 and 11 s. Over the 24 seeds, burial with late messages fell from 12–16 s to 11–14 s, and the median of live nodes lost there rose from 2 to 3. The rest hardly moved.
 
+## Two nodes are not a fleet
+
+The same fault later stalled calls between objects for 16.5 s, once in 14 tries on an overbooked machine. We left it, believing that to expire nodes which keep
+coming back is to invite the cascade. Confining the audit's whole rig to a few cores reproduced it at will, and the record showed no blocked call, only a queue: 1,400 calls
+waited for nodes that ran for 15% of the time, and a call through two objects joined the queue twice. No tuning of the gaps could mend that.
+
+The real fault was larger than the finding. A node that has come back counts twice, so **two** such nodes made any fleet of under 100 look strained, for as long as
+they went on. In the simulation they still owned objects after 25 s in 24 of 24 seeds with 4 nodes, and in 19 with 8.
+
+| Option | Verdict |
+| --- | --- |
+| Add up a node's silences | On paper it fails: by the time they add up, the third node has died and the leader resigns |
+| Ask them to hand over | A release has to fit into their gaps |
+| Let a node say whether it was frozen or starved | It would be the node's word, and its objects suffer the same either way |
+| **Trouble that has stayed with three nodes or fewer for 4 s, and with no more than half, is theirs** | Chosen. Only this was built |
+
+They then rejoin and pause again, which with one death is three silent nodes of four. So they come back on probation: for 10 s they get no shards that another could
+take, and their silence counts for nothing. Over 24 seeds the steady nodes now own every object after 5.7–6.2 s, or 10.4–10.9 s with the death.
+
+The audit's fault ran three times on each of these, in release builds, with the store and the recorder on the same cores. The figures are the longest stalls.
+
+| Cores for everything | 3ad1ac4 | 1daa9f4 |
+| --- | --- | --- |
+| 8 | 8.3, 11.0, 11.2 s | 3.6, 3.6, 3.6 s |
+| 4 | 14.1, 11.5, 15.9 s | 7.1, 4.8, 6.4 s |
+| 3 | 15.9, 16.1, 17.2 s | 11.0, 11.2, 11.9 s |
+| 2 | 18.8, 25.6, 19.7 s | 12.9 s, and one of 18.8 s that spans the other two |
+
+On two cores it still breaches, and one call failed as retryable in calm. There the longest stall began between faults, with every node running.
+
+The price is paid by small fleets in which every node stalls. The results for 60 nodes did not change in any of 24 seeds. These are live nodes expired in 192 seeds:
+
+| | 4 nodes: before | After | 8 nodes: before | After |
+| --- | --- | --- | --- | --- |
+| Each stalls for up to 4 s at a time, for 40 s | 246 | 291 | 112 | 176 |
+| Messages up to 2 s late, and a slow control store | 2 | 4 | 0 | 0 |
+
 ## Two smaller changes
 
 Both came from reading the code. A new leader now tells the nodes of itself, where before the whole fleet polled the
