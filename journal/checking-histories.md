@@ -70,8 +70,9 @@ On the disk, separate clusters' puts were slow in the same half second, often so
 A fifth of one MinIO's time went to ext4's search for an inode that was not recently deleted, which it makes when it has no journal. A hand-over is about ten
 puts in a row, so a test of one fault was getting a slow store as a second. Those runs passed, so this is the likely cause of the failures, and not a proven one.
 
-Tests that time stalls now keep their store in memory, and its proxy answers no put in under 8 ms, so the usual put is slower than it was. No limit, workload or fault changed.
-The gauge now counts only puts. [The audit](audit.md) has a second opinion.
+Tests that time stalls now keep their store in memory, and the gauge counts only puts. No limit, workload or fault changed. We first held each put for 8 ms, the disk's mean.
+[The auditing model](audit.md) found that less strict: limits are decided by the tail, and equal delays keep puts from overtaking each other. With no neighbour slow, the disk's puts took
+5, 10, 21 and 55 ms at p50, p90, p99 and p99.9, and 255 at most. So the proxy now draws each put's time as that model proposed, at or above each of those, and delays deletes and reads of logs too.
 
 **Moves stalled their neighbours.** The overload test is unchanged. Its worst seconds came from [a real fault in hand-overs](handing-over-objects.md#idle-objects-go-first).
 Its margins stay thin, since two cores are about 80% busy at 40% of their peak. In 14 runs beside other work, goodput in the spike was 79.8% to 112% of peak. Two of them failed,

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
@@ -14,8 +13,7 @@ pub struct Minio {
     child: Child,
     scratch: Scratch,
     pub address: SocketAddr,
-    /// A proxy in front of it answers no put sooner than this.
-    pub least_put: Duration,
+    pub is_in_memory: bool,
 }
 
 impl Minio {
@@ -33,11 +31,11 @@ impl Minio {
         Self::start_in(Scratch::default(), launch).await
     }
 
-    /// For tests that time stalls. Stores on one file system stall together, as when a finished test's
-    /// bucket is deleted, so this one is in memory. Its puts take as long as they do on a disk on average.
+    /// For tests that time stalls. Stores on one file system stall each other, so this one is in memory.
+    /// A proxy in front of it makes it as slow as one that has a disk to itself.
     pub async fn steady() -> Self {
         let minio = Self::start_in(Scratch::under(Path::new("/dev/shm")), &Launch::default()).await;
-        Self { least_put: Duration::from_millis(8), ..minio }
+        Self { is_in_memory: true, ..minio }
     }
 
     async fn start_in(scratch: Scratch, launch: &Launch) -> Self {
@@ -60,7 +58,7 @@ impl Minio {
             client.get(&health).send().await.ok()?.error_for_status().ok()
         })
         .await;
-        Self { child, scratch, address, least_put: Duration::ZERO }
+        Self { child, scratch, address, is_in_memory: false }
     }
 
     /// Makes another bucket, and returns its URL.

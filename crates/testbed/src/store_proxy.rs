@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::{Method, Request, Response, StatusCode};
+use http::{Method, Request, Response, StatusCode, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper_util::client::legacy::Client;
@@ -54,7 +54,7 @@ pub enum Treatment {
 #[derive(Clone)]
 pub struct StoreProxy {
     store: SocketAddr,
-    least_put: Duration,
+    is_in_memory: bool,
     network: Network,
     rule: Arc<RwLock<Rule>>,
     /// The buckets that the network knows by an address other than [`STORE`].
@@ -70,7 +70,7 @@ impl StoreProxy {
         let client = Client::builder(TokioExecutor::new()).build(connector);
         Self {
             store: store.address,
-            least_put: store.least_put,
+            is_in_memory: store.is_in_memory,
             network,
             client,
             places: Arc::default(),
@@ -167,17 +167,32 @@ impl StoreProxy {
         let path = request.uri().path_and_query().map_or("/", |path| path.as_str());
         *request.uri_mut() = format!("http://{}{path}", self.store).parse()?;
         let (start, is_put) = (Instant::now(), request.method() == Method::PUT);
+        let least = self.is_in_memory.then(|| time_on_a_disk(request.method(), request.uri())).flatten();
         let (head, body) = self.client.request(request).await?.into_parts();
         let response = Response::from_parts(head, Full::new(body.collect().await?.to_bytes()));
         if is_put {
             self.slowest.fetch_max(start.elapsed().as_micros() as u64, Relaxed);
-            if start.elapsed() < self.least_put {
-                tokio::time::sleep_until((start + self.least_put).into()).await;
-            }
+        }
+        if let Some(least) = least {
+            tokio::time::sleep_until((start + least).into()).await;
         }
         travel().await;
         Ok(response)
     }
+}
+
+/// For the requests that are quicker in memory. Puts vary, so that they overtake each other.
+/// journal/checking-histories.md has the measurements.
+fn time_on_a_disk(method: &Method, uri: &Uri) -> Option<Duration> {
+    let ms = match (method.as_str(), rand::random_range(0..10_000)) {
+        ("PUT", 0) => 250.0,
+        ("PUT", 1..=50) => 60.0,
+        ("PUT", _) => 4.0 - 4.5 * (1.0 - rand::random::<f64>()).ln(),
+        ("POST", _) if uri.query().is_some_and(|query| query.starts_with("delete")) => 90.0,
+        ("GET", _) if uri.path().contains("/cluster/logs/") => 5.0,
+        _ => return None,
+    };
+    Some(Duration::from_secs_f64(ms / 1000.0))
 }
 
 fn rejection(status: StatusCode) -> Response<Full<Bytes>> {
