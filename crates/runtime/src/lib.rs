@@ -22,6 +22,7 @@ mod life;
 mod options;
 mod orders;
 mod output;
+mod pipe;
 mod pool;
 mod probe;
 mod process;

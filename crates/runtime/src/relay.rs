@@ -16,7 +16,9 @@ use http_body::{Frame, SizeHint};
 use hyper::{body::Incoming, upgrade::OnUpgrade};
 use hyper_util::rt::TokioIo;
 
-use crate::{Lease, Request, Response, RunError, config::CF_HEADER, connections::Connection, early::drained};
+use crate::{
+    Lease, Request, Response, RunError, config::CF_HEADER, connections::Connection, early::drained, pipe,
+};
 
 /// A request extension: the JSON text of `request.cf`.
 #[derive(Clone, Debug)]
@@ -39,8 +41,7 @@ pub(crate) async fn relay(lease: Lease, mut request: Request) -> Result<Response
 /// Joins two upgraded connections until both have ended.
 pub(crate) async fn splice(one: OnUpgrade, other: OnUpgrade) {
     if let Ok((one, other)) = tokio::try_join!(one, other) {
-        // An error is one side going away, which the other learns when it is dropped.
-        let _ = tokio::io::copy_bidirectional(&mut TokioIo::new(one), &mut TokioIo::new(other)).await;
+        pipe::join(TokioIo::new(one), TokioIo::new(other)).await;
     }
 }
 

@@ -17,14 +17,14 @@ use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt, copy, copy_bidirectional},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
     sync::Notify,
 };
 use tokio_util::sync::CancellationToken;
 
 use super::network::Line;
-use crate::{Request, Response};
+use crate::{Request, Response, pipe};
 
 const HANDOVER_TIME: Duration = Duration::from_secs(60);
 const MOST_HANDOVERS: usize = 4096;
@@ -134,11 +134,10 @@ fn parse(name: &str) -> Option<(&str, &str, String)> {
     Some((step, token, if form == "v6" { host.replace('-', ":") } else { host.to_owned() }))
 }
 
-fn relay(inside: OnUpgrade, mut outside: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
+fn relay(inside: OnUpgrade, outside: impl AsyncRead + AsyncWrite + Send + 'static) {
     tokio::spawn(async move {
         if let Ok(inside) = inside.await {
-            // An error is one side going away, which the other learns when it is dropped.
-            let _ = copy_bidirectional(&mut TokioIo::new(inside), &mut outside).await;
+            pipe::join(TokioIo::new(inside), outside).await;
         }
     });
 }
@@ -149,17 +148,13 @@ async fn relay_until_held(
     mut outside: TcpStream,
     handover: &Handover,
 ) -> io::Result<Option<TcpStream>> {
-    let (mut from_code, mut to_code) =
-        tokio::io::split(TokioIo::new(inside.await.map_err(io::Error::other)?));
-    let (mut from_server, mut to_server) = outside.split();
+    let (from_code, to_code) = tokio::io::split(TokioIo::new(inside.await.map_err(io::Error::other)?));
+    let (from_server, mut to_server) = outside.split();
     let outward = async {
-        copy(&mut from_code, &mut to_server).await?;
+        pipe::carry(from_code, &mut to_server).await?;
         if handover.held.is_cancelled() { Ok(()) } else { to_server.shutdown().await }
     };
-    let inward = async {
-        copy(&mut from_server, &mut to_code).await?;
-        to_code.shutdown().await
-    };
+    let inward = pipe::carry_to_end(from_server, to_code);
     tokio::try_join!(outward, async { handover.held.run_until_cancelled(inward).await.unwrap_or(Ok(())) })?;
     Ok(handover.held.is_cancelled().then_some(outside))
 }

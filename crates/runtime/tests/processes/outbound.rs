@@ -59,6 +59,19 @@ const CLIENT: &str = r#"
         await secure.opened;
         return say(secure, "hi");
       },
+      /** The bytes that answers lack if they are read late. Some end just as their socket's buffer fills. */
+      async lacking(hostname, port) {
+        const lacks = await Promise.all(Array.from({ length: 100 }, async (_, index) => {
+          let bytes = 100_000 + 3_000 * index;
+          const socket = connect({ hostname, port }, { secureTransport: "on" });
+          await socket.writable.getWriter().write(new TextEncoder().encode(`${bytes}\n`));
+          await socket.opened;
+          await scheduler.wait(1_500);
+          for await (const chunk of socket.readable) bytes -= chunk.length;
+          return bytes;
+        }));
+        return lacks.reduce((sum, bytes) => sum + bytes);
+      },
       nodeNet: (host, port) => nodeSay(net.connect({ host, port }), "hi"),
       nodeTls: (host, port) => nodeSay(tls.connect({ host, port }), "hi"),
       async nodeStarttls(host, port) {
@@ -72,6 +85,7 @@ const CLIENT: &str = r#"
     } }"#;
 
 /// Speaks TLS at once, or after `STARTTLS`. It answers one line, or one HTTP request, with how it came.
+/// A number is answered with that many bytes. It closes with no `close_notify`, as many servers do.
 struct Server {
     port: u16,
     connections: Arc<AtomicU32>,
@@ -134,8 +148,11 @@ impl Server {
 async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, how: &str) -> std::io::Result<String> {
     let (mut stream, mut line) = (BufReader::new(stream), String::new());
     stream.read_line(&mut line).await?;
+    let how = line.trim().parse().map_or(how.to_owned(), |bytes| "x".repeat(bytes));
     let head = format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", how.len());
-    stream.write_all([if line.starts_with("GET") { &head } else { "" }, how].concat().as_bytes()).await?;
+    stream
+        .write_all([if line.starts_with("GET") { &head } else { "" }, how.as_str()].concat().as_bytes())
+        .await?;
     stream.flush().await?;
     Ok(line)
 }
@@ -155,6 +172,13 @@ async fn every_way_out_works_where_it_is_allowed() {
     assert_eq!(server.ask(&bench, "localhost", &PLAIN).await, ["plain"; 3]);
     assert_eq!(server.ask(&bench, "localhost", &SECURE).await, ["secure"; 5]);
     assert_eq!(server.ask(&bench, "localhost", &UPGRADED).await, ["plainsecure"]);
+}
+
+#[tokio::test]
+async fn a_slow_reader_gets_all_that_a_server_sent_before_it_closed_with_no_tls_farewell() {
+    let server = Server::start().await;
+    let bench = server.bench(true).await;
+    assert_eq!(server.ask(&bench, "localhost", &["lacking"]).await, ["0"]);
 }
 
 #[tokio::test]
