@@ -203,7 +203,7 @@ impl Files {
             }
             Handle::Wal(connection) => {
                 let written = self.wal(connection)?.write(bytes, offset);
-                self.unless_half_done(&connection.name, written)
+                self.unless_half_done(Some(&connection.name), written)
             }
             Handle::Scratch(_) => Ok(()),
         }
@@ -220,7 +220,7 @@ impl Files {
     pub fn sync(&mut self, fd: c_int) -> Result<()> {
         let Handle::Wal(connection) = self.handle(fd)? else { return Ok(()) };
         let published = database(&mut self.databases, connection)?.commit(&mut self.disk, &mut self.ring);
-        if self.unless_half_done(&connection.name, published)? {
+        if self.unless_half_done(Some(&connection.name), published)? {
             self.uncommitted.remove(&connection.name.root());
         }
         Ok(())
@@ -228,9 +228,12 @@ impl Files {
 
     /// Ends the process if there is no room to finish an object's uncommitted edits. A removal can't
     /// be undone here, and the next poll would commit it without what was to replace it.
-    pub fn unless_half_done<T>(&self, name: &FileName, outcome: Result<T>) -> Result<T> {
+    ///
+    /// A temporary file has no `name`, and may be any object's.
+    pub fn unless_half_done<T>(&self, name: Option<&FileName>, outcome: Result<T>) -> Result<T> {
         outcome.inspect_err(|error| {
-            if error.is_lack_of_room() && self.uncommitted.contains(&name.root()) {
+            let is_affected = |object: &FileName| name.is_none_or(|name| name.root() == *object);
+            if error.is_lack_of_room() && self.uncommitted.iter().any(is_affected) {
                 sys::die("replacing an object's files", *error);
             }
         })
@@ -295,7 +298,7 @@ impl Files {
     pub fn write_watched(&mut self, fd: c_int, bytes: &[u8], offset: u64) -> Option<Result<()>> {
         let (place, Role::FacetIndex) = *self.watched.get(&fd)? else { return None };
         let written = self.write_facet_index(place, bytes, offset);
-        Some(self.unless_half_done(&place.name, written))
+        Some(self.unless_half_done(Some(&place.name), written))
     }
 
     fn write_facet_index(&mut self, place: Place, bytes: &[u8], offset: u64) -> Result<()> {

@@ -49,9 +49,15 @@ unsafe fn by_path(
         None => theirs() as c_int,
         Some((id, file, role)) => report(with_files(|files| {
             let place = files.place(folder, id, file)?;
-            ours(files, place, role)
+            let outcome = ours(files, place, role);
+            files.unless_half_done(Some(&place.name), outcome)
         })) as c_int,
     }
+}
+
+/// The outcome of a change to one of SQLite's temporary files.
+fn spilled<T>(outcome: Result<T>) -> Result<T> {
+    outcome.or_else(|error| with_files(|files| files.unless_half_done(None, Err(error))))
 }
 
 fn done(result: Result<()>) -> c_int {
@@ -66,7 +72,7 @@ unsafe extern "C" fn openat(folder: c_int, path: *const c_char, flags: c_int, mo
         return with_files(|files| files.open_scratch(None));
     }
     if spill::is_made_by(CStr::from_ptr(path), flags) {
-        return report(spill::open(folder, CStr::from_ptr(path), flags).map(Into::into)) as c_int;
+        return report(spilled(spill::open(folder, CStr::from_ptr(path), flags)).map(Into::into)) as c_int;
     }
     let writing = flags & sys::O_RDWR != 0;
     by_path(folder, path, theirs, |files, place, role| match role {
@@ -82,9 +88,7 @@ unsafe extern "C" fn openat(folder: c_int, path: *const c_char, flags: c_int, mo
             if role == Role::FacetIndex {
                 files.check_whole(place)?;
             }
-            files
-                .unless_half_done(&place.name, check(theirs()))
-                .inspect(|fd| files.watch(*fd as c_int, place, role))
+            check(theirs()).inspect(|fd| files.watch(*fd as c_int, place, role))
         }
     })
 }
@@ -191,7 +195,7 @@ unsafe extern "C" fn pwrite64(fd: c_int, bytes: *const u8, length: usize, offset
         _ if WATCHING.get() => with_files(|files| files.write_watched(fd, slice(), offset)),
         _ => None,
     };
-    match written.or_else(|| spill::write(fd, slice(), offset)) {
+    match written.or_else(|| spill::write(fd, slice(), offset).map(spilled)) {
         Some(written) => report(written.map(|()| length as c_long)),
         None => syscall(sys::PWRITE, fd, bytes, length, offset),
     }
@@ -201,6 +205,7 @@ unsafe extern "C" fn pwrite64(fd: c_int, bytes: *const u8, length: usize, offset
 unsafe extern "C" fn ftruncate(fd: c_int, length: u64) -> c_int {
     if fd < FIRST_VIRTUAL {
         return spill::truncate(fd, length)
+            .map(spilled)
             .map_or_else(|| syscall(sys::FTRUNCATE, fd, length) as c_int, done);
     }
     done(with_files(|files| files.truncate(fd, length)))

@@ -86,14 +86,18 @@ pub struct Errno(pub c_int);
 pub const ENOENT: Errno = Errno(2);
 pub const EIO: Errno = Errno(5);
 pub const EBADF: Errno = Errno(9);
+const ENOMEM: Errno = Errno(12);
+const ENFILE: Errno = Errno(23);
+const EMFILE: Errno = Errno(24);
 const EFBIG: Errno = Errno(27);
 pub const ENOSPC: Errno = Errno(28);
 const EROFS: Errno = Errno(30);
 const EDQUOT: Errno = Errno(122);
 
 impl Errno {
+    /// On the disk, in the kernel's memory or among descriptors.
     pub fn is_lack_of_room(self) -> bool {
-        [EFBIG, ENOSPC, EDQUOT].contains(&self)
+        [EFBIG, ENOSPC, EDQUOT, ENOMEM, ENFILE, EMFILE].contains(&self)
     }
 }
 

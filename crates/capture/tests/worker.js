@@ -3,6 +3,10 @@ import { DurableObject } from "cloudflare:workers";
 // A repeatable stream of numbers below a limit.
 const randomFrom = (seed) => (limit) => (seed = (seed * 48271) % 2147483647) % limit;
 
+const LARGE_SORT = `
+  WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 20000)
+  SELECT zeroblob(1000 + i % 7) AS v FROM n ORDER BY random()`;
+
 let isPaused = false;
 
 async function pause() {
@@ -110,9 +114,7 @@ export class Root extends Store {
 
   // These two pause with 20 MB of zeros in a scratch file, and then count the rows that are intact.
   async sort() {
-    const rows = this.ctx.storage.sql.exec(`
-      WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 20000)
-      SELECT zeroblob(1000 + i % 7) AS v FROM n ORDER BY random()`);
+    const rows = this.ctx.storage.sql.exec(LARGE_SORT);
     await pause();
     return rows.toArray().filter(({ v }) => new Uint8Array(v).every((byte) => byte === 0)).length;
   }
@@ -136,6 +138,12 @@ export class Root extends Store {
   replaceWithLarge(megabytes) {
     this.ctx.storage.deleteAll();
     this.large(megabytes);
+  }
+
+  replaceWithSorted() {
+    this.ctx.storage.deleteAll();
+    this.fill(1, 10);
+    this.sql(`INSERT INTO t (v) ${LARGE_SORT}`);
   }
 
   async fillFacets() {

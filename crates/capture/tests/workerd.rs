@@ -129,11 +129,12 @@ impl Workerd {
         self.answer(socket).await.expect("an answer")
     }
 
+    async fn connect(&self) -> UnixStream {
+        UnixStream::connect(self.folder.path().join("http")).await.unwrap()
+    }
+
     async fn ask(&self, path: &str) -> UnixStream {
-        let mut socket = UnixStream::connect(self.folder.path().join("http")).await.unwrap();
-        let request = format!("GET /{path} HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n");
-        socket.write_all(request.as_bytes()).await.unwrap();
-        socket
+        ask_on(self.connect().await, path).await
     }
 
     /// The ring is drained only when it is full, and once the answer has come.
@@ -196,6 +197,12 @@ impl Workerd {
         assert_eq!(self.call(&format!("{copy}/contents")).await, expected, "{copy}");
         self.call(&format!("{copy}/clear")).await;
     }
+}
+
+async fn ask_on(mut socket: UnixStream, path: &str) -> UnixStream {
+    let request = format!("GET /{path} HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket
 }
 
 #[tokio::test]
@@ -292,23 +299,27 @@ async fn a_write_with_no_room_fails_and_changes_nothing() {
 
 #[tokio::test]
 async fn nothing_is_deleted_when_what_replaces_it_has_no_room() {
+    let (no_space, no_descriptors) = ("--fsize=1000000", "--nofile=3");
     // The first fails as it commits, and the second before that, as it leaves memory.
-    for replace in ["replaceWithLarge/3", "replaceWithLarge/9", "clone"] {
+    for (replace, limit) in [
+        ("replaceWithLarge/3", no_space),
+        ("replaceWithLarge/9", no_space),
+        ("clone", no_space),
+        ("replaceWithSorted", no_space),
+        ("replaceAll", no_descriptors),
+    ] {
         let mut workerd = Workerd::start("trap '' XFSZ; ulimit -c 0;").await;
+        // It is accepted before the calls that follow, while there are descriptors.
+        let socket = workerd.connect().await;
         workerd.call("object/put").await;
-        workerd.call("object/fillFacets").await;
+        if limit == no_space {
+            workerd.call("object/fillFacets").await;
+        }
         let (id, before) = (workerd.id("object").await, workerd.mirror("object").await.committed.clone());
         let pid = workerd.process.id().unwrap().to_string();
-        assert!(
-            Command::new("prlimit")
-                .args(["--fsize=1000000", "--pid", &pid])
-                .status()
-                .await
-                .unwrap()
-                .success()
-        );
+        assert!(Command::new("prlimit").args([limit, "--pid", &pid]).status().await.unwrap().success());
 
-        let socket = workerd.ask(&format!("object/{replace}")).await;
+        let socket = ask_on(socket, &format!("object/{replace}")).await;
         assert_eq!(workerd.answer(socket).await, None, "{replace}");
         assert!(workerd.mirrors[&id].committed.files == before.files, "{replace}");
     }
