@@ -5,6 +5,7 @@
 
 use std::{
     collections::HashMap,
+    error::Error,
     fs, io,
     os::{fd::OwnedFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
@@ -160,7 +161,6 @@ impl Host {
         doorbell: Doorbell,
     ) {
         gauge!("leasehold_object_processes").increment(1);
-        let library = settings.preload.clone();
         match self.spawn(&runtimes, &tenant, settings).await {
             Ok(process) => {
                 _ = self.process.set(Ok(process.clone()));
@@ -180,7 +180,6 @@ impl Host {
                 tracing::warn!(function = self.version.function_name, %error, "an object process did not start");
                 _ = self.process.set(Err(Refusal::because("its process did not start", error)));
                 self.killed.cancel();
-                tokio::task::spawn_blocking(move || library::mend(&library));
             }
         }
         if let Ok(mut intake) = self.drained() {
@@ -203,9 +202,10 @@ impl Host {
         runtimes: &Runtimes,
         tenant: &Arc<Tenant>,
         settings: ObjectHost,
-    ) -> Result<Process, String> {
-        let spawned = runtimes.spawn(tenant, self.version.clone(), settings).await;
-        let process = spawned.map_err(|error| error.to_string())?;
+    ) -> Result<Process, Box<dyn Error + Send + Sync>> {
+        let library = settings.preload.clone();
+        tokio::task::spawn_blocking(move || library::mend(&library)).await??;
+        let process = runtimes.spawn(tenant, self.version.clone(), settings).await?;
         self.intake()
             .is_attached()
             .then_some(process)

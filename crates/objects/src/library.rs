@@ -17,12 +17,14 @@ pub fn install(dir: &Path) -> io::Result<PathBuf> {
     Ok(path)
 }
 
-/// Replaces a damaged file. A missing one is left, since it tells the node that its folder was emptied.
-pub fn mend(path: &Path) {
+/// Replaces a damaged file, which might load and then miss or garble writes. A missing one is left,
+/// since it tells the node that its folder was emptied.
+pub fn mend(path: &Path) -> io::Result<()> {
     let is_damaged =
         fs::read(path).map_or_else(|error| error.kind() != ErrorKind::NotFound, |bytes| bytes != LIBRARY);
     if is_damaged && let Some(dir) = path.parent() {
-        let outcome = install(dir);
-        tracing::warn!(?outcome, "replacing the capture library, which is damaged or unreadable");
+        tracing::warn!("replacing the capture library, which is damaged or unreadable");
+        install(dir)?;
     }
+    Ok(())
 }

@@ -97,13 +97,26 @@ async fn bytes_altered_in_a_local_file_are_never_served_or_saved() {
 
 #[tokio::test]
 async fn no_write_is_confirmed_and_lost_because_the_capture_library_is_damaged() {
-    let (cluster, app) = start(1, things(1)).await;
-    let mut files = files_under(&cluster.node(0).data_dir).into_iter();
-    std::fs::write(files.find(|file| file.ends_with("capture.so")).unwrap(), "").unwrap();
-    assert_eq!(app.get_when_served("/object/add").await.json(), 1);
+    // With a bit flipped in this name it still loads, but doesn't see a database being removed.
+    let misname: fn(&mut Vec<u8>) = |bytes| {
+        for at in 0..bytes.len() {
+            bytes[at] ^= u8::from(bytes[at..].starts_with(b"unlinkat"));
+        }
+    };
+    for damage in [Vec::clear, misname] {
+        let (cluster, app) = start(1, things(1)).await;
+        let mut files = files_under(&cluster.node(0).data_dir).into_iter();
+        let library = files.find(|file| file.ends_with("capture.so")).unwrap();
+        let mut bytes = std::fs::read(&library).unwrap();
+        damage(&mut bytes);
+        std::fs::write(library, bytes).unwrap();
+        assert_eq!(app.get_when_served("/object/add").await.json(), 1);
+        call(&app, "/object/clear").await;
+        assert_eq!(call(&app, "/object/add").await, 1);
 
-    let cluster = cluster.restart().await;
-    assert_eq!(cluster.app("things").get_when_served("/object/describe").await.json()["count"], 1);
+        let cluster = cluster.restart().await;
+        assert_eq!(cluster.app("things").get_when_served("/object/describe").await.json()["count"], 1);
+    }
 }
 
 #[tokio::test]
