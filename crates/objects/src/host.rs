@@ -252,7 +252,7 @@ impl Host {
         }
         self.instances.store(intake.instances(), Relaxed);
         if let Some(Ok(process)) = self.process.get() {
-            process.report_objects(intake.instances(), intake.alarm_changes());
+            process.report_objects(intake.instances(), intake.alarm_signs());
         }
         if intake.is_closed() { Err(Closed) } else { Ok(intake) }
     }

@@ -44,7 +44,7 @@ struct Residents {
     instances: usize,
     /// Whether there has been an instance since [`Intake::take_has_run`] was last called.
     has_run: bool,
-    alarm_changes: u64,
+    alarm_signs: u64,
     /// How many objects have edits that await their commit.
     unfinished: usize,
     /// Announces each time that none has.
@@ -76,7 +76,7 @@ impl Intake {
             by_key: HashMap::new(),
             instances: 0,
             has_run: false,
-            alarm_changes: 0,
+            alarm_signs: 0,
             unfinished: 0,
             finished,
             bulk_writer: Weak::new(),
@@ -149,8 +149,8 @@ impl Intake {
         std::mem::replace(&mut self.residents.has_run, self.residents.instances > 0)
     }
 
-    pub fn alarm_changes(&self) -> u64 {
-        self.residents.alarm_changes
+    pub fn alarm_signs(&self) -> u64 {
+        self.residents.alarm_signs
     }
 
     /// Whether the object has set its alarm under this grant, so that workerd has a timer for it.
@@ -184,6 +184,7 @@ impl Residents {
                 resident.instances += 1;
                 self.instances += 1;
                 self.has_run = true;
+                self.alarm_signs += u64::from(file == FileId::DATABASE);
                 // The glue can make an object inert, but not a facet.
                 if file != FileId::DATABASE && resident.holding.is_none() {
                     return Err(Breach::NoGrant);
@@ -200,7 +201,7 @@ impl Residents {
                 }
             }
             event => {
-                self.alarm_changes += u64::from(matches!(event, Event::Alarm(_)));
+                self.alarm_signs += u64::from(matches!(event, Event::Alarm(_)));
                 let holding =
                     self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut()).ok_or(Breach::NoGrant)?;
                 let was_unfinished = holding.change.is_some();

@@ -104,8 +104,8 @@ pub(crate) struct Life {
     pub has_afterwork: AtomicBool,
     pub events: EventCount,
     pub objects: AtomicU32,
-    pub alarm_changes: AtomicU64,
-    /// As of its last answer to an order. Unlike `alarm_changes`, it counts alarms that failed.
+    pub alarm_signs: AtomicU64,
+    /// As of its last answer to an order. Unlike `alarm_signs`, it counts alarms that threw.
     pub alarms_ended: AtomicU32,
     pub is_traced: bool,
     /// Asks whoever runs the process's objects to move them to a new one.
@@ -164,7 +164,7 @@ impl Life {
             has_afterwork: false.into(),
             events,
             objects: 0.into(),
-            alarm_changes: 0.into(),
+            alarm_signs: 0.into(),
             alarms_ended: 0.into(),
             is_traced: traced,
             superseded: CancellationToken::new(),
@@ -260,7 +260,7 @@ impl Life {
             self.turns.fetch_add(1, Relaxed);
         }
         let requests = self.requests.load(Relaxed);
-        let alarms = self.alarm_changes.load(Relaxed) + u64::from(self.alarms_ended.load(Relaxed));
+        let alarms = self.alarm_signs.load(Relaxed) + u64::from(self.alarms_ended.load(Relaxed));
         Sample {
             started: self.socket.get().is_some(),
             frozen: false,

@@ -76,11 +76,11 @@ impl Process {
         &self.life().version
     }
 
-    /// Tells the watchdog how many objects share the process's CPU time, and how often one's alarm
-    /// has been set or cleared, which is how the node sees that it has run.
-    pub fn report_objects(&self, instances: usize, alarm_changes: u64) {
+    /// Tells the watchdog how many objects share the process's CPU time, and how many signs of an alarm
+    /// the node has seen: it was set or cleared, or its object was started, as for a retry after an abort.
+    pub fn report_objects(&self, instances: usize, alarm_signs: u64) {
         self.life().objects.store(instances as u32, Relaxed);
-        self.life().alarm_changes.store(alarm_changes, Relaxed);
+        self.life().alarm_signs.store(alarm_signs, Relaxed);
     }
 
     /// Finishes when its objects should move to a new process, as they must to be tailed.

@@ -101,7 +101,16 @@ async fn one_that_ends_its_process_uses_no_retry_and_runs_once_the_code_is_mende
 
 #[tokio::test]
 async fn each_retry_has_a_limit_on_processor_time_of_its_own() {
-    let (cluster, app) = start(1, computing(450)).await;
+    survives_three_failures(computing(450)).await;
+}
+
+#[tokio::test]
+async fn each_retry_after_an_abort_has_a_limit_on_processor_time_of_its_own() {
+    survives_three_failures(computing(450).var("ALARMS_ABORT", true)).await;
+}
+
+async fn survives_three_failures(things: Script) {
+    let (cluster, app) = start(1, things).await;
     call(&app, "/costly/arm/1/3").await;
     let alarms = at_least(&cluster, 4, "alarm").await;
     assert_eq!(Vec::from_iter(alarms.iter().map(|alarm| alarm["retryCount"].clone())), [0, 1, 2, 3]);

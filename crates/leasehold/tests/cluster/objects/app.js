@@ -94,6 +94,7 @@ export class Thing extends Facet {
     for (const end = Date.now() + (this.env.ALARMS_COMPUTE_MS ?? 0); Date.now() < end; await sleep(0)) {
       for (let step = 0; step < 5e6; step++) this.sum = step;
     }
+    if (retryCount < failures && this.env.ALARMS_ABORT) this.ctx.abort();
     if (retryCount < failures) throw new Error("not yet");
     await sleep(takesMs);
     await this.tell({ event: "done", run });
