@@ -37,6 +37,8 @@ use crate::{
 
 /// How long a hand-over waits for calls in flight.
 const CALL_GRACE: Duration = Duration::from_millis(400);
+/// An instance that the glue could not wrap outlives any number. These take at least 3 s.
+const MOST_ABORTS: u32 = 40;
 /// How often an object is looked at. workerd itself drops an instance after ten idle seconds.
 const IDLE_CHECK: Duration = Duration::from_secs(12);
 /// An idle object keeps its files this long, in case it is called again.
@@ -166,9 +168,13 @@ impl<'a> Stay<'a> {
     async fn stop_instances(&self) {
         let host = self.host();
         let stopped = || host.drained().is_ok_and(|intake| !intake.is_running(self.key()));
-        let mut pause = Duration::from_millis(1);
+        let (mut pause, mut aborts) = (Duration::from_millis(1), 0);
         while !stopped() {
+            if aborts == MOST_ABORTS {
+                host.fail("an object ignores the order to abort");
+            }
             self.abort().await;
+            aborts += 1;
             // The record of the closing may come just after the answer.
             sleep(pause).await;
             pause = (pause * 2).min(Duration::from_millis(100));

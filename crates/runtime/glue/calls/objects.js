@@ -3,7 +3,7 @@
 // User code runs only in an object that the node has granted to this process. workerd may still
 // construct others, for a stale alarm timer or a closing socket, and those are inert.
 
-import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, sealed, uncurry } from "leasehold:primordials";
+import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
 import { digitsWithin, fetchLocally, label, namedId, secrets } from "leasehold:namespaces";
 import { tagObjects } from "leasehold:ways";
 
@@ -95,21 +95,28 @@ function inert() {
 /**
  * workerd reads an instance's handlers once, just after its constructor returns. That one read
  * gets the wrapper, and leaves the instance as it was, so user code sees no trace of it.
+ *
+ * A frozen instance is served through its nearest prototype that isn't, unless that would be shadowed.
  * @template {object} Instance
  * @param {Instance} instance
  * @param {string} name
  * @param {Function} wrapper
  */
 function wrapHandler(instance, name, wrapper) {
-  const own = getOwnPropertyDescriptor(instance, name);
-  defineProperty(instance, name, {
-    configurable: true,
-    get() {
-      if (own) defineProperty(instance, name, own);
-      else deleteProperty(instance, name);
-      return wrapper;
-    },
-  });
+  for (let holder = instance; holder; holder = getPrototypeOf(holder)) {
+    const own = getOwnPropertyDescriptor(holder, name);
+    const isWrapped = defineProperty(holder, name, {
+      configurable: true,
+      /** @this {Record<string, unknown>} */
+      get() {
+        if (own) defineProperty(holder, name, own);
+        else deleteProperty(holder, name);
+        // If workerd never made its read, the next may be for another instance.
+        return this === instance ? wrapper : this[name];
+      },
+    });
+    if (isWrapped || own) break;
+  }
   return instance;
 }
 

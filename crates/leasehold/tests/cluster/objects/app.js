@@ -26,6 +26,8 @@ export class Thing extends Facet {
   constructor(ctx, env) {
     super(ctx, env);
     if (env.TELL_BIRTHS) this.tell({ event: "born", empty: this.kv.get("count") === undefined });
+    if (env.FROZEN === "with its own fetch") this.fetch = () => new Response();
+    if (env.FROZEN) Object.freeze(this);
   }
 
   async tell(event) {
@@ -121,7 +123,8 @@ export class Thing extends Facet {
     return [...this.ctx.storage.sql.exec(query).raw()].flat();
   }
 
-  fetch() {
+  fetch({ url }) {
+    if (this.env.FROZEN) this.tell({ event: "fetch", url });
     const [client, server] = Object.values(new WebSocketPair());
     this.ctx.acceptWebSocket(server);
     return new Response(null, { status: 101, webSocket: client });

@@ -65,6 +65,30 @@ async fn an_object_that_has_moved_away_never_runs_on_its_old_node() {
 }
 
 #[tokio::test]
+async fn an_object_that_froze_itself_moves_without_seeing_an_order() {
+    let (cluster, app) = start(2, things(1).var("FROZEN", true)).await;
+    for object in 0..16 {
+        call(&app, format!("/{object}/arm/4000")).await;
+    }
+    cluster.node(1).terminate().await;
+    at_least(&cluster, 16, "done").await;
+    assert_eq!(events_of(&cluster, "fetch").await.first(), None);
+}
+
+#[tokio::test]
+async fn an_object_that_takes_no_orders_does_not_hold_up_a_drain() {
+    let (cluster, app) = start(2, things(1).var("FROZEN", "with its own fetch")).await;
+    for object in 0..16 {
+        call(&app, format!("/{object}/add")).await;
+    }
+    let drain = tokio::time::timeout(Duration::from_secs(20), cluster.node(1).terminate());
+    drain.await.expect("the drain waited for the objects");
+    for object in 0..16 {
+        assert_eq!(call(&app, format!("/{object}/add")).await, 2);
+    }
+}
+
+#[tokio::test]
 async fn an_object_that_blocks_itself_does_not_hold_up_a_drain() {
     let (cluster, app) = start(2, things(1)).await;
     for object in 0..16 {

@@ -1,5 +1,6 @@
 import { suite } from "../runner.js";
 import fetches from "./fetch.js";
+import handlers from "./handlers.js";
 import ids from "./ids.js";
 import lifecycle from "./lifecycle.js";
 import order from "./order.js";
@@ -10,6 +11,7 @@ import streams from "./streams.js";
 import stubs from "./stubs.js";
 
 export { Broken, Facet, Greeter, Mute, OldStore, Plain, Probe, Unbound } from "./classes.js";
+export { Baseless, Field, Frozen, FrozenField, FrozenGetter, Getter, Methods } from "./handlers.js";
 export { Sockets } from "./sockets.js";
 
-export default suite({ ...fetches, ...ids, ...lifecycle, ...order, ...passing, ...rpc, ...sockets, ...streams, ...stubs });
+export default suite({ ...fetches, ...handlers, ...ids, ...lifecycle, ...order, ...passing, ...rpc, ...sockets, ...streams, ...stubs });

@@ -107,6 +107,7 @@ export default {
   }),
   facetName: remote(({ ctx }) => ctx.facets.get("a", () => ({ class: ctx.exports.Facet })).whoami()),
   facetWithItsParentsId: remote(({ ctx }) => ctx.facets.get("a", async () => ({ class: ctx.exports.Facet, id: ctx.id })).whoami()),
+  callOfAFacetsAlarm: remote(({ ctx }) => outcome(() => ctx.facets.get("a", () => ({ class: ctx.exports.Unbound })).alarm())),
   facetWithNoClass: remote(({ ctx }) => outcome(() => ctx.facets.get("a", () => ({})).whoami())),
   facetOfAClassWithANamespace: remote(({ ctx }) => ctx.facets.get("a", () => ({ class: ctx.exports.Unbound })).echo(1)),
 };
