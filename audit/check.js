@@ -5,7 +5,7 @@ import { parseArgs } from "node:util";
 import { forgeries } from "./doctor.js";
 import { groups } from "./groups.js";
 import { breaches } from "./rules.js";
-import { align, bystanders, calm, owedAfterwork, stalls } from "./timing.js";
+import { align, bystanders, calm, neighbours, owedAfterwork, stalls } from "./timing.js";
 
 const options = { doctor: { type: "boolean" }, "max-stall": { type: "string" } };
 const { values: settings, positionals: [path] } = parseArgs({ options, allowPositionals: true });
@@ -43,6 +43,9 @@ console.log(`${calls.length} calls, ${calls.filter(calm(events)).length} of them
 console.log(`${owedAfterwork(events).length} of ${calls.filter((call) => call.action === "linger").length} calls with waitUntil work are judged`);
 const spared = bystanders(events);
 console.log(`${spared.length} stateless calls went through healthy nodes during faults; the slowest took ${seconds(Math.max(0, ...spared.map(({ start, end }) => end - start)))} s`);
+const beside = neighbours(events);
+const lengths = beside.map(({ start, end }) => end - start);
+console.log(`${beside.length} calls reached healthy nodes' objects during faults; ${beside.filter((call) => !call.ok).length} failed, ${lengths.filter((ms) => ms > 1000).length} took over 1 s, and the slowest took ${seconds(Math.max(0, ...lengths))} s`);
 // Each socket writes twice a second, so it must get frames or be closed.
 const silences = [];
 const frames = groups(events.filter((event) => event.by === "socket"), (frame) => frame.socket);

@@ -1,7 +1,7 @@
 // Forges one breach at a time in a sound record, to show that the rules would have caught it.
 
 import { CHECKS } from "./rules.js";
-import { calm, owedAfterwork } from "./timing.js";
+import { calm, neighbours, owedAfterwork } from "./timing.js";
 
 const confirmed = (events, store, action) => events.filter((event) => event.ok && event.store === store && event.action === action);
 const sameKey = (a, b) => a.host === b.host && a.key === b.key;
@@ -40,6 +40,14 @@ function supersede(events, { host, subject, start }) {
   events.push({ type: "deploy", ok: true, host, subject, version: Infinity, start: start - 2, end: start - 1 });
 }
 
+/** Alters a real call on a healthy node's object, of the tenant that gets no deploys, and keeps the object where it was. */
+function disturb(events, change) {
+  const { token, host, followed } = neighbours(events).find((call) => call.ok && !events.some((event) => event.type === "deploy" && event.host === call.host));
+  const call = events.find((event) => event.token === token);
+  for (const event of events) if (event.epoch && event.host === host && event.followed === followed) event.epoch = 1;
+  Object.assign(call, change(call));
+}
+
 const latest = (events, test) => events.findLast((event) => event.ok && !event.mixed && !event.final && test(event));
 
 const FORGERIES = [
@@ -68,6 +76,8 @@ const FORGERIES = [
   ["a healthy node's function waits for a failover", "a healthy node's function was disturbed", (events) => {
     events.push({ type: "fault", spared: ["forged"], start: -1e6, end: -1e6 }, { type: "call", store: "plain", node: "forged", ok: true, start: -1e6, end: 3200 - 1e6 });
   }],
+  ["a healthy node's object waits for a failover", "a healthy node's object was disturbed", (events) => disturb(events, ({ end }) => ({ start: end - 3200 }))],
+  ["a healthy node's object fails without moving", "a healthy node's object was disturbed", (events) => disturb(events, ({ end }) => ({ ok: false, retryable: true, start: end - 500 }))],
   ["an object's error isn't retryable", "not retryable", (events) => {
     Object.assign(latest(events, (call) => call.store === "sql" && call.action === "read"), { ok: false, error: "internal error" });
   }],

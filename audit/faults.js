@@ -18,6 +18,11 @@ async function pause(pids, ms) {
   signal(pids, "SIGCONT");
 }
 
+/** Pauses them for each of `lengths` in turn, with `gap` ms after each. */
+async function stutter(pids, lengths, gap = 700) {
+  for (const ms of lengths) await pause(pids, ms).then(() => sleep(gap));
+}
+
 async function cut(rig, pairs, ms) {
   await rig.sever(pairs);
   await sleep(ms);
@@ -130,8 +135,12 @@ export const UNBOUNDED = /MinIO is killed|everything is killed/;
 /** These stop no function's process by force, so `waitUntil` work must finish. */
 export const GENTLE = /the leader loses|rolling upgrade/;
 
-/** These may harm more than their first two nodes. */
-export const WIDE = /two others|vanish|heap|scratch|MinIO|everything is killed|rolling upgrade/;
+/** These may harm every node. Others harm their first two at most, or their first three. */
+export const WIDE = /vanish|heap|scratch|MinIO|everything is killed|rolling upgrade/;
+export const THREE_NODES = /two others/;
+
+/** These fail the store's requests at random, so any object may wait. */
+export const HINDERS_ALL = /flaky store/;
 
 /** These need a disk for each node. */
 export const DISK_FAULTS = {
@@ -225,14 +234,15 @@ export const FAULTS = {
   },
   "the leader loses the store as a node drains": (rig, [a]) => drainAndCutLeader(rig, a, [STORE]),
   "the leader loses the nodes as one drains": (rig, nodes) => drainAndCutLeader(rig, nodes[0], nodes),
-  // The short pause strains the fleet, so that the longer ones are survived, and swamp it.
+  // The short pause strains the fleet, so that the longer ones may be survived.
   "a node dies while two others keep falling silent": async (rig, [a, b, c]) => {
-    const stutter = async (...lengths) => {
-      for (const ms of lengths) await pause([b.child.pid, c.child.pid], ms).then(() => sleep(700));
-    };
-    await stutter(2000, 4000);
-    await both(crash(rig, a, 20_000), stutter(4000, 4000));
+    const pids = [b.child.pid, c.child.pid];
+    await stutter(pids, [2000, 4000]);
+    await both(crash(rig, a, 20_000), stutter(pids, [4000, 4000]));
   },
+  "two nodes keep pausing for 4 s, for 45 s": (_rig, [a, b]) => stutter([a.child.pid, b.child.pid], [2000, ...Array(9).fill(4000)]),
+  // No silence lasts long enough to expire them.
+  "two nodes keep pausing for 2.4 s, for 35 s": (_rig, [a, b]) => stutter([a.child.pid, b.child.pid], Array(13).fill(2400), 300),
   "bytes change in the scratch files of large sorts": async (rig, nodes) => {
     for (const [index, { address }] of nodes.entries()) {
       const [pids, note] = [nodes.flatMap(runtimes), { type: "sort", altered: 0 }];

@@ -8,7 +8,7 @@ import { resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
-import { ANNEX_FAULTS, DISK_FAULTS, FAULTS, GENTLE, UNBOUNDED, upgrade, WIDE } from "./faults.js";
+import { ANNEX_FAULTS, DISK_FAULTS, FAULTS, GENTLE, HINDERS_ALL, THREE_NODES, UNBOUNDED, upgrade, WIDE } from "./faults.js";
 import { Hosts } from "./hosts.js";
 import { descendants, Rig, signal } from "./rig.js";
 
@@ -66,6 +66,7 @@ for (const tenant of tenants) {
 const recorder = spawn(process.execPath, [
   `${here}record.js`,
   `--nodes=${all("node").map((node) => node.address)}`,
+  `--admins=${all("node").map((node) => node.admin)}`,
   `--hosts=${tenants.map((tenant) => `audit.${tenant}.localhost`)}`,
   `--seconds=${Number(settings.seconds) + 3600}`,
   `--rate=${settings.rate}`,
@@ -88,8 +89,9 @@ async function inflict(name, fault) {
   const [nodes, from] = [shuffled(all("node")), Date.now()];
   console.log(`${elapsed().toFixed(1).padStart(6)} s  ${name} (${nodes[0].name}, ${nodes[1].name})`);
   await fault(rig, nodes, shuffled(all("coordinator")));
-  const spared = WIDE.test(name) ? [] : nodes.slice(2).map((node) => node.address);
-  notes.push({ type: "fault", name, from, to: Date.now(), spared, unbounded: UNBOUNDED.test(name), gentle: GENTLE.test(name), upgrade: fault === upgrade && promisedLess });
+  const healthy = WIDE.test(name) ? [] : nodes.slice(THREE_NODES.test(name) ? 3 : 2);
+  const [spared, owners] = [healthy.map((node) => node.address), HINDERS_ALL.test(name) ? [] : healthy.map((node) => node.name)];
+  notes.push({ type: "fault", name, from, to: Date.now(), spared, owners, unbounded: UNBOUNDED.test(name), gentle: GENTLE.test(name), upgrade: fault === upgrade && promisedLess });
   const ended = rig.members.find((member) => !rig.family(member).length);
   if (ended) throw new Error(`${ended.name} ended by itself; its log is in ${folder}`);
 }

@@ -9,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { accepts, Catalog, CLOSABLE, OPEN } from "./changes.js";
 import { openSocket, send } from "./client.js";
+import { Owners } from "./owners.js";
 import { Retries } from "./retries.js";
 import { missedMinutes, owed } from "./rules.js";
 import { pick, plainer, workload } from "./workload.js";
@@ -21,16 +22,18 @@ const USAGE = `node audit/record.js --nodes HOST:PORT,... --out FILE
   --crowd N          idle WebSockets to keep open on each node (0)
   --witness IP       this machine's address, if nodes allow outbound requests to it
   --cluster FILE     also load two tenants of its own, and change them when a parent process asks, as local.js does
+  --admins A,B       with --cluster: the admin address of each of --nodes, to follow some objects' owners
   --deploy COMMAND   run every 20 s; it must deploy the first host's Worker with the variable VERSION set to $VERSION`;
 const IN_FLIGHT_PER_NODE = 300;
 const SINKS = 8;
 const SOCKETS = 6;
 const WALKERS = 6;
 const SUBJECT_KEYS = 8;
+const FOLLOWED_KEYS = 16;
 const LONGEST_AFTERWORK_MS = 8000;
 
 const text = (fallback) => ({ type: "string", default: fallback });
-const options = { nodes: text(""), out: text(""), hosts: text("audit.dev.localhost"), seconds: text("120"), rate: text("200"), patience: text("180"), crowd: text("0"), witness: text(""), cluster: text(""), deploy: text("") };
+const options = { nodes: text(""), out: text(""), hosts: text("audit.dev.localhost"), seconds: text("120"), rate: text("200"), patience: text("180"), crowd: text("0"), witness: text(""), cluster: text(""), admins: text(""), deploy: text("") };
 const { values: settings } = parseArgs({ options });
 if (!settings.nodes || !settings.out || ![settings.seconds, settings.rate, settings.patience].every((number) => number > 0)) {
   console.error(USAGE);
@@ -67,10 +70,14 @@ async function perform(node, call) {
   return answer;
 }
 
-/** Goes through a node that serves, if there is one. */
-function retry(call) {
+/** A node that serves, if there is one. */
+function pickServing() {
   const serving = nodes.filter((node) => now() - servedAt.get(node) < 1000);
-  perform(pick(serving.length ? serving : nodes), complete({ ...plainer(call), retry: true }));
+  return pick(serving.length ? serving : nodes);
+}
+
+function retry(call) {
+  perform(pickServing(), complete({ ...plainer(call), retry: true }));
 }
 
 /** Repeats a read until it is answered. The checker reports one that never was. */
@@ -159,6 +166,21 @@ async function changeOnRequest(catalog, witness) {
   }
 }
 
+/** Calls a few objects about once a second each, and asks as often where they live. */
+async function follow(owners, host) {
+  const admins = settings.admins.split(",");
+  const namespace = await owners.namespace(admins[0], host.split(".")[1], "audit/SqlLog");
+  const keys = Array.from({ length: FOLLOWED_KEYS }, (_, index) => `${run}/followed/${index}.`);
+  await Promise.all(keys.map(async (key) => {
+    const { id } = await insist({ host, store: "plain", action: "identify", name: key });
+    while ((await sleep(500 + Math.random() * 1000), loading)) {
+      const start = now();
+      owners.locate(admins[nodes.indexOf(pickServing())], namespace, id).then((place) => note({ type: "owner", host, followed: key, ...place, start, end: now() }));
+      perform(pickServing(), complete({ host, store: "sql", key, followed: key, ...pick([{ action: "read" }, { action: "append", size: 50, by: "reply" }]) }));
+    }
+  }));
+}
+
 /** Leaves work behind after each response, so that deploys and drains always meet some. */
 async function linger() {
   while ((await sleep(200), loading)) {
@@ -233,7 +255,8 @@ for (const node of nodes) for (let index = 0; index < settings.crowd; index++) i
 const deploying = settings.deploy && redeploy();
 let loadedAt = Infinity;
 const retrying = retries.run(retry, settings.rate, (isWaiting) => now() > loadedAt + (isWaiting ? settings.patience * 1000 : 0));
-await Promise.all([load(draw), linger(), catalog && changeOnRequest(catalog, witness)]);
+const following = settings.admins ? hosts.map((host) => follow(new Owners(settings.cluster), host)) : [];
+await Promise.all([load(draw), linger(), ...following, catalog && changeOnRequest(catalog, witness)]);
 loadedAt = now();
 await retrying;
 // A retry that is still on its way could write after the final read.

@@ -3,8 +3,10 @@
 import { groups } from "./groups.js";
 
 const MAX_STALL_MS = 15_000;
-/** Less than a failover, so that a function which waits for one shows. */
+/** Less than a failover, so that a function or object which waits for one shows. */
 const MAX_BYSTANDER_MS = 3000;
+/** A move or a deploy gives calls in flight this long to finish. */
+const GRACE_MS = 400;
 /** How long after a fault the cluster counts as calm again. */
 const RECOVERY_MS = 15_000;
 /** How long work may go on after its response. */
@@ -56,6 +58,7 @@ export function* availability(events) {
     if (stall.ms > MAX_STALL_MS && !faults.some((fault) => fault.unbounded && meets(stall, fault))) yield ["stalled", stall];
   }
   for (const call of bystanders(events)) if (!call.ok || call.end - call.start > MAX_BYSTANDER_MS) yield ["a healthy node's function was disturbed", call];
+  for (const call of neighbours(events)) if (!(call.ok || call.wasCut) || call.end - call.start > MAX_BYSTANDER_MS) yield ["a healthy node's object was disturbed", call];
   for (const call of calls.filter(({ error, mixed, closable }) => error && !mixed && !closable)) {
     const isObject = OBJECTS.includes(call.store);
     const isExhausted = EXHAUSTED.some(([cause, text]) => text.test(call.error) && faults.some((fault) => fault.name?.includes(cause) && meets(call, fault, RECOVERY_MS)));
@@ -72,6 +75,28 @@ export function bystanders(events) {
   return events.filter((call) => {
     const met = call.store === "plain" && !call.final && !call.mixed ? faults.filter((fault) => meets(call, fault, RECOVERY_MS)) : [];
     return met.length > 0 && met.every((fault) => fault.spared?.includes(call.node));
+  });
+}
+
+/**
+ * The calls during faults, through nodes that no recent fault has touched, on objects that were only on such nodes from before
+ * those faults until after the call. `wasCut` says that a move or a deploy was entitled to fail one.
+ */
+export function neighbours(events) {
+  const [faults, deploys] = [faultsOf(events), events.filter((event) => event.type === "deploy" && !event.subject)];
+  const followed = groups(events.filter((event) => event.followed && !event.mixed), (event) => `${event.host} ${event.followed}`);
+  return [...followed.values()].flatMap((group) => {
+    const places = group.filter((event) => event.owner).sort((a, b) => a.start - b.start);
+    return group.filter((event) => event.type === "call").flatMap((call) => {
+      const met = faults.filter((fault) => meets(call, fault, RECOVERY_MS) && fault.start < call.end);
+      if (!met.length || !met.every((fault) => fault.spared?.includes(call.node))) return [];
+      const since = (time) => places.findLastIndex(({ epoch, end }) => epoch && end < time);
+      const [first, last] = [since(Math.min(call.start, met[0].start)), places.findIndex(({ epoch, start }) => epoch && start > call.end)];
+      if (first < 0 || last < 0 || !places.slice(first, last + 1).every(({ owner }) => met.every((fault) => fault.owners?.includes(owner)))) return [];
+      // A deploy that failed may take effect later.
+      const isReset = places[since(call.start)].epoch !== places[last].epoch || deploys.some((deploy) => deploy.host === call.host && meets(call, deploy, deploy.ok ? 0 : RECOVERY_MS));
+      return [{ ...call, owner: places[first].owner, wasCut: Boolean(call.retryable) && isReset && call.end - call.start >= GRACE_MS }];
+    });
   });
 }
 

@@ -130,6 +130,7 @@ const stores = (env, ctx) => ({
   sink: { facts: async ({ key, n }) => ({ facts: await env.SINKS.getByName(key).after(n) }) },
   plain: {
     ping() {},
+    identify: ({ name }) => ({ id: env.SQL.idFromName(name).toString() }),
     prepare: async () => void (await env.D1.exec(TABLE)),
     linger({ run, token, delay, through }) {
       const work = () => scheduler.wait(delay).then(() => report(env, run, { type: "afterwork", token }));
