@@ -40,11 +40,13 @@ function supersede(events, { host, subject, start }) {
   events.push({ type: "deploy", ok: true, host, subject, version: Infinity, start: start - 2, end: start - 1 });
 }
 
-/** Alters a real call on a healthy node's object, of the tenant that gets no deploys, and keeps the object where it was. */
+/** Alters a real call on a healthy node's object, clear of deploys and of other faults, and keeps the object where it was. */
 function disturb(events, change) {
-  const { token, host, followed } = neighbours(events).find((call) => call.ok && !events.some((event) => event.type === "deploy" && event.host === call.host));
-  const call = events.find((event) => event.token === token);
+  const deployed = new Set(events.filter((event) => event.type === "deploy").map((deploy) => deploy.host));
+  const judged = neighbours(events).filter((call) => !deployed.has(call.host));
+  const { token, host, followed } = judged.find((call) => call.ok && judged.some((later) => sameKey(call, later) && later.node === call.node && Math.abs(later.start - call.start - 4000) < 700));
   for (const event of events) if (event.epoch && event.host === host && event.followed === followed) event.epoch = 1;
+  const call = events.find((event) => event.token === token);
   Object.assign(call, change(call));
 }
 
@@ -76,8 +78,8 @@ const FORGERIES = [
   ["a healthy node's function waits for a failover", "a healthy node's function was disturbed", (events) => {
     events.push({ type: "fault", spared: ["forged"], start: -1e6, end: -1e6 }, { type: "call", store: "plain", node: "forged", ok: true, start: -1e6, end: 3200 - 1e6 });
   }],
-  ["a healthy node's object waits for a failover", "a healthy node's object was disturbed", (events) => disturb(events, ({ end }) => ({ start: end - 3200 }))],
-  ["a healthy node's object fails without moving", "a healthy node's object was disturbed", (events) => disturb(events, ({ end }) => ({ ok: false, retryable: true, start: end - 500 }))],
+  ["a healthy node's object waits for a failover", "a healthy node's object was disturbed", (events) => disturb(events, ({ start }) => ({ end: start + 3200 }))],
+  ["a healthy node's object fails without moving", "a healthy node's object was disturbed", (events) => disturb(events, ({ start }) => ({ ok: false, retryable: true, end: start + 500 }))],
   ["an object's error isn't retryable", "not retryable", (events) => {
     Object.assign(latest(events, (call) => call.store === "sql" && call.action === "read"), { ok: false, error: "internal error" });
   }],

@@ -72,10 +72,14 @@ async function change(rig, node, ms, fault) {
   await rig.order("undo");
 }
 
-/** A short pause of two nodes strains the fleet, so that they outlast their leases in a silence of 6 s and are not expired. */
-function changeInSilence(rig, [a, b, c], silence) {
+/** Short pauses of three nodes strain the fleet, so that two of them outlast their leases in a silence of 6 s and are not expired. */
+function changeInSilence(rig, [a, b, c, d], silence) {
   const pids = [a.child.pid, b.child.pid];
-  return change(rig, c, 2800, () => pause(pids, 2000).then(() => after(700, () => silence([a, b], pids))));
+  return change(rig, d, 4800, async () => {
+    await stutter([c.child.pid], [1700], 300);
+    await stutter(pids, [2000]);
+    await silence([a, b], pids);
+  });
 }
 
 /** Alters each large file that a process holds open with no name, and says how many there were. */
@@ -137,7 +141,7 @@ export const GENTLE = /the leader loses|rolling upgrade/;
 
 /** These may harm every node. Others harm their first two at most, or their first three. */
 export const WIDE = /vanish|heap|scratch|MinIO|everything is killed|rolling upgrade/;
-export const THREE_NODES = /two others/;
+export const THREE_NODES = /two others|changes meet two/;
 
 /** These fail the store's requests at random, so any object may wait. */
 export const HINDERS_ALL = /flaky store/;
