@@ -55,7 +55,9 @@ up to 0.9 s: 2,000 seeds.
   the segments from the last `saved_through` on costs a few small files and removes the case.
 - **Slot 0 is never trimmed,** in any log. The coordinator needs that for its election, and one rule is simpler than two.
 - **An unanswered put is hedged, not cancelled.** Cancelling after a timeout starves on a store that is merely slow. The same
-  bytes go out beside it after 0.5 s, then 1 s and 2 s.
+  bytes go out beside it at 0.5, 1, 1.5 and 3.5 s. At first the waits doubled, which left out the one at 1 s. With one answer in twenty
+  lost, `faults::store::puts_land_but_time_out` then once had a healthy node dismissed. Three losses in a row stall a log for 3.5 s, and 2 s is the limit.
+  By arithmetic that is one slot in 8,000, and now one in 160,000. A slow store gets few extra puts from it, since the window limits a node's rate.
 
 ## Wrong guesses
 

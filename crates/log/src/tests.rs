@@ -19,11 +19,18 @@ use crate::*;
 struct Moody {
     inner: Arc<MemoryStore>,
     dice: AtomicU64,
+    /// How many more puts land with no answer at all.
+    silences: AtomicU64,
 }
 
 impl Moody {
     fn log(inner: &Arc<MemoryStore>, seed: u64) -> Log {
-        let store = Arc::new(Self { inner: inner.clone(), dice: (seed << 32).into() });
+        Self::silent_log(inner, seed, 0)
+    }
+
+    fn silent_log(inner: &Arc<MemoryStore>, seed: u64, silences: u64) -> Log {
+        let store =
+            Arc::new(Self { inner: inner.clone(), dice: (seed << 32).into(), silences: silences.into() });
         Log::new(Env::system(), Bucket::new(BucketUrl::memory("moody"), store), "log")
     }
 
@@ -49,6 +56,11 @@ impl Store for Moody {
         self.pass(self.inner.put(key, content)).await
     }
     async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        if self.silences.try_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1)).is_ok()
+        {
+            _ = self.inner.create(key, content).await;
+            return std::future::pending().await;
+        }
         self.pass(self.inner.create(key, content)).await
     }
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
@@ -83,6 +95,14 @@ async fn racing_sealers_agree_on_an_end_that_covers_all_a_trimming_writer_confir
         while first.discard().await.is_err() {}
         assert_eq!(seal(3).await.end(), first.end(), "seed {seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_lost_answers_in_a_row_stall_a_log_for_under_two_seconds() {
+    let writer = Moody::silent_log(&Arc::default(), 0, 3).writer(1);
+    let start = tokio::time::Instant::now();
+    writer.saved(writer.append("segment".into())).await.unwrap();
+    assert!((1500..2000).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
 }
 
 fn quiet_log() -> (Bucket, Log) {

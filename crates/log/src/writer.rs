@@ -25,7 +25,9 @@ pub const MAX_WINDOW: usize = 64;
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
 /// Large segments get longer, as if the store took this many bytes a second.
 const HEDGE_BYTES_PER_SECOND: f64 = 8e6;
-const MAX_ATTEMPTS_IN_FLIGHT: usize = 4;
+/// How many of those times each further attempt waits. A node is dismissed once its log has stalled
+/// for 2 s, and a few lost answers must not be enough for that.
+const HEDGE_WAITS: [u32; 5] = [1, 1, 1, 4, 8];
 
 /// The log was sealed, or another writer took the slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -180,10 +182,10 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) {
     let mut backoff = Backoff::default();
     let mut reported = false;
     loop {
-        if attempts.len() < MAX_ATTEMPTS_IN_FLIGHT {
+        if attempts.len() < HEDGE_WAITS.len() {
             attempts.push(attempt(&log, &key, &bytes));
         }
-        let wait = patience * (1 << (attempts.len() - 1));
+        let wait = patience * HEDGE_WAITS[attempts.len() - 1];
         let answer = log.env.timeout(wait, attempts.select_next_some()).await;
         let Some(shared) = writer.upgrade() else { return };
         shared.record(slot, if let Ok(Ok(outcome)) = answer { outcome } else { Outcome::Failing });
@@ -197,7 +199,7 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) {
                 backoff.wait(&log.env).await;
             }
             // Attempts on dead connections must not keep a fresh one from being made.
-            Err(_) if attempts.len() == MAX_ATTEMPTS_IN_FLIGHT => attempts.clear(),
+            Err(_) if attempts.len() == HEDGE_WAITS.len() => attempts.clear(),
             Err(_) => {}
         }
     }
