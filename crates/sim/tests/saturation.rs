@@ -157,26 +157,28 @@ fn a_node_that_dies_in_a_swamped_fleet_has_heirs_in_time() {
     }
 }
 
-/// Two nodes pause for 2 s and then for 4 s at a time, with 0.7 s between. A third may die as the
-/// third pause begins. Gives the time from which the other nodes own every object.
-async fn flapping(sim: Sim, nodes: usize, with_a_death: bool) -> Duration {
+/// Two nodes pause for 2 s and then for `pause_ms` at a time, with `gap_ms` between. A third may die as
+/// the third pause begins. Gives the time from which the other nodes own every object.
+async fn flapping(sim: Sim, nodes: usize, (pause_ms, gap_ms): (u64, u64), with_a_death: bool) -> Duration {
+    const WATCHED: Duration = Duration::from_secs(40);
     let cluster = Cluster::start(sim.clone(), Shape { nodes, objects: 40, ..Shape::default() }).await;
     let _clients = Clients::start(&cluster, 10, 500);
     sim.sleep(Duration::from_secs(5) + sim.dice.millis(0..500)).await;
     let (all, start) = (cluster.nodes(), sim.now());
     let steady = &all[2 + usize::from(with_a_death)..];
     let faults = async {
-        for (round, seconds) in [2, 4, 4, 4, 4, 4].into_iter().enumerate() {
+        for round in (0..).take_while(|_| sim.now() - start < WATCHED) {
             if with_a_death && round == 2 {
                 sim.kill(all[2]);
             }
-            all[..2].iter().for_each(|node| sim.pause(*node, 0, Duration::from_secs(seconds)));
-            sim.sleep(Duration::from_millis(seconds * 1000 + 700)).await;
+            let pause = Duration::from_millis(if round == 0 { 2000 } else { pause_ms });
+            all[..2].iter().for_each(|node| sim.pause(*node, 0, pause));
+            sim.sleep(pause + Duration::from_millis(gap_ms)).await;
         }
     };
     let watch = async {
         let mut since = Duration::ZERO;
-        while sim.now() - start < Duration::from_secs(25) {
+        while sim.now() - start < WATCHED {
             sim.sleep(Duration::from_millis(100)).await;
             if !(0..40).all(|object| cluster.owners(object).iter().any(|owner| steady.contains(owner))) {
                 since = sim.now() - start;
@@ -189,12 +191,20 @@ async fn flapping(sim: Sim, nodes: usize, with_a_death: bool) -> Duration {
 
 #[test]
 fn a_few_nodes_that_keep_falling_silent_lose_their_shards_and_get_none_back() {
-    for (nodes, with_a_death, limit) in [(4, false, 8), (8, false, 8), (4, true, 12), (8, true, 12)] {
-        let times =
-            with_each_seed(|seed| Sim::run(seed, move |sim| flapping(sim, nodes, with_a_death)).unwrap());
-        println!(
-            "{nodes} nodes, with a death: {with_a_death}: the steady ones had every object after {times:.1?}"
-        );
-        assert!(times.iter().all(|time| *time <= Duration::from_secs(limit)));
+    let cases = [
+        ((4000, 700), false, 8),
+        ((4000, 700), true, 12),
+        ((2400, 300), false, 12),
+        ((1500, 300), false, 12),
+    ];
+    for (rhythm, with_a_death, limit) in cases {
+        for nodes in [4, 8] {
+            let run = |seed| Sim::run(seed, move |sim| flapping(sim, nodes, rhythm, with_a_death)).unwrap();
+            let times = with_each_seed(run);
+            println!(
+                "{nodes} nodes, {rhythm:?}, a death: {with_a_death}: all objects were safe after {times:.1?}"
+            );
+            assert!(times.iter().all(|time| *time <= Duration::from_secs(limit)));
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use leasehold_model::{Address, GroupId, Incarnation, Tick, flaw};
 
-use super::Leader;
+use super::{Leader, probation::Absence};
 use crate::{
     EXPIRY, Node, Standing,
     state::{Change, Version},
@@ -25,6 +25,7 @@ pub(super) struct Lease {
     /// Until then, for how long earlier leaders had not heard it. That shortens the leader's patience
     /// with it, and never the wait for its lease.
     pub earlier_silence: Duration,
+    pub absence: Absence,
     pub applied: Version,
     pub log_lag: Duration,
     pub accuses: Vec<Incarnation>,
@@ -75,6 +76,7 @@ impl Leader {
         let is_restart =
             !self.state.map.homes.is_empty() && !self.leases.values().any(|lease| lease.is_fit(now));
         self.schedule.joined(now, is_restart);
+        self.resume_probation(now, &node.name);
         self.leases.insert(incarnation, Lease { has_spoken: true, ..Lease::inherited(now) });
         self.record(Change::Join(Node { standing: Standing::Serving, ..node }));
         Reply::Done
@@ -84,7 +86,7 @@ impl Leader {
         let Renewal { node, intent, applied, log_lag_ms, unreachable, bad_disk, load } = renewal;
         let Some(lease) = self.leases.get_mut(&node) else { return Reply::Expired };
         if intent == Intent::Surrender {
-            self.expire(node, "it gave its lease up");
+            self.expire(now, node, "it gave its lease up");
             return Reply::Expired;
         }
         if lease.dismissed {
@@ -92,6 +94,7 @@ impl Leader {
         }
         let gap = now - std::mem::replace(&mut lease.heard, now);
         self.returns.note(now, gap + std::mem::take(&mut lease.earlier_silence));
+        lease.absence.note(gap);
         lease.has_spoken = true;
         lease.applied = lease.applied.max(applied);
         lease.log_lag = Duration::from_millis(log_lag_ms);
@@ -107,7 +110,11 @@ impl Leader {
             self.record(Change::Stand(node, Standing::Draining));
             self.schedule.hurry();
         }
-        if self.fails_alone(now, node) || self.cannot_let_go(now, node) || self.has_drained(now, node) {
+        if self.judge_absence(now, node)
+            || self.fails_alone(now, node)
+            || self.cannot_let_go(now, node)
+            || self.has_drained(now, node)
+        {
             self.leases.entry(node).and_modify(|lease| lease.dismissed = true);
             return Reply::GiveUp;
         }
@@ -151,8 +158,7 @@ impl Leader {
         for node in overdue.map(|(node, _)| *node).collect::<Vec<_>>() {
             let Some(silence) = self.unexcused_silence(now, node) else { continue };
             if silence >= wait || self.has_restarted(now, node) {
-                self.judge_relapse(now, node);
-                self.expire(node, "its lease ran out");
+                self.expire(now, node, "its lease ran out");
             }
         }
     }
@@ -170,8 +176,9 @@ impl Leader {
         Some(if excused > lease.heard { now - excused } else { now - lease.heard + lease.earlier_silence })
     }
 
-    fn expire(&mut self, node: Incarnation, reason: &str) {
+    fn expire(&mut self, now: Tick, node: Incarnation, reason: &str) {
         tracing::info!(name = self.state.map.nodes[&node].name, incarnation = %node, reason, "expiring a node");
+        self.judge_relapse(now, node);
         self.leases.remove(&node);
         self.usages.forget(node);
         self.expired.insert(node);

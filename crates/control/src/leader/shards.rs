@@ -135,7 +135,7 @@ impl Leader {
         let is_fit =
             |node| self.leases[&node].is_fit(now) && !(self.leases[&node].has_bad_disk && any_good_disk);
         Fleet::new(&self.state.map, &self.weights, &self.usages, is_fit, |node| {
-            self.is_on_probation(now, node)
+            self.is_last_resort(now, node)
         })
     }
 

@@ -85,8 +85,8 @@ impl Strain {
         self.is_high
     }
 
-    pub fn has_relapsed(&self, node: Incarnation) -> bool {
-        self.cases.get(&node).is_some_and(|case| case.is_open && case.has_recovered)
+    pub fn is_confined(&self) -> bool {
+        self.is_confined
     }
 
     /// How long to wait before acting on what would usually take `usual`.
@@ -94,16 +94,19 @@ impl Strain {
         if self.is_high { PATIENCE } else { usual }
     }
 
-    /// `nodes` says of every live node whether it is in trouble now.
+    /// `nodes` says of every node that counts whether it is in trouble now.
     fn observe(&mut self, now: Tick, nodes: impl ExactSizeIterator<Item = (Incarnation, bool)>) {
         let fleet = nodes.len();
-        let mut before = std::mem::take(&mut self.cases);
+        let (mut steady, mut before) = (0, std::mem::take(&mut self.cases));
         for (node, is_open) in nodes {
             let case = match before.remove(&node) {
                 Some(case) if case.is_open == is_open => case,
                 Some(case) => Case { changed: now, is_open, has_recovered: true, ..case },
                 None if is_open => Case { began: now, changed: now, is_open, has_recovered: false },
-                None => continue,
+                None => {
+                    steady += 1;
+                    continue;
+                }
             };
             self.cases.insert(node, case);
         }
@@ -113,7 +116,7 @@ impl Strain {
         let is_recent = |case: &Case| now - case.changed < MEMORY;
         self.cases.retain(|_, case| case.is_open || is_recent(case));
         let recent = || self.cases.values().filter(|case| is_recent(case));
-        self.is_confined = recent().count() <= coincidence(fleet).min(fleet / 2)
+        self.is_confined = recent().count() <= coincidence(fleet).min(steady)
             && recent().any(|case| now - case.began >= SPREADS_IN);
         let count: usize = recent().map(|case| 1 + usize::from(case.has_recovered)).sum();
         self.is_high = count > coincidence(fleet) && !self.is_confined;
@@ -139,11 +142,12 @@ impl Leader {
         while self.returns.0.pop_front_if(|(at, _)| now - *at >= RETURN_COUNTS_FOR).is_some() {}
         let was_high = self.silences.is_high;
         let judge = |(node, lease): (&Incarnation, &Lease)| {
-            let (counts, is_late) = (!self.is_on_probation(now, *node), lease.is_suspect(now));
+            let is_late = lease.is_suspect(now);
             let is_ailing = is_late || lease.log_lag >= SUSPICION || lease.is_impugned();
-            ((*node, counts && is_late), (*node, counts && is_ailing))
+            ((*node, is_late), (*node, is_ailing))
         };
-        let (late, ailing): (Vec<_>, Vec<_>) = self.leases.iter().map(judge).unzip();
+        let counted = self.leases.iter().filter(|(node, _)| !self.is_on_probation(now, **node));
+        let (late, ailing): (Vec<_>, Vec<_>) = counted.map(judge).unzip();
         self.silences.observe(now, late.into_iter());
         self.ailments.observe(now, ailing.into_iter());
         if self.silences.is_high != was_high {
