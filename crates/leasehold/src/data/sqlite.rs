@@ -15,7 +15,9 @@ pub struct Facts {
 
 /// Writes `copy` as one checked file with the write-ahead log folded in and the page size we store.
 pub fn prepare(original: &Path, copy: &Path) -> anyhow::Result<Facts> {
-    fs::copy(original, copy)?;
+    // SQLite keeps its logs beside a link's target.
+    let original = &*original.canonicalize()?;
+    let length = fs::copy(original, copy)?;
     fs::set_permissions(copy, std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
     for ending in ["-wal", "-journal"] {
         let [from, to] = [original, copy].map(|path| {
@@ -31,6 +33,9 @@ pub fn prepare(original: &Path, copy: &Path) -> anyhow::Result<Facts> {
     database.execute_batch("PRAGMA synchronous = OFF; PRAGMA trusted_schema = OFF")?;
     let verdict: String = database.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
     anyhow::ensure!(verdict == "ok", "the database is damaged: {verdict}");
+    // SQLite takes an empty file for an empty database, and reads the missing end of a page as zeros.
+    let page_bytes: u32 = database.query_row("PRAGMA page_size", [], |row| row.get(0))?;
+    anyhow::ensure!(length > 0 && length.is_multiple_of(page_bytes.into()), "the file is empty or cut short");
 
     let mut facts = Facts::default();
     if database.table_exists(None, "_cf_METADATA")? {
@@ -44,7 +49,7 @@ pub fn prepare(original: &Path, copy: &Path) -> anyhow::Result<Facts> {
         facts.name = name.optional()?.flatten();
         database.execute_batch("DROP TABLE __miniflare_do_name")?;
     }
-    if database.query_row("PRAGMA page_size", [], |row| row.get::<_, i64>(0))? != PAGE_BYTES as i64 {
+    if page_bytes as usize != PAGE_BYTES {
         database.execute_batch(&format!(
             "PRAGMA journal_mode = DELETE; PRAGMA page_size = {PAGE_BYTES}; VACUUM"
         ))?;

@@ -157,6 +157,36 @@ async fn local_state_is_imported_with_its_write_ahead_log_and_its_alarm() {
     assert_eq!(read(&app, "bob").await, json!(["local"]));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_was_cut_short_replaces_nothing() {
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(notes("notes")).await;
+    app.post("/alice", "precious").await.ok();
+    let file = cluster.scratch.join("backup.sqlite");
+    // The row ends in an overflow page, whose content SQLite's own check doesn't judge.
+    let fill = "CREATE TABLE notes (text); INSERT INTO notes VALUES (hex(randomblob(10000)))";
+    Connection::open(&file).unwrap().execute_batch(fill).unwrap();
+    for length in [file.metadata().unwrap().len() - 2000, 0] {
+        std::fs::File::options().write(true).open(&file).unwrap().set_len(length).unwrap();
+        let import = ["import", text(&file), "--namespace=Notes", "--name=alice", "--replace"];
+        fails(cluster.run(&import).await, "cut short");
+        assert_eq!(read(&app, "alice").await, json!(["precious"]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_is_imported_with_the_write_ahead_log_of_its_target() {
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(notes("notes")).await;
+    let [file, link] = ["real.sqlite", "link.sqlite"].map(|name| cluster.scratch.join(name));
+    let database = Connection::open(&file).unwrap();
+    let fill = "PRAGMA journal_mode = WAL; CREATE TABLE notes (text); INSERT INTO notes VALUES ('logged')";
+    database.execute_batch(fill).unwrap();
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+    succeeds(cluster.run(&["import", text(&link), "--namespace=Notes", "--name=alice"]).await, "1 object");
+    assert_eq!(read(&app, "alice").await, json!(["logged"]));
+}
+
 /// `leasehold dev` on the folder `bucket` in `scratch`, and its cluster file.
 async fn dev_on_folder(scratch: &Scratch) -> (Child, Value, App) {
     let mut command = Command::new(tools::leasehold());
