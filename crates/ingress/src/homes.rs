@@ -51,8 +51,9 @@ impl Homes {
         let near_its_objects = nodes.iter().any(|node| node.region == member.config().region);
         let earns_process = near_its_objects && rate >= RATE_FOR_OWN_PROCESS;
         let costs_little = nodes.iter().any(is_here) && runtimes.process_count() < FEW_PROCESSES;
+        let ran_here = || runtimes.runs_other_version(target.function, target.version);
         // A process needs a folder for its sockets.
-        if runtimes.has_room() && (earns_process || costs_little) && !member.has_bad_disk() {
+        if runtimes.has_room() && !member.has_bad_disk() && (earns_process || costs_little || ran_here()) {
             return Vec::new();
         }
         // By name, so that a node keeps its functions across a restart.

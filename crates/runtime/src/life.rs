@@ -250,6 +250,10 @@ impl Life {
         }
     }
 
+    pub fn takes_requests(&self) -> bool {
+        matches!(self.role, Role::Requests { .. })
+    }
+
     pub fn hosts_objects(&self) -> bool {
         self.role == Role::Objects
     }

@@ -143,6 +143,12 @@ impl Runtimes {
         self.pool.is_warm(version)
     }
 
+    /// Whether a process takes the function's requests on another version, as just after a deploy.
+    pub fn runs_other_version(&self, function: FunctionId, version: VersionId) -> bool {
+        let mut lives = self.pool.launcher.lives().into_iter().filter(|life| life.takes_requests());
+        lives.any(|life| life.version.function == function && life.version.id != version)
+    }
+
     /// Whether processes use under half of the memory budget.
     pub fn has_room(&self) -> bool {
         self.pool.used_bytes() < self.pool.launcher.options.memory_budget_bytes / 2

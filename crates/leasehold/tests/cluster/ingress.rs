@@ -211,6 +211,23 @@ async fn with_no_room_a_function_runs_in_one_place_and_outlives_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_does_not_make_a_node_forward_a_function_that_it_runs() {
+    let mut fleet = Fleet::start(1, 1).await;
+    fleet.deploy(Script::new("where", WHERE)).await;
+    // A node outside the tenant's region forwards all but WebSockets.
+    fleet.add_node(Launch::default().env("LEASEHOLD_REGION", "far")).await.ready().await;
+    let forwarded = async || fleet.metric(&fleet.nodes[1], "leasehold_requests_forwarded_total").await;
+    let app = fleet.app("where");
+    process_behind(&app, 1).await;
+    assert_eq!(forwarded().await, 1.0);
+    Reply::to(app.via(1).request(Method::GET, "/").header("upgrade", "websocket")).await;
+
+    fleet.deploy(Script::new("where", ECHO)).await;
+    assert_eq!(app.via(1).get("/").await.ok().json()["bytes"], 0);
+    assert_eq!(forwarded().await, 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_drain_waits_until_a_forwarded_response_has_been_sent() {
     let mut fleet = Fleet::start(1, 2).await;
     let config =
