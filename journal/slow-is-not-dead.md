@@ -126,12 +126,19 @@ The audit's fault ran three times on each of these, in release builds, with the 
 
 On two cores it still breaches, and one call failed as retryable in calm. There the longest stall began between faults, with every node running.
 
-The price is paid by small fleets in which every node stalls. The results for 60 nodes did not change in any of 24 seeds. These are live nodes expired in 192 seeds:
+The auditing model then broke that with pauses of 2.4 s, which never let a lease run out: 16 to 32 s in four rounds of four, while the balancer moved shards from one
+stuttering node to the other. So each lease now has an *absence*, which grows by every silence of over 1.2 s and shrinks by the time between. Any absence makes a node the last
+choice for shards, unless the fleet is strained, and 5 s of it has the node dismissed if the trouble is confined. In the simulation, two such nodes of 4 or 8 lose their objects for good
+within 10.5 s, or 14.7 s if their gaps are only 0.1 s. With a death as well, three of four are in trouble, and in 22 seeds of 24 the two keep their shards. We left that: it is what an overloaded
+fleet looks like, and one node would have to take everything.
+
+The price is paid by small fleets in which every node stalls. With 60 nodes, only the figures for messages up to 4 s late changed: 0 to 8 live nodes were lost, where it was 2 to 8.
+These are live nodes expired in 192 seeds, before either change and after both:
 
 | | 4 nodes: before | After | 8 nodes: before | After |
 | --- | --- | --- | --- | --- |
-| Each stalls for up to 4 s at a time, for 40 s | 246 | 291 | 112 | 176 |
-| Messages up to 2 s late, and a slow control store | 2 | 4 | 0 | 0 |
+| Each stalls for up to 4 s at a time, for 40 s | 246 | 296 | 112 | 179 |
+| Messages up to 2 s late, and a slow control store | 2 | 7 | 0 | 0 |
 
 ## Two smaller changes
 
