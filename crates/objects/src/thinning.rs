@@ -6,7 +6,7 @@
 use std::{collections::HashSet, sync::Weak, time::Duration};
 
 use leasehold_model::ShardId;
-use tokio::time::sleep;
+use tokio::time::interval;
 
 use crate::objects::Node;
 
@@ -22,9 +22,10 @@ pub async fn thin_out(node: Weak<Node>, shards: Vec<ShardId>) {
     let shards = HashSet::<ShardId>::from_iter(shards);
     let mut grants = Vec::from_iter(node.grants.lock().values().cloned());
     grants.retain(|grant| shards.contains(&grant.shard));
+    let mut steps = interval(STEP);
     for step in grants.chunks(grants.len().div_ceil(MOST_STEPS).max(1)) {
         if step.iter().filter(|grant| grant.leave_if_idle_for(IDLE_FOR)).count() > 0 {
-            sleep(STEP).await;
+            steps.tick().await;
         }
     }
 }
