@@ -137,7 +137,7 @@ These are live nodes expired in 192 seeds, before either change and after both:
 
 | | 4 nodes: before | After | 8 nodes: before | After |
 | --- | --- | --- | --- | --- |
-| Each stalls for up to 4 s at a time, for 40 s | 246 | 296 | 112 | 179 |
+| Each stalls for up to 4 s at a time, for 40 s | 246 | 292 | 112 | 178 |
 | Messages up to 2 s late, and a slow control store | 2 | 7 | 0 | 0 |
 
 ## Two smaller changes

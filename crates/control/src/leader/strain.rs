@@ -116,8 +116,8 @@ impl Strain {
         let is_recent = |case: &Case| now - case.changed < MEMORY;
         self.cases.retain(|_, case| case.is_open || is_recent(case));
         let recent = || self.cases.values().filter(|case| is_recent(case));
-        self.is_confined = recent().count() <= coincidence(fleet).min(steady)
-            && recent().any(|case| now - case.began >= SPREADS_IN);
+        self.is_confined = self.cases.len() <= coincidence(fleet).min(steady)
+            && recent().any(|case| case.has_recovered && now - case.began >= SPREADS_IN);
         let count: usize = recent().map(|case| 1 + usize::from(case.has_recovered)).sum();
         self.is_high = count > coincidence(fleet) && !self.is_confined;
     }
