@@ -27,7 +27,8 @@ const routes = {
       new ReadableStream({
         async start(out) {
           out.enqueue(new TextEncoder().encode("first "));
-          await scheduler.wait(100);
+          // An error drops a chunk that a busy workerd has yet to send.
+          await scheduler.wait(end === "broken" ? 1000 : 100);
           if (end === "broken") return out.error(new Error("broken"));
           out.enqueue(new TextEncoder().encode("last"));
           out.close();
