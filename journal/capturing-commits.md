@@ -109,6 +109,19 @@ reference resolves, and workerd registers its 127,000 unwind entries. The first 
 index that the binary already has. The library now defines that function as doing nothing. The measurements above missed it because
 they divided by thousands of objects.
 
+## What second readers found
+
+Two models that had written none of the library read it against the promises. Each fault below had a failing test before its fix. All lay where something that we
+had checked once could fail later, or where one call of workerd's is several of the kernel's.
+
+| Fault | Why we had missed it | Fix |
+| --- | --- | --- |
+| With `capture.so` emptied, later processes ran without it, and **confirmed writes that nothing saved** | The loader ignores a library that it can't load, and the probe ran only at start-up | 267ba47: each process must mark its ring. 2a24d57: the file is compared before each start |
+| With no room or no descriptors, `deleteAll()` was **saved without the writes that followed it** | The removal of a file can't be undone, and the next poll committed it | 66530b5, 633d581: the process ends |
+| A facet whose file was lost was cloned empty | `faccessat` wasn't hooked | 8810913 |
+
+A fuzz of 2,500 steps over nested facets, savepoints and cursors found nothing, and was not kept.
+
 ## Not done
 
 The library has system call numbers and a `stat` layout for aarch64, but has only run on x86-64. The start-up check would refuse

@@ -74,6 +74,8 @@ Tests that time stalls now keep their store in memory, and the gauge counts only
 [The auditing model](audit.md) found that less strict: limits are decided by the tail, and equal delays keep puts from overtaking each other. With no neighbour slow, the disk's puts took
 5, 10, 21 and 55 ms at p50, p90, p99 and p99.9, and 255 at most. So the proxy now draws each put's time as that model proposed, at or above each of those, and delays deletes and reads of logs too.
 
+The first run of 54 fault tests on that store, beside other work, passed every limit in seconds and found [a real fault in hedging](fenced-log.md). The whole suite then passed on acd2839.
+
 **Moves stalled their neighbours.** The overload test is unchanged. Its worst seconds came from [a real fault in hand-overs](handing-over-objects.md#idle-objects-go-first).
 Its margins stay thin, since two cores are about 80% busy at 40% of their peak. In 14 runs beside other work, goodput in the spike was 79.8% to 112% of peak. Two of them failed,
 one on each limit, both before that fix and with other programs on the nodes' cores.

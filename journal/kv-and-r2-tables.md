@@ -102,3 +102,12 @@ It adds no round trip, and a cut can't separate a request from its news. A bindi
 answer names every key of the tenant that was written on that node meanwhile. Past 64 keys it names the namespace. A node's first
 request to another says "anything", since the sender may have restarted; a property test with restarts holds that in place.
 What the answer's headers can't name is a write made after them, by a streamed body or `waitUntil`.
+
+## Deleting a bucket
+
+Only an empty bucket may be deleted. At first the API listed it and then committed the deletion, so a put between the two was confirmed and lost. We documented that,
+which was no fix. A lock on the partitions would need someone to lift it when the deleter dies.
+
+So the call that finds a partition empty closes it *for one revision of the tenant*, and the deletion can commit only at that revision. A put that meets a closed partition
+commits an empty transaction there. Only one of the two can win, and nobody waits for the other (80d567f). The mark is a row whose key is not UTF-8, so the schema is unchanged and no list shows it.
+The price is that the first put after a deletion that stopped halfway needs a coordinator.

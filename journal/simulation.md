@@ -53,4 +53,6 @@ Both have two objects and calls that dawdle, so the stand-in for the object host
 among them. Storage offers the alarm again at pauses that double up to 60 s, and after several drops the pause outlasted the limit. The real host asks for another
 grant when one ends, so by reading it would not drop these. It does meet the same pauses when an object can't be opened, which docs/objects.md states.
 
-Neither the test nor the system has been changed, so both seeds still fail. The candidates are a shorter longest pause, and a stand-in that asks again as the real host does.
+So the system did have the fault: after a minute's outage an alarm could wait another minute. We left the test alone. A lower cap on the pause would have had an alarm that kills
+its process do so several times as often, for ever. The pause now grows by an eighth, not twofold, which makes it about 10 s after a minute and 60 s after eight. The same 100,000 seeds
+pass on acd2839. That is weaker evidence than it looks, since any change to the code sends a seed another way, so a test of storage pins the pauses themselves.
