@@ -1,12 +1,12 @@
 # Auditing the promises
 
-The tests that came with the system were written by the models that wrote it. It has been audited six times, each time by a model that wrote
+The tests that came with the system were written by the models that wrote it. It has been audited seven times, each time by a model that wrote
 none of it, with a recorder, Worker, checker and fault rig of its own (`audit/`). The later audits extended the first one's tools.
 
 ## What is promised
 
 From docs/. The last column is the rule in `audit/rules.js` or `audit/timing.js`. Rules in bold
-are the second audit's, those in italics the third's, and those with a dagger the fourth's.
+are the second audit's, those in italics the third's, those with a dagger the fourth's, and that with a double dagger the seventh's.
 
 | Area | Promise | Checked by |
 | --- | --- | --- |
@@ -18,7 +18,8 @@ are the second audit's, those in italics the third's, and those with a dagger th
 | | Bytes that a disk altered or forgot are never served | seen, then lost; stale |
 | | Nor are altered bytes of a sort's scratch file | *altered scratch file was used* |
 | | A failed node's objects are back within 15 s, also from a full, hung or lost disk, or with a damaged control file | **stalled** |
-| | Their errors are retryable | **not retryable** |
+| | Other nodes' objects keep serving meanwhile | a healthy node's object was disturbed‡ |
+| | Errors in a fault are retryable | **not retryable** |
 | | Nothing fails in calm, but objects' calls in a deploy | **failed in calm** |
 | | One object can reach others by `fetch`, whatever befell its connection | stalled, for each relay† |
 | | A renamed or transferred class keeps its data and alarms. A deleted one doesn't answer | The rules for objects and alarms†; deleted class answered† |
@@ -60,7 +61,7 @@ network namespace on a bridge, and each node an ext4 image. A routing rule sends
 TCP's own timeouts run. A power loss is the link deleted, then SIGKILL, then a wiped folder. `fsfreeze` hangs a disk. **These are not
 separate machines**: they share a kernel and a clock, and the store never loses power.
 
-The checker was itself checked in three ways. `--doctor` forges 63 breaches in a real record, at least one for each new rule. The rule
+The checker was itself checked in three ways. `--doctor` forges 65 breaches in a real record, at least one for each new rule. The rule
 on order, run against 0.1.0, found that release's race of `fetch` and RPC in 70 of 482 bursts, during an upgrade. And in the first audit, builds with a
 deliberate flaw ran for 50 s each:
 
@@ -70,12 +71,103 @@ deliberate flaw ran for 50 s each:
 | `no-native-gate` | 56: lost writes, stale reads, lost messages |
 | `no-lease-check` | 12: stale reads, old code |
 
-The faults are the 40 in `audit/faults.js`, and an upgrade. Most overlap two failures, such as a drain into a paused node, or puts that
+The faults are the 42 in `audit/faults.js`, and an upgrade. Most overlap two failures, such as a drain into a paused node, or puts that
 land after their sender has died.
+
+## The seventh audit, of f32f4f5
+
+It added a rule and two faults, which led to two findings on 1daa9f4. Both got fixes, and the runs of f32f4f5 had **no breach**. No rule was changed after it had fired.
+
+### What it added
+
+**Healthy nodes' objects.** The recorder calls 32 more objects about once a second each, and asks the operator's API as often who owns them. That is an eighth more calls.
+A call is judged if it came through a node that no fault of the last 15 s touched, and its object was only on such nodes from before those faults until after the call.
+It must succeed within 3 s, which is less than an expiry, so any wait for a failover shows. It may fail only as retryable, after 0.4 s, and if its epoch changed or its function was being deployed.
+The fault with a flaky store is left out. All of that was fixed before the first run. The manual's 1 s belongs to the fault tests, so calls over it are only counted. The rule has two forgeries.
+
+**Two faults**, in which two nodes keep pausing: for 4 s with gaps of 0.7 s, and for 2.4 s with gaps of 0.3 s.
+
+**Two changes to old faults.** The fourth node in finding 8's fault now counts as healthy. Three faults aim changes at two nodes that outlast their leases, which needs a strained fleet.
+Two nodes no longer keep it strained, so a third now pauses first, and only the fourth counts as healthy.
+
+### Trials on 1daa9f4
+
+They ran one at a time on six cores of a busy machine. Each caught 65 of 65 forgeries.
+
+| Rig | Faults | Calls | Longest stall | Breaches |
+| --- | --- | --- | --- | --- |
+| Loopback | The new two, finding 8's, and 2 | 71,640 | 12.9 s | None |
+| Namespaces | The pauses of 2.4 s, 4 times; 9 with changes | 132,494 | 31.5 s | **Findings 9 and 10** |
+| Loopback | An upgrade from 0.2.0, and 6 | 108,091 | 11.1 s | None |
+| Namespaces, crowded | 10 | 80,100 | 7.3 s | None |
+
+| | What happened | Fix |
+| --- | --- | --- |
+| 9 | Two nodes paused for 2.4 s at a time, too briefly to expire. There were **48 stalls over 15 s**, in all four such faults of that run, and most were of direct calls. The leader moved shards from one of those nodes to the other, and four objects that were traced in such moves had no owner for 8 s | d9e5fc6, 629b208: a node that is mostly silent is dismissed |
+| 10 | A deploy landed as two nodes paused, and **two stateless requests through a healthy node took 6.4 and 7.0 s**, as did a call on one of its objects. The likely cause, from the code: the new version had no process there, so they were forwarded to a node that then paused | A node keeps running a function after a deploy. The manual now excepts forwarded requests, and the rules don't |
+
+### Finding 8
+
+The leading model ran its fault three times a run, before and after 1daa9f4, with the whole rig on few cores. The auditing model read those records.
+
+| Cores | 8 | 4 | 3 | 2 |
+| --- | --- | --- | --- | --- |
+| Longest stall before, s | 11.2 | 15.9 | 17.2 | 25.6 |
+| After | 3.6 | 7.1 | 11.9 | **18.8** |
+
+**1daa9f4 fixed that fault, but not its kind**, as finding 9 showed. The pausing nodes were expired in their first long pause, in 11 of the 12 faults. In the other, on two cores, they gave their leases up
+after the short pause, came back with no probation, and were not expired again. That cost 12.9 s.
+
+On two cores the rig was saturated before any fault: direct calls took 0.1 to 0.7 s at the median. The 18.8 s began as the dead node came back, with calls held for 4 s, and ran on through the next fault.
+The same run had four more stalls over 15 s, a retryable failure in calm, and no wrong answer. That is a breach of the brief, which makes no exception for overload. The manual now assumes a node with CPU to spare,
+and at most three pausing nodes that are at most half of the fleet. Those narrow the promise, and the audit's rules grant neither.
+
+### The fault tests' store
+
+dbc672e moved timed tests' stores into memory and held each put for 8 ms, after three tests with limits of 1 s had failed. The figures are from the leading model's logs of 18 tests on each rig.
+The delay was applied to the second log by calculation.
+
+| Puts, ms | p50 | p90 | p99 | p99.9 | Slowest |
+| --- | --- | --- | --- | --- | --- |
+| On the shared disk | 6 | 12 | 67 | 183 | 315 |
+| The same, while no neighbour was slow | 5 | 10 | 21 | 55 | 255 |
+| In memory, with that delay | 9 | 9 | 9 | 42 | 130 |
+
+**The old rig was wrong.** Of 540 puts over 100 ms, 521 came while another test's store was slow too, so a test of one fault got a second that it didn't choose. Those 18 tests passed, so this is only the likely cause of the failures.
+
+**The new one was not as strict.** It matched the mean, but the tail decides a limit on stalls. Of overlapping puts to one log, 8.5% overtook the earlier one on the disk, and about 0.4% would with equal delays.
+0d98628 draws each delay from a spread at or above the second row, and is accepted. That was read, not measured. It no longer tests a store that stalls for a second or two by chance, which `faults::store` does on purpose.
+
+Every other change to tests from 87d680f to f32f4f5 was read, not run. Nearly all add cases or assertions, and none loosens a limit. The simulation's pausing nodes are now watched for 40 s,
+not 25. In acd2839 a differential test's stream waits 1 s before it breaks, not 0.1 s, since a busy workerd drops an unsent chunk. No assertion changed, and it is accepted.
+
+### Runs
+
+The release build of f32f4f5, four runs at a time on 26 cores, at load averages of 14 to 52. None was repeated, and each caught 65 of 65 forgeries.
+Stalls leave out faults that break the promise's assumptions. The longest of those was 10.9 s, when everything was killed twice.
+
+| Rig | Faults | Calls | Longest stall | Breaches |
+| --- | --- | --- | --- | --- |
+| Namespaces, in halves | All 41 | 157,775, 137,298 | 7.2 s, 10.1 s | None |
+| Loopback, in halves | All 39 | 152,201, 136,804 | 8.2 s, 10.3 s | None |
+| Namespaces, crowded | 6 with changes; the annexes' | 57,682 | 6.8 s | None |
+| Loopback | An upgrade from 0.2.0, and 4 | 100,639 | 6.3 s | None |
+| Loopback | Those of findings 8 and 9; 4 drains that lose their leader | 76,833 | 3.2 s | None |
+
+Finding 8's fault cost 3.2 to 3.4 s in three tries, and finding 9's 3.1 to 6.2 s in three. Neither was tried on few cores. Finding 10 needs a deploy to land as a pause begins, which no fault aims at, so these runs say little about it.
+The new rule judged 10,690 calls. None failed, and the slowest took 0.6 s.
+
+No rule judges these:
+
+- Of eight drains that lost their leader, four stalled for 0.6 s and four for 1.04 to 1.08 s, against a documented 1 s. No call in them took over 0.55 s. In the one that was traced, three tries in a row went to the drained node,
+  which had exited, and the recorder waited between them. The cut comes within 0.2 s of the drain's start, and an owner may now first spend 1.5 s stopping idle objects, so it may miss the release.
+- The annexes' fault killed one annex, but the other node had none to pause. A paused annex cost 7.3 s in the trial on 1daa9f4.
+- In the two runs that had a node asleep for 70 s, a WebSocket was open and silent for 70 and 76 s. They were not traced. One that came in through that node can't be closed by any other.
+- One KV call failed as "internal error", not in calm, and seven of the deploys that run every 20 s failed.
 
 ## The sixth audit, of 3ad1ac4
 
-It repeated the fifth's runs after two fixes, and changed no rule, fault or limit. It found no breach. **Finding 8 is still open**: its fault cost 8.3 s
+It repeated the fifth's runs after two fixes, and changed no rule, fault or limit. It found no breach. **Finding 8 was still open**: its fault cost 8.3 s
 both times, with nothing fixed.
 
 | | What the fifth audit found | Fix |
@@ -106,7 +198,7 @@ No rule judges these. Runs that pass keep no record, so they were not traced.
 
 ### Rules and tests
 
-The rules cover the brief's promises, but for other objects serving during a fault, which is [not checked](#not-checked). The rule on stalls makes no exception for nodes that keep pausing,
+The rules covered the brief's promises, but for other objects serving during a fault, which it did not check. The rule on stalls makes no exception for nodes that keep pausing,
 so it follows the brief, and is stricter than the manual. A WebSocket's 4.4 s after a deploy is still the audit's own allowance, where the manual gives 0.4 s.
 
 The changes to tests were read, not run. Two tests are new, one for each fix. The only one that changed is `requests_that_pile_up…`, in 62f7431.
@@ -202,7 +294,7 @@ No run showed a lost, stale or forked write to an object that still existed.
 | 5 | A paused annex **stalled objects' calls to others** for all of its 20 s | a9770c4 |
 | 6 | A silent or cut-off node **accepted a revoked token** | 7c7921d |
 | 7 | A node that woke cut off **served a deleted cache entry**. A reviewing model had found this by then, which prompted the rule | 1edb0c4 |
-| 8 | While one node died and two kept pausing, ten objects that call others had **no success for 15.1 to 16.5 s** | Open |
+| 8 | While one node died and two kept pausing, ten objects that call others had **no success for 15.1 to 16.5 s** | 1daa9f4 |
 
 Finding 8 came in one of the ten such faults that ran with today's retries, at a load of about 50. The stalls ran from the first pause to just after the last.
 Direct calls got through in the gaps of 0.7 s, as did the other tenant's relays, but none of this tenant's twelve did. The likely cause, not confirmed: they were on
@@ -451,11 +543,12 @@ so two of them failed their probe and had to be started again. The longest stall
 
 - Anything since 0.1.0 on separate machines, and a store that loses power.
 - The limits of 5 s and 1 s. Stalls are printed, but judged against 15 s. Any success ends one, so a key that can be read but not written doesn't count.
-- That other objects are undisturbed during a fault, since the recorder doesn't know their owners. How soon a silent WebSocket is closed, or a suspended tenant's.
+- Healthy nodes' objects against 1 s, on a flaky store, or in calls that pass through other objects. A healthy node that is wrongly expired would pass for a move.
+- More than two nodes that keep pausing, and pauses too short for the leader to notice. How soon a silent WebSocket is closed, or a suspended tenant's.
 - Overload, and a swamped fleet of more than four nodes; clock drift and jumps; damage to objects' files in the bucket; regions; scale.
 - A change of leader between releases while a node is silent, and changes other than deploys in the middle of an upgrade.
 - `waitUntil` work under a shortage of memory, in a service-worker script, or within 30 s of a kill, pause or cut of a node.
 - Altered bytes in a large transaction's scratch file or a facet's copy, a WebSocket through a passed stub, assets and the sandbox.
 - Migrations by declared `exports`, split deployments, changes to routes, deleting a tenant, and which code consumers, crons and alarms run after a deploy.
-- Among the newest promises: a cron run or a restore whose process can't start, a queue paused and resumed, a drain's forwarded responses, a bad disk's
+- Among the newest promises: a put that races its bucket's deletion, a damaged capture library, `deleteAll()` without descriptors, an alarm's CPU limit, jurisdictions, a cron run or a restore whose process can't start, a queue paused and resumed, a drain's forwarded responses, a bad disk's
   forwarding, an annex's leftover descriptors and certificates. Each has a test by the model that made the change.
