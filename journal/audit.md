@@ -165,6 +165,17 @@ No rule judges these:
 - In the two runs that had a node asleep for 70 s, a WebSocket was open and silent for 70 and 76 s. They were not traced. One that came in through that node can't be closed by any other.
 - One KV call failed as "internal error", not in calm, and seven of the deploys that run every 20 s failed.
 
+### Further runs by the leading model
+
+These used the same tools and build, once each, side by side. None had a breach. It also traced the other three drains' stalls of over 1 s: each was three tries at the node that had exited.
+
+| Fault | Cores for everything | Longest stall of each |
+| --- | --- | --- |
+| Finding 8's | 3 | 11.6, 9.3, 11.8 s |
+| Finding 8's | 4 | 6.5, 5.3, 4.4 s |
+| Finding 9's | 4 | 8.5, 5.8, 9.5, 13.9 s |
+| One annex killed and another paused, five times, with both found each time | 14 | 7.1, 5.6, 6.7, 5.6, 3.2 s |
+
 ## The sixth audit, of 3ad1ac4
 
 It repeated the fifth's runs after two fixes, and changed no rule, fault or limit. It found no breach. **Finding 8 was still open**: its fault cost 8.3 s

@@ -68,7 +68,7 @@ So we logged every store request of 18 tests, four at a time, on a machine with 
 
 On the disk, separate clusters' puts were slow in the same half second, often some 5 s after a finished test's bucket was deleted. The device itself mostly took 0.2 ms.
 A fifth of one MinIO's time went to ext4's search for an inode that was not recently deleted, which it makes when it has no journal. A hand-over is about ten
-puts in a row, so a test of one fault was getting a slow store as a second. Those runs passed, so this is the likely cause of the failures, and not a proven one.
+puts in a row, so a test of one fault was getting a slow store as a second. Those runs passed, so this is the likely cause of the failures, and not a proven one. A soak whose store shared that disk with four audits did see a put take 3 s.
 
 Tests that time stalls now keep their store in memory, and the gauge counts only puts. No limit, workload or fault changed. We first held each put for 8 ms, the disk's mean.
 [The auditing model](audit.md) found that less strict: limits are decided by the tail, and equal delays keep puts from overtaking each other. With no neighbour slow, the disk's puts took
