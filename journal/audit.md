@@ -167,7 +167,7 @@ No rule judges these:
 
 ### Further runs by the leading model
 
-These used the same tools and build, once each, side by side. None had a breach. It also traced the other three drains' stalls of over 1 s: each was three tries at the node that had exited.
+These used the same tools and build, once each. None in the table had a breach. It also traced the other three drains' stalls of over 1 s: each was three tries at the node that had exited.
 
 | Fault | Cores for everything | Longest stall of each |
 | --- | --- | --- |
@@ -175,6 +175,10 @@ These used the same tools and build, once each, side by side. None had a breach.
 | Finding 8's | 4 | 6.5, 5.3, 4.4 s |
 | Finding 9's | 4 | 8.5, 5.8, 9.5, 13.9 s |
 | One annex killed and another paused, five times, with both found each time | 14 | 7.1, 5.6, 6.7, 5.6, 3.2 s |
+
+**On two cores it still breaches.** Direct calls took 0.4 to 1.6 s at the median before any fault. The three faults themselves cost 13.9, 13.2 and 13.1 s, but there were four stalls of over 15 s, up to 17.5.
+All four ran after the last fault, while shards were being moved back to the nodes that had returned. Seven calls on objects of a healthy node broke the new rule. The two that we read began
+as a fault met such moves. No answer was wrong. Nothing was changed for it. Holding back moves for balance while nodes have no CPU to spare is the next thing to try.
 
 ## The sixth audit, of 3ad1ac4
 
