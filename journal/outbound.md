@@ -57,3 +57,7 @@ Sockets need nothing: stock workerd gives one text for a refusal, a lookup and a
   has answered without reading the body, and hyper reports the failed write ahead of the answer that it could still
   read. The same fault gave visitors a 502 when a function refused an upload; a test with 1,600 such uploads failed
   within 0.2 s. Now a failed write is ignored, and the rest of a dropped body is read.
+- 100 slowly read TLS sockets lost 13,760 bytes and ended cleanly, when their server closed with no `close_notify`. Tokio's `copy` reads ahead while a write waits,
+  and drops what it holds if that read fails. `pipe.rs` writes all that it has before it reads again (e5765f6).
+- One run in 240 of that comparison, on an overbooked machine, lost a plain `GET`: the server closed a connection that was being reused. The redirected `PUT` above
+  is the likely cause, and we did not show it. Sending the request again would break "at most once", so it is left.

@@ -81,6 +81,12 @@ seen the pause and set no alarm, so the backlog waited for the next call.
 | A paused queue wakes itself every few seconds | It would never close, nor would one with no consumer |
 | **Compare the records by identity** | Chosen. A node that is sent the whole state wakes its queues and schedules once for nothing |
 
+## Batches on a node that slept through a deploy
+
+A deploy doesn't wait for a silent node that owns none of the tenant's shards, so one that woke late ran batches on the old code. Refusing batches without a lease would
+stop queues whenever no coordinator leads. So such a node asks the queue's owner for the tenant's revision, since no change is confirmed before the owners have it (31e5946).
+Only that was built. With the coordinator paused, 99 messages still drained in 211 ms.
+
 ## What the tests found
 
 - The first fault run reported lost messages. The queue was right: the test's consumer wrote to KV, threw when KV failed over, and
