@@ -1,5 +1,7 @@
 # Balancing by weight, over few groups a node
 
+This was the design up to 0.2.1. whole-groups.md replaces its weights and its dealing of shards. Its rules for sockets and memory remain.
+
 ## The problem
 
 Nodes should carry equal load, yet each node that owns any shard of a group has to run that group's functions. And a move cuts
@@ -20,7 +22,7 @@ most of them back as the others join.
 
 ## What went wrong first
 
-These are from the core's tests (`crates/control/src/leader/tests/placement.rs`), at the time with 64 groups of 2,048 shards.
+These are from the core's tests (`crates/coordinator/src/leader/tests/placement.rs`), at the time with 64 groups of 2,048 shards.
 
 | Rule | What happened | Now |
 | --- | --- | --- |

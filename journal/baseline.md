@@ -12,6 +12,6 @@ Its first figures, as medians of three runs on a quiet machine, with three nodes
 | Writes/s to one object | 5,104 | 4,208 |
 | Warm reads/s | 6,920 | 8,947 |
 
-So the gain on the main job was there from the first version. It comes from the starting design: one put for all of a node's
+So the gain on the main job was there from the first version. It comes from two choices: one put for all of a node's
 commits, and no store request to create an object. The baseline has no sandbox, and it has 64 groups, so later releases can't open
 its buckets. It was never a release.

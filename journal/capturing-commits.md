@@ -2,8 +2,8 @@
 
 ## The problem
 
-The gate needs to know, when it reads a reply, every commit that the reply can depend on. workerd offers no hook for that. The
-starting experiments had already chosen a preloaded library over tailing log files: 5,670 writes/s on ext4
+The gate needs to know, when it reads a reply, every commit that the reply can depend on. workerd offers no hook for that. Trials before
+the first commit, which are not kept, had chosen a preloaded library over tailing log files: 5,670 writes/s on ext4
 against 1,426, and tailing had lost commits. They left four things open: operations that span several records, unbounded
 buffering, a wake-up for commits with no output, and the cost of a *new* object, which is what most writes of an on-sale make.
 
@@ -12,11 +12,11 @@ makes about 80 system calls, not counting locks.
 
 ## Decisions
 
-**Every database descriptor is virtual,** not only the log's. The prototype kept one real descriptor an object, and workerd exits
+**Every database descriptor is virtual,** not only the log's. The trial library kept one real descriptor an object, and workerd exits
 when it runs out. Now real files sit behind a cache of 512 descriptors, and `fstat`, locks and syncs cost no system call. A new
 database stays in memory until it passes 64 KiB or is closed. workerd's own `metadata.sqlite` stays in memory for good.
 
-**A blank database is no database.** SQLite writes page 1 as soon as it opens a missing file. Publishing that, as the prototype
+**A blank database is no database.** SQLite writes page 1 as soon as it opens a missing file. Publishing that, as the trial library
 did, would make every read of a missing cart wait for a put, and would keep deleted carts in the bucket for ever. The page is
 held back until the first real commit.
 
@@ -109,9 +109,9 @@ reference resolves, and workerd registers its 127,000 unwind entries. The first 
 index that the binary already has. The library now defines that function as doing nothing. The measurements above missed it because
 they divided by thousands of objects.
 
-## What second readers found
+## What a second reading found
 
-Two models that had written none of the library read it against the promises. Each fault below had a failing test before its fix. All lay where something that we
+The library was read again, twice, against the promises. Each fault below had a failing test before its fix. All lay where something that we
 had checked once could fail later, or where one call of workerd's is several of the kernel's.
 
 | Fault | Why we had missed it | Fix |
@@ -121,6 +121,21 @@ had checked once could fail later, or where one call of workerd's is several of 
 | A facet whose file was lost was cloned empty | `faccessat` wasn't hooked | 8810913 |
 
 A fuzz of 2,500 steps over nested facets, savepoints and cursors found nothing, and was not kept.
+
+## Output that is ahead of its commit
+
+We had assumed that workerd's own output gate covers all output. It doesn't cover the chunks of a pipe: `pipeTo` takes the gate's
+lock once, as it starts (`streams/internal.c++`). A chunk that follows a `put` is sent in the same turn, and the commit comes in the next.
+
+| Option | Why not |
+| --- | --- |
+| Replace `pipeTo` and `pipeThrough` in the glue | It closes the paths that we know of, and changes how users' streams behave |
+| Announce every transaction as it begins | A busy object's replies would wait for the commit after theirs |
+| **Stand in for `write`, `writev` and `send`, and announce the transactions that are open then** | Chosen, and the only one built. Output that honours workerd's gate costs one thread-local read |
+
+The hold has records of its own, and doesn't end at the next commit, since that may be another facet's. What remains: an object
+that calls `ctx.abort()` after such a chunk and before the next turn rolls the write back, and the chunk still leaves. The library
+can't tell that from the rollback of a `storage.transaction()`, after which output is allowed.
 
 ## Not done
 

@@ -71,11 +71,26 @@ A fifth of one MinIO's time went to ext4's search for an inode that was not rece
 puts in a row, so a test of one fault was getting a slow store as a second. Those runs passed, so this is the likely cause of the failures, and not a proven one. A soak whose store shared that disk with four audits did see a put take 3 s.
 
 Tests that time stalls now keep their store in memory, and the gauge counts only puts. No limit, workload or fault changed. We first held each put for 8 ms, the disk's mean.
-[The auditing model](audit.md) found that less strict: limits are decided by the tail, and equal delays keep puts from overtaking each other. With no neighbour slow, the disk's puts took
-5, 10, 21 and 55 ms at p50, p90, p99 and p99.9, and 255 at most. So the proxy now draws each put's time as that model proposed, at or above each of those, and delays deletes and reads of logs too.
+[The audit](audit.md) found that less strict: limits are decided by the tail, and equal delays keep puts from overtaking each other. With no neighbour slow, the disk's puts took
+5, 10, 21 and 55 ms at p50, p90, p99 and p99.9, and 255 at most. So the proxy now draws each put's time at or above each of those, and delays deletes and reads of logs too.
 
 The first run of 54 fault tests on that store, beside other work, passed every limit in seconds and found [a real fault in hedging](fenced-log.md). The whole suite then passed on acd2839.
 
 **Moves stalled their neighbours.** The overload test is unchanged. Its worst seconds came from [a real fault in hand-overs](handing-over-objects.md#idle-objects-go-first).
 Its margins stay thin, since two cores are about 80% busy at 40% of their peak. In 14 runs beside other work, goodput in the spike was 79.8% to 112% of peak. Two of them failed,
 one on each limit, both before that fix and with other programs on the nodes' cores.
+
+## The soak of 0.2.1
+
+One run passed, on six cores of a busy machine (seed 13659008395117634480; the release build of `f32f4f5`). It had 88 faults and
+1.1 million checked calls, with no wrong answer and no client that gave up. The longest stall was 7.1 s.
+
+| Median | First third | Middle | Last |
+| --- | --- | --- | --- |
+| Memory of the node that is never killed, MB | 43 | 47 | 54 |
+| Memory of its runtimes, MB | 389 | 348 | 411 |
+| Memory of the whole cluster, MB | 1,437 | 1,472 | 1,427 |
+| The node's stray files, kB | 393 | 393 | 393 |
+| Descriptors in the cluster | 1,292 | 1,369 | 1,385 |
+| Files in the bucket | 741 | 769 | 806 |
+| Bytes in the bucket for each saved write | 771 | 652 | 598 |

@@ -96,3 +96,14 @@ never heard of, since a draft with no edits asked nobody.
 The price is that the API's data requests stop while no coordinator leads. They can't both go on and honour a revocation.
 
 A draft with no edits may also be the retry of a change that has yet to spread, so it now waits like any other.
+
+## Making Wrangler print a warning
+
+Wrangler prints the `messages` of an answer only if the request failed. We read both tested releases for text from the server that they print after an upload.
+
+| Field | Printed by |
+| --- | --- |
+| `exports_reconciliation.warnings` (used at first) | 4.177 only, and only when a deploy creates the function or migrates its classes |
+| `startup_time_ms` (chosen) | Both, after `deploy` by either of its requests and after `versions upload`. It is printed as it comes, so it may be text |
+
+Only a client that calls itself Wrangler gets text there, and only when there is a warning. Others get the number, and the warning in `messages`.

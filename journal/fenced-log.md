@@ -40,16 +40,16 @@ again".
 
 ## Checks
 
-A Python model, which came with the starting design, explores 5,966 of its states and finds it safe, and loses a write with each of five
+Before the code was written, a state-space model in Python, which is not kept here, explored 5,966 of the protocol's states and found it safe. It lost a write with each of five
 shortcuts. Those shortcuts are in the real code behind the `flaws` feature, for the simulation to catch.
 
 The model has one sealer. `racing_sealers_agree_on_an_end_that_covers_all_a_trimming_writer_confirmed` runs the real code with
 two, against a writer that trims as fast as it may, on a store that loses one answer in ten and holds one request in twenty for
 up to 0.9 s: 2,000 seeds.
 
-## What changed from the starting design
+## What changed as we built it
 
-- **Sealing gives the same end for ever.** The design kept only the seal and the last segment, and said never to derive the end
+- **Sealing gives the same end for ever.** We meant to keep only the seal and the last segment, and never to derive the end
   twice. But a deposed leader can be in the middle of a seal when its successor cleans up. It would find a gap just below the
   last segment, and end the log there. Its result could not be recorded, yet it would already have folded a wrong tail. Keeping
   the segments from the last `saved_through` on costs a few small files and removes the case.

@@ -8,7 +8,7 @@ closing socket, long after the node has moved it. It would then run the construc
 
 ## Options
 
-**Disarm it** (the starting design): in the object, `deleteAlarm(); await sync(); abort()`, and don't ship that last commit.
+**Disarm it** (our first idea): in the object, `deleteAlarm(); await sync(); abort()`, and don't ship that last commit.
 Reading workerd's `alarm-scheduler.c++` and `actor-sqlite.c++` showed two holes before I built it.
 
 - The scheduler can't remove an alarm that is running, and retries one that fails. So aborting an object in mid-alarm leaves a
@@ -43,8 +43,8 @@ Only the last was built.
 - A planned move had the same cycle, and I missed it at first, since my drain test called single objects. A cart and its seat map
   leave in one batch; the seat map holds the cart's call; the release waits for the cart until the grace ends, and the buyer's call
   is cut. Admitting every call during the grace never converges under load, and a grace inside each grant can't cover a callee
-  that isn't open yet. So calls say whether their caller is an object, and a *lull* before the release holds only the others.
-  With the drain test changed to call through a second object, it failed in its one run without the lull and passed 3 of 3 with it.
+  that isn't open yet. So calls say whether their caller is an object, and a *hold* before the release holds only the others.
+  With the drain test changed to call through a second object, it failed in its one run without the hold and passed 3 of 3 with it.
   A chain of three objects, entered from an object that stays, can still be cut.
 
 ## Slow is not stuck
@@ -92,7 +92,7 @@ From the ignored tests in `crates/leasehold/tests/cluster/objects/measure.rs`, o
 | Case | Result |
 | --- | --- |
 | A node with 6,078 objects of one function is killed; two heirs | The first answered 3.1 s after the kill and the last 8.3 s. The target is 8 s |
-| Longest call with 9,000 objects running: at rest, in a deploy, in a drain | About 1 s, 1 s and 2 s. This was before the lull |
+| Longest call with 9,000 objects running: at rest, in a deploy, in a drain | About 1 s, 1 s and 2 s. This was before the hold |
 | 500 new objects a second for 3 minutes, one node | From the first minute on, about 19,000 files and under 800 descriptors. Memory, runtimes included, rose from 2.2 to 3.0 GB and had slowed but not stopped |
 
 Hot objects are not moved between a function's processes, so several that opened in a calm share one core.

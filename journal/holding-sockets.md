@@ -27,7 +27,8 @@ by a line or two. The second option would still be worth having: it would halve 
 
 ## Measured
 
-20,000 clients of one object on one node, dev build: 225 KB a socket. The node had 10,088 descriptors, three annexes had 50,000
+20,000 clients of one object on one node, dev build: 225 KB a socket, of which 100 were in the function's processes, 60 in the object's, 45 in the node and 20 in its annexes.
+The node had 10,088 descriptors, three annexes had 50,000
 between them, and the function had eight processes of 250 MB. The object's process had 1.2 GB.
 
 The first version of the test had every client ask the room a question, and never ended. The room's answer counted its sockets, which

@@ -56,12 +56,10 @@ Safety needs none of this. It is what keeps one fault from becoming a failover o
   connections, and would otherwise be dismissed for an outage that had just ended.
 - **The fleet or the leader?** A leader that hears under half of the nodes resigns and says so in its last entry. Nodes are counted
   by name. Counted by incarnation, a restart of everything looks like half a fleet gone.
-- **Peers' word.** Each node pings the next three on a ring within its region, and two must agree. Reporting failed calls was
-  the first idea, but a link that drops packets fails no call, and a cut between two regions would accuse everyone.
+- **Peers' word.** partial-cuts.md has this.
 - **The disk.** A node with a full or hung disk says so, and is emptied like one that peers can't reach. It has the same standing on
-  the wire, since a new one would be unreadable to the last release. A full disk has room once its objects have left, so the node
-  doubles its time out at each relapse: a disk that fills whenever it is used is tried ten times in the first hour. On a hung disk a
-  release never ends, so after a second the node is sealed instead. That path is tested in the core only, not on a real hung disk.
+  the wire, since a new one would be unreadable to the last release. On a hung disk a
+  release never ends, so the node is then sealed instead. That path is tested in the core only, not on a real hung disk.
 
 ## Wrong guesses
 
@@ -72,7 +70,7 @@ Safety needs none of this. It is what keeps one fault from becoming a failover o
   coordinators, shards were released to a leader that had just stopped, and a call waited 1.76 s. Now the owner asks the leader
   first, and nodes look for a successor at the first refusal. The slowest call is 0.27 s.
 
-The figures are from `crates/sim/tests/recovery.rs`, the worst of 12 seeds, before and after the fixes in 1eaf8ba.
+The figures are from `testing/sim/tests/recovery.rs`, the worst of 12 seeds, before and after the fixes in 1eaf8ba.
 
 ## A leader that dies during a release
 
@@ -116,3 +114,18 @@ The bucket is bounded over restarts, and grows by that much for each crash.
 
 Erasing logs exposed an older bug. `export` reads the map once and each owner's log later, and took a shard that the log didn't name
 for one never adopted. If the shard had moved in between, it read the state from before that owner. It now reads the map again.
+
+## Clocks that are slewed or jump
+
+The first margin, 3.0 s against 3.2 s, allowed 6%. That is ample for quartz, but chrony corrects an offset by slewing at up to a
+twelfth, and `CLOCK_BOOTTIME` is slewed with it. Two machines may be slewed in opposite directions, a ratio of 13/11.
+
+| Option | Outcome |
+| --- | --- |
+| Expire after 3.55 s | Adds 0.35 s to every failover |
+| `CLOCK_MONOTONIC_RAW`, which is never slewed | It stops during a suspend, and a hypervisor's rate error would go uncorrected |
+| A lease of 2.7 s | Chosen. A lapse only makes reads wait for a put, and 0.2.1's leader, which waits 3.2 s, gives the same margin |
+
+Only the last was built. A jump can't simply be added to `Env::now`, though that was the first plan: the leader reads the same clock,
+and would expire nodes early. So a holder times its lease by `Env::lease_now`, which leaps a day at each jump. A renewal that was
+sent before the jump and granted after it then extends nothing, with no further rule.

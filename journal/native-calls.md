@@ -4,7 +4,7 @@
 
 Warm reads were 0.92x the peer and one hot object 1.24x, against targets of 2x. workerd itself takes two thirds of a read's CPU,
 so no tuning of the relay could get there
-([relaying-calls.md](relaying-calls.md)). In the starting experiments a native call cost 75–116 µs, and a relayed one 335–373. The first needs the
+([relaying-calls.md](relaying-calls.md)). In experiments before the first version, a native call cost 75–116 µs, and a relayed one 335–373. The first needs the
 handler and the object in one process, so the request has to be brought there.
 
 ## What was built
@@ -19,7 +19,7 @@ fence on that process as a whole, which would have made every read wait for ever
 The node admits the *request* as one visit to the predicted object, and the glue gives out a native stub for that object alone:
 
 - The response passes that object's gate, and no other's.
-- Admission, the lull before a move and the cut after it all work as they do for a call.
+- Admission, the hold before a move and the cut after it all work as they do for a call.
 - The visit holds the grant, so the native stub can't reach a second instance. Any other call is relayed.
 
 It is a prototype. It sees only the stubs that a handler makes before its first `await`, it buffers responses, and it never

@@ -29,9 +29,10 @@ space has more than 1.3%. What the profile does show:
   2,200. A request crosses between processes six times or more, and I put the difference down to caches that each crossing finds
   cold. The machine has no hardware counters, so that is inferred.
 - **The nodes are unevenly full.** The busiest seat map takes a third of all calls, and one node reaches the limit first.
-- **V8's full collections are the tail.** They take only 1.3% of the time. But each of the six processes stopped about once a
-  second, the longest for 19–25 ms of CPU and up to 40 ms by the clock. A write passes through up to three of those processes,
-  two of them twice, and waits for two puts in turn. The longest burst of alarms or evictions was 5 ms of CPU.
+- **V8's collections are the tail.** They take only 1.3% of the time. But each of the six processes stopped about once a
+  second, the longest for 19–25 ms of CPU and up to 40 ms by the clock. We took those for full collections, and
+  [were wrong](many-tenants.md#corrections): they are scavenges. A write passes through up to three of those processes,
+  two of them twice, and waits for three puts in turn or more. The longest burst of alarms or evictions was 5 ms of CPU.
 
 ## What was tried
 
@@ -66,7 +67,8 @@ workerd. It falls back silently if it can't read `/sys/devices/system/cpu/possib
 showing the file saved 4% and 5%. The table above can't resolve that.
 
 **Huge pages for workerd's code** gave nothing in the same side-by-side runs (3,867 and 3,895 µs against 3,875 and 3,741), with
-110 MB mapped that way in a trial start. Its segments had to be realigned for it.
+110 MB mapped that way in a trial start. Its segments had to be realigned for it. The trial
+[may have been void](many-tenants.md#corrections).
 
 ## Spilling stateless work
 
@@ -104,7 +106,7 @@ That was not measured on its own.
 
 ## What came of it
 
-No gain that the benchmark can see (docs/benchmarks.md). The three searches on b59a1a1 gave 471, 372 and 376 writes/s, and the
+No gain that the benchmark can see (benchmarking.md). The three searches on b59a1a1 gave 471, 372 and 376 writes/s, and the
 baseline's gave 379, 435 and at least 428. I had expected the small savings to add up to 10x the peer. Every run, as requests/s and
 write p99 in ms:
 

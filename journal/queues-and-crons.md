@@ -5,7 +5,7 @@
 The peer spreads a queue over up to 1,024 objects, since each of its commits costs two store round trips. The cost is that its
 metrics are one shard's, and its `max_concurrency` is a number of shards. Here a turn takes every waiting call into one commit,
 so one object seemed enough for the 10,000 messages a second that we need, and it keeps metrics, purge and concurrency exact. It
-was: docs/services.md has the rates. Consumers, which are the real work, run on other nodes.
+was: [services-speed.md](services-speed.md) has the rates. Consumers, which are the real work, run on other nodes.
 
 ## Knowing that a consumer is still running
 
@@ -86,6 +86,21 @@ seen the pause and set no alarm, so the backlog waited for the next call.
 A deploy doesn't wait for a silent node that owns none of the tenant's shards, so one that woke late ran batches on the old code. Refusing batches without a lease would
 stop queues whenever no coordinator leads. So such a node asks the queue's owner for the tenant's revision, since no change is confirmed before the owners have it (31e5946).
 Only that was built. With the coordinator paused, 99 messages still drained in 211 ms.
+
+## Attempts that no handler made
+
+workerd reports `exception` for a handler that threw, for a missing handler, and for a message that it can't deserialize. We counted
+all three as attempts, so a deploy without a handler, or one webhook nested 3,000 deep, deleted confirmed messages unread.
+
+| Option | Why not, or why |
+| --- | --- |
+| Only refuse such deploys and sends | Clusters already hold both, and the depth that fails depends on V8's stack |
+| Retry a failed batch one message at a time | Every handler that throws would see other batches than on Cloudflare |
+| **After a failure, find out whether the handler can have run** | Costs nothing while batches succeed |
+
+The dispatcher sends each message of a failed batch to an empty handler of its own, which is workerd's own decoder, and the batch
+runs again without those that fail. Whether there is a handler is asked once for each version, by the check that a deploy runs.
+That check can't see a handler that is an instance field, so such a handler's failures use no attempts.
 
 ## What the tests found
 

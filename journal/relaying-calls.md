@@ -5,7 +5,7 @@
 A stub in one workerd has to reach an object in another, on any node, with all of JS RPC intact. On the way a node must hold the
 call during a move, keep its answer behind the gate, and know whether it may have run.
 
-The starting experiments had settled the transport: workerd's debug port, relayed as bytes over a connection for each stub. They had also
+Trials before the first commit, which are not kept, had settled the transport: workerd's debug port, relayed as bytes over a connection for each stub. They had also
 found the limits. That relay doesn't know whether a call is in flight. It gives the caller the owner's whole debug port. Stubs made
 inside an object leak their connections. And it costs 335–373 µs a call against 75–116 natively.
 
@@ -18,7 +18,7 @@ inside an object leak their connections. And it costs 335–373 µs a call again
 | A gateway entrypoint in JavaScript | 202–310 µs with no routing, loses order and errors | No |
 | A switch that reads envelopes and renumbers ids in place | 158 differential cases | Chosen |
 
-Only the last was built here. The first three are the prototypes' figures.
+Only the last was built here. The first three are those trials' figures.
 
 ## What the wire showed
 
@@ -98,7 +98,7 @@ can't show that it gained at all. The price is that a remote disposer or a cance
 open longer, so a call now counts as a socket for balancing only once it has been open for 0.5 s.
 
 A `fetch` still opens a connection for each request that makes one. The only lasting way out of a process for HTTP is plain HTTP, and
-the node would have to turn that into Cap'n Proto and back.
+the node would have to turn that into Cap'n Proto and back. A plain one was later [packed into an RPC](the-path-apart.md).
 
 ## What went wrong
 

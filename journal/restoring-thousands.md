@@ -82,7 +82,7 @@ I had expected the reserved core to matter most, since the model's heirs were a 
 
 ### What came of it
 
-**No gain that the drill can see** (docs/benchmarks.md). With the drill corrected, `9f4a5de` gives other objects a p99 of 47–113 ms,
+**No gain that the drill can see** (benchmarking.md). With the drill corrected, `9f4a5de` gives other objects a p99 of 47–113 ms,
 and the build with every kept change 48–135. With two heirs it is 57–117 against 73–178, which if anything is worse. The old drill
 gives the new build 492–664 ms, against 418–860 before. So the improvement from 400 ms was the drill's alone.
 Waves and the limit on threads were therefore removed again. They are in `48e7965`.

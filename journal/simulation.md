@@ -2,14 +2,14 @@
 
 ## The problem
 
-The starting design's model of the fence covers one writer and one sealer. Leases, rival coordinators, hand-overs and the sweep
+The [state-space model of the fence](fenced-log.md#checks) covered one writer and one sealer. Leases, rival coordinators, hand-overs and the sweep
 interact in ways that real-process tests reach a few times an hour, and never the same way twice.
 
 ## Options
 
 | Way | For | Against |
 | --- | --- | --- |
-| Tokio with paused time, a wrapper round each task | No executor to write. `crates/control/tests/cluster.rs` runs on paused time | `watch` spreads its waiters over eight lists at random, and seeding that needs `tokio_unstable`. Storage's own model test doesn't replay for this reason |
+| Tokio with paused time, a wrapper round each task | No executor to write. `crates/coordinator/tests/cluster.rs` runs on paused time | `watch` spreads its waiters over eight lists at random, and seeding that needs `tokio_unstable`. Storage's own model test doesn't replay for this reason |
 | turmoil | Hosts and partitions ready made | It fakes sockets, and our seams are a level above: `Env`, `Store` and `Transport`. We didn't try it |
 | **An executor of about 300 lines** | Woken tasks are sorted, and then the seed picks one. Pausing or killing a process after any step is a few lines | Ours to get right. Its first run deadlocked on its own lock |
 
@@ -56,3 +56,6 @@ grant when one ends, so by reading it would not drop these. It does meet the sam
 So the system did have the fault: after a minute's outage an alarm could wait another minute. We left the test alone. A lower cap on the pause would have had an alarm that kills
 its process do so several times as often, for ever. The pause now grows by an eighth, not twofold, which makes it about 10 s after a minute and 60 s after eight. The same 100,000 seeds
 pass on acd2839. That is weaker evidence than it looks, since any change to the code sends a seed another way, so a test of storage pins the pauses themselves.
+
+On acd2839, seeds 600,000 to 699,999 took 7 minutes on 24 threads, for 1.2 million faults and 23 million confirmed writes in 76 simulated days. That was before
+scribes and the lying store, with clocks that drifted by 3%.

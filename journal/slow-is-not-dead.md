@@ -7,7 +7,7 @@ heirs start processes, which made them later still. Yet one dead node must move 
 
 ## Finding the cause
 
-`crates/sim/tests/saturation.rs` gives 60 nodes one ill at a time for 40 s. Every node lives throughout. These are the nodes expired,
+`testing/sim/tests/saturation.rs` gives 60 nodes one ill at a time for 40 s. Every node lives throughout. These are the nodes expired,
 for each of four seeds. The middle column is 2ab30f2 with one rule switched off: that a node with no answer for 0.8 s stops renewing.
 
 | Ill | 2ab30f2 | Without that rule | Now |
@@ -126,7 +126,7 @@ The audit's fault ran three times on each of these, in release builds, with the 
 
 On two cores it still breaches, and one call failed as retryable in calm. There the longest stall began between faults, with every node running.
 
-The auditing model then broke that with pauses of 2.4 s, which never let a lease run out: 16 to 32 s in four rounds of four, while the balancer moved shards from one
+The audit then broke that with pauses of 2.4 s, which never let a lease run out: 16 to 32 s in four rounds of four, while the balancer moved shards from one
 stuttering node to the other. So each lease now has an *absence*, which grows by every silence of over 1.2 s and shrinks by the time between. Any absence makes a node the last
 choice for shards, unless the fleet is strained, and 5 s of it has the node dismissed if the trouble is confined. In the simulation, two such nodes of 4 or 8 lose their objects for good
 within 10.5 s, or 14.7 s if their gaps are only 0.1 s. With a death as well, three of four are in trouble, and in 22 seeds of 24 the two keep their shards. We left that: it is what an overloaded
@@ -140,11 +140,66 @@ These are live nodes expired in 192 seeds, before either change and after both:
 | Each stalls for up to 4 s at a time, for 40 s | 246 | 292 | 112 | 178 |
 | Messages up to 2 s late, and a slow control store | 2 | 7 | 0 | 0 |
 
+## One judgement in place of the rules
+
+By 0.2.1 the sections above had become three states of the fleet (strained, swamped, confined), a probation, a waiting time for sidelined nodes and a quarantine for disks. Each had been added for one finding.
+They left gaps (partial-cuts.md), and two limits in `saturation.rs` held only on its two seeds. da8fbaa replaced them with one verdict (avoid, drain, seal), one patience and one hold-off.
+
+The patience is one rule: while more than a few nodes are in trouble, wait longer than the slowest that came back. "A few" is at most half of the fleet, which does
+what "confined" did. The shortest such wait fell from 7 s to 5 s, because a cut must now mend in 8 s. These are live nodes lost of 60, over 24 seeds. The first two rows were not committed.
+
+| Rule | Stalls up to 10 s (limit 6) | Messages up to 4 s late (6) | Stalls up to 20 s (20) |
+| --- | --- | --- | --- |
+| Twice the longest return, from 5 to 10.6 s, or 2 s more than it | 0–5 | 0–8 | 11–43 |
+| When most nodes are late, the fourth longest *open* silence counts as a return | 0–5 | 2–8 | 6–22 |
+| The wait is 5 s plus the longest return. When most nodes are late, a stalled log seals nobody (da8fbaa) | 0–3 | 0–1 | 5–20 |
+| A wait that would break the promise anyway is 30 s (5de0e75) | 0–1 | 0 | 2–15 |
+| Open silences count only as far as they follow on from the returns with no gap of 2 s (b2df04c) | 0–1 | 0 | 2–15 |
+| **The same, without the jump to 30 s** | 0–1 | 0 | 3–17 |
+
+Printing the reason for each loss found the third row's changes in one run. We had taken the losses under late messages for silences. They were stalled logs:
+a put is a round trip, so it is twice as late as a renewal, and no heir's would have been quicker. With long stalls, many were lost in the first seconds, when the only returns were
+short and doubling them gave less than the floor. The rest are lost while the overload grows, and the margin can't be wider: a dead node among stalls of 10 s has heirs after up to 12.9 s.
+
+Counting the fourth longest open silence was wrong by itself: five dead nodes in an overloaded fleet kept each other waiting for 30 s. Ignoring open silences lost 11–42 nodes again, and counting
+the longest few too let one slow node delay a dead one's heirs to 13.9 s.
+
+The jump to 30 s was taken out again. It spared about two live nodes in the worst seed, which no limit asked for, and where most nodes pause for 14 s it made a dead node's
+objects wait 30 s in place of 16.
+
+The wait passes 10.6 s only while most nodes are late and keep coming back. So the promise's two exceptions, for long silences and for many pausing nodes, are now one assumption that it
+always made: that other nodes have time to spare. With all nodes but one pausing in step, for 2.4 to 20 s at a time, the longest stall was 7.0 s.
+
+The hold-off doubles because a fault may vanish with the load: a node that crashed was refilled 2 s after each return. It is kept by name in the leader's memory, so a new leader forgives
+everyone. We accepted that rather than add to the stored state. The disk's own quarantine remembered relapses for an hour and this does for two minutes, so that a run of unrelated faults doesn't
+leave a small cluster's shards on one node.
+
+## Limits that held only on their seeds, again
+
+Two tests of `saturation.rs` failed after changes that had nothing to do with health, with 25 nodes lost against 20 and a burial of 14.0 s against 13.2. Any change redraws the
+simulation, so we traced those seeds and measured on more.
+
+| Cause | Change |
+| --- | --- |
+| At the onset nobody has come back yet, so eleven nodes that fell silent one after another were taken for a rack | While more than three have only just fallen silent, the wait is 10.6 s |
+| One node stalled twice in a row, and its return of 12 s kept a dead node waiting for 14 | One return alone counts for 10.6 s at most |
+| The slowest are sealed, and so never seen to come back. The wait stuck at 17 s among stalls of 20 | Past 10.6 s, each second of the longest return counts twice |
+
+With the first two alone, stalls of up to 20 s cost 2 to 26 nodes of 60 over 72 seeds, which was worse than before. With all three (e2660a8) they cost 1 to 13 over 48, and the longest burial among
+stalls of 10 s is 13.0 s. The price is paid where most nodes pause for 14 s: a dead node's objects then wait 19.4 s in place of 16.
+
 ## Two smaller changes
 
 Both came from reading the code. A new leader now tells the nodes of itself, where before the whole fleet polled the
 store that was already slow. And when a region's cut healed, the leader's probe of its bucket could arrive before its nodes' renewals,
 which expired them all. They now get their time afresh.
+
+## A node with nothing to save
+
+A node rejoined, was given 256 shards, and lost its store half a second later, before it had read them. No object could open, so it had no commit, its
+log never stalled, and the leader gave it 256 more. Calls stalled for the whole 6 s of the fault. We could have added a symptom for failed reads. But the
+leader already knows how to judge a stalled log against the bucket's health, so an open or a restore that takes over 0.5 s now writes an empty slot.
+A node that can't even load a function's code is not caught this way.
 
 ## On real processes
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The starting design sketched per-shard files for cold data, with packs for recent changes. Two numbers rule per-shard files out.
+We first thought of per-shard files for cold data, with packs for recent changes. Two numbers rule per-shard files out.
 Three nodes own 43,000 shards each, and one tenant's carts land in every shard of its group within seconds. So anything done
 "for each shard that changed" is thousands of requests every fold, and again at every failover.
 
@@ -90,9 +90,26 @@ Before that, the first node had grown to 320 MB at 100 requests a second. It had
 copies of metric names, which a blocking task renders each second. We took that for a heap in each of tokio's blocking threads,
 kept alive by work in rotation, and they now end after 200 ms idle. No soak was run between that change and this entry.
 
+## Figures of the first version (fe5d7e8)
+
+Storage alone, on the pages that SQLite writes in an on-sale, with 20–40 ms added to each store request. Three runs each, on a
+32-core AMD EPYC that was overloaded by other work (load average 80–110), so the times are upper bounds.
+
+    cargo run --release -p leasehold-storage --example measure -- --latency-ms 20 --rate 2000
+
+| Writes a second | Commit to saved, p50 | p99 | Requests a write | Bytes logged a write |
+| --- | --- | --- | --- | --- |
+| 83 | 33–34 ms | 42–46 ms | 1.0 | 550–570 |
+| 2,000 | 36–38 ms | 46–60 ms | 0.11 | 380–390 |
+| 10,000 | 38–45 ms | 55–135 ms | 0.02 | 220–230 |
+
+With `--restore 6000 --bucket s3://…` on MinIO, settling the dead node took 0.5–0.9 s. An heir then restored 6,000 small objects
+to disk in 1.3–1.7 s, with 40–45 requests. A cold object with a name and an alarm takes 437 bytes of memory
+(`cargo test -p leasehold-storage --test memory -- --nocapture`).
+
 ## Reading
 
-I first fixed the layout, from the starting design, and read these afterwards, to check it.
+I first fixed the layout, and read these afterwards, to check it.
 
 | Source | What I took, or left |
 | --- | --- |

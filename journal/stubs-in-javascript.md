@@ -7,7 +7,7 @@ pass stubs in calls and return them.
 
 | Option | Result |
 | --- | --- |
-| The debug port's own stub, with `id` and `name` added | Can't be passed on, as the starting experiments showed |
+| The debug port's own stub, with `id` and `name` added | Can't be passed on, as [a trial](relaying-calls.md) showed |
 | A `Proxy` over `RpcTarget.prototype` (c7f8b61) | Can be an argument. Returned from a method, it can't be pipelined on, because workerd asks whether the value *is* an `RpcTarget` |
 | A real `RpcTarget` with a `Proxy` in its prototype chain (to 2ab30f2) | Arguments, results and pipelining work. But it arrives as an RPC stub: it dies with its sender, and can't open a WebSocket |
 | A native stub for a proxy entrypoint, with that `Proxy` as its prototype | Chosen. The holder's calls go straight to the node, and workerd serializes it as it does any stub |
@@ -84,7 +84,7 @@ them below the old ones, and a name for the isolate in each address would have n
 ## Connections made inside objects
 
 A debug-port connection closes only with its request or object, or when it is collected. With one for each stub, 12,000 calls broke
-a process in the starting experiments. The prototype cached one for each pair of objects, which still grows with the number of callees.
+a process in a trial. The next trial cached one for each pair of objects, which still grows with the number of callees.
 
 Because the switch tells calls apart, one connection can serve all of an object's stubs. The glue finds it by a tag that it keeps in
 the object's WebSocket event timeout, the only setting we know of that reads the *running* object. It tags only objects that

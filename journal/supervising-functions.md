@@ -68,7 +68,7 @@ would also take the function's siblings down. So each function keeps its own pro
 
 ## Density
 
-docs/security.md has today's figures. The first runs were on a machine that was busy with builds: cold p50 45 ms and p99 107 ms at
+The figures of 0.2.0 are [below](#density-and-neighbours-in-020). The first runs were on a machine that was busy with builds: cold p50 45 ms and p99 107 ms at
 200 requests/s, and 11% failed at 300, with the queue of starts standing at its limit of 10 s. That queue is now also bounded by
 length, so a storm is refused at once, and starts for objects pass it. journal/sandbox.md has what made a start cheaper.
 
@@ -144,3 +144,30 @@ A draining node waited for the heads of forwarded responses, and not for their b
 | Count each chunk until HTTP/2 drops it | Chosen. It costs an allocation for each forwarded chunk |
 
 We had guessed that a reset stream would pass for a whole body across a forward. hyper 1.13 reports every reset of a body as an error.
+
+## Density and neighbours in 0.2.0
+
+On a quiet virtual machine with 32 AMD EPYC cores and a one-line function. Each figure is the median and range of three runs.
+
+`cargo xtask bench density --seconds 40 --rate 300` deploys 30,000 functions of 1,800 tenants to 3 nodes, each with 6 cores and a
+budget of 4,096 MB, and sends 300 requests/s with Zipf 1.0. No request failed, and 40% were cold.
+
+| Figure | Result | Aim |
+| --- | --- | --- |
+| Cold p50 | 30.6 ms (30.0–31.8) | Under 100 |
+| Cold p99 | 44.2 ms (44.2–46.5) | Under 250 |
+| Warm p99 | 7.2 ms (7.0–7.4) | |
+| The fullest node's processes, at the end | 3,538 MB (3,531–3,539) | Within the budget |
+| Creating a tenant and deploying one more function | 93 ms (75–96) | Under 2 s |
+
+`cargo xtask bench neighbours --short --seconds 6` sends a quiet tenant 300 requests/s on 3 nodes of 2 cores, and compares its p99
+with and without 256 clients of another tenant. The aim is a ratio under 2. Unlike the figures above, these three runs of commit `31bb9bd` shared the machine with other clusters.
+
+| The other tenant | Ratio | Worst p99 |
+| --- | --- | --- |
+| Loops | 1.04 (0.87–1.28) | 4.1 ms |
+| Hogs memory | 0.99 (0.96–1.16) | 4.1 ms |
+| Floods | 0.89 (0.88–**3.15**) | 8.7 ms |
+
+Other load raises the p99 that a ratio starts from, which flatters it. On an idle machine 0.1.0, which reserves the same cores, gave 0.76–1.26,
+1.20–1.65 and 1.02–**2.16**. So a flood missed the aim in one run of three with either release. On a saturated machine single runs have given up to 11.

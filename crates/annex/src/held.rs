@@ -6,16 +6,13 @@ use std::{
     task::{Context, Poll},
 };
 
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    sync::OwnedSemaphorePermit,
-};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::lender::Lent;
 
 pub struct Held<S> {
     place: Place<S>,
-    _permit: Option<OwnedSemaphorePermit>,
+    _permit: Option<Box<dyn Send + Sync>>,
 }
 
 enum Place<S> {
@@ -40,8 +37,8 @@ impl<S> Held<S> {
     }
 
     /// Keeps a permit for as long as the connection, whatever protocol takes that over.
-    pub fn with(self, permit: OwnedSemaphorePermit) -> Self {
-        Self { _permit: Some(permit), ..self }
+    pub fn with(self, permit: impl Send + Sync + 'static) -> Self {
+        Self { _permit: Some(Box::new(permit)), ..self }
     }
 }
 

@@ -55,7 +55,7 @@ pub fn afford(descriptor: impl AsFd, purpose: Purpose) -> io::Result<()> {
     Err(io::Error::other("the node is short of descriptors"))
 }
 
-/// Of this process, and so of those that it starts.
+/// How many files this process may have open. Those that it starts inherit the limit.
 pub fn descriptor_limit() -> usize {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 21) as usize
 }

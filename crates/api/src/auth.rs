@@ -7,7 +7,7 @@
 //! | The operator's | The tenant in the path |
 //!
 //! Wrangler prefers a config's `account_id` to its environment, so an id that is no tenant's here
-//! is taken to be the old provider's, and ignored.
+//! is taken to be the old provider's, and ignored. The operator's token has no tenant to fall back on.
 
 use std::{collections::HashMap, ops::Deref, sync::Arc, time::Duration};
 
@@ -28,7 +28,7 @@ use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256};
 
 use crate::{
-    Api, DEV_TENANT,
+    Api,
     envelope::{ApiError, Reply, Result, ensure, ok},
 };
 
@@ -51,10 +51,24 @@ fn unauthenticated() -> ApiError {
 
 /// Lets only the operator's token through to the routes that `router` has so far.
 pub fn require_operator<S: Clone + Send + Sync + 'static>(secret: &Secret, router: Router<S>) -> Router<S> {
-    let operator = hash(&secret.operator_token());
+    require_any([secret.operator_token()], "this needs the operator's token", router)
+}
+
+/// For `/metrics`, which also takes a token that opens nothing else.
+pub fn require_scraper<S: Clone + Send + Sync + 'static>(secret: &Secret, router: Router<S>) -> Router<S> {
+    let tokens = [secret.metrics_token(), secret.operator_token()];
+    require_any(tokens, "this needs the metrics token or the operator's token", router)
+}
+
+fn require_any<S: Clone + Send + Sync + 'static, const N: usize>(
+    tokens: [String; N],
+    need: &'static str,
+    router: Router<S>,
+) -> Router<S> {
+    let hashes = tokens.map(|token| hash(&token));
     router.route_layer(from_fn(move |request: Request, next: Next| async move {
-        let refusal = || ApiError::new(StatusCode::UNAUTHORIZED, 10000, "this needs the operator's token");
-        ensure(hash(bearer(request.headers())) == operator, refusal)?;
+        let refusal = || ApiError::new(StatusCode::UNAUTHORIZED, 10000, need);
+        ensure(hashes.contains(&hash(bearer(request.headers()))), refusal)?;
         Result::Ok(next.run(request).await)
     }))
 }
@@ -106,10 +120,10 @@ impl Caller {
             Self::Token(hash) => catalog.token(&hash).ok_or_else(unauthenticated)?.tenant,
             Self::Grant(tenant) => return active(catalog, tenant),
             Self::Operator => {
-                let tenant = named.map_or_else(|| catalog.tenant_named(DEV_TENANT), |id| catalog.tenant(id));
-                return tenant
-                    .cloned()
-                    .ok_or_else(|| ApiError::forbidden(format!("there is no tenant {account:?}")));
+                let why = "with the operator's token, account_id must be one from `leasehold tenant list`";
+                let unknown =
+                    || ApiError::forbidden(format!("there is no tenant with the id {account:?}: {why}"));
+                return named.and_then(|id| catalog.tenant(id)).cloned().ok_or_else(unknown);
             }
         };
         ensure(named.is_none_or(|id| id == own), || {
@@ -146,8 +160,9 @@ pub struct Call {
     api: Api,
     pub caller: Caller,
     pub tenant: Arc<Tenant>,
-    /// As it was when the request arrived.
+    /// The catalog as it was when the request arrived.
     pub catalog: Arc<Catalog>,
+    pub is_wrangler: bool,
     params: HashMap<String, String>,
     query: Vec<(String, String)>,
 }
@@ -169,7 +184,17 @@ impl FromRequestParts<Api> for Call {
         let query = url::form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
         let catalog = api.member.catalog();
         let tenant = caller.tenant(&catalog, params.get("account").map_or("", String::as_str))?;
-        Ok(Self { api: api.clone(), caller, tenant, catalog, params, query: query.into_owned().collect() })
+        let agent = parts.headers.get(header::USER_AGENT);
+        let is_wrangler = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"wrangler/"));
+        Ok(Self {
+            api: api.clone(),
+            caller,
+            tenant,
+            catalog,
+            is_wrangler,
+            params,
+            query: query.into_owned().collect(),
+        })
     }
 }
 

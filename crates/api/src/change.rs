@@ -5,10 +5,11 @@ use std::{sync::Arc, time::Duration};
 
 use http::StatusCode;
 use leasehold_bucket::Backoff;
-use leasehold_control::{CatalogVersion, CommitError};
+use leasehold_control::StateVersion;
+use leasehold_member::CommitError;
 use leasehold_model::{
     GroupId, TenantId,
-    catalog::{Catalog, Conflict, Edit, Function, Namespace, Transaction},
+    catalog::{Catalog, Conflict, Edit, Function, Namespace, Tenant, Transaction},
 };
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
@@ -17,6 +18,7 @@ use crate::{
     auth::function_in,
     envelope::{ApiError, Result},
     history,
+    tenants::domains::taken_by_another,
 };
 
 /// How long a request waits for its turn, and then how long it goes on losing races.
@@ -46,6 +48,13 @@ impl Draft {
     }
 
     pub fn push(&mut self, edit: Edit) {
+        // Routes that stand in for a tenant's grants are recorded as grants before one of them goes.
+        if let Edit::DeleteRoute { .. } = edit
+            && let Some(tenant) = self.catalog.tenant(self.tenant).filter(|tenant| tenant.domains.is_none())
+        {
+            let domains = Some(self.catalog.domains_of(tenant).into_owned());
+            self.push(Edit::PutTenant(Tenant { domains, ..Tenant::clone(tenant) }));
+        }
         self.catalog.apply(edit.clone());
         self.edits.push(edit);
     }
@@ -89,9 +98,9 @@ impl Draft {
 #[must_use]
 pub struct Saved<T> {
     value: T,
-    version: CatalogVersion,
-    /// Where the tenant's objects are, unless it is new.
-    group: Option<GroupId>,
+    version: StateVersion,
+    /// Where the tenant's objects may be.
+    groups: Vec<GroupId>,
     replaced: Vec<String>,
 }
 
@@ -163,7 +172,7 @@ impl Api {
         while self.env.now() < deadline {
             let draft = self.draft(tenant);
             let before = draft.catalog.clone();
-            let (revision, group) = (before.revision(tenant), before.tenant(tenant).map(|it| it.group));
+            let (revision, groups) = (before.revision(tenant), before.groups_of(tenant));
             let (draft, value) = match attempt(draft).await {
                 Ok(drafted) => drafted,
                 // The files that it read may have been replaced meanwhile.
@@ -173,18 +182,18 @@ impl Api {
             if draft.edits.is_empty() {
                 // This may be the retry of a change that was saved, and has yet to spread.
                 let version = self.member.catalog_version();
-                return Ok(Saved { value, version, group, replaced: Vec::new() });
+                return Ok(Saved { value, version, groups, replaced: Vec::new() });
             }
             // A request that was authenticated before its tenant was deleted must not revive it.
-            if revision > 0 && group.is_none() {
+            if revision > 0 && groups.is_empty() {
                 return Err(ApiError::forbidden("the tenant has been deleted"));
             }
             let (replaced, written) = draft.histories(&before);
             match self.member.commit(Transaction { tenant, revision, edits: draft.edits }).await {
-                Ok(version) => return Ok(Saved { value, version, group, replaced }),
+                Ok(version) => return Ok(Saved { value, version, groups, replaced }),
                 Err(CommitError::Conflict(Conflict::Stale)) => self.retire_soon(written),
                 Err(CommitError::Conflict(Conflict::Taken(name))) => {
-                    return Err(ApiError::conflict(10020, format!("{name} is taken by another tenant")));
+                    return Err(taken_by_another(&name));
                 }
                 Err(error) => return Err(ApiError::unavailable(error)),
             }
@@ -194,7 +203,7 @@ impl Api {
     }
 
     pub(crate) async fn spread<T>(&self, saved: Saved<T>) -> Result<T> {
-        self.member.everywhere(saved.version, saved.group).await.map_err(|_| {
+        self.member.everywhere(saved.version, saved.groups).await.map_err(|_| {
             ApiError::unavailable("the change is saved, but a node that is out of reach may not have it yet")
         })?;
         self.retire_soon(saved.replaced);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use http::{Method, StatusCode};
+use leasehold_model::catalog::{Domain, Domains};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use url::Url;
@@ -61,9 +62,25 @@ impl Client {
         Self::answer(self.request(Method::POST, path).query(query).timeout(UPLOAD_PATIENCE).body(body)).await
     }
 
+    /// Calls the endpoint at these segments below an account's path in Cloudflare's API.
+    pub async fn call_account<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        account: &str,
+        path: &[&str],
+        body: Value,
+    ) -> Result<T> {
+        let request = self.request_below(&["accounts", account], method, path);
+        Self::answer(if body.is_null() { request } else { request.json(&body) }).await
+    }
+
     fn request(&self, method: Method, path: &[&str]) -> reqwest::RequestBuilder {
+        self.request_below(&["operator"], method, path)
+    }
+
+    fn request_below(&self, root: &[&str], method: Method, path: &[&str]) -> reqwest::RequestBuilder {
         let mut url = self.url.clone();
-        url.path_segments_mut().expect("it has a host").pop_if_empty().push("operator").extend(path);
+        url.path_segments_mut().expect("it has a host").pop_if_empty().extend(root).extend(path);
         self.http.request(method, url).bearer_auth(&self.token)
     }
 
@@ -134,6 +151,19 @@ impl Client {
 
     pub async fn grant(&self, tenant: &str) -> Result<Grant> {
         self.call(Method::POST, &["tenants", tenant, "grants"], Value::Null).await
+    }
+
+    pub async fn domains(&self, tenant: &str) -> Result<Domains> {
+        self.get(&["tenants", tenant, "domains"]).await
+    }
+
+    pub async fn grant_domain(&self, tenant: &str, hosts: &str, origin: Option<String>) -> Result<()> {
+        self.call(Method::PUT, &["tenants", tenant, "domains", hosts], json!(Domain { origin })).await
+    }
+
+    /// Returns the routes that were deleted with the grant.
+    pub async fn revoke_domain(&self, tenant: &str, hosts: &str) -> Result<Vec<String>> {
+        self.call(Method::DELETE, &["tenants", tenant, "domains", hosts], Value::Null).await
     }
 
     /// Makes a function answer for every host that nothing else claims.

@@ -93,7 +93,13 @@ pub fn ensure(holds: bool, otherwise: impl FnOnce() -> ApiError) -> Result<()> {
 }
 
 pub fn ok(result: impl Serialize) -> Reply {
-    Ok(axum::Json(json!({ "success": true, "errors": [], "messages": [], "result": result })))
+    ok_but(result, None)
+}
+
+/// A success that may come with a warning.
+pub fn ok_but(result: impl Serialize, warning: Option<&String>) -> Reply {
+    let messages = Vec::from_iter(warning.map(|message| json!({ "code": 1000, "message": message })));
+    Ok(axum::Json(json!({ "success": true, "errors": [], "messages": messages, "result": result })))
 }
 
 pub fn parse<T: DeserializeOwned>(what: &str, text: &[u8]) -> Result<T> {
@@ -113,6 +119,9 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
     }
 }
 
+/// Each binding that names a part searches them all.
+const MAX_PARTS: usize = 20_000;
+
 /// A `multipart/form-data` body, whole.
 pub struct Form(pub Vec<Field>);
 
@@ -128,6 +137,9 @@ impl Form {
         let mut form = form.map_err(|_| ApiError::invalid("the body must be multipart/form-data"))?;
         let mut fields = Vec::new();
         while let Some(field) = form.next_field().await? {
+            ensure(fields.len() < MAX_PARTS, || {
+                ApiError::invalid(format!("an upload may have {MAX_PARTS} parts at most"))
+            })?;
             let name = field.name().unwrap_or_default().to_owned();
             let content_type = field.content_type().map(str::to_owned);
             fields.push(Field { name, content_type, content: field.bytes().await? });

@@ -140,7 +140,7 @@ impl Api {
                 .map(Arc::new)
                 .map_err(|why| ApiError::unavailable(format!("{key}: {why}")))
         };
-        self.histories.try_get_with_by_ref(key, load).await.map_err(Arc::unwrap_or_clone)
+        self.histories.get_or_load(&key.to_owned(), load).await
     }
 
     pub(crate) async fn history(&self, function: &Function) -> Result<Arc<History>> {
@@ -173,16 +173,20 @@ impl Api {
         mut function: Function,
         mut history: History,
     ) -> Result<()> {
+        let serving = function.primary_version();
         history.prune();
         let name = format!("{}-{:016x}", draft.catalog.revision(draft.tenant), self.env.random());
         function.history = Some(name);
-        function.deployment = (history.deployments.iter().take(1).flat_map(|now| &now.versions))
-            .filter(|(_, share)| *share > 0.0)
-            .copied()
-            .collect();
+        // A version with no share stays, for requests that ask for it by name.
+        function.deployment = history.deployments.first().map(|now| now.versions.clone()).unwrap_or_default();
+        let handlers = |id| Some(&history.versions.iter().find(|version| Some(version.id) == id)?.handlers);
+        let consumes = |id| handlers(id).map(|names| names.iter().any(|name| name == "queue"));
+        if (consumes(serving), consumes(function.primary_version())) == (Some(true), Some(false)) {
+            crate::resources::check_consumes_nothing(draft, &function)?;
+        }
         let (key, bytes) = (key(&function).expect("it was just named"), history.encode());
         self.store(|| self.bucket.put(&key, bytes.clone())).await?;
-        self.histories.insert(key, history.into()).await;
+        self.histories.insert(key, history.into());
         draft.put_function(function);
         Ok(())
     }

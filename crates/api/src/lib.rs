@@ -11,8 +11,11 @@ mod change;
 mod client;
 mod envelope;
 mod functions;
+#[doc(hidden)]
+pub mod fuzz;
 mod history;
 mod resources;
+mod revert;
 mod routes;
 mod sweep;
 mod tail;
@@ -30,26 +33,29 @@ use axum::{
 use http::{Method, Uri};
 use leasehold_assets::Assets;
 use leasehold_bucket::Bucket;
-use leasehold_control::Member;
-use leasehold_model::{Env, TenantId};
+use leasehold_member::Member;
+use leasehold_model::{Env, LoadingLru, TenantId};
 use leasehold_peer::{Peers, Secret};
 use leasehold_runtime::Runtimes;
 use leasehold_services::Services;
-use moka::future::Cache;
 use parking_lot::Mutex;
 
+use crate::change::Turns;
 pub use crate::{
-    auth::require_operator,
+    auth::{require_operator, require_scraper},
     client::{Client, ClientError},
     envelope::{ApiError, Reply, ok},
+    history::{History, key as history_key},
+    revert::PutBack,
     tenants::{Grant, NewToken, TenantChange, TenantInfo, TokenInfo},
 };
-use crate::{change::Turns, history::History};
 
 /// The tenant that `leasehold dev` makes.
 pub const DEV_TENANT: &str = "dev";
 
-const CACHED_HISTORIES: u64 = 4096;
+const CACHED_HISTORIES: usize = 4096;
+/// What each is taken to weigh.
+const HISTORY_BYTES: usize = 16 << 10;
 
 /// The rest of the node, as the API needs it.
 pub struct Parts {
@@ -71,7 +77,7 @@ pub struct Api {
     parts: Arc<Parts>,
     turns: Arc<Mutex<HashMap<TenantId, Arc<Turns>>>>,
     /// By key. A history file never changes.
-    histories: Cache<String, Arc<History>>,
+    histories: Arc<LoadingLru<String, Arc<History>, ApiError>>,
 }
 
 impl Deref for Api {
@@ -85,8 +91,11 @@ impl Deref for Api {
 impl Api {
     /// Also starts this node's share of the clean-up of unused files.
     pub fn new(parts: Parts) -> Self {
-        let api =
-            Self { parts: parts.into(), turns: Arc::default(), histories: Cache::new(CACHED_HISTORIES) };
+        let api = Self {
+            parts: parts.into(),
+            turns: Arc::default(),
+            histories: Arc::new(LoadingLru::new(CACHED_HISTORIES * HISTORY_BYTES, |_| HISTORY_BYTES)),
+        };
         api.env.spawn(api.clone().sweep_forever());
         api
     }
@@ -113,7 +122,7 @@ fn endpoints(secret: &Secret) -> Router<Api> {
         .merge(tail::router());
     (account::router())
         .nest("/accounts/{account}", within_account)
-        .nest("/operator", require_operator(secret, tenants::router()))
+        .nest("/operator", require_operator(secret, tenants::router().merge(revert::router())))
         .merge(require_operator(secret, Router::new().route("/accounts", post(tenants::create_account))))
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)

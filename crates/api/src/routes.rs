@@ -1,5 +1,6 @@
-//! Routes and custom domains. The catalog keeps each host to one tenant; this keeps tenants off the
-//! base domain, off addresses, and off wildcards as wide as a registry.
+//! Routes and custom domains, on the hosts that the operator has granted.
+
+use std::collections::BTreeSet;
 
 use axum::{
     Router,
@@ -7,7 +8,7 @@ use axum::{
 };
 use leasehold_model::{
     FunctionId,
-    catalog::{Catalog, Edit, Route},
+    catalog::{Catalog, Edit, Hosts, Route, Scheme, respelt},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -16,14 +17,13 @@ use crate::{
     Api,
     auth::Call,
     envelope::{ApiError, Json, Reply, Result, ensure, ok},
+    tenants::domains::{check_granted, parse_hosts},
 };
 
 const MAX_ROUTES: usize = 1000;
 /// Every node holds them in memory.
 const MAX_ROUTES_PER_TENANT: usize = 10_000;
 const MAX_PATTERN_BYTES: usize = 1024;
-/// Not `/*`, so that a route may lie over a custom domain.
-const WHOLE_DOMAIN: &str = "*";
 
 pub fn router() -> Router<Api> {
     Router::new()
@@ -36,68 +36,36 @@ pub fn router() -> Router<Api> {
 }
 
 pub fn deletion(route: &Route) -> Edit {
-    Edit::DeleteRoute { host: route.host.clone(), path: route.path.clone() }
+    Edit::DeleteRoute { host: route.host.clone(), path: route.path.clone(), scheme: route.scheme }
 }
 
-/// Where functions answer without a route.
-struct Reserved<'a> {
-    base_domain: &'a str,
-}
-
-impl Reserved<'_> {
-    fn parse(&self, pattern: &str, function: FunctionId, custom_domain: bool) -> Result<Route> {
-        let refuse =
-            |why: &str| ApiError::refused(10022, format!("the route {pattern:?} is not valid: {why}"));
-        let check = |holds, why| ensure(holds, || refuse(why));
-        let rest =
-            ["https://", "http://"].iter().find_map(|scheme| pattern.strip_prefix(scheme)).unwrap_or(pattern);
-        let (host, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
-        let (wildcard, domain) = host.split_at(
-            ["*.", "*", ""].iter().find(|start| host.starts_with(**start)).map_or(0, |start| start.len()),
-        );
-
-        check(pattern.len() <= MAX_PATTERN_BYTES, "it is too long")?;
-        let Ok(url::Host::Domain(domain)) = url::Host::parse(domain) else {
-            return Err(refuse("it must start with a host name, with no port"));
-        };
-        let is_label = |label: &str| {
-            !label.is_empty() && label.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_".contains(&b))
-        };
-        check(domain.split('.').all(is_label), "a host may have a wildcard only at its start")?;
-        check(
-            psl::suffix_str(&domain) != Some(&domain),
-            "its host is a public suffix, which many owners share",
-        )?;
-        let plain_path = path.strip_suffix('*').unwrap_or(path);
-        check(
-            !plain_path.contains(['*', '?', '#']),
-            "a path may have a wildcard only at its end, and no query",
-        )?;
-        check(
-            !custom_domain || (wildcard.is_empty() && path.is_empty()),
-            "a custom domain has no wildcard or path",
-        )?;
-
-        let path = match path {
-            _ if custom_domain => WHOLE_DOMAIN,
-            "" => "/",
-            path => path,
-        };
-        let route = Route { host: format!("{wildcard}{domain}"), path: path.into(), function, custom_domain };
-        let base = Route { host: format!("*{}", self.base_domain), ..route.clone() };
-        check(!base.overlaps(&route), "it overlaps the cluster's own domain")?;
-        Ok(route)
+pub fn parse(pattern: &str, base_domain: &str, function: FunctionId, custom_domain: bool) -> Result<Route> {
+    let refuse = |why: &str| ApiError::refused(10022, format!("the route {pattern:?} is not valid: {why}"));
+    let check = |holds, why| ensure(holds, || refuse(why));
+    check(pattern.len() <= MAX_PATTERN_BYTES, "it is too long")?;
+    let scheme = Scheme::ALL.into_iter().find(|scheme| pattern.starts_with(scheme.prefix()));
+    let rest = &pattern[scheme.map_or(0, |scheme| scheme.prefix().len())..];
+    let (host, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
+    let host = parse_hosts(host, base_domain).map_err(refuse)?;
+    check(
+        !path.strip_suffix('*').unwrap_or(path).contains(['*', '?', '#']),
+        "a path may have a wildcard only at its end, and no query",
+    )?;
+    if custom_domain {
+        check(!Hosts(&host).has_subdomains() && path.is_empty(), "a custom domain has no wildcard or path")?;
+        return Ok(Route { custom_domain, ..Route::new(host, Route::WHOLE_DOMAIN, function) });
     }
+    Ok(Route { scheme, ..Route::new(host, respelt(if path.is_empty() { "/" } else { path }), function) })
 }
 
 fn describe(catalog: &Catalog, route: &Route) -> Value {
     let function = catalog.function(route.function).map(|function| &function.name);
-    let zone = psl::domain_str(route.domain());
+    let zone = psl::domain_str(route.hosts().domain());
     if route.custom_domain {
         let host = &route.host;
         json!({ "id": host, "hostname": host, "service": function, "environment": "production", "zone_name": zone })
     } else {
-        let pattern = format!("{}{}", route.host, route.path);
+        let pattern = route.to_string();
         json!({ "id": pattern, "pattern": pattern, "script": function, "zone_name": zone })
     }
 }
@@ -105,7 +73,7 @@ fn describe(catalog: &Catalog, route: &Route) -> Value {
 /// A function's routes or its custom domains, without the operator's route for unclaimed hosts.
 fn own(catalog: &Catalog, function: FunctionId, custom_domain: bool) -> impl Iterator<Item = &Route> {
     (catalog.routes_of(function).map(|route| &**route))
-        .filter(move |route| route.custom_domain == custom_domain && route.host != Route::ANY_HOST)
+        .filter(move |route| route.custom_domain == custom_domain && route.hosts() != Hosts::UNCLAIMED)
 }
 
 fn in_tenant(call: &Call, custom_domain: bool) -> impl Iterator<Item = Value> {
@@ -147,28 +115,32 @@ async fn replace(call: &Call, wanted: &[Wanted], custom_domain: bool, take_over:
     ensure(wanted.len() <= MAX_ROUTES, || {
         ApiError::invalid(format!("a Worker may have {MAX_ROUTES} routes at most"))
     })?;
-    let reserved = Reserved { base_domain: &call.base_domain };
     let change = call.edit(call.tenant.id, |draft| {
         let function = draft.function(call.param("function"))?;
         let routes: Vec<_> = (wanted.iter().filter(|wanted| wanted.enabled != Some(false)))
-            .map(|wanted| reserved.parse(&wanted.pattern, function.id, custom_domain))
+            .map(|wanted| parse(&wanted.pattern, &call.base_domain, function.id, custom_domain))
             .collect::<Result<_>>()?;
-        let before = draft.catalog.clone();
-        for old in own(&before, function.id, custom_domain).filter(|old| !routes.contains(old)) {
+        check_granted(draft, &routes)?;
+        let (before, kept) = (draft.catalog.clone(), BTreeSet::from_iter(&routes));
+        for old in own(&before, function.id, custom_domain).filter(|old| !kept.contains(old)) {
             draft.push(deletion(old));
         }
-        for route in &routes {
-            let holder = before.routes_on(&route.host).find(|old| old.path == route.path);
-            match holder.and_then(|old| before.function(old.function)) {
-                Some(holder) if holder.id == function.id => {}
-                Some(holder) if holder.tenant == function.tenant && !take_over => {
-                    let why = format!("{}{} belongs to the Worker {:?}", route.host, route.path, holder.name);
-                    return Err(ApiError::conflict(10020, why));
-                }
-                _ => draft.push(Edit::PutRoute(route.clone())),
+        for route in kept {
+            let there = before.routes_at(route.hosts(), &route.path);
+            let rival = (there.iter().filter(|old| old.takes(route.scheme)))
+                .filter_map(|old| before.function(old.function))
+                .find(|holder| holder.id != function.id && holder.tenant == function.tenant);
+            if let Some(holder) = rival.filter(|_| !take_over) {
+                return Err(ApiError::conflict(
+                    10020,
+                    format!("{route} belongs to the Worker {:?}", holder.name),
+                ));
+            }
+            if !there.iter().any(|old| **old == *route) {
+                draft.push(Edit::PutRoute(route.clone()));
             }
         }
-        let all = draft.catalog.functions_of(draft.tenant).flat_map(|each| draft.catalog.routes_of(each.id));
+        let all = draft.catalog.claims_of(draft.tenant);
         ensure(all.count() <= MAX_ROUTES_PER_TENANT, || {
             ApiError::invalid(format!("an account may have {MAX_ROUTES_PER_TENANT} routes at most"))
         })?;
@@ -195,9 +167,10 @@ async fn set_domains(call: Call, Json(domains): Json<Domains>) -> Reply {
 /// Tells Wrangler which domains it would take from the tenant's other functions.
 async fn changeset(call: Call, Json(wanted): Json<Vec<Wanted>>) -> Reply {
     let name = &call.function()?.name;
+    let wanted: BTreeSet<_> = wanted.iter().map(|wanted| wanted.pattern.as_str()).collect();
     let taken: Vec<_> = in_tenant(&call, true)
         .filter(|domain| {
-            domain["service"] != *name && wanted.iter().any(|wanted| domain["id"] == wanted.pattern)
+            domain["service"] != *name && domain["id"].as_str().is_some_and(|host| wanted.contains(host))
         })
         .map(|domain| json!({ "id": domain["id"], "hostname": domain["id"], "modified": true }))
         .collect();
@@ -209,15 +182,14 @@ mod tests {
     use super::*;
 
     fn parse(pattern: &str) -> Result<String> {
-        let route =
-            Reserved { base_domain: "edge.example.net" }.parse(pattern, FunctionId([0; 16]), false)?;
-        Ok(route.host + &route.path)
+        Ok(super::parse(pattern, "edge.example.net", FunctionId([0; 16]), false)?.to_string())
     }
 
     #[test]
     fn patterns_are_normalised() {
         for (pattern, expected) in [
-            ("https://Shop.Example.com/Api/*", "shop.example.com/Api/*"),
+            ("https://Shop.Example.com/Api/*", "https://shop.example.com/Api/*"),
+            ("example.com/café*", "example.com/caf%C3%A9*"),
             ("*example.com", "*example.com/"),
             ("*.bücher.de/*", "*.xn--bcher-kva.de/*"),
             ("www.example.net/*", "www.example.net/*"),

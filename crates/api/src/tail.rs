@@ -28,6 +28,7 @@ use crate::{
     Api,
     auth::{Call, Caller, Ticket},
     envelope::{ApiError, Json, Reply, Result, ok, parse_id, time},
+    functions::ignored,
 };
 
 /// Events that wait for Wrangler to read them.
@@ -158,6 +159,9 @@ pub async fn connect(
 
 async fn relay(api: &Api, tail: &Tail, mut socket: WebSocket) {
     let (sender, mut events) = mpsc::channel(BACKLOG);
+    if let Some(event) = warning(api, tail.function).await {
+        _ = sender.try_send(event.to_string());
+    }
     let mut tasks = JoinSet::new();
     let mut followed = HashMap::new();
     let mut review = tokio::time::interval(REVIEW_EVERY);
@@ -195,6 +199,21 @@ async fn relay(api: &Api, tail: &Tail, mut socket: WebSocket) {
         }
     }
     _ = socket.send(Message::Close(None)).await;
+}
+
+/// An event that names the function's settings that have no effect.
+async fn warning(api: &Api, function: FunctionId) -> Option<Value> {
+    let function = api.member.catalog().function(function)?.clone();
+    let (history, now) = (api.history(&function).await.ok()?, api.env.wall_ms());
+    let log = json!({ "level": "warn", "message": [ignored::warning(&history)?], "timestamp": now });
+    Some(json!({
+        "outcome": "ok",
+        "scriptName": function.name,
+        "event": null,
+        "eventTimestamp": now,
+        "exceptions": [],
+        "logs": [log],
+    }))
 }
 
 /// Ends when the node's feed does. The next review then starts it again.

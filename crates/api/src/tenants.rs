@@ -1,5 +1,7 @@
 //! The operator's endpoints, under `/client/v4/operator`: tenants, their limits and their tokens.
 
+pub mod domains;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
@@ -10,7 +12,7 @@ use axum::{
 use leasehold_control::ChooseError;
 use leasehold_model::{
     Digest, GroupId, TenantId,
-    catalog::{Catalog, Edit, Limits, Route, Tenant, Token},
+    catalog::{Catalog, Edit, Hosts, Limits, Route, Tenant, Token},
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -76,6 +78,7 @@ pub fn router() -> Router<Api> {
         .route("/tenants/{tenant}/grants", post(grant))
         .route("/tenants/{tenant}/fallback/{function}", put(set_fallback))
         .route("/tenants/{tenant}/sweep", post(sweep))
+        .merge(domains::router())
 }
 
 fn named(catalog: &Catalog, name: &str) -> Result<Arc<Tenant>> {
@@ -232,12 +235,7 @@ async fn grant(State(api): State<Api>, Path(name): Path<String>) -> Reply {
 async fn set_fallback(State(api): State<Api>, Path((name, function)): Path<(String, String)>) -> Reply {
     let change = api.edit(named(&api.member.catalog(), &name)?.id, |draft| {
         let function = draft.function(&function)?.id;
-        draft.push(Edit::PutRoute(Route {
-            host: Route::ANY_HOST.into(),
-            path: "/*".into(),
-            function,
-            custom_domain: false,
-        }));
+        draft.push(Edit::PutRoute(Route::new(Hosts::UNCLAIMED.0, "/*", function)));
         Ok(())
     });
     ok(change.await?)

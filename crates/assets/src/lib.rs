@@ -1,8 +1,12 @@
 //! Static assets: uploaded once to the bucket, and served by any node from a bounded cache under
 //! Cloudflare's routing rules, without starting the function.
 
+mod check;
+#[doc(hidden)]
+pub mod fuzz;
 mod html;
 mod manifest;
+mod pattern;
 mod rules;
 mod serve;
 mod site;
@@ -12,12 +16,11 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, persist};
-use leasehold_model::{Env, record::Record};
-use moka::{future::Cache, policy::EvictionPolicy};
-use tokio::sync::Semaphore;
+use leasehold_model::{Env, LoadingLru, Shares, TenantId, record::Record};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use crate::{
+    check::PackContents,
     manifest::Config,
     serve::Routed,
     upload::{Declared, Part, Stored, Upload},
@@ -30,9 +33,7 @@ use crate::{
 /// How long a request waits for a store that is down.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Files that are read from the bucket at once. Further reads wait their turn.
-const CONCURRENT_READS: usize = 32;
-/// Long enough for a page to load.
-const STRETCH_TIME: Duration = Duration::from_secs(10);
+const CONCURRENT_READS: u64 = 44;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum AssetError {
@@ -45,6 +46,8 @@ pub enum AssetError {
     Damaged { key: String, why: String },
 }
 
+type Cache<K, V> = Arc<LoadingLru<K, V, AssetError>>;
+
 #[derive(Clone)]
 pub struct Assets {
     env: Env,
@@ -54,27 +57,20 @@ pub struct Assets {
     contents: Cache<(Arc<str>, u64, u64), Bytes>,
     /// Parts of packs that were read for one small file. A page asks for its neighbours next.
     stretches: Cache<(Arc<str>, Range<u64>), Bytes>,
-    reads: Arc<Semaphore>,
+    reads: Shares,
 }
 
 impl Assets {
     /// Half of `cache_bytes` is for contents, an eighth for stretches of packs, and the rest for manifests.
     pub fn new(bucket: Bucket, cache_bytes: u64) -> Self {
-        let weight = |bytes: usize| u32::try_from(bytes + 256).unwrap_or(u32::MAX);
+        let cache_bytes = cache_bytes as usize;
         Self {
             env: Env::system(),
             bucket,
-            sites: (Cache::builder().max_capacity(cache_bytes / 8 * 3))
-                .weigher(move |_, site: &Arc<Site>| weight(site.rough_bytes()))
-                .build(),
-            contents: (Cache::builder().max_capacity(cache_bytes / 2))
-                .weigher(move |_, content: &Bytes| weight(content.len()))
-                .build(),
-            stretches: (Cache::builder().max_capacity(cache_bytes / 8).time_to_live(STRETCH_TIME))
-                .eviction_policy(EvictionPolicy::lru())
-                .weigher(move |_, bytes: &Bytes| weight(bytes.len()))
-                .build(),
-            reads: Arc::new(Semaphore::new(CONCURRENT_READS)),
+            sites: Arc::new(LoadingLru::new(cache_bytes / 8 * 3, |site| site.rough_bytes())),
+            contents: Arc::new(LoadingLru::new(cache_bytes / 2, Bytes::len)),
+            stretches: Arc::new(LoadingLru::new(cache_bytes / 8, Bytes::len)),
+            reads: Shares::new(CONCURRENT_READS),
         }
     }
 
@@ -83,35 +79,38 @@ impl Assets {
             let manifest: Manifest = self.read(key).await?;
             Ok(Arc::new(self.env.offload(|| Site::new(manifest)).await))
         };
-        self.sites.try_get_with_by_ref(key, load).await.map_err(Arc::unwrap_or_clone)
+        self.sites.get_or_load(&key.to_owned(), load).await
     }
 
-    async fn content(&self, site: &Site, file: &File) -> Result<Bytes, AssetError> {
+    async fn content(&self, tenant: TenantId, site: &Site, file: &File) -> Result<Bytes, AssetError> {
         let load = async {
             let whole = file.offset..file.offset.saturating_add(file.length);
             let content = match site.stretch_around(file) {
                 Some(stretch) => {
                     let (key, skipped) = ((file.pack.clone(), stretch.clone()), whole.start - stretch.start);
-                    let read = self.stretches.try_get_with_by_ref(&key, self.read_range(&file.pack, stretch));
-                    let bytes = read.await.map_err(Arc::unwrap_or_clone)?;
+                    let read = self.stretches.get_or_load(&key, self.read_range(tenant, &file.pack, stretch));
+                    let bytes = read.await?;
                     let content =
                         bytes.get(skipped as usize..).and_then(|rest| rest.get(..file.length as usize));
                     Bytes::copy_from_slice(content.unwrap_or_default())
                 }
-                None => self.read_range(&file.pack, whole).await?,
+                None => self.read_range(tenant, &file.pack, whole).await?,
             };
             if xxh3_64(&content) != file.checksum {
+                // The pack may be put right.
+                site.stretch_around(file)
+                    .inspect(|stretch| self.stretches.remove(&(file.pack.clone(), stretch.clone())));
                 return Err(AssetError::Damaged { key: file.pack.to_string(), why: "wrong checksum".into() });
             }
             Ok(content)
         };
         let place = (file.pack.clone(), file.offset, file.length);
-        self.contents.try_get_with(place, load).await.map_err(Arc::unwrap_or_clone)
+        self.contents.get_or_load(&place, load).await
     }
 
-    async fn read_range(&self, pack: &str, range: Range<u64>) -> Result<Bytes, AssetError> {
+    async fn read_range(&self, tenant: TenantId, pack: &str, range: Range<u64>) -> Result<Bytes, AssetError> {
         let read = || async {
-            let _turn = self.reads.acquire().await;
+            let _turn = self.reads.wait(tenant, 1).await;
             self.bucket.get_range(pack, range.clone()).await
         };
         // A slice of the store's buffer could keep much more alive than a cache counts.

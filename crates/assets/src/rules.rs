@@ -4,14 +4,20 @@
 use std::collections::{HashMap, HashSet};
 
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
-use regex_lite::{Captures, Regex};
 use url::{Position, Url};
 
-use crate::manifest::HtmlHandling;
+use crate::{
+    manifest::HtmlHandling,
+    pattern::{Captures, Pattern, fill, pieces},
+};
 
 const MAX_LINE_BYTES: usize = 2000;
 const MAX_FIXED_REDIRECTS: usize = 2000;
 const MAX_PATTERNS: usize = 100;
+/// The lines of `_headers` that may apply to one response, and the bytes that they may add to it.
+pub const MAX_HEADER_LINES: usize = 1000;
+const MAX_HEADER_BYTES: usize = 128 << 10;
+const MAX_LOCATION_BYTES: usize = 32 << 10;
 
 fn lines(text: &str) -> impl Iterator<Item = &str> {
     (text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim))
@@ -26,55 +32,6 @@ pub fn parse_path(path: &str) -> Option<Url> {
 pub fn merge_slashes(path: &str) -> String {
     let mut parts = path.split_inclusive('/');
     parts.next().into_iter().chain(parts.filter(|part| *part != "/")).collect()
-}
-
-/// Splits `text` into literal parts and the names of its `:placeholders`.
-fn pieces(mut text: &str) -> impl Iterator<Item = (&str, Option<&str>)> {
-    std::iter::from_fn(move || {
-        let starts_name = |at: &usize| text[at + 1..].starts_with(|c: char| c.is_ascii_alphabetic());
-        let Some(at) = text.match_indices(':').map(|(at, _)| at).find(starts_name) else {
-            return (!text.is_empty()).then(|| (std::mem::take(&mut text), None));
-        };
-        let (literal, rest) = (&text[..at], &text[at + 1..]);
-        let name;
-        (name, text) =
-            rest.split_at(rest.find(|c: char| !c.is_ascii_alphanumeric() && c != '_').unwrap_or(rest.len()));
-        Some((literal, Some(name)))
-    })
-}
-
-/// A path, perhaps after `https://host`, with a `*` and `:placeholders`.
-struct Pattern {
-    regex: Regex,
-    has_host: bool,
-}
-
-impl Pattern {
-    fn new(host: Option<&str>, path: &str) -> Option<Self> {
-        let mut source = String::from("^");
-        for (text, stop) in [(host.unwrap_or(""), "/."), (path, "/")] {
-            for (literal, name) in pieces(text) {
-                source += &regex_lite::escape(literal).replace(r"\*", "(?<splat>.*)");
-                source.extend(name.map(|name| format!("(?<{name}>[^{stop}]+)")));
-            }
-        }
-        Some(Self { regex: Regex::new(&(source + "$")).ok()?, has_host: host.is_some() })
-    }
-
-    fn captures<'a>(&self, host_and_path: &'a str) -> Option<Captures<'a>> {
-        let start = if self.has_host { 0 } else { host_and_path.find('/')? };
-        self.regex.captures(&host_and_path[start..])
-    }
-}
-
-fn fill(template: &str, captures: &Captures) -> String {
-    pieces(template)
-        .flat_map(|(literal, name)| match name.map(|name| (name, captures.name(name))) {
-            Some((_, Some(value))) => [literal, value.as_str(), ""],
-            Some((name, None)) => [literal, ":", name],
-            None => [literal, "", ""],
-        })
-        .collect()
 }
 
 #[derive(Clone)]
@@ -101,7 +58,7 @@ impl Redirects {
                     rules.fixed.entry(from).or_insert(redirect);
                 }
             } else if rules.patterns.len() < MAX_PATTERNS {
-                rules.patterns.extend(Pattern::new(None, &from).map(|pattern| (pattern, redirect)));
+                rules.patterns.extend(Pattern::new(&from, '/').map(|pattern| (pattern, redirect)));
             }
         }
         rules
@@ -127,7 +84,12 @@ impl Redirects {
     pub fn find(&self, path: &str) -> Option<Redirect> {
         self.fixed.get(path).cloned().or_else(|| {
             self.patterns.iter().find_map(|(pattern, rule)| {
-                Some(Redirect { status: rule.status, to: fill(&rule.to, &pattern.captures(path)?) })
+                let mut captures = Captures::new();
+                pattern.capture(path, &mut captures)?;
+                Some(match fill(&rule.to, &captures, MAX_LOCATION_BYTES) {
+                    Some(to) => Redirect { status: rule.status, to },
+                    None => Redirect { status: StatusCode::URI_TOO_LONG, to: "/".into() },
+                })
             })
         })
     }
@@ -162,15 +124,30 @@ struct Changes {
     set: Vec<(HeaderName, String)>,
 }
 
+impl Changes {
+    fn lines(&self) -> usize {
+        self.unset.len() + self.set.len()
+    }
+}
+
+struct Rule {
+    host: Option<Pattern>,
+    path: Pattern,
+    changes: Changes,
+}
+
+/// The rules that fit a URL would make more headers than a response may have.
+pub struct TooManyHeaders;
+
 #[derive(Default)]
-pub struct Headers(Vec<(Pattern, Changes)>);
+pub struct Headers(Vec<Rule>);
 
 impl Headers {
     pub fn parse(text: &str) -> Self {
         let mut rules = Vec::<(&str, Changes)>::new();
         for line in lines(text) {
             if line.starts_with('/') || (line.contains("://") && !line.contains(char::is_whitespace)) {
-                rules.pop_if(|(_, changes)| changes.set.is_empty() && changes.unset.is_empty());
+                rules.pop_if(|(_, changes)| changes.lines() == 0);
                 if rules.len() == MAX_PATTERNS {
                     break;
                 }
@@ -187,34 +164,60 @@ impl Headers {
                 }
             }
         }
-        Self(rules.into_iter().filter_map(|(text, changes)| Some((Self::pattern(text)?, changes))).collect())
+        // As at Cloudflare, a block for the same URLs as an earlier one takes its place.
+        let mut distinct = Vec::new();
+        for (text, changes) in rules.into_iter().filter(|(_, changes)| changes.lines() > 0) {
+            let Some(urls) = Self::host_and_path(text) else { continue };
+            match distinct.iter_mut().find(|(earlier, _)| *earlier == urls) {
+                Some(earlier) => *earlier = (urls, changes),
+                None => distinct.push((urls, changes)),
+            }
+        }
+        let rules = distinct.into_iter().filter_map(|((host, path), changes)| {
+            let host = match host {
+                Some(host) => Some(Pattern::new(host, '.')?),
+                None => None,
+            };
+            Some(Rule { host, path: Pattern::new(&path, '/')?, changes })
+        });
+        Self(rules.collect())
     }
 
-    fn pattern(text: &str) -> Option<Pattern> {
+    fn host_and_path(text: &str) -> Option<(Option<&str>, String)> {
         let (host, path) = match text.strip_prefix("https://") {
             Some(rest) => rest.split_once('/').map_or((Some(rest), "/"), |(host, path)| (Some(host), path)),
             None => text.starts_with('/').then_some((None, text))?,
         };
-        Pattern::new(host, parse_path(path)?.path())
+        Some((host, parse_path(path)?.path().into()))
+    }
+
+    pub fn longest_rule(&self) -> usize {
+        self.0.iter().map(|rule| rule.changes.lines()).max().unwrap_or(0)
     }
 
     /// Rules apply in the order of their lines. A header that several set gets all their values.
-    pub fn apply(&self, host: &str, path: &str, headers: &mut HeaderMap) {
-        if self.0.is_empty() {
-            return;
-        }
-        let url = [host, path].concat();
-        let mut ours = HashSet::new();
-        for (pattern, changes) in &self.0 {
-            let Some(captures) = pattern.captures(&url) else { continue };
-            changes.unset.iter().for_each(|name| drop(headers.remove(name)));
-            for (name, template) in &changes.set {
-                let Ok(value) = HeaderValue::try_from(fill(template, &captures)) else { continue };
+    pub fn apply(&self, host: &str, path: &str, headers: &mut HeaderMap) -> Result<(), TooManyHeaders> {
+        let (mut ours, mut lines_left, mut bytes_left) = (HashSet::new(), MAX_HEADER_LINES, MAX_HEADER_BYTES);
+        for rule in &self.0 {
+            let mut captures = Captures::new();
+            let fits_host =
+                rule.host.as_ref().is_none_or(|hosts| hosts.capture(host, &mut captures).is_some());
+            if !fits_host || rule.path.capture(path, &mut captures).is_none() {
+                continue;
+            }
+            lines_left = lines_left.checked_sub(rule.changes.lines()).ok_or(TooManyHeaders)?;
+            rule.changes.unset.iter().for_each(|name| drop(headers.remove(name)));
+            for (name, template) in &rule.changes.set {
+                bytes_left = bytes_left.checked_sub(name.as_str().len()).ok_or(TooManyHeaders)?;
+                let value = fill(template, &captures, bytes_left).ok_or(TooManyHeaders)?;
+                bytes_left -= value.len();
+                let Ok(value) = HeaderValue::from_bytes(value.as_bytes()) else { continue };
                 if ours.insert(name) {
                     headers.remove(name);
                 }
-                headers.append(name, value);
+                headers.try_append(name, value).map_err(|_| TooManyHeaders)?;
             }
         }
+        Ok(())
     }
 }

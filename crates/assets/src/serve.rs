@@ -33,7 +33,7 @@ impl Assets {
         let navigating = head.headers.get("sec-fetch-mode").is_some_and(|mode| mode == "navigate")
             && navigation_prefers_assets(version);
         match url_of(&head).and_then(|url| Some((site.route(&head.method, &url, navigating)?, url))) {
-            Some((answer, url)) => Routed::Served(self.respond(&site, answer, &head, &url).await),
+            Some((answer, url)) => Routed::Served(self.respond(version, &site, answer, &head, &url).await),
             None => Routed::Function(Request::from_parts(head, body)),
         }
     }
@@ -45,23 +45,33 @@ impl Assets {
             return StatusCode::NOT_FOUND.into_response();
         };
         match self.site(&assets.manifest).await {
-            Ok(site) => self.respond(&site, site.answer(&head.method, &url), &head, &url).await,
+            Ok(site) => self.respond(version, &site, site.answer(&head.method, &url), &head, &url).await,
             Err(error) => failure(&error),
         }
     }
 
-    async fn respond(&self, site: &Site, answer: Answer<'_>, head: &Parts, url: &Url) -> Response<Body> {
+    async fn respond(
+        &self,
+        version: &Version,
+        site: &Site,
+        answer: Answer<'_>,
+        head: &Parts,
+        url: &Url,
+    ) -> Response<Body> {
         let mut response = match answer {
             Answer::Empty(status) => status.into_response(),
             Answer::Redirect(status, location) => (status, [(header::LOCATION, location)]).into_response(),
-            Answer::File(file, status) => match self.file(site, file, status, head).await {
+            Answer::File(file, status) => match self.file(version, site, file, status, head).await {
                 Ok(response) => response,
                 Err(error) => return failure(&error),
             },
         };
         let framing = response.headers().get(header::CONTENT_LENGTH).cloned();
         let headers = response.headers_mut();
-        site.headers.apply(host_of(head), url.path(), headers);
+        if site.headers.apply(host_of(head), url.path(), headers).is_err() {
+            let why = "The rules in _headers give this URL more than 1,000 headers, or more than 128 KiB.\n";
+            return (StatusCode::INTERNAL_SERVER_ERROR, why).into_response();
+        }
         // A tenant's rules don't get to say where a response ends.
         headers.remove(header::TRANSFER_ENCODING);
         headers.remove(header::CONTENT_LENGTH);
@@ -71,6 +81,7 @@ impl Assets {
 
     async fn file(
         &self,
+        version: &Version,
         site: &Site,
         file: &File,
         status: StatusCode,
@@ -85,7 +96,7 @@ impl Assets {
         } else if head.method == Method::HEAD {
             (status, [(header::CONTENT_LENGTH, file.length)]).into_response()
         } else {
-            (status, Body::from(self.content(site, file).await?)).into_response()
+            (status, Body::from(self.content(version.tenant, site, file).await?)).into_response()
         };
         let shared =
             !head.headers.contains_key(header::AUTHORIZATION) && !head.headers.contains_key(header::RANGE);
@@ -94,7 +105,7 @@ impl Assets {
             (header::CONTENT_TYPE, file.content_type.as_deref()),
             (header::CACHE_CONTROL, shared.then_some("public, max-age=0, must-revalidate")),
         ] {
-            if let Some(Ok(value)) = value.map(HeaderValue::from_str) {
+            if let Some(Ok(value)) = value.map(|text| HeaderValue::from_bytes(text.as_bytes())) {
                 response.headers_mut().insert(name, value);
             }
         }

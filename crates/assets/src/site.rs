@@ -3,6 +3,7 @@
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use http::{Method, StatusCode};
+use leasehold_model::catalog::respelt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use url::Url;
 
@@ -91,9 +92,10 @@ impl Site {
             WorkerFirst::Always(false) => return self.find(method, url, navigating),
             WorkerFirst::Paths(rules) => rules,
         };
-        if rules.iter().filter_map(|rule| rule.strip_prefix('!')).any(|rule| glob(rule, url.path())) {
+        let fits = |rule: &str| glob(rule, url.path()) || glob(&respelt(rule), url.path());
+        if rules.iter().filter_map(|rule| rule.strip_prefix('!')).any(fits) {
             Some(self.answer(method, url))
-        } else if rules.iter().any(|rule| glob(rule, url.path())) {
+        } else if rules.iter().any(|rule| fits(rule)) {
             None
         } else {
             self.find(method, url, true)

@@ -226,6 +226,38 @@ async fn header_rules_apply_in_the_order_of_their_lines() {
 }
 
 #[tokio::test]
+async fn a_later_block_for_a_path_replaces_the_earlier_and_accents_pass() {
+    let rules = "/*\n  X-A: one\n  X-B: one\n/é*\n  X-A: menü\n/*\n  X-A: two\n";
+    let config = json!({ "_headers": rules, "_redirects": "/où /é.txt", "run_worker_first": ["/privé*"] });
+    let site = Deployed::new(&["/é.txt", "/privé.txt"], config).await;
+    let response = site.send(Request::get("/%C3%A9.txt")).await.unwrap();
+    let values: Vec<_> = response.headers().get_all("x-a").iter().map(|it| it.as_bytes()).collect();
+    assert_eq!(values, ["two".as_bytes(), "menü".as_bytes()]);
+    assert!(!response.headers().contains_key("x-b"));
+    site.expect(&[("/o%C3%B9", "302 /%C3%A9.txt"), ("/priv%C3%A9.txt", "function")]).await;
+}
+
+#[tokio::test]
+async fn rules_cannot_make_more_headers_than_a_response_may_have() {
+    let block = |path: &str, lines: usize| {
+        path.to_owned() + &String::from_iter((0..lines).map(|n| format!("\n X-{n}: a")))
+    };
+    let stored = rules::Headers::parse(&block("/*", 33_000));
+    assert!(stored.apply("a", "/", &mut http::HeaderMap::new()).is_err());
+
+    let echo = format!("/echo*\n X-A: {}", ":splat".repeat(300));
+    let rules = [block("/a*", 1000), block("/ab", 1), echo].join("\n");
+    let long = format!("/echo{}", "a".repeat(999));
+    let site = Deployed::new(&["/a", "/ab", &long], json!({ "_headers": rules })).await;
+    for (path, status) in [("/a", 200), ("/ab", 500), (&long, 500)] {
+        assert_eq!(site.send(Request::get(path)).await.unwrap().status(), status);
+    }
+    let (upload, _) = site.assets.begin(TENANT, "site", None, declare(&[])).await.unwrap();
+    let config = Config { headers: Some(block("/*", 1001)), ..Config::default() };
+    assert!(site.assets.finish(&upload, config).await.unwrap_err().to_string().contains("1000 lines"));
+}
+
+#[tokio::test]
 async fn etags_and_methods() {
     let site = Deployed::new(&["/a.txt"], json!({})).await;
     let tags = format!("\"other\", W/\"{}\"", hash("/a.txt"));

@@ -15,11 +15,13 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     AssetError, Assets,
     manifest::{Config, File, MAX_PATH_BYTES, Manifest, WorkerFirst},
+    rules::{Headers, MAX_HEADER_LINES},
 };
 
 const MAX_FILES: usize = 100_000;
 const MAX_FILE_BYTES: u64 = 25 << 20;
 const MAX_WORKER_FIRST_RULES: usize = 100;
+const MAX_RULE_FILE_BYTES: usize = 4 << 20;
 /// A pack stays as long as any of its files is in use, so packs are kept small.
 const PACK_BYTES: u64 = 4 << 20;
 const PACK_FILES: usize = 500;
@@ -92,6 +94,28 @@ fn check(path: &str, Declared { hash, size }: &Declared) -> Result<(), AssetErro
         format!("the hash of the asset {path:?} must be hexadecimal")
     })?;
     ensure(*size <= MAX_FILE_BYTES, || format!("the asset {path:?} is over {} MiB", MAX_FILE_BYTES >> 20))
+}
+
+fn check_rules(config: &Config) -> Result<(), AssetError> {
+    if let WorkerFirst::Paths(rules) = &config.run_worker_first {
+        ensure(
+            rules.len() <= MAX_WORKER_FIRST_RULES && rules.iter().all(|it| it.len() <= MAX_PATH_BYTES),
+            || {
+                format!(
+                    "run_worker_first may have {MAX_WORKER_FIRST_RULES} rules of {MAX_PATH_BYTES} bytes at most"
+                )
+            },
+        )?;
+    }
+    for (name, text) in [("_headers", &config.headers), ("_redirects", &config.redirects)] {
+        ensure(text.as_ref().is_none_or(|text| text.len() <= MAX_RULE_FILE_BYTES), || {
+            format!("{name} is over {} MiB", MAX_RULE_FILE_BYTES >> 20)
+        })?;
+    }
+    ensure(
+        Headers::parse(config.headers.as_deref().unwrap_or_default()).longest_rule() <= MAX_HEADER_LINES,
+        || format!("a rule in _headers may have {MAX_HEADER_LINES} lines at most"),
+    )
 }
 
 /// Groups hashes into what one request should carry.
@@ -167,11 +191,7 @@ impl Assets {
 
     /// Writes the manifest, and returns its key.
     pub async fn finish(&self, upload: &Upload, config: Config) -> Result<String, AssetError> {
-        if let WorkerFirst::Paths(rules) = &config.run_worker_first {
-            ensure(rules.len() <= MAX_WORKER_FIRST_RULES, || {
-                format!("run_worker_first may have {MAX_WORKER_FIRST_RULES} rules at most")
-            })?;
-        }
+        check_rules(&config)?;
         let Plan { paths, reused } = self.read(&upload.key("plan")).await?;
         let mut by_hash = self.received(self.receipts(upload).await?).await?;
         by_hash.extend(reused.into_iter().map(|file| (file.hash.clone(), file)));

@@ -4,17 +4,28 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 
-use crate::{Bucket, BucketUrl, OpenError};
+use crate::{
+    Bucket, BucketUrl, OpenError,
+    identity::{Guarded, Mark},
+};
 
 #[derive(Clone)]
 pub struct Buckets {
     control: Bucket,
+    mark: Option<Mark>,
     opened: Arc<Mutex<BTreeMap<BucketUrl, Bucket>>>,
 }
 
 impl Buckets {
     pub fn new(control: Bucket) -> Self {
-        Self { control, opened: Arc::default() }
+        Self { control, mark: None, opened: Arc::default() }
+    }
+
+    /// For a process that writes: a log bucket must belong to the very bucket that it left its mark
+    /// in. For a reader, a copy of that will do.
+    #[must_use]
+    pub fn for_process(self, mark: Mark) -> Self {
+        Self { mark: Some(mark), ..self }
     }
 
     /// Adds a bucket that [`Self::open`] could not make from its URL, such as a simulated one.
@@ -29,13 +40,15 @@ impl Buckets {
         &self.control
     }
 
+    /// Every request fails as unavailable unless the bucket is this cluster's.
     pub fn open(&self, url: &BucketUrl) -> Result<Bucket, OpenError> {
         if url == self.control.url() {
             return Ok(self.control.clone());
         }
         let mut opened = self.opened.lock();
         if !opened.contains_key(url) {
-            opened.insert(url.clone(), url.open()?);
+            let guarded = Guarded::new(self.control.clone(), self.mark, url.clone());
+            opened.insert(url.clone(), Bucket::new(url.clone(), Arc::new(guarded)));
         }
         Ok(opened[url].clone())
     }

@@ -5,6 +5,7 @@
 
 mod buckets;
 mod folder;
+pub mod identity;
 mod location;
 mod memory;
 mod probe;

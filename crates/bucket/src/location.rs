@@ -5,13 +5,17 @@ use std::{fmt, path::Path, str::FromStr, sync::Arc};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::{Bucket, folder::FolderStore, s3::S3Store};
+use crate::{
+    Bucket,
+    folder::FolderStore,
+    s3::{self, S3Store, Service},
+};
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct OpenError(pub(crate) String);
 
-/// An S3 URL may carry `?endpoint=URL&region=NAME`, which override the environment.
+/// An S3 URL may carry `?endpoint=URL&region=NAME`, which override the environment, and `&addressing=virtual`.
 /// It is recorded in the control data, so it never holds keys.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -30,8 +34,53 @@ impl BucketUrl {
 
     /// The host of the bucket's store, if it is named by an endpoint.
     pub fn endpoint_host(&self) -> Option<String> {
-        let endpoint = crate::s3::endpoint(&self.0).filter(|_| self.0.scheme() == "s3")?;
-        Url::parse(&endpoint).ok()?.host_str().map(String::from)
+        let service = Some(Service::of(&self.0)).filter(|it| self.0.scheme() == "s3" && !it.is_amazon())?;
+        Url::parse(&service.endpoint).ok()?.host_str().map(String::from)
+    }
+
+    /// Which store it is on, by its own word or else the environment's. A folder is on none.
+    fn store(&self) -> Vec<(&'static str, String)> {
+        let Service { endpoint, region } = Service::of(&self.0);
+        let settings = [("endpoint", endpoint), ("region", region)];
+        settings.into_iter().filter(|_| self.0.scheme() == "s3").collect()
+    }
+
+    /// Writes out those of the settings that it leaves to the environment.
+    fn with(&self, settings: impl IntoIterator<Item = (&'static str, String)>) -> Self {
+        let mut url = Url::clone(&self.0);
+        for (name, value) in settings {
+            if url.scheme() == "s3" && s3::parameter(&url, name).is_none() {
+                url.query_pairs_mut().append_pair(name, &value);
+            }
+        }
+        Self(url.into())
+    }
+
+    /// Says how its store differs from the control bucket's, so that a reader with another
+    /// environment finds it by [`Self::on_store_of`].
+    pub(crate) fn apart_from(&self, control: &Self) -> Self {
+        let shared = control.store();
+        self.with(self.store().into_iter().filter(|setting| !shared.contains(setting)))
+    }
+
+    /// Takes from `other`, and not from the environment, what it doesn't say about its store.
+    pub(crate) fn on_store_of(&self, other: &Self) -> Self {
+        self.with(other.store())
+    }
+
+    /// The bucket of this name on the store of `other`.
+    pub(crate) fn moved_to_store_of(&self, other: &Self) -> Self {
+        let mut url = Url::clone(&self.0);
+        url.set_query(other.0.query());
+        Self(url.into())
+    }
+
+    pub(crate) fn shares_store_with(&self, other: &Self) -> bool {
+        self.store() == other.store()
+    }
+
+    pub(crate) fn is_same_as(&self, other: &Self) -> bool {
+        self.shares_store_with(other) && (self.0.host(), self.0.path()) == (other.0.host(), other.0.path())
     }
 
     /// Makes a client. It sends no request.

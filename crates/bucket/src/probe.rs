@@ -1,5 +1,6 @@
 //! Refuses a store that can't fence. Some stores accept `If-None-Match` and ignore it, always or
-//! only in a race, and on one of those two owners would both confirm writes.
+//! only in a race, and on one of those two owners would both confirm writes. Only a refusal of
+//! the condition counts as a pass: a store that throttles a key also lets just one racer win.
 
 use std::time::Duration;
 
@@ -23,38 +24,77 @@ pub enum ProbeError {
          use a store that enforces them, such as Amazon S3 or MinIO"
     )]
     IgnoresConditions { url: BucketUrl },
+    #[error(
+        "cannot delete files in the bucket {url}, so it would grow for ever; allow s3:DeleteObject ({cause})"
+    )]
+    CannotDelete { url: BucketUrl, cause: BucketError },
 }
 
 /// Races writers for fresh keys, and removes what they wrote.
 pub async fn probe(env: &Env, bucket: &Bucket) -> Result<(), ProbeError> {
     let url = bucket.url().clone();
-    let deadline = env.now() + PATIENCE;
-    let mut backoff = Backoff::default();
-    let mut passed = 0;
-    while passed < RACES {
-        let key = format!("probes/{:016x}", env.random());
-        let outcome = race(bucket, &key).await;
-        // A probe file that stays behind is a byte of litter, and no reason to refuse the store.
-        let _ = bucket.delete(vec![key]).await;
-        match outcome {
-            Ok(true) => passed += 1,
-            Ok(false) => return Err(ProbeError::IgnoresConditions { url }),
-            Err(cause) if env.now() > deadline => return Err(ProbeError::Unusable { url, cause }),
-            Err(_) => backoff.wait(env).await,
+    let mut keys = Vec::new();
+    let mut outcome = Ok(true);
+    for _ in 0..RACES {
+        if outcome == Ok(true) {
+            outcome = patiently(env, || {
+                let key = format!("probes/{:016x}", env.random());
+                keys.push(key.clone());
+                race(env, bucket, key)
+            })
+            .await;
         }
     }
-    Ok(())
+    if outcome != Ok(true) {
+        let _ = bucket.delete(keys.clone()).await;
+    }
+    match outcome {
+        Ok(true) => patiently(env, || remove(bucket, &keys))
+            .await
+            .map_err(|cause| ProbeError::CannotDelete { url, cause }),
+        Ok(false) => Err(ProbeError::IgnoresConditions { url }),
+        Err(cause) => Err(ProbeError::Unusable { url, cause }),
+    }
 }
 
-/// Whether at most one racer won, and a latecomer could not replace the winner's file.
-async fn race(bucket: &Bucket, key: &str) -> Result<bool, BucketError> {
-    let enter = |racer: u8| bucket.create(key, Bytes::from(vec![racer]));
-    let mut answers = join_all((0..RACERS).map(enter)).await;
-    answers.push(enter(RACERS).await);
+async fn patiently<T, F>(env: &Env, mut attempt: impl FnMut() -> F) -> Result<T, BucketError>
+where
+    F: Future<Output = Result<T, BucketError>>,
+{
+    let (deadline, mut backoff) = (env.now() + PATIENCE, Backoff::default());
+    loop {
+        match attempt().await {
+            Err(_) if env.now() <= deadline => backoff.wait(env).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Whether at most one racer won, and a latecomer was told that the key is taken.
+async fn race(env: &Env, bucket: &Bucket, key: String) -> Result<bool, BucketError> {
+    let enter = |racer: u8| bucket.create(&key, Bytes::from(vec![racer]));
+    let answers = join_all((0..RACERS).map(enter)).await;
     let winners: Vec<u8> = (0..).zip(&answers).filter(|(_, answer)| answer.is_ok()).map(|(i, _)| i).collect();
-    match winners[..] {
-        [] => Err(answers.into_iter().find_map(Result::err).unwrap_or(BucketError::Exists)),
-        [winner] => Ok(bucket.get(key).await?[..] == [winner]),
-        _ => Ok(false),
+    let winner = match winners[..] {
+        [] => return Err(answers.into_iter().find_map(Result::err).unwrap_or(BucketError::Exists)),
+        [winner] => winner,
+        _ => return Ok(false),
+    };
+    let is_refused = || async {
+        match enter(RACERS).await {
+            Err(BucketError::Exists) => Ok(true),
+            answer => answer.map(|()| false),
+        }
+    };
+    Ok(patiently(env, is_refused).await? && bucket.get(&key).await?[..] == [winner])
+}
+
+/// Some stores report a delete that they didn't make.
+async fn remove(bucket: &Bucket, keys: &[String]) -> Result<(), BucketError> {
+    bucket.delete(keys.to_vec()).await?;
+    match bucket.get(keys.last().expect("a race has been run")).await {
+        Err(BucketError::NotFound) => Ok(()),
+        Err(failure) => Err(failure),
+        Ok(_) => Err(BucketError::Unavailable("a deleted file is still there".into())),
     }
 }

@@ -1,4 +1,4 @@
-//! Waiting out a store that is down.
+//! The pauses between tries, and waiting out a store that is down.
 
 use std::time::Duration;
 
@@ -6,21 +6,38 @@ use leasehold_model::Env;
 
 use crate::BucketError;
 
-/// Pauses that double from 10 ms to half a second, so that an outage's end is noticed quickly.
-pub struct Backoff(Duration);
+/// Pauses that double, up to a limit.
+pub struct Backoff {
+    next: Duration,
+    longest: Duration,
+}
 
 impl Default for Backoff {
+    /// From 10 ms to half a second, so that an outage's end is noticed quickly.
     fn default() -> Self {
-        Self(Duration::from_millis(10))
+        Self::new(Duration::from_millis(10), Duration::from_millis(500))
     }
 }
 
 impl Backoff {
-    const LONGEST: Duration = Duration::from_millis(500);
+    pub const fn new(first: Duration, longest: Duration) -> Self {
+        Self { next: first, longest }
+    }
 
+    /// For a caller that waits in its own way, such as until there is news.
+    pub fn next_pause(&mut self) -> Duration {
+        let later = self.pause_after(1);
+        std::mem::replace(&mut self.next, later)
+    }
+
+    /// For a caller that counts its tries, and keeps no other state.
+    pub fn pause_after(&self, earlier_pauses: u32) -> Duration {
+        self.next.saturating_mul(2_u32.saturating_pow(earlier_pauses)).min(self.longest)
+    }
+
+    /// Sleeps for between half and all of the next pause, so that callers who failed together spread out.
     pub async fn wait(&mut self, env: &Env) {
-        env.sleep(env.jitter(self.0)).await;
-        self.0 = (self.0 * 2).min(Self::LONGEST);
+        env.sleep(env.jitter(self.next_pause())).await;
     }
 }
 

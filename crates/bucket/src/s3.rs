@@ -1,74 +1,104 @@
-//! An S3-compatible store, reached with explicit keys so that no metadata service is ever asked.
+//! An S3-compatible store.
 
-use std::{error::Error, ops::Range, time::Duration};
+mod address;
+mod keys;
+mod session;
+#[cfg(test)]
+mod tests;
 
+use std::{error::Error, ops::Range, sync::Arc, time::Duration};
+
+pub(crate) use address::{Service, parameter};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use leasehold_model::look_up;
 use object_store::{
     ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder},
+    client::{HttpClient, HttpConnector, ReqwestConnector},
     path::Path,
     prefix::PrefixStore,
 };
+use tokio::sync::OnceCell;
 use url::Url;
 
+use self::session::Sessions;
 use crate::{BucketError, Listed, OpenError, Store};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub(crate) struct S3Store(PrefixStore<AmazonS3>);
+pub(crate) struct S3Store {
+    files: PrefixStore<AmazonS3>,
+    host: String,
+    looked_up: OnceCell<()>,
+}
+
+type Variables<'a> = &'a dyn Fn(&str) -> Option<String>;
 
 /// A shell that reads a file with CRLF line ends leaves the CR in the value.
-fn variable(name: &str) -> Option<String> {
+fn environment(name: &str) -> Option<String> {
     std::env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty())
 }
 
-/// A parameter of the URL, or else the first of these variables that is set.
-fn setting(url: &Url, parameter: &str, names: [&str; 2]) -> Option<String> {
-    let given = url.query_pairs().find(|(key, _)| key == parameter);
-    given.map(|(_, value)| value.into_owned()).or_else(|| names.into_iter().find_map(variable))
-}
+/// Has the library send its requests through a client that is already made.
+#[derive(Debug)]
+struct Through(HttpClient);
 
-pub(crate) fn endpoint(url: &Url) -> Option<String> {
-    setting(url, "endpoint", ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"])
+impl HttpConnector for Through {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(self.0.clone())
+    }
 }
 
 impl S3Store {
     pub(crate) fn from_environment(url: &Url) -> Result<Self, OpenError> {
-        let required =
-            |name| variable(name).ok_or_else(|| OpenError(format!("{url} needs {name} to be set")));
+        Self::new(url, &environment, AmazonS3Builder::new())
+    }
+
+    fn new(url: &Url, variable: Variables<'_>, builder: AmazonS3Builder) -> Result<Self, OpenError> {
+        let service = Service::with(url, variable);
+        let address = service.address_of(url).map_err(OpenError)?;
         let client = ClientOptions::new()
             .with_allow_http(true)
+            .with_dns_resolver(Arc::new(address::Names))
             .with_connect_timeout(CONNECT_TIMEOUT)
             .with_timeout(REQUEST_TIMEOUT);
-        let mut builder = AmazonS3Builder::new()
+        let builder = builder
             .with_bucket_name(url.host_str().unwrap_or_default())
-            .with_access_key_id(required("AWS_ACCESS_KEY_ID")?)
-            .with_secret_access_key(required("AWS_SECRET_ACCESS_KEY")?)
-            .with_region(
-                setting(url, "region", ["AWS_REGION", "AWS_DEFAULT_REGION"]).unwrap_or("us-east-1".into()),
-            )
-            .with_client_options(client)
+            .with_region(&service.region)
+            // To the library this means only that the endpoint names the bucket already.
+            .with_virtual_hosted_style_request(true)
+            .with_endpoint(address.base.as_str().trim_end_matches('/'))
+            .with_client_options(client.clone())
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-        if let Some(token) = variable("AWS_SESSION_TOKEN") {
-            builder = builder.with_token(token);
-        }
-        if let Some(endpoint) = endpoint(url) {
-            if !Url::parse(&endpoint).is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
-                return Err(OpenError(format!(
-                    "the store's endpoint {endpoint:?} is not an http or https URL"
-                )));
-            }
-            builder = builder.with_endpoint(endpoint);
-        }
+        let keys =
+            keys::provider(builder.clone(), variable).map_err(|why| OpenError(format!("{url} {why}")))?;
         let unusable = |error: &dyn Error| OpenError(format!("{url}: {error}"));
+        let mut builder = builder.with_credentials(keys.clone());
+        if address.is_express {
+            let http = ReqwestConnector::default().connect(&client).map_err(|error| unusable(&error))?;
+            let sessions = HttpClient::new(Sessions::new(http, keys, &address.base, service.region));
+            builder = builder.with_skip_signature(true).with_http_connector(Through(sessions));
+        }
+        let store = builder.build();
         let prefix = Path::from_url_path(url.path()).map_err(|error| unusable(&error))?;
-        Ok(Self(PrefixStore::new(builder.build().map_err(|error| unusable(&error))?, prefix)))
+        let files = PrefixStore::new(store.map_err(|error| unusable(&error))?, prefix);
+        Ok(Self {
+            files,
+            host: address.base.host_str().unwrap_or_default().into(),
+            looked_up: OnceCell::new(),
+        })
+    }
+
+    /// The first lookup has no earlier answer to fall back on, so it is made outside any time limit.
+    async fn files(&self) -> &PrefixStore<AmazonS3> {
+        self.looked_up.get_or_init(|| async { drop(look_up(&self.host).await) }).await;
+        &self.files
     }
 
     async fn write(&self, key: &str, content: Bytes, mode: PutMode) -> Result<(), BucketError> {
-        match self.0.put_opts(&key.into(), content.into(), mode.into()).await {
+        match self.files().await.put_opts(&key.into(), content.into(), mode.into()).await {
             Ok(_) => Ok(()),
             Err(object_store::Error::AlreadyExists { .. } | object_store::Error::Precondition { .. }) => {
                 Err(BucketError::Exists)
@@ -94,7 +124,7 @@ fn unavailable(error: &object_store::Error) -> BucketError {
 impl Store for S3Store {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        match async { self.0.get_opts(&key.into(), options).await?.bytes().await }.await {
+        match async { self.files().await.get_opts(&key.into(), options).await?.bytes().await }.await {
             Ok(content) => Ok(content),
             // Callers act on a file's absence, so a 404 about the whole bucket must not pass for one.
             Err(error @ object_store::Error::NotFound { .. })
@@ -120,7 +150,7 @@ impl Store for S3Store {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
-        let files = self.0.list(Some(&prefix.into()));
+        let files = self.files().await.list(Some(&prefix.into()));
         let files = files.map_ok(|file| Listed { key: file.location.into(), size: file.size });
         let mut files: Vec<_> = files.try_collect().await.map_err(|error| unavailable(&error))?;
         // S3 Express lists in no particular order.
@@ -129,7 +159,8 @@ impl Store for S3Store {
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
-        let mut results = self.0.delete_stream(stream::iter(keys).map(|key| Ok(key.into())).boxed());
+        let mut results =
+            self.files().await.delete_stream(stream::iter(keys).map(|key| Ok(key.into())).boxed());
         while let Some(result) = results.next().await {
             match result {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}

@@ -60,6 +60,10 @@ impl Bucket {
         &self.url
     }
 
+    pub(crate) fn into_store(self) -> Arc<dyn Store> {
+        self.store
+    }
+
     pub async fn get(&self, key: &str) -> Result<Bytes, BucketError> {
         measured("get", self.store.get(key, None)).await
     }
@@ -73,11 +77,13 @@ impl Bucket {
     }
 
     pub async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        count_put("put", key);
         measured("put", self.store.put(key, content)).await
     }
 
     /// Puts with `If-None-Match: *`.
     pub async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        count_put("create", key);
         measured("create", self.store.create(key, content)).await
     }
 
@@ -92,6 +98,13 @@ impl Bucket {
         }
         measured("delete", self.store.delete(keys)).await
     }
+}
+
+/// Puts are most of a store's bill, and a key's first folder says what each was for.
+fn count_put(operation: &'static str, key: &str) {
+    let folder = key.split_once('/').unwrap_or_default().0.to_owned();
+    metrics::counter!("leasehold_store_puts_total", "folder" => folder, "operation" => operation)
+        .increment(1);
 }
 
 async fn measured<T>(

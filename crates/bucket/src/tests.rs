@@ -1,7 +1,9 @@
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use leasehold_model::Env;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::*;
 
@@ -46,36 +48,76 @@ async fn a_folder_that_vanishes_is_an_outage_and_not_an_empty_bucket() {
     assert!(matches!(bucket.create("a/b", "x".into()).await, Err(BucketError::Unavailable(_))));
 }
 
-/// Looks, and then writes: right one at a time, and wrong in a race.
-struct Racy(MemoryStore);
+#[derive(Clone, Copy, PartialEq)]
+enum Quirk {
+    /// Looks, and then writes: right one at a time, and wrong in a race.
+    Racy,
+    IgnoresConditions,
+    /// Takes one write a second.
+    Throttles,
+    RefusesDeletes,
+    IgnoresDeletes,
+}
+
+struct Quirky {
+    files: MemoryStore,
+    quirks: Vec<Quirk>,
+    written: Mutex<Option<Instant>>,
+}
 
 #[async_trait::async_trait]
-impl Store for Racy {
+impl Store for Quirky {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
-        self.0.get(key, range).await
+        self.files.get(key, range).await
     }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
-        self.0.put(key, content).await
+        *self.written.lock() = Some(Instant::now());
+        self.files.put(key, content).await
     }
     async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
-        if self.0.get(key, None).await.is_ok() {
+        let is_soon = self.written.lock().is_some_and(|at| at.elapsed() < Duration::from_secs(1));
+        if is_soon && self.quirks.contains(&Quirk::Throttles) {
+            return Err(BucketError::Unavailable("SlowDown".into()));
+        }
+        if !self.quirks.contains(&Quirk::IgnoresConditions) && self.get(key, None).await.is_ok() {
             return Err(BucketError::Exists);
         }
-        tokio::task::yield_now().await;
-        self.0.put(key, content).await
+        if self.quirks.contains(&Quirk::Racy) {
+            tokio::task::yield_now().await;
+        }
+        self.put(key, content).await
     }
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
-        self.0.list(prefix).await
+        self.files.list(prefix).await
     }
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
-        self.0.delete(keys).await
+        match self.quirks[..] {
+            [Quirk::RefusesDeletes] => Err(BucketError::Unavailable("AccessDenied".into())),
+            [Quirk::IgnoresDeletes] => Ok(()),
+            _ => self.files.delete(keys).await,
+        }
     }
 }
 
-#[tokio::test]
-async fn the_probe_refuses_a_store_that_fails_only_in_a_race() {
-    let bucket = Bucket::new(BucketUrl::memory("racy"), Arc::new(Racy(MemoryStore::default())));
-    assert!(matches!(probe(&Env::system(), &bucket).await, Err(ProbeError::IgnoresConditions { .. })));
+async fn probe_with(quirks: &[Quirk]) -> Result<(), ProbeError> {
+    let store = Quirky { files: MemoryStore::default(), quirks: quirks.to_vec(), written: None.into() };
+    probe(&Env::paused(1), &Bucket::new(BucketUrl::memory("quirky"), Arc::new(store))).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_probe_refuses_a_store_that_ignores_conditions_in_a_race_or_behind_a_throttle() {
+    use Quirk::*;
+    for quirks in [&[Racy][..], &[IgnoresConditions], &[IgnoresConditions, Throttles]] {
+        assert!(matches!(probe_with(quirks).await, Err(ProbeError::IgnoresConditions { .. })));
+    }
+    probe_with(&[Throttles]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_probe_refuses_a_store_that_does_not_delete() {
+    for quirk in [Quirk::RefusesDeletes, Quirk::IgnoresDeletes] {
+        assert!(matches!(probe_with(&[quirk]).await, Err(ProbeError::CannotDelete { .. })));
+    }
 }
 
 #[test]

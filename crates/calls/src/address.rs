@@ -2,10 +2,12 @@
 //! until it has checked it against the catalog.
 //!
 //! An address is `<stub> <lane> <after> <is last> <target>`. The first four are a [`Place`].
+//! `handler ` may come before them, and `packed ` or `collect <ticket> ` before that: see [`CallKind`].
+//! `depth <number> ` may come before those, and `url <URL> ` before all.
 //!
 //! | Target | Text |
 //! | --- | --- |
-//! | Object | `object <namespace> <id>`, and then ` <name>` if the id came from one |
+//! | Object | `object <namespace> <id>`, and then ` <name as JSON>` if the id came from one |
 //! | Service binding | `service <binding name>` |
 //! | One of the function's own entrypoints, being passed on | `entrypoint <name>` |
 //! | A stub that was received | `passed <what the node sealed>` |
@@ -24,8 +26,33 @@ pub const INVALID: Failure = Failure::permanent("This stub has no valid address.
 
 #[derive(Clone, Debug)]
 pub struct Address {
+    /// The URL of a `fetch`, where workerd will have sent a tidier one.
+    pub url: Option<String>,
+    /// How deep in a possible loop the caller is. Only an object knows better than its process.
+    pub depth: u8,
+    pub kind: CallKind,
+    /// The caller is no object, though its process hosts some. It says so only while a move holds outside calls.
+    pub is_from_handler: bool,
     pub place: Place,
     pub target: Target,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CallKind {
+    /// The call is relayed as it is.
+    #[default]
+    Relayed,
+    /// The call is an RPC that stands for a `fetch`.
+    Packed,
+    /// The call takes over the packed `fetch` with this ticket.
+    Collect(u64),
+}
+
+impl Address {
+    /// The address for a stub's next call. Only the first has a URL or collects: the others follow its redirects.
+    pub fn next_call(&mut self) -> Self {
+        Self { url: self.url.take(), kind: std::mem::take(&mut self.kind), ..self.clone() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,12 +68,37 @@ impl FromStr for Address {
     type Err = Failure;
 
     fn from_str(text: &str) -> Result<Self, Failure> {
+        let (url, text) = match text.strip_prefix("url ").and_then(|rest| rest.split_once(' ')) {
+            Some((url, rest)) => (Some(url.to_owned()), rest),
+            None => (None, text),
+        };
+        let (depth, text) = match text.strip_prefix("depth ").and_then(|rest| rest.split_once(' ')) {
+            Some((depth, rest)) => (depth.parse().map_err(|_| INVALID)?, rest),
+            None => (0, text),
+        };
+        let (kind, text) = match text.split_once(' ').ok_or(INVALID)? {
+            ("packed", rest) => (CallKind::Packed, rest),
+            ("collect", rest) => {
+                let (ticket, rest) = rest.split_once(' ').ok_or(INVALID)?;
+                (CallKind::Collect(ticket.parse().map_err(|_| INVALID)?), rest)
+            }
+            _ => (CallKind::Relayed, text),
+        };
+        let (is_from_handler, text) =
+            text.strip_prefix("handler ").map_or((false, text), |rest| (true, rest));
         let mut words = text.splitn(5, ' ');
         let mut place = || {
             let mut number = || words.next()?.parse().ok();
             Some(Place::new(number()?, number()?, number()?, words.next()?.parse().ok()?))
         };
-        Ok(Self { place: place().ok_or(INVALID)?, target: words.next().ok_or(INVALID)?.parse()? })
+        Ok(Self {
+            is_from_handler,
+            url,
+            depth,
+            kind,
+            place: place().ok_or(INVALID)?,
+            target: words.next().ok_or(INVALID)?.parse()?,
+        })
     }
 }
 
@@ -57,7 +109,8 @@ impl FromStr for Target {
         let object = |rest: &str| {
             let mut words = rest.splitn(3, ' ');
             let (namespace, id) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
-            let name = words.next().filter(|name| name.len() <= MAX_NAME_BYTES).map(str::to_owned);
+            let name = words.next().and_then(|quoted| serde_json::from_str::<String>(quoted).ok());
+            let name = name.filter(|name| name.len() <= MAX_NAME_BYTES);
             Some(Self::Object { key: ObjectKey { kind: Kind::Durable, namespace, id }, name })
         };
         match text.split_once(' ').unwrap_or((text, "")) {

@@ -1,11 +1,15 @@
 //! The owner's node: admits a call, starts it in the object's process, and holds all that comes
 //! back at the object's gate.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use leasehold_control::Miss;
+use leasehold_member::Miss;
 use leasehold_model::Epoch;
 use leasehold_objects::{Caller, Refusal, Visit};
+use leasehold_runtime::ProcessId;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -13,9 +17,10 @@ use tokio::{
 };
 
 use crate::{
-    Node,
+    CallsNode,
+    caller::still_wanted,
     failure::{Failure, Severity},
-    line::{Line, Progress, Verdict},
+    line::{Line, Progress, Release, Verdict},
     trunk::{ObjectCall, Trunk},
     wire::workerd::Recipient,
 };
@@ -25,26 +30,26 @@ use crate::{
 const LINGER: Duration = Duration::from_millis(500);
 
 /// Serves the calls of one peer.
-pub async fn serve(node: Arc<Node>, stream: impl AsyncRead + AsyncWrite) {
+pub async fn serve(node: Arc<CallsNode>, stream: impl AsyncRead + AsyncWrite) {
     let trunk = Arc::new(Trunk::default());
     let arrive =
-        |line, epoch, call| drop(tokio::spawn(answer(node.clone(), trunk.clone(), line, epoch, call)));
+        |line, epoch, call| leasehold_tasks::spawn(answer(node.clone(), trunk.clone(), line, epoch, call));
     if let Err(error) = trunk.serve(stream, Some(&arrive)).await {
         tracing::debug!(%error, "lost the connection for calls from a peer");
     }
 }
 
-async fn answer(node: Arc<Node>, trunk: Arc<Trunk>, line: Line, epoch: Epoch, call: ObjectCall) {
+async fn answer(node: Arc<CallsNode>, trunk: Arc<Trunk>, line: Line, epoch: Epoch, call: ObjectCall) {
     let started = async {
         let call = call;
         let first = line.receive().await.map_err(Miss::Failed)?;
         node.member.hosting(call.shard, epoch).await?;
-        start(&node, &call, &first.frames).await
+        start(&node, &call, &line, &first.frames, None).await
     };
     match started.await {
-        Ok(attended) => {
+        Ok(started) => {
             trunk.decide(line.id, Verdict::Accepted);
-            let failure = attended.relay(&line).await;
+            let failure = started.relay(&line).await;
             line.fail(failure);
         }
         Err(Miss::NotHere { epoch }) => trunk.decide(line.id, Verdict::NotHere(epoch)),
@@ -54,14 +59,28 @@ async fn answer(node: Arc<Node>, trunk: Arc<Trunk>, line: Line, epoch: Epoch, ca
 }
 
 /// A call that has been handed to its object's process.
-pub struct Attended {
+pub struct StartedCall {
     visit: Visit,
     object: Line,
 }
 
+/// A caller on this node, whose first frames may have yet to pass its gate.
+#[derive(Clone, Copy)]
+pub struct LocalCaller<'a> {
+    pub process: ProcessId,
+    pub line: &'a Line,
+    pub release: &'a Release,
+}
+
 /// Starts a call on an object of this node. On an error, it has not run.
-pub async fn start(node: &Arc<Node>, call: &ObjectCall, frames: &[u8]) -> Result<Attended, Miss<Failure>> {
-    let key = call.key();
+pub async fn start(
+    node: &Arc<CallsNode>,
+    call: &ObjectCall,
+    from: &Line,
+    frames: &[u8],
+    near: Option<LocalCaller<'_>>,
+) -> Result<StartedCall, Miss<Failure>> {
+    let (key, began) = (call.key(), Instant::now());
     let caller = if call.nested { Caller::Object } else { Caller::Outside };
     let visit =
         node.objects.enter(call.shard, key, call.name.as_deref(), caller).await.map_err(|refusal| {
@@ -73,18 +92,32 @@ pub async fn start(node: &Arc<Node>, call: &ObjectCall, frames: &[u8]) -> Result
                 Refusal::Unavailable(_) => Failure::new(Severity::Retryable, refusal.to_string()),
             })
         })?;
+    still_wanted(began, from, frames)?;
     let switch = node.switches.to(node, visit.process().id(), visit.process().version());
+    let inside = near.filter(|near| visit.shares_gate_with(near.process));
+    let import = async {
+        if let (Some(near), None) = (near, inside) {
+            near.release.wait().await?;
+        }
+        if visit.is_in_crowd() {
+            let turn = Box::pin(visit.take_turn(caller, switch.ping(), || from.is_given_up(frames)));
+            turn.await.or(Err(Failure::OVERLOADED))?;
+        }
+        switch.import(frames).await
+    };
     let mut frames = tokio::select! {
         biased;
-        frames = switch.import(frames) => frames.map_err(Miss::Failed)?,
         () = visit.cut() => return Err(Miss::NotHere { epoch: node.member.epoch(call.shard) }),
+        frames = import => frames.map_err(Miss::Failed)?,
     };
+    inside.inspect(|near| near.line.stay_inside());
     let recipient = Recipient::Object { class: visit.class(), id: key.id };
-    let object = switch.dial(recipient, call.cf.as_deref(), &mut frames, Some(visit.gate()));
-    Ok(Attended { object: object.map_err(Miss::Failed)?, visit })
+    let object =
+        switch.dial(recipient, call.cf.as_deref(), &mut frames, inside.is_none().then(|| visit.gate()));
+    Ok(StartedCall { object: object.map_err(Miss::Failed)?, visit })
 }
 
-impl Attended {
+impl StartedCall {
     /// Relays the rest of the call, and says why it ended.
     pub async fn relay(self, caller: &Line) -> Failure {
         let (cut, visit, responding) = (self.visit.cut(), Mutex::new(self.visit), Notify::new());

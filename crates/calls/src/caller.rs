@@ -4,51 +4,87 @@
 //! "not here", or if they never left. Anything else that goes wrong on the way is a retryable
 //! error, since the call may have run.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::BytesMut;
 use leasehold_annex::Held;
-use leasehold_control::{Miss, Owner, RouteError};
-use leasehold_model::{Address as PeerAddress, Epoch, ObjectKey, ShardId};
-use leasehold_runtime::Origin;
+use leasehold_member::{Miss, Owner, RouteError};
+use leasehold_model::{Address as PeerAddress, Epoch, ObjectKey, ShardId, catalog::Detail};
+use leasehold_runtime::{Hop, Requester};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::UnixStream,
 };
 
 use crate::{
-    Node,
-    address::Address,
-    callee::{self, Attended},
-    desk::Desk,
+    CallsNode,
+    address::{Address, CallKind},
+    callee::{self, LocalCaller, StartedCall},
     destination::Destination,
     failure::Failure,
     line::{Line, Verdict},
     order::Turn,
+    packed::Packed,
+    passing::StubTranslator,
     service,
     switch::{Arrival, Switch},
     trunk::ObjectCall,
 };
 
-pub async fn serve(node: Arc<Node>, origin: Origin, mut stream: Held<UnixStream>) {
+/// How often a call that its owner has not started is checked for having lost its caller.
+const CALLER_CHECK: Duration = Duration::from_millis(500);
+
+/// A call that has waited, as for a failover, is dropped if its caller has not. Its client has probably sent
+/// another, and the backlog would otherwise hold every attempt.
+pub fn still_wanted(began: Instant, from: &Line, frames: &[u8]) -> Result<(), Miss<Failure>> {
+    if began.elapsed() < CALLER_CHECK || !from.is_given_up(frames) {
+        return Ok(());
+    }
+    metrics::counter!("leasehold_object_calls_abandoned_total").increment(1);
+    Err(Miss::Failed(Failure::LOST))
+}
+
+pub async fn serve(node: Arc<CallsNode>, requester: Requester, mut stream: Held<UnixStream>) {
     let Ok(unread) = skip_tunnel_request(&mut stream).await else { return };
-    let desk = Desk { node: node.clone(), process: origin.process, version: origin.version.clone() };
-    let (gate, origin) = (origin.gate.clone(), Arc::new(origin));
-    let order = node.orders.of(origin.process);
+    let translator =
+        StubTranslator { node: node.clone(), process: requester.process, version: requester.version.clone() };
+    let (gate, requester) = (requester.gate.clone(), Arc::new(requester));
+    let order = node.orders.of(requester.process);
     let arrive = |line: Line, Arrival { address, cf, is_fetch }| {
-        let Address { place, target } = match address {
+        let Address { url, depth, kind, is_from_handler, place, target } = match address {
             Ok(address) => address,
             Err(failure) => return line.fail(failure),
         };
-        let (node, origin, turn) = (node.clone(), origin.clone(), order.join(place));
-        match node.notary.check(&origin.version, target) {
+        if let CallKind::Collect(ticket) = kind {
+            return node.tickets.collect(requester.process, ticket, line);
+        }
+        let (node, requester, turn) = (node.clone(), requester.clone(), order.join(place));
+        let corrected = url.map_or(Ok(()), |url| line.set_url(&url));
+        match corrected.and_then(|()| node.signer.check(&requester.version, target)) {
             Ok(Destination::Object { key, name }) => drop(tokio::spawn(async move {
-                let failure = call_object(&node, &origin, &line, turn, key, name, cf).await;
+                let (line, cf) = if kind == CallKind::Packed {
+                    let Ok((packed, line, cf)) = Packed::open(line, &requester).await else {
+                        return turn.pass();
+                    };
+                    tokio::spawn(packed.answer(node.clone(), requester.clone()));
+                    (line, cf)
+                } else {
+                    (line, cf)
+                };
+                let nested = requester.gate.is_some() && !is_from_handler;
+                let call = |shard| ObjectCall::new(shard, key, name, cf, nested);
+                let failure = call_object(&node, &requester, &line, turn, key, call).await;
                 line.fail(failure);
             })),
             Ok(Destination::Service(service)) => drop(tokio::spawn(async move {
+                let requester =
+                    Requester { depth: requester.depth.max(depth), ..Requester::clone(&requester) };
                 let (Ok(failure) | Err(failure)) =
-                    service::call(&node, &origin, &line, turn, service, cf, is_fetch).await;
+                    service::call(&node, &requester, &line, turn, service, cf, is_fetch).await;
                 line.fail(failure);
             })),
             Err(failure) => {
@@ -57,7 +93,7 @@ pub async fn serve(node: Arc<Node>, origin: Origin, mut stream: Held<UnixStream>
             }
         }
     };
-    Switch::for_caller(desk).serve_caller(stream, unread, gate, arrive).await;
+    Switch::for_caller(translator).serve_caller(stream, unread, gate, arrive).await;
 }
 
 /// An `external` service asks for a tunnel before it speaks Cap'n Proto. A debug port doesn't.
@@ -75,21 +111,20 @@ async fn skip_tunnel_request(stream: &mut Held<UnixStream>) -> io::Result<BytesM
 
 /// An owner that has accepted a call.
 enum Callee {
-    Local(Attended),
+    Local(StartedCall),
     Remote(Line, Epoch),
 }
 
 /// Relays a call until it ends, and says what to tell whatever is still waiting on it.
 async fn call_object(
-    node: &Arc<Node>,
-    origin: &Origin,
+    node: &Arc<CallsNode>,
+    requester: &Requester,
     line: &Line,
     mut turn: Turn,
     key: ObjectKey,
-    name: Option<String>,
-    cf: Option<String>,
+    call: impl FnOnce(ShardId) -> ObjectCall,
 ) -> Failure {
-    let first = match line.receive().await {
+    let (first, release) = match line.receive_first().await {
         Ok(first) => first,
         Err(failure) => {
             turn.pass();
@@ -97,9 +132,11 @@ async fn call_object(
         }
     };
     let started = async {
+        let _starting = requester.gate.as_ref().and_then(|gate| gate.starting_call());
         turn.wait().await?;
-        let call = ObjectCall::new(shard_of(node, origin, key)?, key, name, cf, origin.gate.is_some());
-        Ok((call.shard, start(node, &call, &first.frames).await?))
+        let call = call(shard_of(node, requester, key)?);
+        let near = LocalCaller { process: requester.process, line, release: &release };
+        Ok((call.shard, start(node, &call, &first.frames, near).await?))
     };
     let (shard, callee) = match started.await {
         Ok(started) => started,
@@ -109,9 +146,9 @@ async fn call_object(
             return failure;
         }
     };
-    drop((turn, first));
+    drop((turn, first, release));
     match callee {
-        Callee::Local(attended) => attended.relay(line).await,
+        Callee::Local(started) => started.relay(line).await,
         Callee::Remote(owner, epoch) => tokio::select! {
             biased;
             failure = line.join(&owner, |_| ()) => failure,
@@ -121,18 +158,36 @@ async fn call_object(
 }
 
 /// The object's shard, if it is the caller's tenant's. That is known by the socket.
-fn shard_of(node: &Node, origin: &Origin, key: ObjectKey) -> Result<ShardId, Failure> {
+fn shard_of(node: &CallsNode, requester: &Requester, key: ObjectKey) -> Result<ShardId, Failure> {
     let catalog = node.member.catalog();
-    let namespace = catalog.namespace(key.namespace).filter(|it| it.tenant == origin.tenant);
+    let namespace = catalog.namespace(key.namespace).filter(|it| it.tenant == requester.tenant);
+    if let Some(Detail::Durable { function, .. }) = namespace.map(|it| &it.detail)
+        && *function != requester.version.function
+    {
+        // It may be a step of a circle of bindings.
+        node.runtimes.depth_of(requester, *function, Hop::Binding);
+    }
     let tenant = namespace.and_then(|namespace| catalog.tenant(namespace.tenant));
     tenant.map(|tenant| key.shard(tenant.group)).ok_or(Failure::GONE)
 }
 
-async fn start(node: &Arc<Node>, call: &ObjectCall, frames: &[u8]) -> Result<Callee, Failure> {
+async fn start(
+    node: &Arc<CallsNode>,
+    call: &ObjectCall,
+    frames: &[u8],
+    near: LocalCaller<'_>,
+) -> Result<Callee, Failure> {
+    let began = Instant::now();
     let attempt = move |owner| async move {
+        still_wanted(began, near.line, frames)?;
         match owner {
-            Owner::Local(_) => callee::start(node, call, frames).await.map(Callee::Local),
-            Owner::Remote { address, epoch } => start_remotely(node, &address, epoch, call, frames).await,
+            Owner::Local(_) => {
+                callee::start(node, call, near.line, frames, Some(near)).await.map(Callee::Local)
+            }
+            Owner::Remote { address, epoch } => {
+                near.release.wait().await.map_err(Miss::Failed)?;
+                start_remotely(node, &address, epoch, call, near.line, frames).await
+            }
         }
     };
     node.member.with_owner(call.shard, attempt).await.map_err(|error| match error {
@@ -143,15 +198,24 @@ async fn start(node: &Arc<Node>, call: &ObjectCall, frames: &[u8]) -> Result<Cal
 }
 
 async fn start_remotely(
-    node: &Node,
+    node: &CallsNode,
     owner: &PeerAddress,
     epoch: Epoch,
     call: &ObjectCall,
+    from: &Line,
     frames: &[u8],
 ) -> Result<Callee, Miss<Failure>> {
     let send = async { node.trunks.to(owner).await?.open(epoch, call, frames).await };
     let line = node.member.dial(call.shard, epoch, send).await?;
-    match line.verdict().await.map_err(Miss::Failed)? {
+    let verdict = loop {
+        match tokio::time::timeout(CALLER_CHECK, line.verdict()).await {
+            Ok(verdict) => break verdict,
+            // The end of the line tells the owner.
+            Err(_) if from.is_given_up(frames) => break Err(Failure::LOST),
+            Err(_) => {}
+        }
+    };
+    match verdict.map_err(Miss::Failed)? {
         Verdict::Accepted => Ok(Callee::Remote(line, epoch)),
         Verdict::NotHere(epoch) => Err(Miss::NotHere { epoch }),
     }

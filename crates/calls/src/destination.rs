@@ -40,17 +40,17 @@ pub enum Props {
 }
 
 /// Vouches for the destinations that this node hands to its processes.
-pub struct Notary(hmac::Key);
+pub struct DestinationSigner(hmac::Key);
 
 const SIGNATURE_BYTES: usize = 32;
 
-impl Default for Notary {
+impl Default for DestinationSigner {
     fn default() -> Self {
         Self(hmac::Key::generate(hmac::HMAC_SHA256, &SystemRandom::new()).expect("the system has randomness"))
     }
 }
 
-impl Notary {
+impl DestinationSigner {
     /// The target by which processes of `tenant` can name an encoded destination.
     pub fn seal(&self, tenant: TenantId, destination: &[u8]) -> String {
         let signature = hmac::sign(&self.0, &[&tenant.0, destination].concat());
@@ -106,22 +106,23 @@ mod tests {
     #[test]
     fn a_seal_opens_only_whole_and_for_its_own_node_and_tenant() {
         let version = |tenant| Version::new(VersionId([1; 16]), tenant, FunctionId([2; 16]), Code::None);
-        let (notary, ours, theirs) = (Notary::default(), TenantId([3; 16]), TenantId([4; 16]));
+        let (signer, ours, theirs) = (DestinationSigner::default(), TenantId([3; 16]), TenantId([4; 16]));
         let service = Service { function: "a".into(), entrypoint: None, props: None, binding: None };
         let destination = Destination::Service(service);
-        let sealed = notary.seal(ours, &postcard::to_stdvec(&destination).unwrap());
-        let check = |notary: &Notary, tenant, text: &str| notary.check(&version(tenant), text.parse()?);
+        let sealed = signer.seal(ours, &postcard::to_stdvec(&destination).unwrap());
+        let check =
+            |signer: &DestinationSigner, tenant, text: &str| signer.check(&version(tenant), text.parse()?);
 
-        assert_eq!(check(&notary, ours, &sealed), Ok(destination));
-        assert_eq!(check(&notary, theirs, &sealed), Err(INVALID));
-        assert_eq!(check(&Notary::default(), ours, &sealed), Err(INVALID));
+        assert_eq!(check(&signer, ours, &sealed), Ok(destination));
+        assert_eq!(check(&signer, theirs, &sealed), Err(INVALID));
+        assert_eq!(check(&DestinationSigner::default(), ours, &sealed), Err(INVALID));
         for at in 0..sealed.len() {
             let other = if &sealed[at..=at] == "A" { "B" } else { "A" };
             assert_eq!(
-                check(&notary, ours, &[&sealed[..at], other, &sealed[at + 1..]].concat()),
+                check(&signer, ours, &[&sealed[..at], other, &sealed[at + 1..]].concat()),
                 Err(INVALID)
             );
-            assert_eq!(check(&notary, ours, &sealed[..at]), Err(INVALID));
+            assert_eq!(check(&signer, ours, &sealed[..at]), Err(INVALID));
         }
     }
 }

@@ -12,13 +12,18 @@
 mod address;
 mod callee;
 mod caller;
-mod desk;
+mod collecting;
 mod destination;
 mod failure;
+#[doc(hidden)]
+pub mod fuzz;
 mod line;
 mod links;
 mod order;
 mod outbox;
+mod packed;
+mod passing;
+mod pipe;
 mod service;
 mod switch;
 mod trunk;
@@ -28,34 +33,36 @@ use std::sync::Arc;
 
 use leasehold_annex::Held;
 use leasehold_assets::Assets;
-use leasehold_control::Member;
+use leasehold_member::Member;
 use leasehold_objects::Objects;
 use leasehold_peer::Peers;
-use leasehold_runtime::{Origin, Request, Response, Runtimes};
+use leasehold_runtime::{Request, Requester, Response, Runtimes};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::UnixStream,
 };
 
 use crate::{
-    destination::Notary,
+    collecting::Tickets,
+    destination::DestinationSigner,
     links::{Switches, Trunks},
     order::Orders,
     service::Unanswered,
 };
 
 #[derive(Clone)]
-pub struct Calls(Arc<Node>);
+pub struct Calls(Arc<CallsNode>);
 
 /// The parts of this node that a call passes through.
-struct Node {
+struct CallsNode {
     member: Member,
     objects: Objects,
     runtimes: Runtimes,
     assets: Assets,
-    notary: Notary,
+    signer: DestinationSigner,
     orders: Orders,
     switches: Switches,
+    tickets: Tickets,
     trunks: Trunks,
     unanswered: Unanswered,
 }
@@ -63,13 +70,14 @@ struct Node {
 impl Calls {
     pub fn new(member: Member, peers: Peers, objects: Objects, runtimes: Runtimes, assets: Assets) -> Self {
         let (switches, trunks) = (Switches::default(), Trunks::new(peers));
-        Self(Arc::new(Node {
+        Self(Arc::new(CallsNode {
             member,
             objects,
             runtimes,
             assets,
-            notary: Notary::default(),
+            signer: DestinationSigner::default(),
             orders: Orders::default(),
+            tickets: Tickets::default(),
             unanswered: Unanswered::default(),
             switches,
             trunks,
@@ -77,13 +85,13 @@ impl Calls {
     }
 
     /// Serves a connection that a process made for its stubs, until it closes.
-    pub async fn serve_stub(&self, origin: Origin, stream: Held<UnixStream>) {
-        caller::serve(self.0.clone(), origin, stream).await;
+    pub async fn serve_stub(&self, requester: Requester, stream: Held<UnixStream>) {
+        caller::serve(self.0.clone(), requester, stream).await;
     }
 
     /// Answers a request on a service binding to a function that has assets.
-    pub async fn fetch_service(&self, origin: &Origin, function: &str, request: Request) -> Response {
-        service::fetch_with_assets(&self.0, origin, function, request).await
+    pub async fn fetch_service(&self, requester: &Requester, function: &str, request: Request) -> Response {
+        service::fetch_with_assets(&self.0, requester, function, request).await
     }
 
     /// Serves, in the background, a connection that another node made with [`Peers::stream`].

@@ -9,18 +9,21 @@ use std::{
     future::pending,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use bytes::BytesMut;
-use futures::{FutureExt, future::MaybeDone};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, MaybeDone, Shared},
+};
 use leasehold_model::Epoch;
 use leasehold_runtime::Gate;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{desk::Desk, failure::Failure, outbox::Outbox};
+use crate::{failure::Failure, outbox::Outbox, passing::StubTranslator, wire};
 
 /// What the lines of one connection may have waiting. Past it, a line that is already behind
 /// fails as overloaded.
@@ -37,7 +40,7 @@ pub trait Carrier: Send + Sync {
     /// Ends a line. Whatever is still unanswered on it gets `failure`.
     fn close(&self, line: LineId, failure: &Failure);
     /// Present if the connection leads to a process.
-    fn desk(&self) -> Option<&Desk>;
+    fn translator(&self) -> Option<&StubTranslator>;
     fn outbox(&self) -> &Outbox;
 }
 
@@ -74,6 +77,10 @@ pub struct Batch {
 impl Batch {
     fn empty(backlog: Backlog) -> Self {
         Self { frames: BytesMut::new(), progress: Progress::Running, backlog }
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        self.backlog.clone()
     }
 
     fn replace(&mut self, frames: Option<BytesMut>) {
@@ -162,6 +169,15 @@ impl Inbox {
     }
 }
 
+/// The passing of a gate by frames that have been read.
+pub struct Release(Shared<BoxFuture<'static, Result<(), Failure>>>);
+
+impl Release {
+    pub async fn wait(&self) -> Result<(), Failure> {
+        self.0.clone().await
+    }
+}
+
 /// One end of a line. Dropping it ends the line.
 pub struct Line {
     pub id: LineId,
@@ -169,6 +185,8 @@ pub struct Line {
     inbox: Arc<Inbox>,
     /// What everything received on this line must pass, if it comes from an object's process.
     gate: Option<Arc<dyn Gate>>,
+    /// Set if all of that goes back into the same process, behind the same gate.
+    stays_inside: AtomicBool,
     failure: Failure,
 }
 
@@ -179,7 +197,7 @@ impl Line {
         inbox: Arc<Inbox>,
         gate: Option<Arc<dyn Gate>>,
     ) -> Self {
-        Self { id, carrier, inbox, gate, failure: Failure::LOST }
+        Self { id, carrier, inbox, gate, stays_inside: false.into(), failure: Failure::LOST }
     }
 
     pub fn fail(mut self, failure: Failure) {
@@ -197,6 +215,34 @@ impl Line {
         Ok(batch)
     }
 
+    /// The first frames of a call, and what they must wait for if they leave their process.
+    pub async fn receive_first(&self) -> Result<(Batch, Release), Failure> {
+        let mut batch = self.inbox.next().await?;
+        let release = Release(self.pass().boxed().shared());
+        if !self.gate.as_ref().is_some_and(|gate| gate.encloses_process()) {
+            release.wait().await?;
+        }
+        self.export(&mut batch).await?;
+        Ok((batch, release))
+    }
+
+    /// Corrects the URL of the `fetch` whose first frames are waiting to be received.
+    pub fn set_url(&self, url: &str) -> Result<(), Failure> {
+        let batch = &mut self.inbox.mail.lock().batch;
+        batch.replace(Some(wire::workerd::with_url(&batch.frames, url)?));
+        Ok(())
+    }
+
+    /// Whether the caller has given up a call that has not started, and whose `first` frames these are.
+    pub fn is_given_up(&self, first: &[u8]) -> bool {
+        let mail = self.inbox.mail.lock();
+        mail.end.is_some() || wire::cancels_event(&[first, &mail.batch.frames])
+    }
+
+    pub fn stay_inside(&self) {
+        self.stays_inside.store(true, Relaxed);
+    }
+
     /// As [`Self::receive`], but with the process's own tokens for any stubs.
     pub async fn receive_as_sent(&self) -> Result<Batch, Failure> {
         let batch = self.inbox.next().await?;
@@ -204,25 +250,33 @@ impl Line {
         Ok(batch)
     }
 
-    async fn export(&self, batch: &mut Batch) -> Result<(), Failure> {
-        if let Some(desk) = self.carrier.desk() {
-            batch.replace(desk.export(&batch.frames).await?);
+    pub async fn export(&self, batch: &mut Batch) -> Result<(), Failure> {
+        if let Some(translator) = self.carrier.translator() {
+            batch.replace(translator.export(&batch.frames).await?);
         }
         Ok(())
     }
 
     async fn hand_over(&self, batch: &mut Batch, to: &Self) -> Result<(), Failure> {
         self.export(batch).await?;
-        if let Some(desk) = to.carrier.desk() {
-            batch.replace(desk.import(&batch.frames).await?);
+        if let Some(translator) = to.carrier.translator() {
+            batch.replace(translator.import(&batch.frames).await?);
         }
-        to.carrier.outbox().room().await;
-        to.carrier.send(to.id, &mut batch.frames);
+        to.send(&mut batch.frames).await;
         Ok(())
     }
 
+    /// Sends frames that hold no stub, or whose stubs have been imported.
+    pub async fn send(&self, frames: &mut [u8]) {
+        if !frames.is_empty() {
+            self.carrier.outbox().room().await;
+            self.carrier.send(self.id, frames);
+        }
+    }
+
     fn pass(&self) -> impl Future<Output = Result<(), Failure>> + Unpin + use<> {
-        let pass = futures::future::OptionFuture::from(self.gate.as_ref().map(|gate| gate.pass()));
+        let gate = self.gate.as_ref().filter(|_| !self.stays_inside.load(Relaxed));
+        let pass = futures::future::OptionFuture::from(gate.map(|gate| gate.pass()));
         pass.map(|passed| passed.unwrap_or(Ok(())).map_err(|_| Failure::RESET))
     }
 

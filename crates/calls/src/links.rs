@@ -13,18 +13,19 @@ use leasehold_peer::Peers;
 use leasehold_runtime::ProcessId;
 use parking_lot::Mutex;
 
-use crate::{Node, desk::Desk, switch::Switch, trunk::Trunk};
+use crate::{CallsNode, passing::StubTranslator, switch::Switch, trunk::Trunk};
 
 #[derive(Default)]
 pub struct Switches(Mutex<HashMap<ProcessId, Arc<Switch>>>);
 
 impl Switches {
     /// The switch can be dialled at once. Its lines fail if the process turns out to be gone.
-    pub fn to(&self, node: &Arc<Node>, process: ProcessId, version: &Arc<Version>) -> Arc<Switch> {
+    pub fn to(&self, node: &Arc<CallsNode>, process: ProcessId, version: &Arc<Version>) -> Arc<Switch> {
         let connect = || {
-            let switch = Switch::for_callee(Desk { node: node.clone(), process, version: version.clone() });
+            let switch =
+                Switch::for_callee(StubTranslator { node: node.clone(), process, version: version.clone() });
             let (node, serving) = (node.clone(), switch.clone());
-            tokio::spawn(async move {
+            leasehold_tasks::spawn(async move {
                 match node.runtimes.connect_debug_port(process).await {
                     Ok((stream, events)) => serving.serve_callee(stream, events).await,
                     Err(_) => serving.disconnect(),
@@ -59,7 +60,7 @@ impl Trunks {
     fn dial(&self, address: &Address) -> Dialling {
         let (peers, dialled, address) = (self.peers.clone(), self.dialled.clone(), address.clone());
         let (connected, dialling) = tokio::sync::oneshot::channel();
-        tokio::spawn(async move {
+        leasehold_tasks::spawn(async move {
             match peers.stream(&address).await {
                 Ok(stream) => {
                     let trunk = Arc::new(Trunk::default());

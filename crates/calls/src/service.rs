@@ -2,25 +2,29 @@
 
 use std::{fmt::Display, sync::Arc};
 
-use axum::response::IntoResponse;
+use axum::{body::Body, response::IntoResponse};
 use foldhash::HashMap;
-use http::StatusCode;
+use http::{HeaderMap, StatusCode};
 use leasehold_assets::Routed;
 use leasehold_model::{TenantId, catalog::Tenant, version::Version};
-use leasehold_runtime::{Origin, Request, Response, RunError, config::channel_service};
+use leasehold_runtime::{
+    Hop, Request, Requester, Response, RunError, choose_version, config::channel_service,
+};
 use parking_lot::Mutex;
 
 use crate::{
-    Node,
+    CallsNode,
     destination::Service,
     failure::{Failure, Severity},
     line::{Line, Progress},
     order::Turn,
-    wire::workerd::Recipient,
+    wire::workerd::{Recipient, request_head},
 };
 
-/// Each tenant's calls that have no answer yet. They pass no ingress, so nothing else would stop a
-/// function that calls itself.
+/// Cloudflare's limit on the functions that run for one request.
+const DEEPEST: u8 = 32;
+
+/// Each tenant's calls that have no answer yet. They pass no ingress, so nothing else bounds them.
 #[derive(Default)]
 pub struct Unanswered(Mutex<HashMap<TenantId, u32>>);
 
@@ -46,8 +50,8 @@ impl Drop for Counted<'_> {
 
 /// Relays a call until it ends. Either way it gives what to tell whatever still waits on it.
 pub async fn call(
-    node: &Arc<Node>,
-    origin: &Origin,
+    node: &Arc<CallsNode>,
+    requester: &Requester,
     line: &Line,
     mut turn: Turn,
     Service { function, entrypoint, props, binding }: Service,
@@ -56,29 +60,55 @@ pub async fn call(
 ) -> Result<Failure, Failure> {
     let first = line.receive().await;
     turn.wait().await?;
-    let (first, (tenant, target)) = (first?, target(node, origin, &function).await?);
+    let first = first?;
+    let headers =
+        || is_fetch.then(|| request_head(&first.frames)).flatten().map(|head| head.into_parts().0.headers);
+    let (tenant, target) = target(node, requester, &function, headers).await?;
+    let depth = node.runtimes.depth_of(requester, target.function, Hop::Binding);
+    if depth >= DEEPEST {
+        return Err(Failure::failed(
+            "Subrequest depth limit exceeded. Workers are calling each other in a loop.",
+        ));
+    }
     let mut counted = Some(node.unanswered.count(&tenant)?);
 
     // Assets are served by the node, which speaks HTTP only as HTTP. A process that has the binding
     // turns the call into that, and sends it to `fetch_with_assets`.
-    let through_assets = binding.filter(|_| is_fetch && entrypoint.is_none() && target.assets.is_some());
+    let is_routed = is_fetch && entrypoint.is_none() && target.assets.is_some() && binding.is_some();
+    let through_assets =
+        if is_routed && !is_for_code(node, &target, &first.frames).await { binding } else { None };
     let channel = through_assets.map(|(version, position)| (version, channel_service(&position.to_string())));
-    let (version, recipient) = match &channel {
-        Some((version, channel)) => (*version, Recipient::Service(channel)),
-        None => (target.id, Recipient::Entrypoint { name: entrypoint.as_deref(), props: props.as_ref() }),
+    let (version, depth, recipient) = match &channel {
+        Some((version, channel)) => (*version, 0, Recipient::Service(channel)),
+        None => {
+            (target.id, depth, Recipient::Entrypoint { name: entrypoint.as_deref(), props: props.as_ref() })
+        }
     };
-    let lease = node.runtimes.lease(&tenant, version).await.map_err(|error| match error {
+    let booking = node.runtimes.book_at(depth, &tenant, version).await.map_err(|error| match error {
         RunError::Script(complaint) => Failure::failed(complaint),
         error => unavailable(error),
     })?;
-    let switch = node.switches.to(node, lease.process().id(), lease.process().version());
+    let switch = node.switches.to(node, booking.process().id(), booking.process().version());
     let callee = switch.dial(recipient, cf.as_deref(), &mut switch.import(&first.frames).await?, None)?;
     drop((turn, first));
     Ok(line.join(&callee, |progress| drop(counted.take_if(|_| progress > Progress::Running))).await)
 }
 
-pub async fn fetch_with_assets(node: &Node, origin: &Origin, function: &str, request: Request) -> Response {
-    let (tenant, version) = match target(node, origin, function).await {
+/// Whether the asset router passes this `fetch` on. It is then called like any other, so that it keeps
+/// its props, `request.cf` and exceptions.
+async fn is_for_code(node: &CallsNode, target: &Version, frames: &[u8]) -> bool {
+    let Some(head) = request_head(frames) else { return false };
+    matches!(node.assets.route(target, head.map(|()| Body::empty())).await, Routed::Function(_))
+}
+
+pub async fn fetch_with_assets(
+    node: &CallsNode,
+    requester: &Requester,
+    function: &str,
+    request: Request,
+) -> Response {
+    let headers = request.headers().clone();
+    let (tenant, version) = match target(node, requester, function, || Some(headers)).await {
         Ok(target) => target,
         Err(failure) => return (StatusCode::SERVICE_UNAVAILABLE, failure.message).into_response(),
     };
@@ -88,10 +118,20 @@ pub async fn fetch_with_assets(node: &Node, origin: &Origin, function: &str, req
     }
 }
 
-async fn target(node: &Node, origin: &Origin, name: &str) -> Result<(Arc<Tenant>, Arc<Version>), Failure> {
+/// `headers` are read only if there is a choice of versions.
+async fn target(
+    node: &CallsNode,
+    requester: &Requester,
+    name: &str,
+    headers: impl FnOnce() -> Option<HeaderMap>,
+) -> Result<(Arc<Tenant>, Arc<Version>), Failure> {
     let catalog = node.member.catalog();
-    let version = catalog.function_named(origin.tenant, name).and_then(|it| it.version_at(rand::random()));
-    let (tenant, version) = (catalog.tenant(origin.tenant).cloned().zip(version))
+    let version =
+        catalog.function_named(requester.tenant, name).and_then(|function| match function.deployment.len() {
+            ..2 => function.primary_version(),
+            _ => choose_version(function, &headers().unwrap_or_default()),
+        });
+    let (tenant, version) = (catalog.tenant(requester.tenant).cloned().zip(version))
         .ok_or_else(|| Failure::failed(format!("The Worker \"{name}\" is not deployed.")))?;
     let version = node.runtimes.versions().get(version).await;
     Ok((tenant, version.map_err(unavailable)?))

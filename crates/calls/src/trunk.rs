@@ -21,10 +21,10 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use crate::{
-    desk::Desk,
     failure::Failure,
     line::{Backlog, Carrier, Inbox, Line, LineId, Progress, Verdict},
     outbox::{Outbox, Urgency},
+    passing::StubTranslator,
 };
 
 const BEAT: Duration = Duration::from_secs(1);
@@ -247,7 +247,7 @@ impl Carrier for Trunk {
         }
     }
 
-    fn desk(&self) -> Option<&Desk> {
+    fn translator(&self) -> Option<&StubTranslator> {
         None
     }
 

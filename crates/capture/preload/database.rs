@@ -7,6 +7,7 @@
 
 use crate::{
     Page, alarm,
+    arrivals::Arrivals,
     name::{ALARM_LIST, Place},
     pages::{Disk, Pages},
     ring::Ring,
@@ -22,6 +23,7 @@ pub struct Database {
     pub place: Place,
     pub wal: Option<Wal>,
     pages: Pages,
+    arrivals: Arrivals,
     /// Zero while the database is blank.
     published_pages: u32,
     /// The schema's version when the alarm's table was last looked for, and its root page.
@@ -36,7 +38,10 @@ impl Database {
     pub fn open(place: Place, disk: &mut Disk) -> Result<Self> {
         let pages = Pages::open(place, disk)?;
         let published_pages = (pages.length() / PAGE as u64) as u32;
-        Ok(Self { place, wal: None, pages, published_pages, alarm_table: None })
+        // The list of alarms is the process's own, so the node knows nothing of it.
+        let arrivals =
+            Arrivals::new(place.name, if place.name.file == ALARM_LIST { 0 } else { pages.length() });
+        Ok(Self { place, wal: None, pages, arrivals, published_pages, alarm_table: None })
     }
 
     pub fn length(&self) -> u64 {
@@ -48,7 +53,13 @@ impl Database {
     }
 
     /// Reads as far as the end of a page.
-    pub fn read(&self, disk: &mut Disk, ring: &mut Ring, buffer: &mut [u8], offset: u64) -> Result<usize> {
+    pub fn read(
+        &mut self,
+        disk: &mut Disk,
+        ring: &mut Ring,
+        buffer: &mut [u8],
+        offset: u64,
+    ) -> Result<usize> {
         if offset >= self.length() {
             return Ok(0);
         }
@@ -60,7 +71,7 @@ impl Database {
     }
 
     pub fn read_wal(
-        &self,
+        &mut self,
         disk: &mut Disk,
         ring: &mut Ring,
         buffer: &mut [u8],
@@ -141,6 +152,7 @@ impl Database {
         let count = transaction.page_count;
         transaction.each_page(.., |index, new| {
             if index < self.published_pages {
+                self.arrivals.wait_for(ring, index..index + 1);
                 ring.publish(Tag::Changed, &name, index.into(), &[&self.page(disk, index)?, new]);
             } else {
                 ring.publish(Tag::Added, &name, index.into(), &[new]);
@@ -151,6 +163,9 @@ impl Database {
                 Ok(())
             }
         })?;
+        if count < self.published_pages {
+            self.arrivals.wait_to_cut(ring, count);
+        }
         if count != self.published_pages {
             self.pages.set_length(disk, offset(count))?;
             ring.publish(Tag::Resized, &name, count.into(), &[]);
@@ -185,7 +200,8 @@ impl Database {
         failed
     }
 
-    fn checked_page(&self, disk: &mut Disk, ring: &mut Ring, index: u32) -> Result<Page> {
+    fn checked_page(&mut self, disk: &mut Disk, ring: &mut Ring, index: u32) -> Result<Page> {
+        self.arrivals.wait_for(ring, index..index.saturating_add(1));
         let page = self.page(disk, index)?;
         if self.pages.is_on_disk() {
             ring.publish(Tag::Read, &self.place.name, index.into(), &[&page]);

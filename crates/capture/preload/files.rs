@@ -10,24 +10,23 @@
 use std::{
     collections::{HashMap, HashSet, hash_map::Entry},
     ffi::c_int,
-    time::{Duration, Instant},
 };
 
 use crate::{
+    arrivals::Arrivals,
     database::Database,
     name::{ALARM_LIST, FileName, Place, Role},
     pages::Disk,
     ring::Ring,
     sums,
     sys::{self, EBADF, EIO, ENOENT, Errno, File, Result, Stat},
+    transactions::Transactions,
     wal::Wal,
     wire::{PAGE, Tag},
 };
 
 /// Descriptors from here up are unknown to the kernel.
 pub const FIRST_VIRTUAL: c_int = 1 << 30;
-/// A transaction may await I/O that itself waits for the deletion, in a process that is never idle.
-const LONGEST_PASSED_OVER: Duration = Duration::from_secs(2);
 
 /// One opening of a database by SQLite, which knows it by a made-up inode number.
 ///
@@ -60,10 +59,7 @@ pub struct Files {
     closed: HashSet<FileName>,
     /// Objects whose edits await a commit.
     uncommitted: HashSet<FileName>,
-    /// When a poll first passed one of those over.
-    passed_over: Option<Instant>,
-    /// Objects that are in a transaction, by the descriptor that has the lock.
-    writers: HashMap<c_int, FileName>,
+    transactions: Transactions,
     /// Databases that the node believes to be open.
     announced: HashSet<FileName>,
     /// Real descriptors whose writes are published.
@@ -84,8 +80,7 @@ impl Files {
             last_inode: 0,
             closed: HashSet::new(),
             uncommitted: HashSet::new(),
-            passed_over: None,
-            writers: HashMap::new(),
+            transactions: Transactions::default(),
             announced: HashSet::new(),
             watched: HashMap::new(),
             originals: Vec::new(),
@@ -139,9 +134,18 @@ impl Files {
     /// SQLite has taken or dropped the write lock in a log's index.
     pub fn set_writing(&mut self, fd: c_int, is_writing: bool) {
         match self.handle(fd) {
-            Ok(Handle::Scratch(Some(name))) if is_writing => self.writers.insert(fd, name.root()),
-            _ => self.writers.remove(&fd),
-        };
+            Ok(Handle::Scratch(Some(name))) if is_writing => self.transactions.begin(fd, name.root()),
+            _ => self.transactions.end(fd, &mut self.ring),
+        }
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        self.transactions.any_open()
+    }
+
+    /// The process is about to send bytes.
+    pub fn before_output(&mut self) {
+        self.transactions.hold_output(&mut self.ring);
     }
 
     fn issue(&mut self, handle: Handle) -> c_int {
@@ -166,7 +170,7 @@ impl Files {
         let index = (fd - FIRST_VIRTUAL) as usize;
         self.handles[index] = None;
         self.free_handles.push(index);
-        self.writers.remove(&fd);
+        self.transactions.end(fd, &mut self.ring);
         if let Handle::Database(connection) | Handle::Wal(connection) = handle
             && let Ok(database) = database(&mut self.databases, connection)
         {
@@ -227,13 +231,15 @@ impl Files {
     }
 
     /// Ends the process if there is no room to finish an object's uncommitted edits. A removal can't
-    /// be undone here, and the next poll would commit it without what was to replace it.
+    /// be undone here, and the next poll would commit it without what was to replace it. Nor
+    /// can output be taken back that was sent ahead of its commit.
     ///
     /// A temporary file has no `name`, and may be any object's.
     pub fn unless_half_done<T>(&self, name: Option<&FileName>, outcome: Result<T>) -> Result<T> {
         outcome.inspect_err(|error| {
             let is_affected = |object: &FileName| name.is_none_or(|name| name.root() == *object);
-            if error.is_lack_of_room() && self.uncommitted.iter().any(is_affected) {
+            let mut half_done = self.uncommitted.iter().chain(self.transactions.held());
+            if error.is_lack_of_room() && half_done.any(is_affected) {
                 sys::die("replacing an object's files", *error);
             }
         })
@@ -351,6 +357,7 @@ impl Files {
         };
         let length = file.as_ref().map_or(Ok(0), File::length)?;
         self.ring.publish(Tag::Found, &name, length.div_ceil(PAGE as u64), &[]);
+        Arrivals::new(name, length).wait_for(&mut self.ring, 0..u32::MAX);
         let sum = file.map_or(Ok(0), |file| self.publish_pages(Tag::Read, &name, &file))?;
         self.originals.push(sum);
         Ok(())
@@ -370,13 +377,10 @@ impl Files {
     /// Finishes what the last turns of the event loop left open, and wakes the node. Returns
     /// whether it finished everything.
     pub fn settle(&mut self, is_idle: bool) -> bool {
-        let may_wait = !is_idle && self.passed_over.is_none_or(|since| since.elapsed() < LONGEST_PASSED_OVER);
-        let is_whole = |object: &FileName| !may_wait || !self.writers.values().any(|writer| writer == object);
-        for object in self.uncommitted.extract_if(is_whole) {
+        self.transactions.poll(is_idle, &mut self.ring);
+        for object in self.uncommitted.extract_if(|object| !self.transactions.is_open(object)) {
             self.ring.publish(Tag::Commit, &object, 0, &[]);
         }
-        self.passed_over =
-            (!self.uncommitted.is_empty()).then(|| self.passed_over.unwrap_or_else(Instant::now));
         for name in &self.closed {
             if let Some((database, _)) = self.databases.remove(name)
                 && name.file != ALARM_LIST
@@ -389,7 +393,7 @@ impl Files {
         }
         self.originals.clear();
         self.ring.announce();
-        self.uncommitted.is_empty()
+        !self.transactions.any_open()
     }
 }
 

@@ -1,5 +1,5 @@
-//! The C functions that this library replaces. A call that doesn't concern an object's files goes
-//! straight to the kernel, with no lock taken.
+//! The C functions that this library replaces. A call that doesn't concern an object's files or
+//! transactions goes straight to the kernel, with no lock taken.
 //!
 //! Every function here has its C namesake's contract, and that is what makes its body sound:
 //! pointers are valid for the lengths given, and paths are C strings.
@@ -27,6 +27,8 @@ thread_local! {
     static UNSETTLED: Cell<bool> = const { Cell::new(false) };
     /// Whether it has real descriptors that [`FILES`] watches.
     static WATCHING: Cell<bool> = const { Cell::new(false) };
+    /// Whether a transaction was open when it last used [`FILES`].
+    static IN_TRANSACTION: Cell<bool> = const { Cell::new(false) };
 }
 
 fn with_files<T>(work: impl FnOnce(&mut Files) -> T) -> T {
@@ -35,6 +37,7 @@ fn with_files<T>(work: impl FnOnce(&mut Files) -> T) -> T {
     let result = work(files);
     UNSETTLED.set(true);
     WATCHING.set(files.is_watching());
+    IN_TRANSACTION.set(files.is_in_transaction());
     result
 }
 
@@ -278,6 +281,50 @@ unsafe extern "C" fn mmap64(
     offset: u64,
 ) -> c_long {
     mmap(at, length, access, flags, fd, offset)
+}
+
+/// Logs are exempt from the gate, and this library's own are written with [`FILES`] locked.
+fn before_sending(fd: c_int) {
+    const STANDARD_ERROR: c_int = 2;
+    if fd > STANDARD_ERROR && IN_TRANSACTION.get() {
+        with_files(Files::before_output);
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn write(fd: c_int, bytes: *const c_void, length: usize) -> c_long {
+    before_sending(fd);
+    syscall(sys::WRITE, fd, bytes, length)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn writev(fd: c_int, pieces: *const c_void, count: c_int) -> c_long {
+    before_sending(fd);
+    syscall(sys::WRITEV, fd, pieces, c_long::from(count))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sendmsg(fd: c_int, message: *const c_void, flags: c_int) -> c_long {
+    before_sending(fd);
+    syscall(sys::SENDMSG, fd, message, flags)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn send(fd: c_int, bytes: *const c_void, length: usize, flags: c_int) -> c_long {
+    sendto(fd, bytes, length, flags, std::ptr::null(), 0)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sendto(
+    fd: c_int,
+    bytes: *const c_void,
+    length: usize,
+    flags: c_int,
+    address: *const c_void,
+    address_length: c_uint,
+) -> c_long {
+    before_sending(fd);
+    syscall(sys::SENDTO, fd, bytes, length, flags, address, address_length)
 }
 
 /// When the event loop polls, no call on an object's files is half done.

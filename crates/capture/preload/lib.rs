@@ -7,14 +7,17 @@
 //! `hooks` turns C calls into calls on `files`, which knows what each descriptor is. A `database`
 //! collects a transaction in its `wal`, applies it to its `pages` and tells the `ring`.
 
-// Replacing C functions can't be done in safe Rust. It is confined to `hooks`, `ring` and `sys`.
+// Replacing C functions can't be done in safe Rust. It is confined to `hooks`, `huge`, `ring` and `sys`.
 #![deny(unsafe_code)]
 
 mod alarm;
+mod arrivals;
 mod database;
 mod files;
 #[allow(unsafe_code)]
 mod hooks;
+#[allow(unsafe_code)]
+mod huge;
 mod name;
 mod pages;
 #[allow(unsafe_code)]
@@ -23,6 +26,7 @@ mod spill;
 mod sums;
 #[allow(unsafe_code)]
 mod sys;
+mod transactions;
 mod wal;
 #[path = "../src/wire.rs"]
 mod wire;

@@ -61,13 +61,27 @@ impl Ring {
         }
     }
 
+    /// Publishes a question, and blocks until the node has answered it.
+    pub fn ask(&mut self, tag: Tag, name: &FileName, value: u64) -> u32 {
+        const NO_ANSWER: u32 = 0;
+        self.header.answer.store(NO_ANSWER, SeqCst);
+        self.publish(tag, name, value, &[]);
+        ring_doorbell();
+        loop {
+            match self.header.answer.load(SeqCst) {
+                NO_ANSWER => wait_while(&self.header.answer, NO_ANSWER),
+                answer => return answer,
+            }
+        }
+    }
+
     fn wait_for_room(&self, bytes: usize) {
         let has_room = |order| self.published - self.header.consumed.load(order) <= (CAPACITY - bytes) as u64;
         while !has_room(Acquire) {
             self.header.starved.store(1, SeqCst);
             if !has_room(SeqCst) {
                 ring_doorbell();
-                wait_while_set(&self.header.starved);
+                wait_while(&self.header.starved, 1);
             }
         }
     }
@@ -89,8 +103,8 @@ fn ring_doorbell() {
     unsafe { syscall(sys::WRITE, DOORBELL_FD, &1_u64, 8_usize) };
 }
 
-fn wait_while_set(flag: &AtomicU32) {
+fn wait_while(futex: &AtomicU32, value: u32) {
     const FUTEX_WAIT: i64 = 0;
     // SAFETY: the futex is a live u32, and a null timeout means none.
-    unsafe { syscall(sys::FUTEX, flag.as_ptr(), FUTEX_WAIT, 1_i64, 0_usize) };
+    unsafe { syscall(sys::FUTEX, futex.as_ptr(), FUTEX_WAIT, i64::from(value), 0_usize) };
 }

@@ -4,6 +4,7 @@ use std::ffi::{CStr, c_int, c_long};
 
 unsafe extern "C" {
     pub fn syscall(number: c_long, ...) -> c_long;
+    safe fn _exit(code: c_int) -> !;
     safe fn __errno_location() -> *mut c_int;
 }
 
@@ -15,6 +16,9 @@ mod arch {
     pub const MMAP: i64 = 9;
     pub const PREAD: i64 = 17;
     pub const PWRITE: i64 = 18;
+    pub const WRITEV: i64 = 20;
+    pub const SENDTO: i64 = 44;
+    pub const SENDMSG: i64 = 46;
     pub const FCNTL: i64 = 72;
     pub const FTRUNCATE: i64 = 77;
     pub const FCHOWN: i64 = 93;
@@ -51,11 +55,14 @@ mod arch {
     pub const OPENAT: i64 = 56;
     pub const CLOSE: i64 = 57;
     pub const WRITE: i64 = 64;
+    pub const WRITEV: i64 = 66;
     pub const PREAD: i64 = 67;
     pub const PWRITE: i64 = 68;
     pub const FSTATAT: i64 = 79;
     pub const FSTAT: i64 = 80;
     pub const FUTEX: i64 = 98;
+    pub const SENDTO: i64 = 206;
+    pub const SENDMSG: i64 = 211;
     pub const MMAP: i64 = 222;
     pub const O_DIRECTORY: i32 = 0o40000;
     pub const O_NOFOLLOW: i32 = 0o100000;
@@ -203,5 +210,6 @@ pub fn unless_lost(error: Errno) -> Errno {
 /// Ends the process, because its files no longer match what it published.
 pub fn die(doing: &str, Errno(code): Errno) -> ! {
     eprintln!("capture: {doing}: {}", std::io::Error::from_raw_os_error(code));
-    std::process::abort()
+    // An exit code, so that the node doesn't take this for a crash that the tenant's code caused.
+    _exit(74)
 }

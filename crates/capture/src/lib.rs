@@ -5,13 +5,16 @@
 //! in shared memory, which the node reads through a [`Ring`]. So a node that reads bytes from the
 //! process and *then* drains the ring has seen every commit that those bytes can depend on.
 
+#[doc(hidden)]
+pub mod fuzz;
 mod record;
 #[allow(unsafe_code)]
 mod ring;
 mod wire;
 
 pub use record::{Edit, Event, FileId, Page, Record};
-pub use ring::{Doorbell, Malformed, Ring};
+pub use ring::{Answer, Answerer, Doorbell, Malformed, Ring};
+pub use wire::ON_DEMAND_BYTES;
 
 /// The shared library to preload. It expects [`Ring::new`]'s descriptors as numbers 3 and 4.
 pub const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/capture.so"));

@@ -1,6 +1,6 @@
 //! What the preload library reports. The bytes come from a tenant's process, so any are survivable.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 use leasehold_model::ObjectId;
 
@@ -43,6 +43,13 @@ pub enum Event<'a> {
     Alarm(Option<u64>),
     /// The object's edits since its last commit take effect, together.
     Commit,
+    /// While this is true, the object's output may be ahead of a commit that it depends on.
+    Held(bool),
+    /// The process is blocked until it has an [`Answer`](crate::Answer) that these pages are in the file.
+    Wanted {
+        file: FileId,
+        pages: Range<u32>,
+    },
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -88,18 +95,25 @@ pub(crate) struct Head {
 
 impl Head {
     pub fn decode(bytes: &[u8; RECORD_HEAD]) -> Option<Self> {
-        use Tag::{Added, Alarm, Changed, Closed, Commit, Found, Opened, Read, Removed, Resized};
+        use Tag::{
+            Added, Alarm, Changed, Closed, Commit, Found, Hold, Opened, Read, Release, Removed, Resized,
+            Wanted,
+        };
         let (tag, bytes) = bytes.split_first_chunk()?;
         let (file, bytes) = bytes.split_first_chunk()?;
         let (folder, bytes) = bytes.split_first_chunk()?;
         let (object, bytes) = bytes.split_first_chunk()?;
         let (file, value) = (u32::from_le_bytes(*file), u64::from_le_bytes(*bytes.first_chunk()?));
-        let tag = [Opened, Closed, Changed, Added, Resized, Removed, Alarm, Commit, Found, Read]
-            .into_iter()
-            .find(|known| *known as u32 == u32::from_le_bytes(*tag))?;
+        let tag = [
+            Opened, Closed, Changed, Added, Resized, Removed, Alarm, Commit, Found, Read, Hold, Release,
+            Wanted,
+        ]
+        .into_iter()
+        .find(|known| *known as u32 == u32::from_le_bytes(*tag))?;
         let in_range = match tag {
             Changed | Added | Read => value < MAX_PAGES,
             Resized | Found => value <= MAX_PAGES,
+            Wanted => (value & u64::from(u32::MAX)) < value >> 32 && value >> 32 <= MAX_PAGES,
             _ => true,
         };
         let (folder, object) = (u64::from_le_bytes(*folder), ObjectId(*object));
@@ -135,6 +149,8 @@ impl Head {
             Tag::Removed => edit(Edit::Remove),
             Tag::Alarm => Event::Alarm((self.value != NO_ALARM).then_some(self.value / 1_000_000)),
             Tag::Commit => Event::Commit,
+            Tag::Hold | Tag::Release => Event::Held(self.tag == Tag::Hold),
+            Tag::Wanted => Event::Wanted { file: self.file, pages: index..(self.value >> 32) as u32 },
         };
         Record { folder: self.folder, object: self.object, event }
     }

@@ -24,7 +24,7 @@ use tokio::io::{Interest, unix::AsyncFd};
 
 use crate::{
     record::{Head, Page, Record},
-    wire::{CAPACITY, Header, MAPPED, PAGE, RECORD_HEAD},
+    wire::{CAPACITY, Header, MAPPED, PAGE, RECORD_HEAD, UNREADABLE, WHOLE_FILE},
 };
 
 /// The process wrote something that the library never would.
@@ -85,6 +85,33 @@ pub struct Doorbell {
     event: AsyncFd<OwnedFd>,
 }
 
+/// What a process that wants pages is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// They are there, and so are those after them, up to this index.
+    Until(u32),
+    WholeFile,
+    /// They will never come, so the process must end.
+    Unreadable,
+}
+
+/// Answers a process that wants pages. It has one question at a time.
+#[derive(Clone)]
+pub struct Answerer(Arc<Mapping>);
+
+impl Answerer {
+    pub fn answer(&self, answer: Answer) {
+        let futex = &self.0.header().answer;
+        let value = match answer {
+            Answer::Until(end) => end,
+            Answer::WholeFile => WHOLE_FILE,
+            Answer::Unreadable => UNREADABLE,
+        };
+        futex.store(value, SeqCst);
+        _ = futex::wake(futex, futex::Flags::empty(), 1);
+    }
+}
+
 impl Ring {
     /// Makes a ring, its doorbell, and the two descriptors for the process.
     pub fn new() -> io::Result<(Self, Doorbell, [OwnedFd; 2])> {
@@ -104,6 +131,10 @@ impl Ring {
     /// so this is settled by then.
     pub fn is_attached(&self) -> bool {
         self.mapping.header().attached.load(Acquire) != 0
+    }
+
+    pub fn answerer(&self) -> Answerer {
+        Answerer(self.mapping.clone())
     }
 
     /// Visits every record that was published before this call, and frees their room.
@@ -148,7 +179,7 @@ impl Doorbell {
         }
     }
 
-    /// Waits for a ring that wasn't asked for, which means that the process has run out of room.
+    /// Waits for a ring that wasn't asked for, which means that the process has run out of room or wants pages.
     pub async fn starved(&self) {
         self.mapping.header().listening.store(0, SeqCst);
         self.rung().await;
@@ -172,7 +203,7 @@ mod tests {
     /// Mostly plausible records, so that decoding gets past the first field.
     fn record() -> impl Strategy<Value = Vec<u8>> {
         let value = prop_oneof![0..4_u64, any::<u64>()];
-        (0..12_u32, prop_oneof![0..3_u32, any::<u32>()], value, 0..3_usize).prop_map(
+        (0..14_u32, prop_oneof![0..3_u32, any::<u32>()], value, 0..3_usize).prop_map(
             |(tag, file, value, pages)| {
                 let fields: [&[u8]; 4] =
                     [&tag.to_le_bytes(), &file.to_le_bytes(), &[7; 40], &value.to_le_bytes()];

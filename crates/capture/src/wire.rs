@@ -21,6 +21,11 @@ pub const MAPPED: usize = PAGE + CAPACITY;
 pub const RECORD_HEAD: usize = 56;
 pub const FACET_INDEX: u32 = u32::MAX;
 pub const NO_ALARM: u64 = u64::MAX;
+/// A file that is this long when it is opened may still be arriving from the bucket.
+pub const ON_DEMAND_BYTES: u64 = 32 << 20;
+/// Answers to [`Tag::Wanted`]. Any other is a page's index: from the first that was wanted up to that, all are there.
+pub const UNREADABLE: u32 = u32::MAX - 1;
+pub const WHOLE_FILE: u32 = u32::MAX;
 
 /// The descriptors on which the library finds the shared memory and the doorbell, an eventfd.
 pub const MEMORY_FD: i32 = 3;
@@ -40,6 +45,8 @@ pub struct Header {
     pub starved: AtomicU32,
     /// Set by the library once it has mapped the ring.
     pub attached: AtomicU32,
+    /// A futex. The library zeroes it before it asks for pages, and the node puts its answer here.
+    pub answer: AtomicU32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,4 +70,10 @@ pub enum Tag {
     Found,
     /// The value is the index of a page that was read from disk. The page follows, for the node to check.
     Read,
+    /// Bytes are about to be sent while the object is in a transaction.
+    Hold,
+    /// Any commit that those bytes can depend on has been published.
+    Release,
+    /// The process waits for pages. The value's low half is the index of the first, and its high half of their end.
+    Wanted,
 }

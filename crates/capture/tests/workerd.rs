@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use leasehold_capture::{Doorbell, Edit, Event, FileId, LIBRARY, Malformed, Page, Record, Ring};
+use leasehold_capture::{Answer, Doorbell, Edit, Event, FileId, LIBRARY, Malformed, Page, Record, Ring};
 use leasehold_model::ObjectId;
 use leasehold_runtime::Tools;
 use tempfile::TempDir;
@@ -76,6 +76,7 @@ impl Mirror {
                 files.remove(&file);
                 alarm_ms.take_if(|_| file == FileId::DATABASE);
             }
+            Event::Held(_) | Event::Wanted { .. } => {}
             Event::Alarm(time) => *alarm_ms = time,
             Event::Commit => (self.committed, self.commits) = (self.working.clone(), self.commits + 1),
         }
@@ -117,7 +118,11 @@ impl Workerd {
     }
 
     fn drain(&mut self) {
+        let answerer = self.ring.answerer();
         let apply = |record: Record| {
+            if matches!(record.event, Event::Wanted { .. }) {
+                answerer.answer(Answer::WholeFile);
+            }
             self.mirrors.entry(record.object).or_default().apply(record.event);
             Ok::<_, Malformed>(())
         };

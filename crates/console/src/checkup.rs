@@ -79,7 +79,7 @@ pub async fn examine_bucket(env: &Env, bucket: &Bucket) -> Finding {
         bucket.list("probes/").await.map_err(|error| error.to_string())?;
         Ok(env.now() - start)
     };
-    let fix = "check that the store is up, the AWS_* variables, and that it honours If-None-Match on puts";
+    let fix = "check that the store is up, the AWS_* variables, that it honours If-None-Match, and that the keys may delete";
     match env
         .timeout(PROBE_PATIENCE, examine)
         .await

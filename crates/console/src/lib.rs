@@ -3,20 +3,25 @@
 //! Every node keeps the last few minutes of its own figures, and any node gathers them when asked.
 //! So the console needs no monitoring system, and works through whichever node is up.
 
+mod catalog;
 mod checkup;
 mod fleet;
 mod locate;
 mod overview;
 mod pages;
-mod pulse;
+mod report;
+mod roster;
 mod samples;
 
-use std::{ops::Deref, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, ops::Deref, path::PathBuf, sync::Arc};
 
-use axum::{Router, routing::get};
+use axum::{
+    Router,
+    routing::{delete, get},
+};
 use leasehold_api::require_operator;
 use leasehold_bucket::Buckets;
-use leasehold_control::Member;
+use leasehold_member::Member;
 use leasehold_model::Env;
 use leasehold_objects::Objects;
 use leasehold_peer::{Peers, Secret};
@@ -27,9 +32,10 @@ pub use crate::{
     checkup::{Finding, Verdict, examine_bucket, examine_machine},
     locate::Location,
     overview::{Cluster, Figures, Vitals},
+    roster::{Registration, Role, Roster, RosterEntry},
     samples::{Percentiles, Rates},
 };
-use crate::{pulse::Heat, samples::Recent};
+use crate::{report::Hottest, samples::Recent};
 
 /// The rest of the node, as the console needs it.
 pub struct Parts {
@@ -48,7 +54,9 @@ pub struct Parts {
 pub struct Console {
     parts: Arc<Parts>,
     recent: Arc<Mutex<Recent>>,
-    heat: Arc<Mutex<Heat>>,
+    hottest: Arc<Mutex<Hottest>>,
+    /// The roster as it was last read, by key.
+    enrolled: Arc<Mutex<BTreeMap<String, RosterEntry>>>,
 }
 
 impl Deref for Console {
@@ -62,7 +70,12 @@ impl Deref for Console {
 impl Console {
     /// Starts taking a sample of this node's metrics every second.
     pub fn start(parts: Parts) -> Self {
-        let console = Self { parts: parts.into(), recent: Arc::default(), heat: Arc::default() };
+        let console = Self {
+            parts: parts.into(),
+            recent: Arc::default(),
+            hottest: Arc::default(),
+            enrolled: Arc::default(),
+        };
         console.env.spawn(console.clone().sample_forever());
         console
     }
@@ -72,7 +85,11 @@ impl Console {
         let data = Router::new()
             .route("/client/v4/operator/status", get(overview::status))
             .route("/client/v4/operator/figures", get(overview::figures))
-            .route("/client/v4/operator/deployments", get(overview::deployments))
+            .route("/client/v4/operator/deployments", get(catalog::deployments))
+            .route("/client/v4/operator/deployments/{tenant}/{function}", get(catalog::history))
+            .route("/client/v4/operator/known-tenants", get(catalog::tenants))
+            .route("/client/v4/operator/roster", get(roster::show))
+            .route("/client/v4/operator/roster/{role}/{name}", delete(roster::forget))
             .route("/client/v4/operator/objects/{namespace}/{id}", get(locate::in_cluster))
             .route("/client/v4/operator/checkup", get(checkup::of_cluster));
         require_operator(secret, data).with_state(self.clone()).merge(pages::router())
@@ -81,7 +98,7 @@ impl Console {
     /// For the peer port.
     pub fn peer_router(&self) -> Router {
         Router::new()
-            .route("/console/pulse/{since}", get(pulse::of_node))
+            .route("/console/pulse/{since}", get(report::of_node))
             .route("/console/objects/{namespace}/{id}", get(locate::on_node))
             .route("/console/checkup", get(checkup::of_node))
             .route("/console/clock", get(checkup::clock))

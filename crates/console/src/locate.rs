@@ -7,7 +7,8 @@ use axum::{
     extract::{Path, State},
 };
 use leasehold_api::{ApiError, Reply, ok};
-use leasehold_control::{Node, Owner};
+use leasehold_control::Node;
+use leasehold_member::Owner;
 use leasehold_model::{Address, Epoch, NamespaceId, ObjectId, ObjectKey, ShardId};
 use serde::{Deserialize, Serialize};
 

@@ -1,11 +1,7 @@
 //! The views of the whole cluster. The shard map comes from the coordinator and the figures from
 //! the nodes, by separate requests, so that trouble with one doesn't hide the other.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, HashMap},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use axum::extract::{Query, State};
 use leasehold_api::{Reply, ok};
@@ -19,8 +15,8 @@ use serde_json::{Value, json};
 
 use crate::{
     Console,
-    pulse::{HOTTEST, Hot, Pulse},
-    samples::{Counts, KEPT_SECONDS, Levels, Rates},
+    report::{HOTTEST, Hot, NodeReport},
+    samples::{Activity, Counts, KEPT_SECONDS, Levels, Rates},
 };
 
 /// Long enough to ride out a change of leader.
@@ -30,7 +26,6 @@ const NODE_PATIENCE: Duration = Duration::from_secs(1);
 const VITALS_SECONDS: u64 = 10;
 /// A large cluster's plots start with less history.
 const MAX_SAMPLES_GATHERED: u64 = 20_000;
-const LISTED_DEPLOYMENTS: usize = 50;
 
 #[derive(Serialize, Deserialize)]
 pub struct Cluster {
@@ -62,8 +57,14 @@ pub struct Figures {
     pub seconds: Vec<(u64, Rates)>,
     /// By node name. One that did not answer is missing.
     pub nodes: BTreeMap<String, Vitals>,
-    /// Requests in the last second, by tenant name.
+    /// Requests a second, by tenant name.
     pub tenants: BTreeMap<String, u64>,
+    /// Failed requests a second, by `tenant/function`.
+    #[serde(default)]
+    pub failures: BTreeMap<String, f64>,
+    /// Cores in use, likewise.
+    #[serde(default)]
+    pub cores: BTreeMap<String, f64>,
     pub hottest: Vec<Value>,
 }
 
@@ -82,7 +83,8 @@ pub async fn figures(State(console): State<Console>, Query(Since { since }): Que
     let path = format!("/console/pulse/{}", since.min(vitals_since));
     let (mut figures, mut seconds, mut hottest) =
         (Figures::default(), BTreeMap::<_, Counts>::new(), Vec::new());
-    for (node, pulse) in console.ask_all::<Pulse>(&path, NODE_PATIENCE).await {
+    let mut activity = Activity::default();
+    for (node, pulse) in console.ask_all::<NodeReport>(&path, NODE_PATIENCE).await {
         let Ok(pulse) = pulse else { continue };
         let (mut lately, mut counted) = (Counts::default(), 0);
         for (second, counts) in pulse.seconds.iter().filter(|(second, _)| *second <= until) {
@@ -97,12 +99,11 @@ pub async fn figures(State(console): State<Console>, Query(Since { since }): Que
         figures
             .nodes
             .insert(node.name.clone(), Vitals { rates: lately.rates(counted), levels: pulse.levels });
-        pulse
-            .tenants
-            .into_iter()
-            .for_each(|(name, requests)| *figures.tenants.entry(name).or_default() += requests);
+        activity.add(&pulse.activity, 1.0);
         hottest.extend(pulse.hottest.into_iter().map(|hot| (hot, node.clone())));
     }
+    figures.tenants = activity.requests.into_iter().map(|(name, rate)| (name, rate.ceil() as u64)).collect();
+    (figures.failures, figures.cores) = (activity.failures, activity.cpu_seconds);
     hottest.sort_by(|(a, _), (b, _)| b.calls.total_cmp(&a.calls));
     let catalog = console.member.catalog();
     figures.hottest =
@@ -127,35 +128,4 @@ fn describe(catalog: &Catalog, hot: &Hot, node: &Node) -> Option<Value> {
         "node": node.name,
         "calls": hot.calls,
     }))
-}
-
-/// The functions that changed last, of one tenant or of all.
-pub async fn deployments(
-    State(console): State<Console>,
-    Query(query): Query<HashMap<String, String>>,
-) -> Reply {
-    let catalog = console.member.catalog();
-    let mut functions: Vec<_> = match query.get("tenant") {
-        Some(name) => catalog
-            .tenant_named(name)
-            .into_iter()
-            .flat_map(|tenant| catalog.functions_of(tenant.id))
-            .collect(),
-        None => catalog.functions().collect(),
-    };
-    functions.sort_unstable_by_key(|function| Reverse(function.modified_ms));
-    let listed = functions.iter().take(LISTED_DEPLOYMENTS).map(|function| {
-        let routes = catalog.routes_of(function.id).take(3).map(|route| match route.custom_domain {
-            true => route.host.clone(),
-            false => format!("{}{}", route.host, route.path),
-        });
-        json!({
-            "tenant": catalog.tenant(function.tenant).map(|tenant| &tenant.name),
-            "function": function.name,
-            "versions": function.deployment,
-            "routes": routes.collect::<Vec<_>>(),
-            "modified_ms": function.modified_ms,
-        })
-    });
-    ok(listed.collect::<Vec<_>>())
 }

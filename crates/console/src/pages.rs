@@ -18,6 +18,8 @@ const FILES: &[(&str, &str)] = &files![
     "icon.svg",
     "dom.js",
     "events.js",
+    "feed.js",
+    "health.js",
     "main.js",
     "nodes.js",
     "plot.js",

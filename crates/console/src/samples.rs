@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 
 pub const KEPT_SECONDS: u64 = 300;
+/// Tenants' and functions' figures are averages over this many samples.
+const ACTIVITY_SECONDS: usize = 5;
 
 /// How many durations were at most each bound. Bounds are in microseconds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +56,7 @@ pub struct Counts {
     shed: u64,
     writes: u64,
     request_time: Histogram,
+    write_time: Histogram,
     save_time: Histogram,
     store_time: Histogram,
 }
@@ -67,6 +70,8 @@ pub struct Rates {
     /// Records that were put on a log, which are nearly all commits.
     pub writes: f64,
     pub request_time: Option<Percentiles>,
+    /// What clients waited for requests that change something, which may take several puts.
+    pub write_time: Option<Percentiles>,
     /// From sending a log segment until it is saved.
     pub save_time: Option<Percentiles>,
     pub store_time: Option<Percentiles>,
@@ -83,6 +88,7 @@ impl Counts {
         self.shed = operation(self.shed, other.shed);
         self.writes = operation(self.writes, other.writes);
         self.request_time.combine(&other.request_time, operation);
+        self.write_time.combine(&other.write_time, operation);
         self.save_time.combine(&other.save_time, operation);
         self.store_time.combine(&other.store_time, operation);
     }
@@ -95,6 +101,7 @@ impl Counts {
             shed: rate(self.shed),
             writes: rate(self.writes),
             request_time: self.request_time.percentiles(),
+            write_time: self.write_time.percentiles(),
             save_time: self.save_time.percentiles(),
             store_time: self.store_time.percentiles(),
         }
@@ -108,14 +115,44 @@ pub struct Levels {
     pub objects: u64,
     pub processes: u64,
     pub memory_bytes: u64,
+    /// For how long its log has been unable to save.
+    pub unsaved_seconds: u64,
+}
+
+/// Who is behind the figures: since the start, or a second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Activity {
+    /// By tenant name.
+    pub requests: BTreeMap<String, f64>,
+    /// By `tenant/function`. The function is empty for a request that reached none.
+    pub failures: BTreeMap<String, f64>,
+    /// Likewise.
+    pub cpu_seconds: BTreeMap<String, f64>,
+}
+
+impl Activity {
+    /// Adds a multiple of `other`, and drops what has come to nothing.
+    pub fn add(&mut self, other: &Self, factor: f64) {
+        let ours = [&mut self.requests, &mut self.failures, &mut self.cpu_seconds];
+        for (ours, theirs) in ours.into_iter().zip([&other.requests, &other.failures, &other.cpu_seconds]) {
+            for (name, figure) in theirs {
+                let sum = ours.get(name).unwrap_or(&0.0) + factor * figure;
+                if sum > 0.0 {
+                    ours.insert(name.clone(), sum)
+                } else {
+                    ours.remove(name)
+                };
+            }
+        }
+    }
 }
 
 #[derive(Default)]
 struct Reading {
     counts: Counts,
     levels: Levels,
-    /// Requests, by tenant name.
-    tenants: BTreeMap<String, u64>,
+    activity: Activity,
 }
 
 impl Reading {
@@ -140,14 +177,21 @@ impl Reading {
             let seconds = label("le").parse().unwrap_or(f64::INFINITY);
             *histogram.0.entry((seconds * 1e6).round() as u64).or_default() += value;
         };
-        let counts = &mut self.counts;
+        let function = || format!("{}/{}", label("tenant"), label("function"));
+        let (counts, activity) = (&mut self.counts, &mut self.activity);
         match name {
             "requests_total" => {
                 counts.requests += value;
                 counts.errors += if label("outcome") == "error" { value } else { 0 };
                 counts.shed += if label("outcome") == "shed" { value } else { 0 };
-                *self.tenants.entry(label("tenant").to_owned()).or_default() += value;
+                *activity.requests.entry(label("tenant").to_owned()).or_default() += value as f64;
             }
+            "function_failures_total" => *activity.failures.entry(function()).or_default() += value as f64,
+            "function_cpu_microseconds_total" => {
+                *activity.cpu_seconds.entry(function()).or_default() += value as f64 / 1e6;
+            }
+            "write_request_seconds_bucket" => bucket(&mut counts.write_time),
+            "log_failing_seconds" => self.levels.unsaved_seconds = value,
             "storage_records_total" => counts.writes += value,
             "request_seconds_bucket" => bucket(&mut counts.request_time),
             "storage_segment_seconds_bucket" => bucket(&mut counts.save_time),
@@ -165,8 +209,8 @@ pub struct Recent {
     last: Reading,
     /// Oldest first, by the second since 1970 at which each ended.
     seconds: VecDeque<(u64, Counts)>,
-    /// Requests in the last second, by tenant name.
-    pub tenants: BTreeMap<String, u64>,
+    /// The calls of the last few seconds, newest first.
+    activity: VecDeque<Activity>,
 }
 
 impl Recent {
@@ -174,12 +218,10 @@ impl Recent {
         let reading = Reading::parse(metrics);
         let mut counts = reading.counts.clone();
         counts.combine(&self.last.counts, u64::saturating_sub);
-        let since_last =
-            |name, total: u64| total.saturating_sub(self.last.tenants.get(name).copied().unwrap_or(0));
-        self.tenants = (reading.tenants.iter().map(|(name, total)| (name, since_last(name, *total))))
-            .filter(|(name, requests)| *requests > 0 && !name.is_empty())
-            .map(|(name, requests)| (name.clone(), requests))
-            .collect();
+        let mut activity = reading.activity.clone();
+        activity.add(&self.last.activity, -1.0);
+        self.activity.push_front(activity);
+        self.activity.truncate(ACTIVITY_SECONDS);
         self.last = reading;
         // The wall clock may have been set back.
         self.seconds.retain(|(kept, _)| *kept < second && *kept + KEPT_SECONDS > second);
@@ -188,6 +230,12 @@ impl Recent {
 
     pub fn since(&self, second: u64) -> Vec<(u64, Counts)> {
         self.seconds.iter().filter(|(kept, _)| *kept > second).cloned().collect()
+    }
+
+    pub fn activity(&self) -> Activity {
+        let mut average = Activity::default();
+        self.activity.iter().for_each(|second| average.add(second, 1.0 / self.activity.len() as f64));
+        average
     }
 
     pub fn levels(&self) -> Levels {
@@ -207,6 +255,8 @@ mod tests {
              leasehold_request_seconds_bucket{{le=\"0.01\"}} {fast}\n\
              leasehold_request_seconds_bucket{{le=\"0.11\"}} {all}\n\
              leasehold_request_seconds_bucket{{le=\"+Inf\"}} {all}\n\
+             leasehold_function_failures_total{{tenant=\"acme\",function=\"shop\"}} {failed}\n\
+             leasehold_function_cpu_microseconds_total{{tenant=\"acme\",function=\"shop\"}} 2000000\n\
              leasehold_runtime_processes 3\n",
             all = ok + failed
         )
@@ -221,8 +271,16 @@ mod tests {
         let rates = counts.rates(1);
         assert_eq!((rates.requests, rates.errors, rates.save_time), (100.0, 10.0, None));
         assert_eq!(rates.request_time, Some(Percentiles { p50_ms: 10.0, p99_ms: 108.0 }));
-        assert_eq!(recent.tenants, [("acme".to_owned(), 90)].into());
         assert_eq!(recent.levels().processes, 3);
+    }
+
+    #[test]
+    fn activity_is_that_of_the_last_few_seconds() {
+        let mut recent = Recent::default();
+        (0..20).for_each(|second| recent.record(second, &metrics(50 * second, 5 * second, 0)));
+        let Activity { requests, failures, cpu_seconds } = recent.activity();
+        assert_eq!((requests["acme"], failures["acme/shop"]), (50.0, 5.0));
+        assert!(cpu_seconds.is_empty());
     }
 
     #[test]

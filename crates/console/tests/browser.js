@@ -1,30 +1,10 @@
 // Drives the console in Chromium, through a real failover. The cluster test `monitoring::the_console_*`
-// starts the cluster and its load, and runs this with one argument: the JSON that is unpacked below.
+// starts the cluster and its load.
 
 import assert from "node:assert/strict";
-import { chromium } from "playwright-core";
+import { inConsole } from "./open.js";
 
-const { executablePath, url, token, victim, markup, screenshots } = JSON.parse(process.argv[2]);
-const args = [
-  "--disable-background-networking",
-  "--disable-component-update",
-  "--disable-sync",
-  "--disable-quic",
-];
-const browser = await chromium.launch({ executablePath, args });
-try {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
-  page.setDefaultTimeout(60_000);
-  const problems = [];
-  page.on("pageerror", (error) => problems.push(error.message));
-  page.on("console", (message) => message.text().includes("401") || problems.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(url) || problems.push(request.url()));
-  const shoot = (name) => page.screenshot({ path: `${screenshots}/${name}.png`, fullPage: true });
-  const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
-  const signIn = async (text) => {
-    await page.getByLabel("Operator's token").fill(text);
-    await page.keyboard.press("Enter");
-  };
+await inConsole(async ({ page, see, shoot, signIn, settings: { token, victim, markup } }) => {
   /** Whether some shard is drawn in this colour. */
   const mapHas = (colour) =>
     [...document.querySelectorAll("canvas")].some((canvas) => {
@@ -33,7 +13,6 @@ try {
     });
   const AMBER = 0xff32b2f0;
 
-  await page.goto(url);
   await signIn("wrong");
   await see("#refusal", "not the operator's token");
   await shoot("sign-in");
@@ -46,8 +25,11 @@ try {
   await see("#deployments", "tickets");
   await page.getByRole("button", { name: "globex" }).click();
   await see("#deployment-summary", "of globex");
+  await see("#deployments", "chat");
   assert.deepEqual(await page.locator("#deployments td.fill div:first-child").allTextContents(), ["chat"]);
   await page.getByRole("button", { name: "globex" }).click();
+  await page.locator("#deployments").getByRole("button", { name: "tickets" }).click();
+  await see("#history", "current");
   await page.locator("canvas").first().hover();
   await see("#shard-detail", /shard \d+ · .+ · epoch \d+/);
   await page.mouse.move(0, 0);
@@ -62,7 +44,8 @@ try {
   await shoot("failing");
   await see("#events", `${victim.name} has stopped renewing its lease`);
   await see("#events", /shards failed over to/);
-  await see("#node-summary", "5 in 3 regions");
+  await see("#node-summary", "6 in 3 regions, 1 of them dead");
+  await see("#health, #problems", `${victim.name} is dead`);
   assert.equal(await page.evaluate(mapHas, AMBER), false);
   await page.waitForTimeout(5000);
   await shoot("recovered");
@@ -73,10 +56,4 @@ try {
   await shoot("phone");
   await page.getByRole("button", { name: "Sign out" }).click();
   await page.getByLabel("Operator's token").waitFor();
-  assert.deepEqual(
-    problems.filter((text) => !text.includes("willReadFrequently")),
-    [],
-  );
-} finally {
-  await browser.close();
-}
+});

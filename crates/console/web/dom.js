@@ -70,9 +70,54 @@ export function fillTable(id, columns, rows, ifEmpty) {
   const headings = columns.map(([heading, className]) => element("th", className, heading));
   const empty = Object.assign(element("td", "empty", ifEmpty), { colSpan: columns.length });
   const body = element("tbody", "", ...(rows.length > 0 ? rows : [element("tr", "", empty)]));
-  const focused = table.contains(document.activeElement) ? document.activeElement?.textContent : undefined;
-  table.replaceChildren(element("thead", "", element("tr", "", ...headings)), body);
-  [...table.querySelectorAll("button")].find((button) => button.textContent === focused)?.focus();
+  patch(table, [element("thead", "", element("tr", "", ...headings)), body]);
+}
+
+/**
+ * Makes an element's children like these, in place. A click is lost if what was pressed is replaced.
+ * @param {Element} parent
+ * @param {Node[]} wanted
+ */
+function patch(parent, wanted) {
+  wanted.forEach((next, index) => {
+    const old = parent.childNodes[index];
+    if (!old) parent.append(next);
+    else if (old.isEqualNode(next)) return;
+    else if (old instanceof HTMLElement && next instanceof HTMLElement && old.tagName === next.tagName) {
+      for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+      for (const { name, value } of next.attributes) {
+        // The page's policy allows styles only through this property.
+        if (name === "style") old.style.cssText = value;
+        else old.setAttribute(name, value);
+      }
+      patch(old, [...next.childNodes]);
+    } else old.replaceWith(next);
+  });
+  while (parent.childNodes.length > wanted.length) parent.lastChild?.remove();
+}
+
+/** @type {Map<string, unknown[]>} What each table last listed. */
+const listed = new Map();
+
+/**
+ * While the reader points at a table or tabs through it, its rows keep their places.
+ * @template Item
+ * @param {string} id
+ * @param {Item[]} items
+ * @param {(item: Item) => string} keyOf
+ * @param {(item: Item) => Item} gone What to show in the place of one that is no longer among them.
+ */
+export function steady(id, items, keyOf, gone = (item) => item) {
+  let result = items;
+  if (byId(id).matches(":hover, :has(:focus-visible)")) {
+    const fresh = new Map(items.map((item) => [keyOf(item), item]));
+    const before = /** @type {Item[]} */ (listed.get(id) ?? []);
+    const kept = before.map((item) => fresh.get(keyOf(item)) ?? gone(item));
+    before.forEach((item) => fresh.delete(keyOf(item)));
+    result = [...kept, ...fresh.values()];
+  }
+  listed.set(id, result);
+  return result;
 }
 
 const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
@@ -80,6 +125,9 @@ const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignific
 
 /** @param {number | undefined} value */
 export const count = (value) => (value === undefined ? "–" : whole.format(value));
+
+/** @param {number} value A rate that must not be rounded to nothing. */
+export const fraction = (value) => (value > 0 && value < 10 ? value.toFixed(1) : count(value));
 
 /** @param {number} value */
 export const compact = (value) => short.format(value);

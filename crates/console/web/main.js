@@ -2,126 +2,115 @@
 
 import { byId, plural } from "./dom.js";
 import { compare, report } from "./events.js";
-import { colourOf, conditionOf, showNodes } from "./nodes.js";
+import { ask, Feed, signOut } from "./feed.js";
+import { problemsOf, showHealth } from "./health.js";
+import { colourOf, processesOf, showNodes } from "./nodes.js";
 import { plottedThrough, showPlots } from "./plot.js";
 import { showShards, spotlight } from "./shards.js";
-import { showDeployments, showHottest, showTenants } from "./tables.js";
+import { showDeployments, showFunctions, showHistory, showHottest, showTenants } from "./tables.js";
 
-const PATIENCE_MS = 10_000;
+/** @type {Status | undefined} The last that a coordinator gave. */
+let lastStatus;
+/** @type {{ tenant?: string, function?: string }} The function is `tenant/function`. */
+const chosen = {};
 
-/** @type {Status | undefined} */
-let status;
-/** @type {Figures} */
-let figures = { seconds: [], nodes: {}, tenants: {}, hottest: [] };
-/** @type {Tenant[]} */
-let tenants = [];
-/** @type {string | undefined} The tenant whose deployments are shown. */
-let chosen;
+/** @type {Feed<Cluster>} */
+const cluster = new Feed(() => "status", 400, followShards);
+/** @type {Feed<Figures>} */
+const figures = new Feed(() => `figures?since=${plottedThrough()}`, 1000, ({ seconds }) => {
+  showPlots(seconds);
+  showTables();
+});
+/** @type {Feed<Roster>} */
+const roster = new Feed(() => "roster", 1000);
+/** @type {Feed<Tenant[]>} */
+const tenants = new Feed(() => "known-tenants", 5000, showTables);
+/** @type {Feed<Deployment[]>} */
+const deployments = new Feed(() => (chosen.tenant ? `deployments?tenant=${chosen.tenant}` : "deployments"), 5000, showTables);
+/** @type {Feed<PastDeployment[]>} */
+const history = new Feed(() => chosen.function && `deployments/${chosen.function}`, 5000, showTables);
 
-/** @param {string} refusal */
-function signOut(refusal) {
-  sessionStorage.removeItem("token");
-  sessionStorage.setItem("refusal", refusal);
-  location.reload();
-}
-
-/** @param {string} path */
-async function get(path) {
-  const headers = { authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token") ?? "")}` };
-  const response = await fetch(`../client/v4/operator/${path}`, {
-    headers,
-    signal: AbortSignal.timeout(PATIENCE_MS),
-  });
-  if (response.status === 401) signOut("That is not the operator's token.");
-  if (!response.ok) throw new Error(`the node answered ${response.status}`);
-  return (await response.json()).result;
-}
-
-/**
- * Repeats a step while the page can be seen. A step that fails is simply tried again.
- * @param {number} ms
- * @param {() => Promise<void>} step
- */
-function every(ms, step) {
-  const again = () => setTimeout(every, ms, ms, step);
-  if (document.hidden) again();
-  else void step().catch(console.warn).then(again);
-}
-
-/**
- * @param {Tone} tone
- * @param {string} text
- */
-function showHealth(tone, text) {
-  Object.assign(byId("health"), { className: `pill ${tone}`, textContent: text });
-}
-
-async function followStatus() {
-  /** @type {{ coordinator: Status | null, group_shards: number } | undefined} */
-  const cluster = await get("status").catch(() => undefined);
-  document.querySelector("main")?.classList.toggle("stale", !cluster);
-  const next = cluster?.coordinator;
-  if (!next)
-    return showHealth(
-      "bad",
-      cluster ? "No coordinator answers: no failover or deploys" : "No answer from this node",
-    );
-
+/** @param {Cluster} answer */
+function followShards({ coordinator: next, group_shards }) {
+  if (!next) return;
   next.nodes.sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
   next.nodes.forEach(({ name }) => colourOf(name));
-  if (!status) report("plain", `Watching ${plural(next.nodes.length, "node")}`);
-  showShards(next, cluster.group_shards, status ? compare(status, next) : []);
-  showNodes(next.nodes, figures.nodes);
-  status = next;
-
-  const troubled = next.nodes.filter((node) => conditionOf(node).tone !== "good");
-  const vacant = next.shards.reduce(
-    (sum, { owner, span: [start, end] }) => sum + (owner ? 0 : end - start),
-    0,
-  );
-  if (vacant > 0) showHealth("bad", `${plural(vacant, "shard")} without an owner`);
-  else if (troubled.length > 1) showHealth("warn", `${troubled.length} nodes are not serving`);
-  else if (troubled.length > 0)
-    showHealth(conditionOf(troubled[0]).tone, `${troubled[0].name} is ${conditionOf(troubled[0]).word}`);
-  else showHealth("good", "All nodes serving");
-  byId("leader").textContent = `Coordinator ${next.leader} · term ${next.term}`;
+  if (!lastStatus) report("plain", `Watching ${plural(next.nodes.length, "node")}`);
+  showShards(next, group_shards, lastStatus ? compare(lastStatus, next) : []);
+  lastStatus = next;
+  showCondition();
 }
 
-async function followFigures() {
-  figures = await get(`figures?since=${plottedThrough()}`);
-  showPlots(figures.seconds);
-  showHottest(figures.hottest);
-  showTenants(tenants, figures.tenants, chosen);
+/** It also runs on a timer, since the lack of an answer is news too. */
+function showCondition() {
+  const status = cluster.current?.coordinator ?? undefined;
+  const isOutOfTouch = !cluster.current && !figures.current;
+  const processes = cluster.value ? processesOf(cluster.value, status, figures.current, roster.current) : [];
+  showHealth(problemsOf({ cluster, figures, roster }, processes));
+  if (cluster.value) showNodes(processes);
+  document.querySelector("main")?.classList.toggle("stale", isOutOfTouch);
+  byId("shards").classList.toggle("stale", !status);
+  byId("leader").textContent = status ? `Coordinator ${status.leader} · term ${status.term}` : "";
+  if (!status) byId("shard-summary").textContent = lastStatus ? "as a coordinator last reported them" : "not known until a coordinator answers";
 }
 
-async function followCatalog() {
-  const tenant = chosen;
-  const [all, deployments] = await Promise.all([
-    get("tenants"),
-    get(tenant ? `deployments?${new URLSearchParams({ tenant })}` : "deployments"),
-  ]);
-  tenants = all;
-  showTenants(tenants, figures.tenants, chosen);
-  if (tenant === chosen) showDeployments(deployments, tenant);
+function showTables() {
+  showHottest(figures);
+  showTenants(tenants, figures.current, chosen.tenant);
+  showFunctions(figures, chosen.tenant, chosen.function);
+  showDeployments(deployments, tenants.value ?? [], chosen.tenant, chosen.function);
+  showHistory(history, chosen.function);
 }
 
 /** @param {Event} event */
-const rowOf = ({ target }) => (target instanceof Element ? target.closest("tr")?.dataset : undefined);
+const rowOf = ({ target }) => (target instanceof Element ? target.closest("tr")?.dataset : undefined) ?? {};
+
+/** @param {Event} event */
+function chooseTenant(event) {
+  const { name } = rowOf(event);
+  if (!name) return;
+  chosen.tenant = name === chosen.tenant ? undefined : name;
+  deployments.restart();
+  showTables();
+}
+
+/** @param {Event} event */
+function chooseFunction(event) {
+  const { name } = rowOf(event);
+  if (!name || name.endsWith("/")) return;
+  chosen.function = name;
+  history.restart();
+  showTables();
+}
+
+/** @param {Event} event */
+function forget(event) {
+  const { role, name } = rowOf(event);
+  if (!name || !(event.target instanceof HTMLButtonElement)) return;
+  if (!confirm(`Forget ${name}? It is listed again if it starts again.`)) return;
+  ask(`roster/${role}/${encodeURIComponent(name)}`, "DELETE").catch((error) => report("warn", `${name} is not forgotten: ${error.message}`));
+}
 
 function open() {
   byId("sign-in").hidden = true;
   byId("console").hidden = false;
   byId("sign-out").addEventListener("click", () => signOut(""));
-  byId("nodes").addEventListener("pointermove", (event) => spotlight(rowOf(event)?.node));
+  byId("nodes").addEventListener("pointermove", (event) => spotlight(rowOf(event).role === "node" ? rowOf(event).name : undefined));
   byId("nodes").addEventListener("pointerleave", () => spotlight(undefined));
-  byId("tenant-filter").addEventListener("input", () => showTenants(tenants, figures.tenants, chosen));
-  byId("tenants").addEventListener("click", (event) => {
-    chosen = rowOf(event)?.tenant === chosen ? undefined : rowOf(event)?.tenant;
-    followCatalog().catch(console.warn);
-  });
-  every(400, followStatus);
-  every(1000, followFigures);
-  every(5000, followCatalog);
+  byId("nodes").addEventListener("click", forget);
+  byId("tenants").addEventListener("click", chooseTenant);
+  for (const id of ["functions", "deployments"]) byId(id).addEventListener("click", chooseFunction);
+  for (const id of ["tenant-filter", "tenant-order", "function-order"]) byId(id).addEventListener("input", showTables);
+  for (const button of ["more-tenants", "more-functions"].map(byId)) {
+    button.addEventListener("click", () => {
+      button.ariaExpanded = String(button.ariaExpanded !== "true");
+      showTables();
+    });
+  }
+  for (const feed of [cluster, figures, roster, tenants, deployments, history]) feed.restart();
+  setInterval(showCondition, 500);
+  setInterval(showTables, 2000);
+  showTables();
 }
 
 if (sessionStorage.getItem("token")) {

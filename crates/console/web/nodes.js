@@ -1,9 +1,11 @@
-// The nodes, region by region, and the colour and condition that the rest of the page shows them in.
+// The nodes, region by region, the coordinators, and the colour and condition that the rest of the page shows them in.
 
 import { bar, byId, count, duration, element, fillTable, plural, row, swatch } from "./dom.js";
 
 /** A node renews its lease twice a second. */
 const SILENT_MS = 1500;
+/** A write that has waited this long is not merely slow. */
+const STALLED_MS = 2000;
 /** No red or amber, which mean trouble. */
 const HUES = [178, 258, 300, 140, 220, 335];
 
@@ -35,47 +37,111 @@ export function conditionOf(node) {
 }
 
 /**
- * @param {NodeStatus[]} nodes
- * @param {Figures["nodes"]} vitals
+ * Every process that is known, in the state that the latest evidence gives it.
+ * @param {Cluster} cluster
+ * @param {Status | undefined} status Only while a coordinator answers.
+ * @param {Figures | undefined} figures
+ * @param {Roster | undefined} roster
+ * @returns {Process[]}
  */
-export function showNodes(nodes, vitals) {
-  const most = Math.max(...nodes.map((node) => node.shards));
+export function processesOf(cluster, status, figures, roster) {
+  const mapped = status?.nodes.map((node) => ({ ...node, ...conditionOf(node) }));
+  const unconfirmed = cluster.nodes.map(({ name, address, region, release }) => {
+    return { name, address, region, release, word: figures ? "answering" : "unknown", tone: "plain" };
+  });
+  const processes = (mapped ?? unconfirmed).map((node) => {
+    const process = /** @type {Process} */ ({ ...figures?.nodes[node.name], ...node, role: "node" });
+    return ["serving", "answering"].includes(node.word) ? { ...process, ...troubleOf(process, figures) } : process;
+  });
+
+  const others = [...(roster?.processes ?? [])];
+  const leads = (/** @type {Enrolled} */ { role, address }) => role === "coordinator" && address === status?.leader;
+  if (status && !others.some(([process]) => leads(process)))
+    others.push([{ role: "coordinator", name: "coordinator", address: status.leader, region: "" }, true]);
+  for (const [process, answers] of others) {
+    if (process.role === "node" && processes.some(({ name }) => name === process.name)) continue;
+    if (leads(process)) processes.push({ ...process, word: "leading", tone: "good" });
+    else if (!answers) processes.push({ ...process, word: "dead", tone: "bad" });
+    else if (process.role === "node") processes.push({ ...process, word: "not joined", tone: "warn" });
+    else processes.push({ ...process, word: status ? "standby" : "answering", tone: status ? "good" : "plain" });
+  }
+  return processes.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+}
+
+/**
+ * What is wrong with a node that may well hold its lease.
+ * @param {Process} node
+ * @param {Figures | undefined} figures
+ * @returns {{ word: string, tone: Tone } | undefined}
+ */
+function troubleOf(node, figures) {
+  if (figures && !figures.nodes[node.name]) return { word: "not answering", tone: "bad" };
+  if (Math.max(node.log_lag_ms ?? 0, 1000 * (node.unsaved_seconds ?? 0)) >= STALLED_MS)
+    return { word: "not saving writes", tone: "bad" };
+  if (node.bad_disk) return { word: "on a bad disk", tone: "bad" };
+  return node.held_off_ms ? { word: "held off", tone: "warn" } : undefined;
+}
+
+/** @param {Process} process */
+export const isTroubled = ({ tone }) => tone === "warn" || tone === "bad";
+
+/** @param {Process[]} processes */
+export function showNodes(processes) {
+  const nodes = processes.filter(({ role }) => role === "node");
+  const most = Math.max(...nodes.map((node) => node.shards ?? 0));
   /** @param {number | undefined} bytes */
   const megabytes = (bytes) => (bytes === undefined ? "–" : `${count(bytes / 2 ** 20)} MiB`);
-  /** @type {import("./dom.js").Column<NodeStatus & Partial<Vitals>>[]} */
+  /** @param {Process} process */
+  const state = ({ word, tone }) => [
+    element("span", `pill ${tone}`, word),
+    word === "dead" ? element("button", "forget", "Forget") : "",
+  ];
+  /** @param {Process} node */
+  const shards = ({ shards, name }) => (shards === undefined ? "–" : [count(shards), bar(shards / most, colourOf(name))]);
+  /** @type {import("./dom.js").Column<Process>[]} */
   const columns = [
-    ["Node", "", (node) => [swatch(colourOf(node.name)), node.name]],
-    ["State", "", (node) => element("span", `pill ${conditionOf(node).tone}`, conditionOf(node).word)],
+    ["Name", "", ({ role, name }) => [swatch(role === "node" ? colourOf(name) : "none"), name]],
+    ["State", "", state],
     ["Address", "quiet", (node) => node.address],
-    ["Shards", "number", (node) => [count(node.shards), bar(node.shards / most, colourOf(node.name))]],
+    ["Shards", "number", shards],
     ["Requests/s", "number", (node) => count(node.requests)],
     ["Writes/s", "number", (node) => count(node.writes)],
     ["Objects", "number", (node) => count(node.objects)],
     ["Processes", "number", (node) => count(node.processes)],
     ["Their memory", "number", (node) => megabytes(node.memory_bytes)],
-    ["Lease renewed", "number", (node) => `${(node.silent_ms / 1000).toFixed(1)} s ago`],
+    ["Lease renewed", "number", ({ silent_ms: ms }) => (ms === undefined ? "–" : `${(ms / 1000).toFixed(1)} s ago`)],
     ["Log lag", "number", (node) => duration(node.log_lag_ms)],
     ["Store p99", "number", (node) => duration(node.store_time?.p99_ms)],
-    ["Release", "number quiet", (node) => node.release],
+    ["Release", "number quiet", (node) => node.release ?? "–"],
   ];
-  const regions = [...Map.groupBy(nodes, (node) => node.region)].toSorted(([a], [b]) => a.localeCompare(b));
-  const troubled = (/** @type {NodeStatus} */ node) => Number(conditionOf(node).tone !== "good");
-  const rows = regions.flatMap(([region, members]) => {
-    const shards = members.reduce((sum, node) => sum + node.shards, 0);
-    const summary = element("span", "quiet", `${plural(members.length, "node")}, ${plural(shards, "shard")}`);
-    const heading = Object.assign(element("th", "", region, summary), {
+  /**
+   * @param {string} title
+   * @param {string} summary
+   * @param {Process[]} members
+   */
+  const section = (title, summary, members) => {
+    const heading = Object.assign(element("th", "", title, element("span", "quiet", summary)), {
       colSpan: columns.length,
       scope: "rowgroup",
     });
     const own = members
-      .toSorted((a, b) => troubled(b) - troubled(a))
-      .map((node) => {
-        const made = row(columns, { ...vitals[node.name], ...node });
-        made.dataset.node = node.name;
+      .toSorted((a, b) => Number(isTroubled(b)) - Number(isTroubled(a)))
+      .map((process) => {
+        const made = row(process.role === "node" ? columns : columns.slice(0, 3), process);
+        if (process.role !== "node") made.cells[2].colSpan = columns.length - 2;
+        Object.assign(made.dataset, { role: process.role, name: process.name });
         return made;
       });
-    return [element("tr", "", heading), ...own];
-  });
+    return own.length > 0 ? [element("tr", "", heading), ...own] : [];
+  };
+  const regions = [...Map.groupBy(nodes, (node) => node.region)].toSorted(([a], [b]) => a.localeCompare(b));
+  const coordinators = processes.filter(({ role }) => role === "coordinator");
+  const rows = [
+    ...regions.flatMap(([region, members]) => section(region, plural(members.length, "node"), members)),
+    ...section("Coordinators", count(coordinators.length), coordinators),
+  ];
   fillTable("nodes", columns, rows, "No node has joined.");
-  byId("node-summary").textContent = `${count(nodes.length)} in ${plural(regions.length, "region")}`;
+  const dead = nodes.filter(({ word }) => word === "dead").length;
+  const ofWhich = dead > 0 ? `, ${count(dead)} of them dead` : "";
+  byId("node-summary").textContent = `${count(nodes.length)} in ${plural(regions.length, "region")}${ofWhich}`;
 }

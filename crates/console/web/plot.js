@@ -11,7 +11,7 @@ const [BLUE, TEAL, VIOLET] = ["#5b9cf5", "#4cc2b0", "#a58bf0"];
 /** @typedef {{ title: string, timed?: boolean, series: Series[] }} Plot */
 
 /**
- * @param {"request_time" | "save_time"} field
+ * @param {"request_time" | "write_time"} field
  * @returns {Series[]}
  */
 const percentiles = (field) => [
@@ -31,7 +31,11 @@ const PLOTS = [
   },
   { title: "Writes a second", series: [["commits", TEAL, (rates) => rates.writes]] },
   { title: "Request latency", timed: true, series: percentiles("request_time") },
-  { title: "Time to save a write", timed: true, series: percentiles("save_time") },
+  {
+    title: "Write request latency",
+    timed: true,
+    series: [...percentiles("write_time"), ["a put", TEAL, (rates) => rates.save_time?.p50_ms]],
+  },
 ];
 
 /** @type {[number, Rates][]} */

@@ -10,6 +10,32 @@ interface NodeStatus {
   silent_ms: number;
   shards: number;
   log_lag_ms: number;
+  bad_disk: boolean;
+  held_off_ms: number;
+}
+
+interface Cluster {
+  coordinator: Status | null;
+  nodes: Pick<NodeStatus, "name" | "address" | "region" | "release">[];
+  group_shards: number;
+}
+
+interface Enrolled {
+  role: "node" | "coordinator";
+  name: string;
+  address: string;
+  region: string;
+}
+
+interface Roster {
+  processes: [Enrolled, answers: boolean][];
+  bucket_problem: string | null;
+}
+
+/** A node or a coordinator, from all that is known of it. */
+interface Process extends Enrolled, Partial<Omit<NodeStatus, keyof Enrolled>>, Partial<Vitals> {
+  word: string;
+  tone: Tone;
 }
 
 interface ShardRun {
@@ -41,6 +67,7 @@ interface Rates {
   shed: number;
   writes: number;
   request_time: Percentiles | null;
+  write_time: Percentiles | null;
   save_time: Percentiles | null;
   store_time: Percentiles | null;
 }
@@ -49,6 +76,7 @@ interface Vitals extends Rates {
   objects: number;
   processes: number;
   memory_bytes: number;
+  unsaved_seconds: number;
 }
 
 interface HotObject {
@@ -65,7 +93,9 @@ interface HotObject {
 interface Figures {
   seconds: [number, Rates][];
   nodes: Record<string, Vitals | undefined>;
-  tenants: Record<string, number | undefined>;
+  tenants: Record<string, number>;
+  failures: Record<string, number>;
+  cores: Record<string, number>;
   hottest: HotObject[];
 }
 
@@ -82,6 +112,12 @@ interface Deployment {
   versions: [string, number][];
   routes: string[];
   modified_ms: number;
+}
+
+interface PastDeployment {
+  created_ms: number;
+  versions: [string, number][];
+  message: string | null;
 }
 
 type Tone = "good" | "warn" | "bad" | "plain";

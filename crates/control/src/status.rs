@@ -3,13 +3,13 @@
 use leasehold_model::{Address, Epoch, GroupId, Incarnation};
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogVersion, Node, Span};
+use crate::{Node, Span, StateVersion};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub term: u64,
     pub leader: Address,
-    pub version: CatalogVersion,
+    pub version: StateVersion,
     pub nodes: Vec<NodeStatus>,
     /// The groups that are in use.
     pub groups: Vec<GroupStatus>,
@@ -28,15 +28,21 @@ pub struct NodeStatus {
     /// The time since its last renewal arrived.
     pub silent_ms: u64,
     /// The newest version that it has applied.
-    pub applied: CatalogVersion,
+    pub applied: StateVersion,
     pub shards: u32,
-    /// Outputs of its objects a second, smoothed.
+    /// The work of its objects, in outputs a second as [`crate::wire::Load`] counts them, smoothed.
     pub load: f64,
+    /// The share of its cores that it and its processes use, smoothed, once it has said.
+    #[serde(default)]
+    pub cpu: Option<f64>,
     /// The age of the oldest write that its log has yet to save.
     pub log_lag_ms: u64,
     /// Its disk is full or hung.
     #[serde(default)]
     pub bad_disk: bool,
+    /// It lost its shards by a fault, and gets some again once it has been well for this much longer.
+    #[serde(default)]
+    pub held_off_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

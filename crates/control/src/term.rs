@@ -4,6 +4,8 @@
 //! candidates one wins a term, however late the others wake, and anyone who can read the bucket
 //! can find the leader.
 
+mod finder;
+
 use std::fmt;
 
 use leasehold_bucket::{Bucket, BucketError};
@@ -12,10 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use leasehold_model::record::Record;
 
+pub use self::finder::LeaderFinder;
+
 const CLAIMS: &str = "control/terms/";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Term(pub u64);
+pub struct Term(pub u64);
 
 impl Term {
     pub fn next(self) -> Self {
@@ -34,7 +38,7 @@ impl fmt::Display for Term {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Claim {
+pub struct Claim {
     pub term: Term,
     /// Random, so that a candidate whose put timed out can tell whether it won.
     pub id: u64,
@@ -47,10 +51,7 @@ impl Record for Claim {
 
 /// The newest term, if it is later than `known`, with its claim unless that is unreadable.
 /// While nothing changes this costs one read.
-pub(crate) async fn newer_than(
-    bucket: &Bucket,
-    known: Term,
-) -> Result<Option<(Term, Option<Claim>)>, BucketError> {
+pub async fn newer_than(bucket: &Bucket, known: Term) -> Result<Option<(Term, Option<Claim>)>, BucketError> {
     let mut term = known.next();
     if known == Term::default() {
         let listed = bucket.list(CLAIMS).await?;

@@ -6,20 +6,22 @@
 //! ```
 //!
 //! The node counts from before the leader does, and stops sooner. So its lease has ended before
-//! its shards can move, unless the leader's clock runs more than 6% faster than its own.
+//! its shards can move, unless the leader's clock runs more than 18.5% faster than its own. That
+//! covers two time daemons that slew in opposite directions, each by chrony's limit of a twelfth.
 
 use std::time::Duration;
 
 /// How long a node may answer reads on its own word, from when it sent a renewal that was granted.
-pub const LEASE: Duration = Duration::from_millis(3000);
+pub const LEASE: Duration = Duration::from_millis(2700);
 /// How long the leader waits after the last renewal that it received.
 pub const EXPIRY: Duration = Duration::from_millis(3200);
-pub(crate) const RENEW_EVERY: Duration = Duration::from_millis(500);
+const _: () = assert!(LEASE.as_millis() * 13 < EXPIRY.as_millis() * 11, "clocks at 11/12 and 13/12");
+pub const RENEW_EVERY: Duration = Duration::from_millis(500);
 /// Two renewals are overdue: time to prepare for the worst, but not yet to act.
-pub(crate) const SUSPICION: Duration = Duration::from_millis(1200);
+pub const SUSPICION: Duration = Duration::from_millis(1200);
 /// How often an idle leader saves a slot. That answers renewals and shows standbys that it lives.
-pub(crate) const HEARTBEAT: Duration = Duration::from_millis(250);
+pub const HEARTBEAT: Duration = Duration::from_millis(250);
 /// The same while shards are being handed over, when calls wait on the leader's being replaced.
-pub(crate) const QUICK_HEARTBEAT: Duration = Duration::from_millis(100);
+pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(100);
 /// How long the leader holds a question about something that hasn't happened yet.
-pub(crate) const LONG_POLL: Duration = Duration::from_secs(5);
+pub const LONG_POLL: Duration = Duration::from_secs(5);

@@ -4,37 +4,38 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use leasehold_model::{
-    Epoch, GroupId, Incarnation, ShardId,
+    Epoch, GroupId, Incarnation, ShardId, Slot,
     catalog::{Conflict, Transaction},
 };
 use leasehold_storage::{Estate, EstateId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChooseError, Node, Span, Status,
-    state::Version,
+    Node, Span, Status,
+    settlement::Settlement,
+    state::StateVersion,
     term::{Claim, Term},
 };
 use leasehold_model::record::Record;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Request {
+pub enum Request {
     /// Good only in the term that it names, whose leader remembers who has left. Otherwise a late
     /// copy could bring back an incarnation whose log is sealed.
     Join(Term, Node),
     Renew(Renewal),
     /// Answered at once, whatever the state of the log. It renews nothing.
     Hello,
-    Released(Incarnation, Bequest),
+    Released(Incarnation, Handover),
     /// A long poll for what came after a version. It also tells the leader that the node has
     /// applied that version. A node passes it on to the leader, for a peer that can't.
     Follow {
         node: Option<Incarnation>,
-        have: Option<Version>,
+        have: Option<StateVersion>,
     },
     Commit(u64, Transaction),
     /// A long poll until every node with a lease has applied this version.
-    Everywhere(Version),
+    Everywhere(StateVersion),
     ChooseGroup(Option<String>),
     /// Someone wants an object in a group that is not yet in use.
     Open(GroupId),
@@ -43,10 +44,12 @@ pub(crate) enum Request {
     Ping,
     /// From a new leader to a node, which then need not find it in the bucket.
     Leads(Claim),
+    /// From the leader to a node in the jurisdiction of a dead node's objects.
+    Settle(Settlement),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Reply {
+pub enum Reply {
     Done,
     /// The request had no effect. Look for the leader and ask again.
     NotLeader,
@@ -68,9 +71,10 @@ pub(crate) enum Reply {
         snapshot: Option<Bytes>,
         batches: Vec<Bytes>,
     },
-    Committed(Version, Result<(), Conflict>),
+    Committed(StateVersion, Result<(), Conflict>),
     Group(Result<GroupId, ChooseError>),
     Status(Box<Status>),
+    Settled(Handover),
 }
 
 impl Record for Request {
@@ -82,10 +86,10 @@ impl Record for Reply {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Renewal {
+pub struct Renewal {
     pub node: Incarnation,
     pub intent: Intent,
-    pub applied: Version,
+    pub applied: StateVersion,
     /// The age of the oldest write that the node's log has yet to save.
     pub log_lag_ms: u64,
     /// Which of the peers that it watches don't answer.
@@ -93,27 +97,47 @@ pub(crate) struct Renewal {
     /// Its disk is full or hung.
     #[serde(default)]
     pub bad_disk: bool,
-    /// Sent with every fourth renewal.
+    /// How far its log holds saved records, and its last checkpoint. Release 0.2.1 says neither.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub needed_slots: Option<Slot>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<u64>,
+    /// From a scribe: how far its owners' logs and its own shared logs are saved.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub owners_lengths: BTreeMap<Incarnation, Slot>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shared_lengths: BTreeMap<u64, Slot>,
+    /// Sent with every fourth renewal, or every second one while the node is busy.
     pub load: Option<Load>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Intent {
+pub enum Intent {
     Serve,
     Drain,
     /// The node has ended its lease for good, so the leader need not wait it out.
     Surrender,
 }
 
-/// Outputs a second.
+/// Outputs a second. A commit and an opening each count as several, by what they cost.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Load {
+pub struct Load {
     /// The node's busiest shards.
     pub hot: Vec<(ShardId, f32)>,
     /// For each group that it has shards of, all the others added up.
     pub groups: BTreeMap<GroupId, f32>,
+    /// How many objects of each group are open.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub open: BTreeMap<GroupId, u32>,
     #[serde(default)]
     pub usage: Usage,
+}
+
+impl Load {
+    /// The share of its cores that the node uses, if it says.
+    pub fn busy(&self) -> Option<f32> {
+        self.usage.measured.as_ref().map(|measured| measured.used() / measured.cores)
+    }
 }
 
 /// What a node's shards cost beside their calls.
@@ -123,22 +147,56 @@ pub struct Usage {
     pub memory: f32,
     /// The WebSockets and streams that a move would cut, for each shard that has any.
     pub sockets: Vec<(ShardId, u32)>,
+    /// Release 0.2.1 doesn't say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub measured: Option<Measured>,
+}
+
+/// A node's size and its processes' use of it. CPU is in cores kept busy since the last report.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Measured {
+    pub cores: f32,
+    pub memory_budget_mb: f32,
+    /// Of the node's own process.
+    pub own_cpu: f32,
+    /// Of the processes that host no objects.
+    pub stateless_cpu: f32,
+    /// By the group of each process's tenant.
+    pub groups: BTreeMap<GroupId, GroupUse>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GroupUse {
+    /// How many processes host its objects, and their CPU.
+    pub processes: u32,
+    pub cpu: f32,
+    /// Of all its processes.
+    pub memory_mb: f32,
+}
+
+impl Measured {
+    pub fn used(&self) -> f32 {
+        self.own_cpu + self.stateless_cpu + self.groups.values().map(|group| group.cpu).sum::<f32>()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Grant {
+pub struct Grant {
     /// The groups that the node will get shards of if a silent peer is expired.
     pub inheriting: Vec<GroupId>,
-    /// The last change to the catalog so far. A leader of 0.2.0 doesn't say.
+    /// The last change to the catalog so far.
     #[serde(default)]
-    pub catalog: Version,
+    pub catalog: StateVersion,
+    /// The node is at one end of a cut, and should report every peer that it can't reach.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub try_every_peer: bool,
 }
 
 /// Where an owner left its shards, and the epochs at which it held them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Bequest(pub Vec<(Span, Epoch, Option<EstateId>)>);
+pub struct Handover(pub Vec<(Span, Epoch, Option<EstateId>)>);
 
-impl Bequest {
+impl Handover {
     /// `held` is in order. Those of its shards that the estate doesn't name are as they were.
     pub fn new(held: &[(ShardId, Epoch)], estate: &Estate) -> Self {
         let named: BTreeSet<_> = estate.shards.iter().collect();
@@ -149,4 +207,36 @@ impl Bequest {
                 .collect(),
         )
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum ChooseError {
+    #[error("no node serves in the region {0:?}")]
+    UnknownRegion(String),
+    #[error("every shard group belongs to a region other than {0:?}")]
+    NoGroupLeft(String),
+    #[error("no coordinator answers")]
+    Unavailable,
+}
+
+/// From the leader to a node. Release 0.2.1 can't read it, which is an answer too.
+#[derive(Serialize, Deserialize)]
+pub struct Inquiry;
+
+impl Record for Inquiry {
+    const MAGIC: [u8; 4] = *b"LHci";
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ScribeReport {
+    pub node: Incarnation,
+    /// The version of the map that it goes by.
+    pub version: StateVersion,
+    /// It has enough neighbours to gain from scribes.
+    pub wants_scribes: bool,
+    pub in_use: Vec<Incarnation>,
+}
+
+impl Record for ScribeReport {
+    const MAGIC: [u8; 4] = *b"LHcu";
 }

@@ -1,11 +1,14 @@
 //! TLS certificates from a folder, chosen by SNI and reloaded while serving.
 //!
-//! Each `NAME.crt` is a PEM chain, with its key in `NAME.key`. A pair that stops loading, as it
+//! Each `NAME.crt` is a PEM chain, with its key in `NAME.key`; so are `fullchain.pem` and
+//! `privkey.pem`. A pair that is out of date serves only names that no other has.
+//!
+//! A pair that stops loading, as it
 //! does between the two writes of a renewal, keeps serving as it last was, and is tried again in
 //! every round: its cure, such as a `chown`, may leave no mark on the files' times.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     error::Error,
     path::{Path, PathBuf},
     sync::Arc,
@@ -16,7 +19,7 @@ use arc_swap::ArcSwap;
 use leasehold_peer::read_pem;
 use rustls::{
     ServerConfig,
-    pki_types::{CertificateDer, PrivateKeyDer},
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime},
     server::{ClientHello, ResolvesServerCert},
     sign::CertifiedKey,
 };
@@ -39,10 +42,13 @@ struct Pair {
     loaded: Option<(Vec<String>, Arc<CertifiedKey>)>,
 }
 
+#[derive(Default)]
 struct Folder {
     path: PathBuf,
     pairs: BTreeMap<PathBuf, Pair>,
     resolver: Arc<Resolver>,
+    /// What the last round found amiss, so that each thing is said once.
+    warnings: BTreeSet<String>,
 }
 
 /// By host name or `*.` pattern. Clients that send no name get the first pair, under "".
@@ -51,14 +57,17 @@ struct Resolver(ArcSwap<HashMap<String, Arc<CertifiedKey>>>);
 
 impl ResolvesServerCert for Resolver {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let (names, host) = (self.0.load(), hello.server_name().unwrap_or_default());
-        names.get(host).or_else(|| names.get(&format!("*.{}", host.split_once('.')?.1))).cloned()
+        find(&self.0.load(), hello.server_name().unwrap_or_default())
     }
+}
+
+fn find(names: &HashMap<String, Arc<CertifiedKey>>, host: &str) -> Option<Arc<CertifiedKey>> {
+    names.get(host).or_else(|| names.get(&format!("*.{}", host.split_once('.')?.1))).cloned()
 }
 
 /// Loads the folder, in which every pair must be sound to begin with, and keeps following it.
 pub fn tls_acceptor(path: &Path) -> Result<TlsAcceptor, CertificateError> {
-    let mut folder = Folder { path: path.into(), pairs: BTreeMap::new(), resolver: Arc::default() };
+    let mut folder = Folder { path: path.into(), ..Folder::default() };
     if let Some(error) = folder.reload().into_iter().next() {
         return Err(error);
     }
@@ -79,17 +88,14 @@ pub fn tls_acceptor(path: &Path) -> Result<TlsAcceptor, CertificateError> {
 
 impl Folder {
     fn reload(&mut self) -> Vec<CertificateError> {
-        let chains: Vec<PathBuf> = match self.path.read_dir() {
-            Ok(files) => (files.flatten().map(|file| file.path()))
-                .filter(|path| path.extension().is_some_and(|extension| extension == "crt"))
-                .collect(),
+        let files: BTreeSet<PathBuf> = match self.path.read_dir() {
+            Ok(files) => files.flatten().map(|file| file.path()).collect(),
             Err(error) => return vec![CertificateError { path: self.path.clone(), cause: error.into() }],
         };
         let mut errors = Vec::new();
         let mut before = std::mem::take(&mut self.pairs);
-        for path in chains {
+        for (path, key) in files.iter().filter_map(|chain| Some((chain.clone(), key_of(chain)?))) {
             let mut pair = before.remove(&path).unwrap_or_default();
-            let key = path.with_extension("key");
             let modified = [&path, &key].map(|file| file.metadata().and_then(|file| file.modified()).ok());
             let is_changed = std::mem::replace(&mut pair.modified, modified) != modified;
             let failure = pair.failure.take();
@@ -106,15 +112,57 @@ impl Folder {
             }
             self.pairs.insert(path, pair);
         }
+        self.publish(&files);
+        errors
+    }
+
+    fn publish(&mut self, files: &BTreeSet<PathBuf>) {
+        let loaded = self.pairs.iter().filter_map(|(path, pair)| Some((path, pair.loaded.as_ref()?)));
+        let (current, outdated): (Vec<_>, Vec<_>) = loaded.partition(|(_, (_, key))| is_in_date(key));
         let mut by_name = HashMap::new();
-        for (names, key) in self.pairs.values().filter_map(|pair| pair.loaded.as_ref()) {
+        for (_, (names, key)) in &current {
             for name in names.iter().cloned().chain([String::new()]) {
                 by_name.entry(name).or_insert_with(|| key.clone());
             }
         }
+        let mut warnings = BTreeSet::new();
+        for (path, (names, key)) in outdated {
+            warnings.insert(format!("{} has expired, or is not valid yet", path.display()));
+            let names = names.iter().cloned().chain([String::new()]);
+            for name in Vec::from_iter(names.filter(|name| find(&by_name, name).is_none())) {
+                by_name.insert(name, key.clone());
+            }
+        }
         self.resolver.0.store(by_name.into());
-        errors
+
+        let keys: BTreeSet<_> = self.pairs.keys().filter_map(|chain| key_of(chain)).collect();
+        let is_key = |file: &Path| file.extension().is_some_and(|extension| extension == "key");
+        let strays = files.iter().filter(|file| is_key(file) && !keys.contains(*file));
+        warnings.extend(strays.map(|key| format!("{} has no .crt file beside it", key.display())));
+        if self.pairs.is_empty() {
+            warnings
+                .insert(format!("{} has no NAME.crt or fullchain.pem, so HTTPS fails", self.path.display()));
+        }
+        warnings.difference(&self.warnings).for_each(|warning| tracing::warn!("{warning}"));
+        self.warnings = warnings;
     }
+}
+
+/// Where the key is, if the file is a chain.
+fn key_of(chain: &Path) -> Option<PathBuf> {
+    if chain.ends_with("fullchain.pem") {
+        return Some(chain.with_file_name("privkey.pem"));
+    }
+    (chain.extension()? == "crt").then(|| chain.with_extension("key"))
+}
+
+/// The verifier looks at a certificate's dates before it looks for an issuer.
+fn is_in_date(key: &CertifiedKey) -> bool {
+    let Ok(leaf) = webpki::EndEntityCert::try_from(&key.cert[0]) else { return false };
+    let verdict =
+        leaf.verify_for_usage(&[], &[], &[], UnixTime::now(), webpki::KeyUsage::server_auth(), None, None);
+    use webpki::Error::{CertExpired, CertNotValidYet, InvalidCertValidity};
+    !matches!(verdict, Err(CertExpired { .. } | CertNotValidYet { .. } | InvalidCertValidity))
 }
 
 fn load(chain: &Path, key: &Path) -> Result<(Vec<String>, Arc<CertifiedKey>), Box<dyn Error + Send + Sync>> {
@@ -132,6 +180,51 @@ mod tests {
 
     use super::*;
 
+    /// A certificate and its key, in PEM.
+    fn issue(name: &str, last_year: i32) -> (String, String) {
+        let mut parameters = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+        parameters.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        let key = rcgen::KeyPair::generate().unwrap();
+        (parameters.self_signed(&key).unwrap().pem(), key.serialize_pem())
+    }
+
+    /// The chain that `www.shop.example` gets from a folder, and the warnings.
+    fn served(files: &[(&str, &str)]) -> (Vec<CertificateDer<'static>>, String) {
+        let path = tempfile::tempdir().unwrap();
+        files.iter().for_each(|(name, text)| fs::write(path.path().join(name), text).unwrap());
+        let mut folder = Folder { path: path.path().into(), ..Folder::default() };
+        assert!(folder.reload().is_empty());
+        let chain = find(&folder.resolver.0.load(), "www.shop.example").map(|key| key.cert.clone());
+        (chain.unwrap_or_default(), folder.warnings.into_iter().collect())
+    }
+
+    #[test]
+    fn chains_are_served_whole_however_they_were_joined_and_named() {
+        let ((leaf, key), (issuer, _)) = (issue("www.shop.example", 4000), issue("issuer", 4000));
+        let plain = served(&[("shop.crt", &format!("{leaf}{issuer}")), ("shop.key", &key)]);
+        assert_eq!((plain.0.len(), plain.1.as_str()), (2, ""));
+        for chain in [format!("{}{issuer}", leaf.trim_end()), format!("\u{feff}{leaf}\u{feff}{issuer}")] {
+            assert_eq!(served(&[("shop.crt", &chain), ("shop.key", &key)]), plain);
+            assert_eq!(served(&[("fullchain.pem", &chain), ("privkey.pem", &key)]), plain);
+        }
+        let (chain, warnings) = served(&[("shop.pem", &leaf), ("shop.key", &key)]);
+        assert!(
+            chain.is_empty() && warnings.contains("shop.key has no .crt") && warnings.contains("HTTPS fails")
+        );
+    }
+
+    #[test]
+    fn an_expired_certificate_gives_way_to_any_that_is_in_date() {
+        let (old, old_key) = issue("www.shop.example", 2001);
+        assert_eq!(served(&[("a.crt", &old), ("a.key", &old_key)]).0.len(), 1);
+        for (new, key) in [issue("www.shop.example", 4000), issue("*.shop.example", 4000)] {
+            let (chain, warnings) =
+                served(&[("a.crt", &old), ("a.key", &old_key), ("b.crt", &new), ("b.key", &key)]);
+            assert_eq!(chain, served(&[("b.crt", &new), ("b.key", &key)]).0);
+            assert!(warnings.contains("a.crt has expired"), "{warnings}");
+        }
+    }
+
     #[test]
     fn a_pair_that_failed_is_loaded_once_it_can_be_though_its_times_are_the_same() {
         let path = tempfile::tempdir().unwrap();
@@ -139,8 +232,7 @@ mod tests {
             fs::write(path.path().join(name), text).unwrap();
             File::open(path.path().join(name)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
         };
-        let mut folder =
-            Folder { path: path.path().into(), pairs: BTreeMap::new(), resolver: Arc::default() };
+        let mut folder = Folder { path: path.path().into(), ..Folder::default() };
         let issued = rcgen::generate_simple_self_signed(["shop.example".to_owned()]).unwrap();
         write("shop.crt", issued.cert.pem());
         // Permissions would not stop a test that runs as root.

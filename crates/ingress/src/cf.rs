@@ -9,7 +9,7 @@ use serde::Serialize;
 use crate::location::Location;
 
 /// No bot is detected, and no client is asked for a certificate.
-const PLACEHOLDERS: &str = concat!(
+pub(crate) const PLACEHOLDERS: &str = concat!(
     r#","clientTcpRtt":0,"edgeRequestKeepAliveStatus":1,"requestPriority":"","clientTrustScore":99,"#,
     r#""verifiedBotCategory":"","botManagement":{"score":99,"verifiedBot":false,"corporateProxy":false,"#,
     r#""staticResource":false,"detectionIds":[],"ja3Hash":""},"#,
@@ -52,9 +52,10 @@ pub(crate) fn describe<B>(client: &Client, tls: Option<CipherSuite>, request: &R
     let accepted = request.headers().get(ACCEPT_ENCODING).and_then(|accepted| accepted.to_str().ok());
     let client_accept_encoding = accepted.unwrap_or_default();
     let fields = Fields { client, http_protocol, tls_version, tls_cipher, client_accept_encoding };
-    let mut json = serde_json::to_string(&fields).expect("text and numbers encode");
+    let mut json = Vec::with_capacity(2 * PLACEHOLDERS.len());
+    serde_json::to_writer(&mut json, &fields).expect("text and numbers encode");
     json.pop();
-    CfBlob(json + PLACEHOLDERS)
+    CfBlob(String::from_utf8(json).expect("JSON is UTF-8") + PLACEHOLDERS)
 }
 
 /// The version of TLS and the cipher, as Cloudflare spells them. These are all that a node offers.

@@ -10,8 +10,11 @@ use http::{
     uri::{Authority, Scheme},
 };
 use ipnet::IpNet;
+use leasehold_model::catalog::MAX_HOST_BYTES;
 
-use crate::{Connection, Locator, cf, location::is_location_header, refusal::Refusal};
+use crate::{
+    Connection, Locator, admission::Fingerprint, cf, location::is_location_header, refusal::Refusal,
+};
 
 pub(crate) const RAY: HeaderName = HeaderName::from_static("cf-ray");
 const CONNECTING_IP: HeaderName = HeaderName::from_static("cf-connecting-ip");
@@ -29,13 +32,19 @@ fn is_ours(name: &HeaderName) -> bool {
         || is_location_header(name)
 }
 
-pub(crate) struct Doorkeeper {
+/// Whether the client is on this machine, and no proxy there says that it speaks for another.
+pub(crate) fn is_local(connection: Connection, headers: &HeaderMap) -> bool {
+    let marks = ["forwarded", "via", "x-forwarded-for", "x-forwarded-host", "x-real-ip", "cf-connecting-ip"];
+    connection.peer.is_loopback() && !marks.into_iter().any(|name| headers.contains_key(name))
+}
+
+pub(crate) struct ClientIdentifier {
     trusted_proxies: Vec<IpNet>,
     locator: Locator,
     region: String,
 }
 
-impl Doorkeeper {
+impl ClientIdentifier {
     pub fn new(trusted_proxies: Vec<IpNet>, locator: Locator, region: &str) -> Self {
         Self { trusted_proxies, locator, region: region.into() }
     }
@@ -76,6 +85,8 @@ impl Doorkeeper {
         if !proxied {
             headers.remove(FORWARDED_FOR);
         }
+        // For these, and those that forwarding and the runtime add.
+        headers.reserve(10);
         headers.insert(HOST, host);
         headers.insert(RAY, ray);
         headers.insert(REAL_IP, address.clone());
@@ -84,6 +95,13 @@ impl Doorkeeper {
         headers.insert(VISITOR, HeaderValue::from_static(visitor));
         headers.insert(FORWARDED_PROTO, HeaderValue::from_static(proto));
         Ok(())
+    }
+
+    /// Does just enough of [`Self::introduce`] for the request to be matched to its function, and refused.
+    pub fn glance(&self, connection: Connection, request: &mut Request<Body>) -> Option<Fingerprint> {
+        absolutize(request, Scheme::HTTP)?;
+        let client = self.client_address(connection.peer, request.headers());
+        Some(Fingerprint::new(client.to_string().as_bytes(), request.uri()))
     }
 
     fn trusts(&self, address: IpAddr) -> bool {
@@ -112,7 +130,11 @@ fn absolutize(request: &mut Request<Body>, scheme: Scheme) -> Option<HeaderValue
         Some(authority) => authority,
         None => Authority::try_from(request.headers().get(HOST)?.as_bytes()).ok()?,
     };
-    if authority.as_str().contains('@') || !url.path_and_query.as_ref()?.path().starts_with('/') {
+    let is_too_long = authority.host().len() > MAX_HOST_BYTES + ".".len();
+    if is_too_long
+        || authority.as_str().contains('@')
+        || !url.path_and_query.as_ref()?.path().starts_with('/')
+    {
         return None;
     }
     let host = HeaderValue::from_str(authority.as_str()).ok()?;
@@ -140,9 +162,10 @@ mod tests {
             request = request.header(*name, *value);
         }
         let mut request = request.body(Body::empty()).unwrap();
-        let doorkeeper = Doorkeeper::new(vec!["10.0.0.0/8".parse().unwrap()], Locator::default(), "east");
+        let identifier =
+            ClientIdentifier::new(vec!["10.0.0.0/8".parse().unwrap()], Locator::default(), "east");
         let connection = Connection { peer: peer.parse().unwrap(), tls: None };
-        doorkeeper.introduce(connection, HeaderValue::from_static("ray"), &mut request).unwrap();
+        identifier.introduce(connection, HeaderValue::from_static("ray"), &mut request).unwrap();
         request
     }
 

@@ -1,4 +1,7 @@
-//! Where a function that is cold on this node should run.
+//! On which node a request should run.
+//!
+//! One that will call its function's objects goes to their node, if one node has them all and the
+//! function is quiet. Any other runs here if its function is warm here.
 //!
 //! A process costs megabytes, so 300 nodes can't each run 30,000 functions. Every node ranks the
 //! nodes of the tenant's group in the same order for a function, and uses as many of the first as
@@ -13,62 +16,222 @@ use std::{
     time::{Duration, Instant},
 };
 
-use leasehold_control::{Member, Node};
-use leasehold_model::FunctionId;
+use leasehold_control::Node;
+use leasehold_member::Member;
+use leasehold_model::{
+    FunctionId, VersionId,
+    catalog::{Detail, Namespace},
+};
 use leasehold_runtime::Runtimes;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::resolve::Target;
+use crate::{
+    paths::{Need, Paths, Shape},
+    resolve::Target,
+};
 
 const WINDOW: Duration = Duration::from_secs(10);
-/// A function gets one more home for each so many requests a second, cluster-wide.
+/// A function's rate is also timed over this many requests, which shows a spike long before its window does.
+const LAP: u32 = 128;
+/// A function gets one more home for each so many requests a second.
 const RATE_PER_HOME: f64 = 200.0;
 /// A function that is this busy on one node earns a process there, which saves the hop.
 const RATE_FOR_OWN_PROCESS: f64 = 10.0;
-/// A node with fewer processes than this starts another rather than depend on a second node.
+/// A node starts this many functions for stateless requests rather than have those depend on a second node. It
+/// does so for other requests while it has fewer processes in all.
 const FEW_PROCESSES: usize = 32;
 /// How many homes are tried before the request is run here after all.
 const TRIES: usize = 2;
+/// What is known of a function's paths is kept for an hour after its last request.
+const REMEMBERED_WINDOWS: u32 = 360;
+/// A function that is busier than this is too much for its objects' node alone.
+const MOST_RATE_TOGETHER: f64 = 1000.0;
 
-#[derive(Default)]
-struct Counts {
-    since: Option<Instant>,
-    now: HashMap<FunctionId, u32>,
-    before: HashMap<FunctionId, u32>,
-    cluster_nodes: usize,
+/// Below this, most requests run alone, so it shows whether they call objects.
+const MOST_RATE_ALONE: f64 = 15.0;
+/// For each request that the objects' node had to run apart, this many more are kept from it, up to a limit.
+const SPARED_FOR_EACH: u8 = 8;
+const MOST_SPARED: u8 = 64;
+
+/// A function's requests a second.
+#[derive(Clone, Copy)]
+pub(crate) struct Rate {
+    here: f64,
+    /// If every node of this region gets as many. Most of a tenant's traffic enters in one.
+    everywhere: f64,
+    /// Whether this request is not too much for the objects' node.
+    pub suits_one_node: bool,
+}
+
+impl Rate {
+    pub fn seldom_overlaps(self) -> bool {
+        self.everywhere < MOST_RATE_ALONE
+    }
 }
 
 #[derive(Default)]
-pub(crate) struct Homes(Mutex<Counts>);
+struct Laps {
+    began: Option<Instant>,
+    requests: u32,
+    last_took: Option<Duration>,
+}
+
+impl Laps {
+    /// Counts a request. Gives the requests a second of the last lap, or of this one once that is slower.
+    fn count(&mut self, now: Instant) -> f64 {
+        let mut taken = now - *self.began.get_or_insert(now);
+        self.requests += 1;
+        if self.requests == LAP {
+            *self = Self { began: Some(now), requests: 0, last_took: Some(std::mem::take(&mut taken)) };
+        }
+        // A crowd that comes all at once says little of the next second.
+        self.last_took.map_or(0.0, |last| f64::from(LAP) / last.max(taken).as_secs_f64().max(0.1))
+    }
+}
+
+#[derive(Default)]
+struct Known {
+    /// The version that runs its objects, if it hosts any.
+    hosting: Option<VersionId>,
+    /// What the above was worked out for.
+    primary: Option<VersionId>,
+    paths: Paths,
+    /// Requests in this window and the one before.
+    now: u32,
+    before: u32,
+    idle_windows: u32,
+    laps: Laps,
+    /// How many of the next requests to keep from the objects' node.
+    spared: u8,
+}
+
+#[derive(Default)]
+struct Functions {
+    since: Option<Instant>,
+    known: HashMap<FunctionId, Known>,
+    region_nodes: usize,
+    /// The functions that were started here only so that their stateless requests need no other node.
+    kept_here: HashMap<FunctionId, VersionId>,
+}
+
+pub(crate) struct Homes {
+    functions: Mutex<Functions>,
+    together_percent: u8,
+}
+
+impl Functions {
+    fn turn_window(&mut self, member: &Member) {
+        if self.since.is_none_or(|since| since.elapsed() > WINDOW) {
+            (self.since, self.region_nodes) = (Some(Instant::now()), member.nodes_in_region().len());
+            self.known.retain(|_, known| {
+                known.before = std::mem::take(&mut known.now);
+                known.idle_windows = if known.before == 0 { known.idle_windows + 1 } else { 0 };
+                known.idle_windows < REMEMBERED_WINDOWS
+            });
+        }
+    }
+
+    fn of(&mut self, member: &Member, target: &Target) -> &mut Known {
+        let catalog = member.catalog();
+        let primary = catalog.function(target.function).and_then(|function| function.primary_version());
+        let known = self.known.entry(target.function).or_default();
+        if known.primary != primary {
+            let is_own = |namespace: &Arc<Namespace>| matches!(namespace.detail, Detail::Durable { function, .. } if function == target.function);
+            known.hosting = primary.filter(|_| catalog.namespaces_of(target.tenant.id).any(is_own));
+            (known.primary, known.paths) = (primary, known.paths.for_next_version());
+        }
+        known
+    }
+}
 
 impl Homes {
-    /// The nodes to try in turn. With none, or none that answers, the request runs here.
-    pub fn elsewhere(&self, member: &Member, target: &Target, runtimes: &Runtimes) -> Vec<Arc<Node>> {
+    pub fn new(together_percent: u8) -> Self {
+        Self { functions: Mutex::default(), together_percent }
+    }
+
+    /// Counts a client's request. The rate is its function's before it.
+    pub fn arrive(&self, member: &Member, target: &Target, shape: Shape) -> (Need, Rate) {
+        let mut functions = self.functions.lock();
+        functions.turn_window(member);
+        let region_nodes = functions.region_nodes;
+        let known = functions.of(member, target);
+        let lasting = f64::from(known.before.max(known.now)) / WINDOW.as_secs_f64();
+        let here = lasting.max(known.laps.count(Instant::now()));
+        known.now += 1;
+        let may_be_together =
+            known.hosting == Some(target.version) && rand::random_range(0..100) < self.together_percent;
+        let need = if may_be_together { known.paths.need(shape) } else { Need::Nothing };
+        let everywhere = here * region_nodes as f64;
+        let is_spared = known.spared > 0 && everywhere >= RATE_PER_HOME;
+        known.spared = known.spared.saturating_sub(1);
+        (need, Rate { here, everywhere, suits_one_node: everywhere < MOST_RATE_TOGETHER && !is_spared })
+    }
+
+    /// What this node knows of a request that another would run beside its objects, and any stateless shape.
+    pub fn need(&self, member: &Member, target: &Target, shape: Shape) -> (Need, Option<Shape>) {
+        let mut functions = self.functions.lock();
+        functions.turn_window(member);
+        let known = functions.of(member, target);
+        known.idle_windows = 0;
+        match known.hosting == Some(target.version) {
+            true => (known.paths.need(shape), known.paths.any_stateless()),
+            false => (Need::Unknown, None),
+        }
+    }
+
+    /// `None` unless this is the version that runs the function's objects.
+    pub fn with_paths<T>(&self, target: &Target, work: impl FnOnce(&mut Paths) -> T) -> Option<T> {
+        let mut functions = self.functions.lock();
+        let known =
+            functions.known.get_mut(&target.function).filter(|it| it.hosting == Some(target.version))?;
+        Some(work(&mut known.paths))
+    }
+
+    /// A request that runs apart on its objects' node costs that node twice as much as one that runs apart elsewhere.
+    pub fn spare_owner(&self, function: FunctionId) {
+        if let Some(known) = self.functions.lock().known.get_mut(&function) {
+            known.spared = (known.spared + SPARED_FOR_EACH).min(MOST_SPARED);
+        }
+    }
+
+    /// The nodes to try in turn, for a function that is cold here. With none, or none that answers, it starts here.
+    pub fn elsewhere(
+        &self,
+        member: &Member,
+        target: &Target,
+        need: Need,
+        rate: Rate,
+        runtimes: &Runtimes,
+    ) -> Vec<Arc<Node>> {
         let mut nodes = member.nodes_of(target.tenant.group);
         let is_here = |node: &Arc<Node>| node.address == *member.address();
-        let (rate, cluster_nodes) = self.count(member, target.function);
-        let near_its_objects = nodes.iter().any(|node| node.region == member.config().region);
-        let earns_process = near_its_objects && rate >= RATE_FOR_OWN_PROCESS;
-        let costs_little = nodes.iter().any(is_here) && runtimes.process_count() < FEW_PROCESSES;
+        let is_near = nodes.iter().any(|node| node.region == member.config().region);
+        let costs_little = || match need {
+            Need::Nothing => (is_near || nodes.is_empty()) && self.keep_here(target, runtimes),
+            _ => is_near && runtimes.process_count() < FEW_PROCESSES,
+        };
+        let earns_process = is_near && rate.here >= RATE_FOR_OWN_PROCESS;
         let ran_here = || runtimes.runs_other_version(target.function, target.version);
         // A process needs a folder for its sockets.
-        if runtimes.has_room() && !member.has_bad_disk() && (earns_process || costs_little || ran_here()) {
+        if runtimes.has_room() && !member.has_bad_disk() && (earns_process || ran_here() || costs_little()) {
             return Vec::new();
         }
         // By name, so that a node keeps its functions across a restart.
         let seed = xxh3_64_with_seed(&target.function.0, 0);
         let rank = |node: &Arc<Node>| xxh3_64_with_seed(node.name.as_bytes(), seed);
         nodes.sort_by_cached_key(rank);
-        let wanted = (rate * cluster_nodes as f64 / RATE_PER_HOME) as usize + 1;
-        let homes = wanted.min(nodes.len().max(1));
-        // A busy function would swamp one stand-in, so it runs wherever its requests enter.
-        if nodes.len() < TRIES && wanted == 1 {
+        let wanted = (rate.everywhere / RATE_PER_HOME) as usize + 1;
+        // From another region a request is best taken to the objects' nodes, however few they are.
+        let may_spread = is_near || nodes.is_empty();
+        let homes = if may_spread { wanted } else { wanted.min(nodes.len()) };
+        if nodes.len() < homes.max(TRIES) {
             let mut others = member.nodes_in_region();
             others.retain(|other| nodes.iter().all(|node| node.incarnation != other.incarnation));
             others.sort_by_cached_key(rank);
             nodes.extend(others);
         }
+        let homes = homes.min(nodes.len());
         if nodes.is_empty() || nodes[..homes].iter().any(is_here) {
             return Vec::new();
         }
@@ -76,17 +239,30 @@ impl Homes {
         nodes.into_iter().take(TRIES).take_while(|node| !is_here(node)).collect()
     }
 
-    /// Counts a request. Returns the function's rate on this node before it, and the cluster's size.
-    fn count(&self, member: &Member, function: FunctionId) -> (f64, usize) {
-        let mut counts = self.0.lock();
-        if counts.since.is_none_or(|since| since.elapsed() > WINDOW) {
-            let before = std::mem::take(&mut counts.now);
-            let cluster_nodes = member.nodes().len();
-            *counts = Counts { since: Some(Instant::now()), now: HashMap::new(), before, cluster_nodes };
+    /// Takes one of the few places for a stateless process, if the function has one or one is free.
+    fn keep_here(&self, target: &Target, runtimes: &Runtimes) -> bool {
+        let Functions { known, kept_here, .. } = &mut *self.functions.lock();
+        // One that was asked for lately may still be starting.
+        let is_wanted = |function: &FunctionId| known.get(function).is_some_and(|it| it.now + it.before > 0);
+        if kept_here.len() >= FEW_PROCESSES {
+            kept_here.retain(|function, version| is_wanted(function) || runtimes.is_warm(*version));
         }
-        let before = counts.before.get(&function).copied().unwrap_or(0);
-        let now = counts.now.entry(function).or_default();
-        let seen = before.max(std::mem::replace(now, *now + 1));
-        (f64::from(seen) / WINDOW.as_secs_f64(), counts.cluster_nodes)
+        let has_place = kept_here.len() < FEW_PROCESSES || kept_here.contains_key(&target.function);
+        kept_here.extend(has_place.then_some((target.function, target.version)));
+        has_place
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spike_shows_within_two_laps_and_is_soon_forgotten() {
+        let (mut laps, start) = (Laps::default(), Instant::now());
+        let mut at = |millis: u32| laps.count(start + Duration::from_millis(millis.into())).round();
+        assert!((0..50).all(|second| at(second * 1000) == 0.0));
+        assert_eq!((0..2 * LAP).map(|millis| at(50_000 + millis)).fold(0.0, f64::max), 1000.0);
+        assert_eq!(at(60_000), 13.0);
     }
 }

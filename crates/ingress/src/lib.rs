@@ -5,47 +5,65 @@ mod admission;
 mod certificates;
 mod cf;
 mod client;
+mod dispatch;
 mod encoding;
+mod envelope;
 mod forward;
+#[doc(hidden)]
+pub mod fuzz;
 mod homes;
 mod limits;
 mod listener;
 mod location;
+mod offer;
+mod own_hosts;
+mod paths;
 mod processors;
 mod refusal;
 mod resolve;
 mod unsent;
 
-use std::{pin::pin, sync::Arc, time::Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use axum::{body::Body, response::IntoResponse};
 pub use certificates::{CertificateError, tls_acceptor};
-use http::{HeaderValue, Request, Response, Version, header::UPGRADE};
+use http::{HeaderValue, Request, Response, Version};
 pub use ipnet::IpNet;
-use leasehold_assets::{Assets, Routed};
-use leasehold_control::Member;
+use leasehold_assets::Assets;
+use leasehold_member::Member;
+use leasehold_objects::Objects;
 use leasehold_peer::Peers;
-use leasehold_runtime::Runtimes;
+use leasehold_runtime::{MOST_FUNCTIONS, Runtimes, hops_left, marked_depth};
 use leasehold_services::KvWrites;
 pub use listener::{Connection, Listeners};
 pub use location::{DatabaseError, Locator, SiteField};
+pub use processors::Processors;
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
 use crate::{
-    admission::Admission,
-    client::{Doorkeeper, RAY},
+    admission::{Admission, Fingerprint},
+    client::{ClientIdentifier, RAY, is_local},
     encoding::Accepted,
     forward::Forwarder,
     homes::Homes,
     refusal::Refusal,
-    resolve::{Target, resolve},
+    resolve::{Destination, resolve},
 };
 
 pub struct Parts {
     pub member: Member,
     pub peers: Peers,
     pub runtimes: Runtimes,
+    pub objects: Objects,
+    /// Of the requests that could run beside their objects, the share that do.
+    pub together_percent: u8,
     pub assets: Assets,
     pub kv_writes: KvWrites,
     /// Functions answer at `<function>.<tenant>.<base domain>`.
@@ -53,35 +71,51 @@ pub struct Parts {
     /// Clients whose `X-Forwarded-For` and `X-Forwarded-Proto` are believed.
     pub trusted_proxies: Vec<IpNet>,
     pub locator: Locator,
+    /// Under `leasehold dev`, a client on the same machine reaches private functions too.
+    pub is_dev: bool,
 }
 
 pub struct Ingress {
     member: Member,
     runtimes: Runtimes,
+    objects: Objects,
     assets: Assets,
     base_domain: String,
-    doorkeeper: Doorkeeper,
+    is_dev: bool,
+    identifier: ClientIdentifier,
     admission: Admission,
     homes: Homes,
     forwarder: Forwarder,
     /// Requests from other nodes whose answers have yet to be sent in full.
     forwarded: TaskTracker,
+    /// Set once a draining node has no shards left, and so wants no requests from other nodes.
+    has_drained: AtomicBool,
     latency: metrics::Histogram,
+    /// Of the requests whose method says that they change something.
+    write_latency: metrics::Histogram,
 }
 
 impl Ingress {
     pub fn new(parts: Parts) -> Arc<Self> {
         Arc::new(Self {
-            doorkeeper: Doorkeeper::new(parts.trusted_proxies, parts.locator, &parts.member.config().region),
+            identifier: ClientIdentifier::new(
+                parts.trusted_proxies,
+                parts.locator,
+                &parts.member.config().region,
+            ),
             admission: Admission::start(parts.runtimes.clone()),
             member: parts.member,
             runtimes: parts.runtimes,
+            objects: parts.objects,
             assets: parts.assets,
             base_domain: parts.base_domain.to_ascii_lowercase(),
-            homes: Homes::default(),
+            is_dev: parts.is_dev,
+            homes: Homes::new(parts.together_percent),
             forwarder: Forwarder::new(parts.peers, parts.kv_writes),
             forwarded: TaskTracker::new(),
+            has_drained: AtomicBool::new(false),
             latency: metrics::histogram!("leasehold_request_seconds"),
+            write_latency: metrics::histogram!("leasehold_write_request_seconds"),
         })
     }
 
@@ -93,15 +127,56 @@ impl Ingress {
     ) -> Response<Body> {
         let start = Instant::now();
         let id = format!("{:016x}", rand::random::<u64>());
-        let ray = HeaderValue::try_from(&id).expect("hexadecimal is plain text");
-        let (mut tenant, protocol) = (None, request.version());
+        let mut ray = HeaderValue::try_from(&id).expect("hexadecimal is plain text");
+        // It never repeats, and would only push other headers out of HTTP/2's table.
+        ray.set_sensitive(true);
+        let (mut tenant, mut function) = (None, None);
+        let (protocol, is_write) = (request.version(), !request.method().is_safe());
         let accepted = Accepted::by(request.headers());
         let answer = async {
             let overrun = limits::enforce(&mut request)?;
-            self.doorkeeper.introduce(connection, ray.clone(), &mut request)?;
-            let target = resolve(&self.member.catalog(), &self.base_domain, connection, request.uri())?;
-            tenant = Some(target.tenant.clone());
-            let response = self.dispatch(target, request).await;
+            let hops_left = hops_left(request.headers());
+            if hops_left == Some(0) {
+                return Err(Refusal::Loop);
+            }
+            let mark = hops_left.and_then(|_| marked_depth(request.headers()));
+            let is_developer = self.is_dev && is_local(connection, request.headers());
+            if self.admission.is_shedding()
+                && let Some(fingerprint) = self.identifier.glance(connection, &mut request)
+                && let Ok(Destination::Function(target)) = resolve(
+                    &self.member.catalog(),
+                    &self.base_domain,
+                    is_developer,
+                    request.uri(),
+                    request.headers(),
+                )
+            {
+                let class = self.class_of(&target, &request);
+                tenant = Some(target.tenant);
+                self.admission.check(class, fingerprint)?;
+            }
+            self.identifier.introduce(connection, ray.clone(), &mut request)?;
+            let (url, headers) = (request.uri(), request.headers());
+            let destination = resolve(&self.member.catalog(), &self.base_domain, is_developer, url, headers)?;
+            let response = match destination {
+                Destination::Function(mut target) => {
+                    target.depth =
+                        mark.filter(|(of, _)| *of == target.function).map_or(0, |(_, depth)| depth);
+                    if target.depth >= MOST_FUNCTIONS {
+                        return Err(Refusal::Loop);
+                    }
+                    (tenant, function) = (Some(target.tenant.clone()), Some(target.function));
+                    let (class, fingerprint) = (self.class_of(&target, &request), Fingerprint::of(&request));
+                    self.admission.settle(class, fingerprint, self.dispatch(target, request).await)
+                }
+                Destination::Origin(id, origin) => {
+                    tenant = self.member.catalog().tenant(id).cloned();
+                    let answer = Box::pin(self.runtimes.fetch_origin(id, origin, request)).await;
+                    answer
+                        .inspect_err(|error| tracing::debug!(%error, "an origin failed"))
+                        .or(Err(Refusal::OriginLost))
+                }
+            };
             if overrun.happened() { Err(Refusal::BodyTooLarge) } else { response }
         };
         let answer = answer.instrument(tracing::info_span!("request", id)).await;
@@ -121,14 +196,23 @@ impl Ingress {
             (_, 500..) => "error",
             _ => "ok",
         };
+        if outcome != "ok" {
+            let function = function.and_then(|id| Some(self.member.catalog().function(id)?.name.clone()));
+            let labels = [("tenant", tenant.clone()), ("function", function.unwrap_or_default())];
+            metrics::counter!("leasehold_function_failures_total", &labels).increment(1);
+        }
         metrics::counter!("leasehold_requests_total", "tenant" => tenant, "outcome" => outcome).increment(1);
         self.latency.record(took);
+        if is_write {
+            self.write_latency.record(took);
+        }
         response
     }
 
     /// Waits until other nodes have stopped sending requests to this draining one, and those that
     /// they did send are answered.
     pub async fn finish_forwarded(&self) {
+        self.has_drained.store(true, Relaxed);
         tokio::time::sleep(forward::LONGEST_TRUST).await;
         self.forwarded.close();
         if !self.forwarded.is_empty() {
@@ -136,45 +220,5 @@ impl Ingress {
             // The last bytes are on their way, and an exit could reset their connection.
             tokio::time::sleep(forward::LONGEST_TRUST).await;
         }
-    }
-
-    async fn dispatch(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
-        // A socket stays where it came in: it would gain nothing from a second hop but a second
-        // node whose loss closes it.
-        if request.headers().contains_key(UPGRADE) || self.runtimes.is_warm(target.version) {
-            return self.run_here(target, request).await;
-        }
-        // Rare steps are boxed, here and below, since every request's future is copied several times.
-        Box::pin(self.run_at_home(target, request)).await
-    }
-
-    async fn run_at_home(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
-        for home in self.homes.elsewhere(&self.member, &target, &self.runtimes) {
-            if self.forwarder.answers(&home.address).await {
-                return self.forwarder.send(&home.address, &target, request).await;
-            }
-        }
-        self.run_here(target, request).await
-    }
-
-    async fn run_here(&self, target: Target, request: Request<Body>) -> Result<Response<Body>, Refusal> {
-        let Target { tenant, function, version } = target;
-        let run = pin!(async {
-            let code = self.runtimes.versions().get(version).await.map_err(|error| {
-                tracing::warn!(%version, %error, "could not load a function's code");
-                Refusal::CodeUnavailable
-            })?;
-            let routed = match code.assets {
-                Some(_) => Box::pin(self.assets.route(&code, request)).await,
-                None => Routed::Function(request),
-            };
-            Ok(match routed {
-                Routed::Served(response) => response,
-                Routed::Function(request) => {
-                    self.runtimes.fetch(&tenant, version, request).await.into_response()
-                }
-            })
-        });
-        self.admission.admit(&tenant, function, run).await?
     }
 }

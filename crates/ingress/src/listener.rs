@@ -8,14 +8,16 @@ use futures::FutureExt;
 use http::{Request, Response};
 use hyper::service::service_fn;
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::conn::auto,
 };
-use leasehold_annex::{Purpose, Turn};
+use leasehold_annex::{Held, Purpose, Turn, afford};
+use leasehold_tasks::Executor;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    task::coop::unconstrained,
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -28,6 +30,9 @@ const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// For a client to take any of what it is sent.
 const STALLED_READER_TIMEOUT: Duration = Duration::from_secs(60);
+/// With fewer, a crowd waits in the kernel's backlog, where it can't be refused. With no bound, it would
+/// queue up ahead of each step of the requests under way.
+const ACCEPTED_IN_A_ROW: u64 = 512;
 const MAX_STREAMS: u32 = 256;
 const MAX_HEADER_COUNT: usize = 256;
 
@@ -42,7 +47,7 @@ pub struct Connection {
 /// All of a node's client-facing listeners.
 #[derive(Clone)]
 pub struct Listeners {
-    http: Arc<auto::Builder<TokioExecutor>>,
+    http: Arc<auto::Builder<Executor>>,
     room: Arc<Semaphore>,
     closing: CancellationToken,
     tasks: TaskTracker,
@@ -51,7 +56,7 @@ pub struct Listeners {
 impl Default for Listeners {
     fn default() -> Self {
         let head_bytes = MAX_URL_BYTES + MAX_HEADER_BYTES + 16 * 1024;
-        let mut http = auto::Builder::new(TokioExecutor::new());
+        let mut http = auto::Builder::new(Executor);
         http.http1()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
@@ -81,22 +86,28 @@ impl Listeners {
         F: Future<Output = Response<Body>> + Send + 'static,
     {
         let this = self.clone();
-        tokio::spawn(self.closing.clone().run_until_cancelled_owned(async move {
-            while let Ok(place) = this.room.clone().acquire_owned().await {
+        let accept = async move {
+            for accepted in 1u64.. {
+                let Ok(place) = this.room.clone().acquire_owned().await else { return };
                 let (stream, from) = leasehold_peer::accept(&listener).await;
                 let connection = Connection { peer: from.ip().to_canonical(), tls: None };
-                let turn = Turn::wait().await;
+                let turn = match afford(&stream, Purpose::Lasting) {
+                    Ok(()) => None,
+                    Err(_) => Some(Turn::wait().await),
+                };
                 let serve =
                     this.clone().accepted(stream, turn, place, connection, tls.clone(), handle.clone());
-                this.tasks.spawn(async move {
+                leasehold_tasks::spawn(this.tasks.track_future(async move {
                     if let Err(error) = serve.await {
                         tracing::trace!(%from, %error, "a client connection failed");
                     }
-                });
-                // A crowd of new clients must not queue up ahead of each step of the requests under way.
-                tokio::task::yield_now().await;
+                }));
+                if accepted % ACCEPTED_IN_A_ROW == 0 {
+                    tokio::task::yield_now().await;
+                }
             }
-        }));
+        };
+        tokio::spawn(self.closing.clone().run_until_cancelled_owned(unconstrained(accept)));
     }
 
     /// Stops accepting, and resolves when the requests in progress have been answered.
@@ -110,7 +121,7 @@ impl Listeners {
     async fn accepted<H, F>(
         self,
         stream: TcpStream,
-        turn: Turn,
+        turn: Option<Turn>,
         place: OwnedSemaphorePermit,
         connection: Connection,
         tls: Option<TlsAcceptor>,
@@ -122,7 +133,11 @@ impl Listeners {
     {
         rustix::net::sockopt::set_tcp_user_timeout(&stream, STALLED_READER_TIMEOUT.as_millis() as u32)?;
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
-        let stream = turn.hold(stream, Purpose::Lasting).await?.with(place);
+        let stream = match turn {
+            Some(turn) => turn.hold(stream, Purpose::Lasting).await?,
+            None => Held::from(stream),
+        };
+        let stream = stream.with(place);
         match tls {
             Some(tls) => {
                 let stream = tokio::time::timeout(FIRST_REQUEST_TIMEOUT, tls.accept(stream)).await??;
@@ -180,8 +195,7 @@ mod tests {
         let (ours, theirs) = tokio::io::duplex(4096);
         let answer = async |_| Response::new(Body::empty());
         tokio::spawn(async move { Listeners::default().converse(ours, answer).await });
-        let (mut client, connection) =
-            http2::handshake(TokioExecutor::new(), TokioIo::new(theirs)).await.unwrap();
+        let (mut client, connection) = http2::handshake(Executor, TokioIo::new(theirs)).await.unwrap();
         let connection = tokio::spawn(connection);
         for _ in 0..10 {
             client.send_request(Request::get("http://a/").body(Body::empty()).unwrap()).await.unwrap();

@@ -27,6 +27,15 @@ pub(crate) enum Refusal {
     NodeUnreachable,
     #[error("The node that ran this request was lost. It may have taken effect.")]
     NodeLost,
+    #[error(
+        "The origin behind this host could not be reached, or was lost. The request may have taken effect."
+    )]
+    OriginLost,
+    #[error(
+        "Error 1019: functions have passed this request on 16 times. If one fetches its own host, \
+         that host needs an origin: see `leasehold tenant domain grant --help`."
+    )]
+    Loop,
 }
 
 impl IntoResponse for Refusal {
@@ -38,7 +47,8 @@ impl IntoResponse for Refusal {
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::NoFunction => StatusCode::NOT_FOUND,
             Self::Suspended => StatusCode::FORBIDDEN,
-            Self::NodeLost => StatusCode::BAD_GATEWAY,
+            Self::NodeLost | Self::OriginLost => StatusCode::BAD_GATEWAY,
+            Self::Loop => StatusCode::LOOP_DETECTED,
             Self::Overloaded { .. } | Self::CodeUnavailable | Self::NodeUnreachable => {
                 StatusCode::SERVICE_UNAVAILABLE
             }

@@ -2,57 +2,95 @@
 
 use std::{borrow::Cow, sync::Arc};
 
-use http::Uri;
+use http::{HeaderMap, Uri};
 use leasehold_model::{
-    FunctionId, VersionId,
-    catalog::{Catalog, Tenant},
+    FunctionId, TenantId, VersionId,
+    catalog::{Catalog, Function, Scheme, Tenant, respelt},
 };
 
-use crate::{Connection, refusal::Refusal};
+use leasehold_runtime::choose_version;
+
+use crate::refusal::Refusal;
+
+pub(crate) enum Destination {
+    Function(Target),
+    /// The server behind a tenant's routes.
+    Origin(TenantId, Uri),
+}
 
 pub(crate) struct Target {
     pub tenant: Arc<Tenant>,
     pub function: FunctionId,
     pub version: VersionId,
+    /// How deep the request is in what may be a loop.
+    pub depth: u8,
 }
 
+impl Target {
+    pub fn of(catalog: &Catalog, function: &Function, headers: &HeaderMap) -> Result<Self, Refusal> {
+        let tenant = active(catalog.tenant(function.tenant))?.clone();
+        let version = choose_version(function, headers).ok_or(Refusal::NoFunction)?;
+        Ok(Self { tenant, function: function.id, version, depth: 0 })
+    }
+}
+
+fn active(tenant: Option<&Arc<Tenant>>) -> Result<&Arc<Tenant>, Refusal> {
+    let tenant = tenant.ok_or(Refusal::NoFunction)?;
+    if tenant.suspended { Err(Refusal::Suspended) } else { Ok(tenant) }
+}
+
+pub(crate) fn host_of(url: &Uri) -> String {
+    url.host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase()
+}
+
+pub(crate) fn origin_of(tenant: &Tenant, host: &str) -> Option<Uri> {
+    tenant.domains.as_ref()?.origin(host)?.parse().ok()
+}
+
+/// A developer reaches functions whose subdomain is off too. Wrangler turns it off for any project
+/// with routes, and on one machine it is the only name that resolves.
 pub(crate) fn resolve(
     catalog: &Catalog,
     base_domain: &str,
-    connection: Connection,
+    is_developer: bool,
     url: &Uri,
-) -> Result<Target, Refusal> {
-    let host = url.host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase();
+    headers: &HeaderMap,
+) -> Result<Destination, Refusal> {
+    let host = host_of(url);
     let named = host.strip_suffix(base_domain).and_then(|names| names.strip_suffix('.')?.split_once('.'));
     let named = named.and_then(|(function, tenant)| Some((function, catalog.tenant_named(tenant)?)));
+    let scheme = if url.scheme_str() == Some("https") { Scheme::Https } else { Scheme::Http };
     let function = match named {
-        // Wrangler turns the subdomain off for any project with routes, and on one machine the
-        // subdomain is the only name that resolves.
-        Some((function, tenant)) => catalog.function_named(tenant.id, function).filter(|function| {
-            function.subdomain || (base_domain == "localhost" && connection.peer.is_loopback())
-        }),
-        None => catalog.route(&host, &normalized(url)).and_then(|route| catalog.function(route.function)),
+        Some((function, tenant)) => {
+            catalog.function_named(tenant.id, function).filter(|function| function.subdomain || is_developer)
+        }
+        None => {
+            catalog.route(scheme, &host, &normalized(url)).and_then(|route| catalog.function(route.function))
+        }
     };
-    let function = function.ok_or(Refusal::NoFunction)?;
-    let tenant = catalog.tenant(function.tenant).ok_or(Refusal::NoFunction)?;
-    if tenant.suspended {
-        return Err(Refusal::Suspended);
+    if let Some(function) = function {
+        return Target::of(catalog, function, headers).map(Destination::Function);
     }
-    let version = function.version_at(rand::random()).ok_or(Refusal::NoFunction)?;
-    Ok(Target { tenant: tenant.clone(), function: function.id, version })
+    let tenant = catalog.claimant(&host).ok_or(Refusal::NoFunction)?;
+    let origin = origin_of(tenant, &host).ok_or(Refusal::NoFunction)?;
+    Ok(Destination::Origin(active(Some(tenant))?.id, origin))
 }
 
 /// The path and query that routes are matched against. A function's URL parser reads `/a/../admin`
 /// as `/admin`, so that spelling must not lead past the function that has the route `/admin*`.
 fn normalized(url: &Uri) -> Cow<'_, str> {
-    let path = url.path();
-    if !path.contains(['%', '\\']) && !path.contains("/.") && !path.contains("//") {
+    let path = respelt(url.path());
+    if matches!(path, Cow::Borrowed(_))
+        && !path.contains('\\')
+        && !path.contains("/.")
+        && !path.contains("//")
+    {
         return url.path_and_query().map_or("/", |whole| whole.as_str()).into();
     }
     let (mut segments, mut ends_in_slash) = (Vec::new(), false);
-    for segment in path.split(['/', '\\']).skip(1).map(unescaped) {
-        ends_in_slash = matches!(&*segment, "" | "." | "..");
-        match &*segment {
+    for segment in path.split(['/', '\\']).skip(1) {
+        ends_in_slash = matches!(segment, "" | "." | "..");
+        match segment {
             "." => {}
             ".." => drop(segments.pop()),
             _ => segments.push(segment),
@@ -64,20 +102,6 @@ fn normalized(url: &Uri) -> Cow<'_, str> {
     whole.extend(ends_in_slash.then_some('/'));
     whole.extend(url.query().into_iter().flat_map(|query| ["?", query]));
     whole.into()
-}
-
-/// Decodes the escapes that stand for RFC 3986's unreserved characters.
-fn unescaped(segment: &str) -> String {
-    let mut pieces = segment.split('%');
-    let mut text = pieces.next().unwrap_or_default().to_owned();
-    for piece in pieces {
-        let byte = piece.get(..2).and_then(|digits| u8::from_str_radix(digits, 16).ok());
-        match byte.filter(|byte| byte.is_ascii_alphanumeric() || b"-._~".contains(byte)) {
-            Some(byte) => text.extend([char::from(byte)].into_iter().chain(piece[2..].chars())),
-            None => text.extend(["%", piece]),
-        }
-    }
-    text
 }
 
 #[cfg(test)]
@@ -94,7 +118,8 @@ mod tests {
             ("/a\\..\\admin", "/admin"),
             ("//%61dmin//x/..", "/admin/"),
             ("/../..", "/"),
-            ("/.well-known/a%2Fb%20%2%", "/.well-known/a%2Fb%20%2%"),
+            ("/.well-known/a%2fb%20%2%", "/.well-known/a%2Fb%20%252%25"),
+            ("/café", "/caf%C3%A9"),
         ];
         for (sent, matched) in cases {
             assert_eq!(normalized(&sent.parse().unwrap()), matched);

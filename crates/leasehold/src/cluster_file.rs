@@ -14,6 +14,9 @@ pub struct ClusterFile {
     pub api_url: String,
     /// The operator's token.
     pub api_token: String,
+    /// It opens only `/metrics`.
+    #[serde(default)]
+    pub metrics_token: String,
     /// The tenant `dev`. This field and those below are filled only by `leasehold dev`.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub account_id: String,
@@ -43,6 +46,7 @@ impl ClusterFile {
         Self {
             api_url: format!("{origin}/client/v4"),
             api_token: secret.operator_token(),
+            metrics_token: secret.metrics_token(),
             account_id: String::new(),
             nodes: Vec::new(),
             coordinators: Vec::new(),

@@ -2,10 +2,11 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use leasehold_control::{Coordinator, CoordinatorConfig};
+use leasehold_console::{Registration, RosterEntry};
+use leasehold_coordinator::{Coordinator, CoordinatorConfig};
 use leasehold_peer::control_router;
 
-use crate::process::{self, Announcement, Process, admin_router, listen, record_metrics, stop_signal};
+use crate::process::{self, Announcement, Process, Role, admin_router, listen, record_metrics, stop_signal};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -14,13 +15,22 @@ pub struct Arguments {
     /// Where to serve /ready and /metrics [default: nowhere]
     #[arg(long, env = "LEASEHOLD_COORDINATOR_ADMIN_LISTEN", value_name = "ADDRESS")]
     coordinator_admin_listen: Option<SocketAddr>,
+    /// Keep each tenant's objects on at least this many nodes. Above 1, a request costs about twice
+    /// the CPU, a node's failure stalls only part of a tenant, and a spike finds it already spread.
+    /// Give every coordinator the same
+    #[arg(long, env = "LEASEHOLD_GROUP_WIDTH", value_name = "NODES", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
+    group_width: u16,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let metrics = record_metrics()?;
     let admin = arguments.coordinator_admin_listen.map(|at| listen(at, "the operator")).transpose()?;
-    let (Process { env, buckets, secret, address, peers, .. }, listener) = arguments.process.start().await?;
+    let (Process { env, name, buckets, secret, address, peers, credentials, .. }, listener) =
+        arguments.process.start(Role::Coordinator).await?;
     process::coordinators::register(&env, buckets.control(), &address).await?;
+    let enrolled = RosterEntry::coordinator(name, address.clone(), arguments.process.region.clone());
+    let registration = Registration::start(&env, buckets.control(), enrolled);
     let addresses = Announcement {
         peer_listen: listener.local_addr()?,
         admin_listen: admin.as_ref().map(tokio::net::TcpListener::local_addr).transpose()?,
@@ -29,7 +39,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let stop = stop_signal()?;
     tracing::info!(%address, "coordinator started");
-    let coordinator = Coordinator::start(env, buckets, Arc::new(peers), CoordinatorConfig::new(address));
+    let config =
+        CoordinatorConfig { group_width: arguments.group_width.into(), ..CoordinatorConfig::new(address) };
+    let coordinator = Coordinator::start(env, buckets, Arc::new(peers), config);
 
     let hearing = coordinator.clone();
     let router = control_router(move |message| {
@@ -39,9 +51,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(admin) = admin {
         tokio::spawn(axum::serve(admin, admin_router(&secret, metrics, || Ok(()))).into_future());
     }
-    tokio::spawn(leasehold_peer::serve(listener, secret, router, drop));
+    tokio::spawn(leasehold_peer::serve(listener, credentials, router, drop));
     arguments.process.announce(&addresses)?;
     stop.await;
-    coordinator.stop().await;
+    tokio::join!(coordinator.stop(), registration.withdraw());
     Ok(())
 }

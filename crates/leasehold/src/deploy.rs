@@ -1,6 +1,9 @@
 //! `leasehold deploy`: runs Wrangler against the cluster. Wrangler and the project's build get a
 //! short-lived token for one tenant, and never the operator's.
 
+mod databases;
+mod dev_vars;
+
 use std::{
     ffi::OsString,
     path::{Path, PathBuf},
@@ -63,9 +66,11 @@ pub async fn run(Arguments { project, cluster, tenant, env, mut wrangler }: Argu
     Ok(())
 }
 
-/// Returns the function's name, once its new version serves on every node.
+/// Deploys with the project's local secrets. Returns the function's name, once its new version serves on every node.
 pub async fn deploy_project(cluster: &ClusterFile, project: &Path, tenant: &str) -> Result<String> {
-    Ok(deploy(cluster, project, tenant, Vec::new()).await?.context("Wrangler deployed nothing")?.function)
+    let secrets = dev_vars::collect(project.parent().filter(|_| project.is_file()).unwrap_or(project))?;
+    let arguments = secrets.iter().flat_map(|file| ["--secrets-file".into(), file.path().into()]).collect();
+    Ok(deploy(cluster, project, tenant, arguments).await?.context("Wrangler deployed nothing")?.function)
 }
 
 struct Deployed {
@@ -101,6 +106,10 @@ async fn deploy(
     let scratch = tempfile::tempdir()?;
     let report = scratch.path().join("report.ndjson");
 
+    let (client, account) = (cluster.client()?, account_id.to_string());
+    let databases = databases::ids(&client, &account).await?;
+    let invocation = [vec![wrangler.clone().into()], arguments.clone()].concat();
+
     let mut command = Command::new("node");
     command
         .arg(wrangler)
@@ -120,10 +129,18 @@ async fn deploy(
     command.env("PATH", std::env::join_paths(programs.chain(std::env::split_paths(&inherited)))?);
     command.env("WRANGLER_OUTPUT_FILE_PATH", &report).envs(quiet_wrangler(scratch.path())?).envs([
         ("CLOUDFLARE_API_BASE_URL", cluster.api_url.as_str()),
+        // For Cloudflare's SDK, which a build or OpenNext may use with the same token.
+        ("CLOUDFLARE_BASE_URL", cluster.api_url.as_str()),
         ("CLOUDFLARE_API_TOKEN", &token),
         ("CLOUDFLARE_ACCOUNT_ID", &account_id.to_string()),
     ]);
     let status = command.status().await.context("cannot run node, which Wrangler needs")?;
+    // A deploy that fails in a later step has created them too.
+    if let Err(error) = databases::name_new(&client, &account, &databases, &folder, &invocation).await {
+        eprintln!(
+            "A new D1 database is named after its Worker and binding, not its database_name: {error:#}"
+        );
+    }
     ensure!(status.success(), "Wrangler could not deploy {}", project.display());
     if dry_run {
         return Ok(None);

@@ -64,7 +64,8 @@ async fn try_sandbox() -> Result<Finding> {
     };
     let scratch = tempfile::tempdir()?;
     let versions = Versions::new(Bucket::in_memory(), &Secret::generate().parse()?);
-    Ok(match Runtimes::start(Options::new(workerd, scratch.path().join("processes")), versions).await {
+    let options = Options::new(workerd, scratch.path().join("processes"));
+    Ok(match Runtimes::start(options, versions, Default::default()).await {
         Ok(_) => Finding::sandbox(None),
         Err(StartError::NoSandbox(cause)) => Finding::sandbox(Some(cause.to_string())),
         Err(error) => Finding::failure("workerd", error, fix),

@@ -1,5 +1,9 @@
 //! The `leasehold` command, which plays every role in a cluster.
 
+// First, since only the modules after it get its macros.
+#[macro_use]
+mod output;
+
 mod cluster_file;
 mod config_file;
 mod coordinator;
@@ -50,9 +54,17 @@ enum Command {
     Doctor(doctor::Arguments),
     /// Manage tenants, their limits and their tokens
     Tenant(tenant::Arguments),
-    /// Check every object in a bucket against its checksum; no cluster need be running
+    /// Check the objects, bodies, code and assets in a bucket or a backup; no cluster need be running
     Verify(data::verify::Arguments),
-    /// Write objects from a bucket as plain SQLite files; no cluster need be running
+    /// Copy what has changed in a cluster, which may be running, to a folder or another bucket
+    Backup(data::backup::Take),
+    /// List the backups that are kept in a folder or bucket
+    Backups(data::backup::List),
+    /// Make a new cluster's bucket from a backup
+    Restore(data::backup::Restore),
+    /// Put one object or namespace of a running cluster back as a backup has it
+    Revert(data::revert::Arguments),
+    /// Write objects from a bucket or a backup as plain SQLite files; no cluster need be running
     Export(data::export::Arguments),
     /// Make SQLite files, such as Wrangler's local state, the state of objects
     Import(data::import::Arguments),
@@ -76,6 +88,10 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Doctor(arguments) => doctor::run(arguments).await,
         Command::Tenant(arguments) => tenant::run(arguments).await,
         Command::Verify(arguments) => data::verify::run(arguments).await,
+        Command::Backup(arguments) => data::backup::take(arguments).await,
+        Command::Backups(arguments) => data::backup::list(arguments).await,
+        Command::Restore(arguments) => data::backup::restore(arguments).await,
+        Command::Revert(arguments) => data::revert::run(arguments).await,
         Command::Export(arguments) => data::export::run(arguments).await,
         Command::Import(arguments) => data::import::run(arguments).await,
         Command::AcceptLoss(arguments) => data::accept_loss::run(arguments).await,

@@ -1,7 +1,7 @@
 //! `leasehold status`: nodes, leases, shard balance, moves, log lag and store latency.
 
 use anyhow::{Context, Result};
-use leasehold_console::{Cluster, Figures, Vitals};
+use leasehold_console::{Cluster, Figures, Role, Roster, Vitals};
 use leasehold_control::{EXPIRY, NodeStatus, Standing, Status};
 use serde_json::json;
 
@@ -27,17 +27,38 @@ pub async fn run(Arguments { cluster, json }: Arguments) -> Result<()> {
     status
         .nodes
         .sort_by_key(|NodeStatus { node, .. }| (node.region.clone(), node.name.len(), node.name.clone()));
+    // A node of 0.2.1 has no roster.
+    let roster: Option<Roster> = api.get(&["roster"]).await.ok();
     if json {
         let mut all = json!(status);
         for (index, NodeStatus { node, .. }) in status.nodes.iter().enumerate() {
             all["nodes"][index]["vitals"] = json!(figures.nodes.get(&node.name));
         }
         all["hottest"] = json!(figures.hottest);
+        all["roster"] = json!(roster);
         println!("{all:#}");
     } else {
         print(&status, &figures);
+        roster.inspect(|roster| print_others(&status, roster));
     }
     Ok(())
+}
+
+/// The processes that the leader doesn't report.
+fn print_others(status: &Status, roster: &Roster) {
+    println!();
+    for (process, answers) in &roster.processes {
+        let word = match (process.role, answers) {
+            (Role::Coordinator, _) if process.address == status.leader => continue,
+            (Role::Coordinator, true) => "Standby",
+            (Role::Node, true) => "Not joined",
+            (_, false) => "Dead",
+        };
+        println!("{word:12} {}, at {}", process.name, process.address);
+    }
+    if let Some(problem) = &roster.bucket_problem {
+        println!("Bucket       {problem}");
+    }
 }
 
 fn print(status: &Status, figures: &Figures) {
@@ -51,7 +72,7 @@ fn print(status: &Status, figures: &Figures) {
     println!("Shards       {all} in use, {moving} moving, {vacant} with no owner");
     println!("This term    {} moved, {} failed over\n", status.shards_moved, status.shards_failed_over);
 
-    let row = |NodeStatus { node, silent_ms, shards, log_lag_ms, .. }: &NodeStatus| {
+    let row = |NodeStatus { node, silent_ms, shards, log_lag_ms, held_off_ms, .. }: &NodeStatus| {
         let vital = |read: fn(&Vitals) -> Option<String>| {
             figures.nodes.get(&node.name).and_then(read).unwrap_or("-".into())
         };
@@ -59,7 +80,11 @@ fn print(status: &Status, figures: &Figures) {
         [
             node.name.clone(),
             node.region.clone(),
-            json!(node.standing).as_str().unwrap_or_default().into(),
+            if node.standing == Standing::Serving && *held_off_ms > 0 {
+                format!("held off ({} s)", held_off_ms.div_ceil(1000))
+            } else {
+                json!(node.standing).as_str().unwrap_or_default().into()
+            },
             if node.standing == Standing::Expired {
                 "over".into()
             } else {

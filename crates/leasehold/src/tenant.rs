@@ -1,4 +1,4 @@
-//! `leasehold tenant`: tenants, their limits and their tokens.
+//! `leasehold tenant`: tenants, their limits, domains and tokens.
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
@@ -55,6 +55,27 @@ enum Action {
     /// Create, list or revoke a tenant's tokens
     #[command(subcommand)]
     Token(TokenAction),
+    /// Grant, list or revoke the hosts on which a tenant may have routes
+    #[command(subcommand)]
+    Domain(DomainAction),
+}
+
+#[derive(Subcommand)]
+enum DomainAction {
+    /// Let a tenant route these hosts, or change their origin
+    Grant {
+        tenant: String,
+        /// example.com, '*.example.com' for its subdomains, '*example.com' for both, or '*' for any free host
+        #[arg(required = true)]
+        hosts: Vec<String>,
+        /// The server behind the routes, such as http://10.0.0.5:8080 [default: none]
+        #[arg(long, value_name = "URL")]
+        origin: Option<String>,
+    },
+    /// List a tenant's grants
+    List { tenant: String },
+    /// Take a grant back, and delete the routes that needed it
+    Revoke { tenant: String, hosts: String },
 }
 
 #[derive(Subcommand)]
@@ -105,6 +126,25 @@ pub async fn run(Arguments { action, cluster }: Arguments) -> Result<()> {
             api.revoke_token(&tenant, &token).await.context("nothing was revoked")?;
             println!("Revoked");
         }
+        Action::Domain(DomainAction::Grant { tenant, hosts, origin }) => {
+            for hosts in hosts {
+                api.grant_domain(&tenant, &hosts, origin.clone()).await?;
+                println!("Granted {hosts} to {tenant}");
+            }
+        }
+        Action::Domain(DomainAction::List { tenant }) => {
+            let domains = api.domains(&tenant).await?.0.into_iter();
+            table::print(
+                ["HOSTS", "ORIGIN"],
+                domains.map(|(hosts, it)| [hosts, it.origin.unwrap_or("none".into())]),
+            );
+        }
+        Action::Domain(DomainAction::Revoke { tenant, hosts }) => {
+            for route in api.revoke_domain(&tenant, &hosts).await? {
+                println!("Deleted the route {route}");
+            }
+            println!("Revoked");
+        }
     }
     Ok(())
 }
@@ -121,6 +161,8 @@ fn print_variables(api_url: &str, NewToken { id, account_id, token }: &NewToken)
     let plain = api_url.chars().all(|c| c.is_ascii_alphanumeric() || "-._:/".contains(c));
     let api_url = if plain { api_url.to_owned() } else { format!("'{}'", api_url.replace('\'', r"'\''")) };
     println!("export CLOUDFLARE_API_BASE_URL={api_url}");
+    // Cloudflare's SDK, which OpenNext uses, would otherwise send the token to Cloudflare.
+    println!("export CLOUDFLARE_BASE_URL={api_url}");
     println!("export CLOUDFLARE_API_TOKEN={token}");
     println!("export CLOUDFLARE_ACCOUNT_ID={account_id}");
 }

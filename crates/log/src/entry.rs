@@ -36,6 +36,14 @@ pub(crate) struct Header {
 }
 
 impl Header {
+    /// Every version keeps the magic, the version and the header's checksum where they are.
+    pub fn is_newer(bytes: &[u8]) -> bool {
+        let Some(header) = bytes.get(..HEADER_BYTES) else { return false };
+        let (fields, mut checksum) = header.split_at(HEADER_BYTES - 8);
+        fields.strip_prefix(MAGIC).is_some_and(|mut rest| rest.get_u16_le() > VERSION)
+            && checksum.get_u64_le() == xxh3_64(fields)
+    }
+
     pub fn decode(slot: Slot, bytes: &[u8]) -> Option<Self> {
         let (fields, mut checksum) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 8);
         let mut rest = fields.strip_prefix(MAGIC)?;

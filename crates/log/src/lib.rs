@@ -5,25 +5,37 @@
 //! after it, however long it was paused and whatever its clock says.
 
 mod entry;
+#[doc(hidden)]
+pub mod fuzz;
+mod hedge;
 mod seal;
+mod search;
 mod writer;
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError, persist};
+use leasehold_bucket::{Bucket, BucketError};
 use leasehold_model::{Env, Slot, flaw};
 
 pub use entry::Entry;
+pub use hedge::{first_answer, hedged};
 pub use seal::SealedLog;
 pub use writer::{Deposed, LogWriter, MAX_WINDOW, Progress};
+
+/// The size of a seal. Every segment is longer.
+pub const SEAL_BYTES: u64 = entry::HEADER_BYTES as u64;
 
 /// A slot that can't be read. Outages are waited out, so they are not among these.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
-    /// It was never written, or has been trimmed.
+    #[error("{key} has been trimmed")]
+    Trimmed { key: String },
+    /// The store did not find it, which proves nothing.
     #[error("{key} is missing from the bucket")]
     Missing { key: String },
-    #[error("{key} is damaged, or was written by a newer release")]
+    #[error("{key} is damaged")]
     Damaged { key: String },
+    #[error("{key} was written by a newer release of Leasehold")]
+    Newer { key: String },
 }
 
 /// Where a log is. Its methods wait for as long as the store is down.
@@ -32,12 +44,20 @@ pub struct Log {
     env: Env,
     bucket: Bucket,
     prefix: std::sync::Arc<str>,
+    reported: Slot,
 }
 
 impl Log {
     /// The slots are the files in the folder `prefix`, such as `logs/7f3a`.
     pub fn new(env: Env, bucket: Bucket, prefix: &str) -> Self {
-        Self { env, bucket, prefix: format!("{}/", prefix.trim_end_matches('/')).into() }
+        Self { env, bucket, prefix: format!("{}/", prefix.trim_end_matches('/')).into(), reported: Slot(0) }
+    }
+
+    /// This log, whose writer has said that the slots below `saved` are saved. It is never taken to
+    /// end before that, so a put that the store has lost shows as a missing slot.
+    #[must_use]
+    pub fn reaching(self, saved: Slot) -> Self {
+        Self { reported: if flaw("report-ignored") { Slot(0) } else { saved }, ..self }
     }
 
     pub fn key(&self, slot: Slot) -> String {
@@ -48,7 +68,8 @@ impl Log {
     /// are known to count, and a seal may be a stray one in a trimmed slot.
     pub async fn read(&self, slot: Slot) -> Result<Entry, ReadError> {
         let key = self.key(slot);
-        match persist(&self.env, || self.bucket.get(&key)).await {
+        match hedged(&self.env, 0, || self.bucket.get(&key)).await {
+            Ok(bytes) if entry::Header::is_newer(&bytes) => Err(ReadError::Newer { key }),
             Ok(bytes) => Entry::decode(slot, bytes).ok_or(ReadError::Damaged { key }),
             Err(_) => Err(ReadError::Missing { key }),
         }
@@ -57,15 +78,18 @@ impl Log {
     /// Reads a slot that is known to be in the saved prefix.
     pub async fn payload(&self, slot: Slot) -> Result<Bytes, ReadError> {
         match self.read(slot).await? {
+            Entry::Segment { payload, .. } if payload == search::SIGNPOST => {
+                Err(ReadError::Trimmed { key: self.key(slot) })
+            }
             Entry::Segment { payload, .. } => Ok(payload),
             // A seal below the end fell into a slot that had been trimmed.
             Entry::Seal => Err(ReadError::Missing { key: self.key(slot) }),
         }
     }
 
-    /// The slots that hold a file, in order.
+    /// The slots that the store lists, in order. It may leave any of them out.
     pub async fn slots(&self) -> Vec<Slot> {
-        let files = persist(&self.env, || self.bucket.list(&self.prefix)).await.unwrap_or_default();
+        let files = hedged(&self.env, 0, || self.bucket.list(&self.prefix)).await.unwrap_or_default();
         let number = |key: &str| u64::from_str_radix(key.strip_prefix(&*self.prefix)?, 16).ok();
         files.iter().filter_map(|file| number(&file.key)).map(Slot).collect()
     }
@@ -82,6 +106,27 @@ impl Log {
     pub async fn erase(&self) -> Result<(), BucketError> {
         let files = self.bucket.list(&self.prefix).await?;
         self.bucket.delete(files.into_iter().map(|file| file.key).collect()).await
+    }
+
+    /// The same, but only if every segment has been deleted already. Returns whether they had.
+    pub async fn erase_if_emptied(&self) -> Result<bool, BucketError> {
+        let files = self.bucket.list(&self.prefix).await?;
+        if files.iter().any(|file| file.size > entry::HEADER_BYTES as u64) {
+            return Ok(false);
+        }
+        self.bucket.delete(files.into_iter().map(|file| file.key).collect()).await.map(|()| true)
+    }
+
+    /// A mark is a file beside the slots that says something by being there.
+    async fn put_mark(&self, name: &str) {
+        let key = format!("{}{name}", self.prefix);
+        let put = || self.bucket.put(&key, Bytes::from_static(b"\n"));
+        while hedged(&self.env, 0, put).await.is_err() {}
+    }
+
+    async fn has_mark(&self, name: &str) -> bool {
+        let key = format!("{}{name}", self.prefix);
+        hedged(&self.env, 0, || self.bucket.get(&key)).await.is_ok()
     }
 
     async fn delete(&self, slots: impl Iterator<Item = Slot>) -> Result<(), BucketError> {

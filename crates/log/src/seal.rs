@@ -1,26 +1,43 @@
 //! Ends a log, whether its writer is dead, paused or writing at full speed.
 //!
-//! The race that the second look prevents:
+//! A free slot need not be the end:
 //!
-//! 1. The sealer lists the log, picks slot 5, and is paused.
-//! 2. The writer confirms slots 5 to 9, and trims those below 8.
-//! 3. The sealer wakes, and its seal lands in slot 5, which is free again.
+//! 1. The sealer picks slot 5, because it was paused since it looked, or was told "not found".
+//! 2. The writer has confirmed slots 5 to 9, and trimmed those below 8.
+//! 3. The seal lands in slot 5, which is free again.
 //!
-//! Slot 5 is not the end. The writer trims only below the `saved_through` of a segment that it
-//! keeps, so the sealer finds that segment when it lists again, and starts over.
+//! So the sealer goes on to claim the next signposts (see `search`). Each either takes a seal, which
+//! the writer can never pass, or shows a segment, from which the sealer goes on. It ends at a segment
+//! that says how far the log was saved. No listing and no "not found" has a part in that verdict.
 
 use bytes::Bytes;
 use futures::future::join_all;
-use leasehold_bucket::{Backoff, BucketError, persist};
+use leasehold_bucket::{Backoff, BucketError};
 use leasehold_model::{Slot, flaw};
 
 use crate::{
-    Entry, Log, MAX_WINDOW, ReadError,
-    entry::{HEADER_BYTES, Header},
+    Entry, Log, MAX_WINDOW, ReadError, hedged,
+    search::{SlotContent, is_trimmed, next_signposts},
 };
 
-/// How many slots are looked at, or sealed, at once to begin with.
-const STRIDE: usize = 4;
+/// How many slots are sealed at once to begin with.
+const STRIDE: u64 = 4;
+/// Written before any seal, where no put of the writer's can replace it.
+const SEALED: &str = "-sealed";
+/// These break the first fence, which the simulation could not show while the second one held.
+const FENCE_FLAWS: [&str; 10] = [
+    "no-second-mark",
+    "no-seal",
+    "plain-puts",
+    "412-as-success",
+    "confirm-out-of-order",
+    "no-second-look",
+    "seal-collected",
+    "earlier-put",
+    "scribes-unsealed",
+    // No flaw: it shows that the first fence is enough on a store that honours conditions.
+    "first-fence-alone",
+];
 
 /// A log that can't grow. The slots below its end are all that its writer ever confirmed, and
 /// perhaps a few more.
@@ -30,24 +47,20 @@ pub struct SealedLog {
     end: Slot,
 }
 
-enum Occupant {
-    Seal,
-    Segment { saved_through: Slot },
-}
-
-/// A slot that was there a moment ago is gone, so the log has been trimmed since.
-struct Trimmed;
-
 impl Log {
     /// Seals the log. Any number of sealers, at any time, find the same end.
     pub async fn seal(&self) -> SealedLog {
-        let mut backoff = Backoff::default();
-        loop {
-            if let Ok(end) = self.try_seal().await {
-                return self.sealed_at(end);
-            }
-            backoff.wait(&self.env).await;
+        let ((), last) = futures::join!(self.put_mark(SEALED), self.guess_last());
+        let mut floor = last.saved_through.max(self.reported);
+        // The guess is nearly always right, so both steps are first taken together.
+        let guess = last.slot.next().max(floor);
+        let (mut end, beyond_guess) = futures::join!(self.seal_first_free(floor), self.saved_beyond(guess));
+        floor = if end == guess { beyond_guess } else { self.saved_beyond(end).await };
+        while floor > end {
+            end = self.seal_first_free(floor).await;
+            floor = self.saved_beyond(end).await;
         }
+        self.sealed_at(end)
     }
 
     /// This log, whose end an earlier [`Self::seal`] found and a saved record holds.
@@ -55,71 +68,52 @@ impl Log {
         SealedLog { log: self.clone(), end }
     }
 
-    /// A length that the saved prefix has reached. The log may be live.
-    pub async fn saved_at_least(&self) -> Slot {
-        let mut backoff = Backoff::default();
-        loop {
-            if let Ok(floor) = self.floor(&self.slots().await).await {
-                return floor;
-            }
-            backoff.wait(&self.env).await;
-        }
+    /// Whether anyone has begun to seal the log. If not, every slot that was saved before this call
+    /// will be below its end, even on a store that has stopped honouring conditions.
+    pub async fn is_being_sealed(&self) -> bool {
+        !FENCE_FLAWS.into_iter().any(flaw) && self.has_mark(SEALED).await
     }
 
-    async fn try_seal(&self) -> Result<Slot, Trimmed> {
-        let slots = self.slots().await;
-        let mut next = self.floor(&slots).await?;
-        if flaw("no-seal") {
-            return Ok((next.0..).map(Slot).find(|slot| !slots.contains(slot)).unwrap_or(next));
-        }
+    async fn seal_first_free(&self, mut next: Slot) -> Slot {
         // The stride grows, to overtake a writer that is as quick as we are.
-        let mut stride = STRIDE as u64;
-        let end = 'search: loop {
-            let claims = join_all((next.0..next.0 + stride).map(|slot| self.claim(Slot(slot)))).await;
-            for claim in claims {
-                match claim? {
-                    Occupant::Seal => break 'search next,
-                    Occupant::Segment { .. } => next = next.next(),
+        let mut stride = STRIDE;
+        loop {
+            for content in join_all((next.0..next.0 + stride).map(|slot| self.claim(Slot(slot)))).await {
+                match content {
+                    SlotContent::Seal => return next,
+                    SlotContent::Segment(_) => next = next.next(),
                 }
             }
             stride = (stride * 2).min(2 * MAX_WINDOW as u64);
-        };
-        if !flaw("no-second-look") && self.floor(&self.slots().await).await? > end {
-            return Err(Trimmed);
         }
-        Ok(end)
     }
 
-    /// The highest `saved_through` among `slots`, which is that of the last segment.
-    async fn floor(&self, slots: &[Slot]) -> Result<Slot, Trimmed> {
-        for last in slots.rchunks(2 * STRIDE) {
-            for occupant in join_all(last.iter().rev().map(|slot| self.occupant(*slot))).await {
-                if let Occupant::Segment { saved_through } = occupant? {
-                    return Ok(saved_through);
-                }
+    /// How far the segments after a seal say that the log was saved.
+    async fn saved_beyond(&self, seal: Slot) -> Slot {
+        let (mut from, mut saved) = (seal, Slot(0));
+        while !flaw("no-second-look") && !flaw("trusts-listing") {
+            let occupants = join_all(next_signposts(from, 0).map(|slot| self.claim(slot))).await;
+            let Some(last) = occupants.into_iter().filter_map(SlotContent::segment).max() else { break };
+            (from, saved) = (last.slot, saved.max(last.saved_through));
+        }
+        saved
+    }
+
+    /// Puts a seal in the slot if it is free, and says what is there now. It reads first, so that a
+    /// store that ignores the condition has no confirmed segment replaced.
+    async fn claim(&self, slot: Slot) -> SlotContent {
+        let (key, seal, mut backoff) = (self.key(slot), Entry::Seal.encode(slot), Backoff::default());
+        loop {
+            if let Some(content) = self.content(slot).await {
+                return content;
             }
+            if flaw("no-seal")
+                || hedged(&self.env, 0, || self.bucket.create(&key, seal.clone())).await.is_ok()
+            {
+                return SlotContent::Seal;
+            }
+            backoff.wait(&self.env).await;
         }
-        Ok(Slot(0))
-    }
-
-    /// Puts a seal in the slot if it is free, and says what is there now.
-    async fn claim(&self, slot: Slot) -> Result<Occupant, Trimmed> {
-        let (key, seal) = (self.key(slot), Entry::Seal.encode(slot));
-        match persist(&self.env, || self.bucket.create(&key, seal.clone())).await {
-            Ok(()) => Ok(Occupant::Seal),
-            Err(_) => self.occupant(slot).await,
-        }
-    }
-
-    async fn occupant(&self, slot: Slot) -> Result<Occupant, Trimmed> {
-        let key = self.key(slot);
-        let header = persist(&self.env, || self.bucket.get_range(&key, 0..HEADER_BYTES as u64)).await;
-        Ok(match Header::decode(slot, &header.map_err(|_| Trimmed)?) {
-            Some(Header { is_seal: true, .. }) => Occupant::Seal,
-            Some(Header { saved_through, .. }) => Occupant::Segment { saved_through },
-            // It may have been confirmed, so it and all before it stay in the log for readers to report.
-            None => Occupant::Segment { saved_through: slot },
-        })
     }
 }
 
@@ -129,21 +123,30 @@ impl SealedLog {
         self.end
     }
 
-    /// The payload of a slot below the end.
+    /// The payload of a slot below the end. It is missing only if the store takes a seal in its place.
     pub async fn read(&self, slot: Slot) -> Result<Bytes, ReadError> {
         assert!(slot < self.end, "read past the seal");
-        self.log.payload(slot).await
+        let mut backoff = Backoff::default();
+        loop {
+            match self.log.payload(slot).await {
+                Err(ReadError::Missing { .. })
+                    if !flaw("trusts-404") && self.log.claim(slot).await.segment().is_some() => {}
+                answer => return answer,
+            }
+            backoff.wait(&self.log.env).await;
+        }
     }
 
-    /// Deletes the segments, once saved records no longer need them. Slot 0, the last few
-    /// segments and the seal stay: a stalled writer must still meet the seal, and a stalled
+    /// Deletes the segments, once saved records no longer need them. The signposts, the last few
+    /// segments and the seals stay: a stalled writer must still meet the seal, and a stalled
     /// sealer must still find the same end.
     pub async fn discard(&self) -> Result<(), BucketError> {
-        let slots = self.log.slots().await;
+        let slots = self.log.slots().await.into_iter();
         if flaw("seal-collected") {
-            return self.log.delete(slots.into_iter()).await;
+            return self.log.delete(slots).await;
         }
-        let Ok(floor) = self.log.floor(&slots).await else { return Ok(()) };
-        self.log.delete(slots.into_iter().filter(|slot| (1..floor.min(self.end).0).contains(&slot.0))).await
+        let last = self.log.content(Slot(self.end.0.saturating_sub(1))).await.and_then(SlotContent::segment);
+        let floor = last.unwrap_or_default().saved_through;
+        self.log.delete(slots.filter(|slot| is_trimmed(*slot, floor))).await
     }
 }

@@ -21,6 +21,8 @@ struct Moody {
     dice: AtomicU64,
     /// How many more puts land with no answer at all.
     silences: AtomicU64,
+    /// Listings are empty, and a third of reads find nothing.
+    lies: bool,
 }
 
 impl Moody {
@@ -29,9 +31,12 @@ impl Moody {
     }
 
     fn silent_log(inner: &Arc<MemoryStore>, seed: u64, silences: u64) -> Log {
-        let store =
-            Arc::new(Self { inner: inner.clone(), dice: (seed << 32).into(), silences: silences.into() });
-        Log::new(Env::system(), Bucket::new(BucketUrl::memory("moody"), store), "log")
+        Self { inner: inner.clone(), dice: (seed << 32).into(), silences: silences.into(), lies: false }
+            .into_log()
+    }
+
+    fn into_log(self) -> Log {
+        Log::new(Env::system(), Bucket::new(BucketUrl::memory("moody"), Arc::new(self)), "log")
     }
 
     fn roll(&self, sides: u64) -> u64 {
@@ -50,6 +55,9 @@ impl Moody {
 #[async_trait::async_trait]
 impl Store for Moody {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        if self.lies && self.roll(3) == 0 {
+            return Err(BucketError::NotFound);
+        }
         self.pass(self.inner.get(key, range)).await
     }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
@@ -64,7 +72,7 @@ impl Store for Moody {
         self.pass(self.inner.create(key, content)).await
     }
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
-        self.pass(self.inner.list(prefix)).await
+        if self.lies { Ok(Vec::new()) } else { self.pass(self.inner.list(prefix)).await }
     }
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
         self.pass(self.inner.delete(keys)).await
@@ -141,6 +149,43 @@ fn version_1_bytes_are_stable() {
     assert_eq!(Entry::decode(Slot(3), hex::decode(golden).unwrap().into()), Some(entry));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_log_is_sealed_at_its_end_though_listings_are_blank_and_reads_miss() {
+    for length in 1..300 {
+        let store = Arc::new(MemoryStore::default());
+        let writer = Moody::log(&store, length).writer(1 + length as usize % 5);
+        for slot in 0..length {
+            writer.room().await.unwrap();
+            writer.append("segment".into());
+            while slot % 7 == length % 7 && writer.trim(Slot(slot)).await.is_err() {}
+        }
+        writer.saved(Slot(length - 1)).await.unwrap();
+        assert!(store.list("log/").await.unwrap().len() < 40, "the trims left too much of {length}");
+        let liar = Moody { inner: store, dice: length.into(), silences: 0.into(), lies: true };
+        let sealed = liar.into_log().seal().await;
+        assert_eq!(sealed.end(), Slot(length));
+        assert_eq!(sealed.read(Slot(length - 1)).await.unwrap(), "segment");
+    }
+}
+
+#[tokio::test]
+async fn a_log_that_was_trimmed_without_signposts_is_found_by_its_listing() {
+    let (bucket, log) = quiet_log();
+    for slot in [0, 75, 76, 77].map(Slot) {
+        let segment = Entry::Segment { saved_through: slot, payload: "segment".into() };
+        bucket.put(&log.key(slot), segment.encode(slot)).await.unwrap();
+    }
+    assert_eq!(log.later_than(Slot(0)).await, Some(Slot(77)));
+    assert_eq!(log.seal().await.end(), Slot(78));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_that_is_never_answered_is_sent_again() {
+    let start = tokio::time::Instant::now();
+    assert_eq!(Moody::silent_log(&Arc::default(), 0, 1).seal().await.end(), Slot(0));
+    assert!(start.elapsed() < Duration::from_secs(4), "{:?}", start.elapsed());
+}
+
 proptest! {
     #[test]
     fn any_damage_is_noticed(payload: Vec<u8>, at: prop::sample::Index, flip in 1..=255_u8, cut: bool) {
@@ -149,4 +194,75 @@ proptest! {
         if cut { bytes.truncate(at) } else { bytes[at] ^= flip }
         prop_assert_eq!(Entry::decode(Slot(2), bytes.into()), None);
     }
+}
+
+/// Takes 20 to 30 ms over a put, and 400 ms over one in `slow_one_in`. It refuses those that come
+/// sooner than `least_gap` after the last that it took.
+struct Strained {
+    moody: Moody,
+    slow_one_in: u64,
+    least_gap: Duration,
+    last_taken: parking_lot::Mutex<tokio::time::Instant>,
+    puts: AtomicU64,
+}
+
+#[async_trait::async_trait]
+impl Store for Strained {
+    async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        self.puts.fetch_add(1, Ordering::Relaxed);
+        if self.last_taken.lock().elapsed() < self.least_gap {
+            return Err(BucketError::Unavailable("SlowDown".into()));
+        }
+        *self.last_taken.lock() = tokio::time::Instant::now();
+        let ms = if self.moody.roll(self.slow_one_in) == 0 { 400 } else { 20 + self.moody.roll(10) };
+        tokio::time::sleep(Duration::from_millis(ms)).await;
+        self.moody.inner.create(key, content).await
+    }
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.moody.inner.get(key, range).await
+    }
+    async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        self.moody.inner.put(key, content).await
+    }
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
+        self.moody.inner.list(prefix).await
+    }
+    async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
+        self.moody.inner.delete(keys).await
+    }
+}
+
+/// Appends 2,000 segments as fast as the writer's pace allows. Returns how many puts that took, and
+/// how many segments waited over 150 ms.
+async fn strain(slow_one_in: u64, least_gap: Duration) -> (u64, usize) {
+    let moody = Moody { inner: Arc::default(), dice: 0.into(), silences: 0.into(), lies: false };
+    let last_taken = tokio::time::Instant::now().into();
+    let store = Arc::new(Strained { moody, slow_one_in, least_gap, last_taken, puts: 0.into() });
+    let bucket = Bucket::new(BucketUrl::memory("strained"), store.clone());
+    let (writer, mut waits) = (Log::new(Env::paused(0), bucket, "log").writer(16), Vec::new());
+    for _ in 0..2000 {
+        writer.unhindered().await.unwrap();
+        let (slot, sent, watcher) =
+            (writer.append("segment".into()), tokio::time::Instant::now(), writer.clone());
+        waits.push(tokio::spawn(async move { watcher.saved(slot).await.map(|()| sent.elapsed()).unwrap() }));
+        tokio::time::sleep(writer.gap().max(Duration::from_millis(5))).await;
+    }
+    let waits = futures::future::try_join_all(waits).await.unwrap();
+    (store.puts.load(Ordering::Relaxed), waits.iter().filter(|wait| wait.as_millis() > 150).count())
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_puts_are_overtaken_by_copies_that_add_a_tenth_at_most() {
+    // With no copies, one slow put in 100 holds up about a seventh of all segments.
+    let (puts, held_up) = strain(100, Duration::ZERO).await;
+    assert!(puts <= 2200 && held_up <= 40, "{puts} puts, {held_up} held up");
+    let (puts, _) = strain(4, Duration::ZERO).await;
+    assert!(puts <= 2200, "{puts} puts");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_finds_the_rate_that_a_throttling_store_takes() {
+    let (began, (puts, _)) =
+        (tokio::time::Instant::now(), strain(u64::MAX, Duration::from_millis(100)).await);
+    assert!(puts < 2500 && began.elapsed().as_secs() < 280, "{puts} puts in {:?}", began.elapsed());
 }

@@ -4,6 +4,8 @@
 //! given other bytes. It is sent again, or read back, until it is known to be ours or someone
 //! else's. An outage therefore leaves no gap.
 
+mod pace;
+
 use std::{
     collections::VecDeque,
     sync::{Arc, Weak},
@@ -11,20 +13,24 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
 use leasehold_bucket::{Backoff, BucketError};
 use leasehold_model::{Slot, Tick, flaw};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{Entry, Log};
+use self::pace::Pace;
+use crate::{
+    Entry, Log, first_answer,
+    hedge::BYTES_PER_SECOND,
+    search::{SIGNPOST, SIGNPOSTS, signposts_between, trimmed_between},
+};
 
 /// No slot is sent this far past the saved prefix. A sealer's stride outgrows it.
 pub const MAX_WINDOW: usize = 64;
-/// How long a put may go unanswered before the same bytes are sent beside it.
+/// How long a put may go unanswered before it counts as failing, and the same bytes are sent beside
+/// it whatever the [`Pace`] allows.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
-/// Large segments get longer, as if the store took this many bytes a second.
-const HEDGE_BYTES_PER_SECOND: f64 = 8e6;
 /// How many of those times each further attempt waits. A node is dismissed once its log has stalled
 /// for 2 s, and a few lost answers must not be enough for that.
 const HEDGE_WAITS: [u32; 5] = [1, 1, 1, 4, 8];
@@ -66,7 +72,9 @@ struct State {
     /// The highest `saved_through` in a saved segment. A sealer can tell that slots below it
     /// were trimmed rather than never written.
     trimmable: Slot,
-    trimmed: Slot,
+    /// `None` until the log is marked as one with signposts.
+    trimmed: Option<Slot>,
+    pace: Pace,
 }
 
 struct Shared {
@@ -93,6 +101,17 @@ impl Log {
 }
 
 impl LogWriter {
+    pub fn log(&self) -> &Log {
+        &self.0.log
+    }
+
+    /// Sends no early copy of a put within `delay`, for a log whose content is being saved elsewhere too.
+    #[must_use]
+    pub fn tolerating(self, delay: Duration) -> Self {
+        self.0.state.lock().pace.harmless_delay = delay;
+        self
+    }
+
     /// The slot that the next append will take. Nothing has been sent for it yet.
     pub fn next_slot(&self) -> Slot {
         let state = self.0.state.lock();
@@ -117,6 +136,23 @@ impl LogWriter {
         }
     }
 
+    /// Like [`Self::room`], and also waits while the oldest slot is failing. A later one could not be
+    /// confirmed before it, and would only compete with it for a store that is short of capacity.
+    pub async fn unhindered(&self) -> Result<(), Deposed> {
+        drop(self.progress().wait_for(|now| now.failing_since.is_none()).await);
+        self.room().await
+    }
+
+    /// The least time that should pass between appends. It grows as the store slows or refuses puts.
+    pub fn gap(&self) -> Duration {
+        self.0.state.lock().pace.gap()
+    }
+
+    /// The median time of the latest puts.
+    pub fn typical_put(&self) -> Duration {
+        self.0.state.lock().pace.median()
+    }
+
     /// Waits until `slot` and every slot before it are saved.
     pub async fn saved(&self, slot: Slot) -> Result<(), Deposed> {
         let mut progress = self.progress();
@@ -134,20 +170,32 @@ impl LogWriter {
         state.sent.push_back(Sent { at: log.env.now(), saved_through, outcome: Outcome::Pending });
         drop(state);
         let bytes = Entry::Segment { saved_through, payload }.encode(slot);
-        log.env.spawn(resolve(log.clone(), Arc::downgrade(&self.0), slot, bytes));
+        log.env.spawn(resolve(log.clone(), Arc::downgrade(&self.0), slot, bytes).map(drop));
         slot
     }
 
-    /// Deletes the slots below `below`, as far as that is safe yet. Slot 0 is kept for good, so
-    /// that no rival can start the same log again. After an error, call it again later.
+    /// Deletes the slots below `below`, but for signposts, as far as that is safe yet. Slot 0 is kept
+    /// for good, so that no rival can start the same log again. After an error, call it again later.
     pub async fn trim(&self, below: Slot) -> Result<(), BucketError> {
-        let slots = {
+        let (trimmed, below) = {
             let state = self.0.state.lock();
-            state.trimmed.0.max(1)..below.min(state.trimmable).0
+            (state.trimmed, below.min(state.trimmable))
         };
-        self.0.log.delete(slots.clone().map(Slot)).await?;
+        if trimmed.is_none() {
+            self.0.log.put_mark(SIGNPOSTS).await;
+        }
+        let (log, before) = (&self.0.log, trimmed.unwrap_or_default());
+        let post = |slot| async move {
+            let signpost = Entry::Segment { saved_through: slot, payload: SIGNPOST.into() }.encode(slot);
+            let key = log.key(slot);
+            first_answer(&log.env, 0, || log.bucket.put(&key, signpost.clone())).await
+        };
+        futures::try_join!(
+            log.delete(trimmed_between(before, below)),
+            try_join_all(signposts_between(before, below).map(post))
+        )?;
         let mut state = self.0.state.lock();
-        state.trimmed = state.trimmed.max(Slot(slots.end));
+        state.trimmed = state.trimmed.max(Some(below));
         Ok(())
     }
 }
@@ -157,6 +205,9 @@ impl Shared {
         let mut state = self.state.lock();
         let Some(index) = slot.0.checked_sub(state.saved_through.0) else { return };
         state.sent[index as usize].outcome = outcome;
+        if outcome == Outcome::Ours {
+            state.pace.saved();
+        }
         if outcome == Outcome::Ours && flaw("confirm-out-of-order") {
             state.sent.iter_mut().take(index as usize).for_each(|sent| sent.outcome = Outcome::Ours);
         }
@@ -175,34 +226,66 @@ impl Shared {
 }
 
 /// Finds out whose the slot is, however long that takes.
-async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) {
-    let key = log.key(slot);
-    let patience = HEDGE_AFTER + Duration::from_secs_f64(bytes.len() as f64 / HEDGE_BYTES_PER_SECOND);
-    let mut attempts = FuturesUnordered::new();
-    let mut backoff = Backoff::default();
-    let mut reported = false;
-    loop {
-        if attempts.len() < HEDGE_WAITS.len() {
-            attempts.push(attempt(&log, &key, &bytes));
+async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Option<()> {
+    let (env, key, first_sent) = (&log.env, log.key(slot), log.env.now());
+    let transfer = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
+    let patience = HEDGE_AFTER + transfer;
+    let send = || async {
+        let (began, answer) = (env.now(), attempt(&log, &key, &bytes).await);
+        if let (Ok(_), Some(shared)) = (&answer, writer.upgrade()) {
+            shared.state.lock().pace.answered((env.now() - began).saturating_sub(transfer));
         }
-        let wait = patience * HEDGE_WAITS[attempts.len() - 1];
-        let answer = log.env.timeout(wait, attempts.select_next_some()).await;
-        let Some(shared) = writer.upgrade() else { return };
-        shared.record(slot, if let Ok(Ok(outcome)) = answer { outcome } else { Outcome::Failing });
-        drop(shared);
+        answer
+    };
+    let mut attempts = FuturesUnordered::from_iter([send()]);
+    let late_after = writer.upgrade()?.state.lock().pace.late_after();
+    let early =
+        late_after.into_iter().flat_map(|late| [(late + transfer, false), (2 * late + transfer, true)]);
+    let mut early = early.filter(|(after, _)| *after < patience).peekable();
+    let (mut overdue_at, mut resends) = (first_sent + patience, 0);
+    let (mut backoff, mut reported) = (Backoff::default(), false);
+    loop {
+        let due = early.peek().map_or(overdue_at, |(after, _)| first_sent + *after);
+        let answer = env.timeout(due - env.now(), attempts.select_next_some()).await;
+        let shared = writer.upgrade()?;
         match answer {
-            Ok(Ok(_)) => return,
+            Ok(Ok(outcome)) => {
+                shared.record(slot, outcome);
+                break;
+            }
+            // The store may turn a copy away because the first is still being written.
+            Ok(Err(_)) if resends == 0 && !attempts.is_empty() => continue,
             Ok(Err(cause)) => {
+                shared.state.lock().pace.refused(first_sent, env.now());
+                shared.record(slot, Outcome::Failing);
+                drop(shared);
                 if !std::mem::replace(&mut reported, true) {
                     tracing::warn!(key, %cause, "a log put failed; sending it again");
                 }
-                backoff.wait(&log.env).await;
+                backoff.wait(env).await;
             }
-            // Attempts on dead connections must not keep a fresh one from being made.
-            Err(_) if attempts.len() == HEDGE_WAITS.len() => attempts.clear(),
-            Err(_) => {}
+            Err(_) => {
+                if let Some((_, is_very_late)) = early.next() {
+                    if attempts.len() == 1 && shared.state.lock().pace.allows_copy(is_very_late) {
+                        metrics::counter!("leasehold_log_early_copies_total").increment(1);
+                        attempts.push(send());
+                    }
+                    continue;
+                }
+                shared.record(slot, Outcome::Failing);
+                // Attempts on dead connections must not keep a fresh one from being made.
+                if attempts.len() >= HEDGE_WAITS.len() {
+                    attempts.clear();
+                }
+            }
         }
+        early.by_ref().for_each(drop);
+        resends += 1;
+        attempts.push(send());
+        overdue_at = env.now() + patience * HEDGE_WAITS[attempts.len().min(HEDGE_WAITS.len()) - 1];
     }
+    // To cancel a request closes its connection, and would hide how slow the store can be.
+    env.timeout(patience, attempts.count()).await.ok().map(drop)
 }
 
 async fn attempt(log: &Log, key: &str, bytes: &Bytes) -> Result<Outcome, BucketError> {

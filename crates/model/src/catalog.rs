@@ -1,20 +1,24 @@
 //! What tenants have deployed. The coordinator's log orders every [`Edit`], and each node follows
 //! a copy. A clone is a cheap snapshot.
 
+mod hosts;
+mod paths;
 mod records;
 mod routes;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use self::routes::Routes;
 pub use self::{
+    hosts::{Domain, Domains, Hosts, MAX_HOST_BYTES},
+    paths::respelt,
     records::{Consumer, Detail, Function, Limits, Namespace, QueueSettings, Tenant, Token},
-    routes::Route,
+    routes::{Route, Scheme},
 };
 use crate::{Digest, FunctionId, NamespaceId, TenantId};
 
@@ -28,7 +32,12 @@ pub enum Edit {
     DeleteTenant(TenantId),
     DeleteFunction(FunctionId),
     DeleteNamespace(NamespaceId),
-    DeleteRoute { host: String, path: String },
+    DeleteRoute {
+        host: String,
+        path: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        scheme: Option<Scheme>,
+    },
     DeleteToken(Digest),
 }
 
@@ -111,23 +120,60 @@ impl Catalog {
             .filter_map(|(_, id)| self.namespace(*id))
     }
 
+    /// The groups that may hold a tenant's objects. Only a Durable Object can have a jurisdiction.
+    pub fn groups_of(&self, tenant: TenantId) -> Vec<crate::GroupId> {
+        let has_classes = self.namespaces_of(tenant).any(|it| matches!(it.detail, Detail::Durable { .. }));
+        let others = crate::Jurisdiction::ALL.into_iter().filter(|_| has_classes).map(|it| it.group());
+        self.tenant(tenant).map(|tenant| tenant.group).into_iter().chain(others).collect()
+    }
+
     pub fn routes(&self) -> impl Iterator<Item = &Arc<Route>> {
         self.routes.all()
     }
 
-    /// The routes whose host pattern is exactly `host`.
-    pub fn routes_on(&self, host: &str) -> impl Iterator<Item = &Arc<Route>> {
-        self.routes.on(host.trim_start_matches(['*', '.'])).filter(move |route| route.host == host)
+    /// The routes with these patterns, for any scheme.
+    pub fn routes_at(&self, hosts: Hosts, path: &str) -> &[Arc<Route>] {
+        self.routes.at(hosts, path)
+    }
+
+    /// A tenant's routes and custom domains, without the operator's route for unclaimed hosts.
+    pub fn claims_of(&self, tenant: TenantId) -> impl Iterator<Item = &Arc<Route>> {
+        let routes = self.functions_of(tenant).flat_map(|function| self.routes_of(function.id));
+        routes.filter(|route| route.hosts() != Hosts::UNCLAIMED)
+    }
+
+    /// What the tenant was granted. One with no record of that keeps the hosts of its routes.
+    pub fn domains_of<'a>(&self, tenant: &'a Tenant) -> Cow<'a, Domains> {
+        let claims = || self.claims_of(tenant.id).map(|route| (route.host.clone(), Domain::default()));
+        tenant.domains.as_ref().map_or_else(|| Cow::Owned(Domains(claims().collect())), Cow::Borrowed)
+    }
+
+    /// The tenant that has a route on the host, for any path.
+    pub fn claimant(&self, host: &str) -> Option<&Arc<Tenant>> {
+        self.tenant(self.function(self.routes.naming(host)?.function)?.tenant)
+    }
+
+    pub fn custom_domain(&self, host: &str) -> Option<&Arc<Function>> {
+        self.function(self.routes_at(Hosts(host), Route::WHOLE_DOMAIN).first()?.function)
+    }
+
+    /// One of `wanted` on which another tenant has a route.
+    pub fn contested<'a>(
+        &self,
+        tenant: TenantId,
+        wanted: impl Iterator<Item = Hosts<'a>>,
+    ) -> Option<Hosts<'a>> {
+        self.routes.contested(wanted, |old| self.function(old.function).is_some_and(|it| it.tenant != tenant))
     }
 
     pub fn routes_of(&self, function: FunctionId) -> impl Iterator<Item = &Arc<Route>> {
         self.routes.of(function)
     }
 
-    /// The most specific route for a host (in lower case, with no port) and a path with its query.
+    /// The most specific route for a host (in lower case, with no port) and a [`respelt`] path with its query.
     /// The route on `*` takes only hosts that no other route names.
-    pub fn route(&self, host: &str, path: &str) -> Option<&Arc<Route>> {
-        self.routes.find(host, path)
+    pub fn route(&self, scheme: Scheme, host: &str, path: &str) -> Option<&Arc<Route>> {
+        self.routes.find(scheme, host, path)
     }
 
     pub fn token(&self, hash: &Digest) -> Option<&Token> {
@@ -153,29 +199,25 @@ impl Catalog {
         if self.revision(transaction.tenant) != transaction.revision {
             return Err(Conflict::Stale);
         }
-        for edit in &transaction.edits {
-            self.check_claim(transaction.tenant, edit)?;
-        }
+        self.check_claims(transaction)?;
         transaction.edits.iter().cloned().for_each(|edit| self.apply(edit));
         self.revisions.insert(transaction.tenant, transaction.revision + 1);
         Ok(())
     }
 
     /// Tenant names and hosts are the only names that tenants compete for.
-    fn check_claim(&self, tenant: TenantId, edit: &Edit) -> Result<(), Conflict> {
-        let taken = match edit {
-            Edit::PutTenant(new) => {
-                self.tenant_named(&new.name).is_some_and(|old| old.id != tenant).then_some(&new.name)
-            }
-            Edit::PutRoute(new) => self
-                .routes
-                .overlapping(new)
-                .filter_map(|old| self.function(old.function))
-                .any(|function| function.tenant != tenant)
-                .then_some(&new.host),
+    /// Every process repeats this check on the log, so all releases in a cluster must agree on it.
+    fn check_claims(&self, Transaction { tenant, edits, .. }: &Transaction) -> Result<(), Conflict> {
+        let name = edits.iter().find_map(|edit| match edit {
+            Edit::PutTenant(new) if self.tenant_named(&new.name)?.id != *tenant => Some(new.name.as_str()),
             _ => None,
-        };
-        taken.map_or(Ok(()), |name| Err(Conflict::Taken(name.clone())))
+        });
+        let hosts = edits.iter().filter_map(|edit| match edit {
+            Edit::PutRoute(new) => Some(new.hosts()),
+            _ => None,
+        });
+        let taken = name.or_else(|| Some(self.contested(*tenant, hosts)?.0));
+        taken.map_or(Ok(()), |name| Err(Conflict::Taken(name.into())))
     }
 
     /// Makes an edit with no checks and no new revision, for drafting a transaction on a copy.
@@ -212,7 +254,7 @@ impl Catalog {
                     self.tenant_namespaces.remove(&(old.tenant, id));
                 }
             }
-            Edit::DeleteRoute { host, path } => self.routes.remove(&(host, path)),
+            Edit::DeleteRoute { host, path, scheme } => self.routes.remove(scheme, Hosts(&host), &path),
             Edit::DeleteToken(hash) => drop(self.tokens.remove(&hash)),
         }
     }

@@ -1,10 +1,12 @@
 //! Time, tasks and randomness. Protocol code gets them only from an [`Env`], so the simulation
 //! can pause a process, skew its clock, kill it at any step, and replay all that from a seed.
 
+mod jumps;
+
 use std::{
     ops::{Add, Sub},
     pin::{Pin, pin},
-    sync::Arc,
+    sync::{Arc, Mutex},
     task::{Context, Poll},
     time::{Duration, SystemTime},
 };
@@ -14,6 +16,11 @@ use futures::{
     future::{BoxFuture, Either, RemoteHandle, select},
 };
 use rustix::time::{ClockId, clock_gettime};
+
+use self::jumps::Jumps;
+
+/// What a jump of a clock adds to [`Env::lease_now`]. It is longer than any lease.
+const LEAP: Duration = Duration::from_secs(24 * 3600);
 
 /// A reading of one process's steady clock. It means nothing to another process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,7 +47,7 @@ impl Sub for Tick {
 pub trait Machine: Send + Sync + 'static {
     /// A steady clock that keeps running while the machine is suspended.
     fn now(&self) -> Tick;
-    /// Milliseconds since 1970. It may jump, so no safety decision reads it.
+    /// Milliseconds since 1970. It may jump, and a jump can only end a lease.
     fn wall_ms(&self) -> u64;
     fn sleep(&self, time: Duration) -> BoxFuture<'static, ()>;
     fn spawn(&self, task: BoxFuture<'static, ()>);
@@ -97,28 +104,38 @@ impl<T: 'static> Future for Task<T> {
 
 /// A handle on this process's [`Machine`].
 #[derive(Clone)]
-pub struct Env(Arc<dyn Machine>);
+pub struct Env {
+    machine: Arc<dyn Machine>,
+    jumps: Arc<Mutex<Jumps>>,
+}
 
 impl Env {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self(machine)
+        Self { machine, jumps: Arc::default() }
     }
 
     /// The operating system and the current tokio runtime.
     pub fn system() -> Self {
-        Self(Arc::new(System))
+        Self::new(Arc::new(System))
     }
 
     pub fn now(&self) -> Tick {
-        self.0.now()
+        self.machine.now()
+    }
+
+    /// The clock by which a node times its own lease: [`Self::now`], which leaps past every lease
+    /// when any clock jumps. Whoever waits for another's lease to end must not use it.
+    pub fn lease_now(&self) -> Tick {
+        let (now, jumps) = self.jumps.lock().expect("reading a clock doesn't panic").read(&*self.machine);
+        now + LEAP * jumps
     }
 
     pub fn wall_ms(&self) -> u64 {
-        self.0.wall_ms()
+        self.machine.wall_ms()
     }
 
     pub fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {
-        self.0.sleep(time)
+        self.machine.sleep(time)
     }
 
     pub fn sleep_until(&self, deadline: Tick) -> BoxFuture<'static, ()> {
@@ -134,7 +151,7 @@ impl Env {
 
     /// Starts a task that runs until it ends.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.0.spawn(task.boxed());
+        self.machine.spawn(task.boxed());
     }
 
     /// Starts a task that runs until it ends or its handle is dropped.
@@ -146,7 +163,7 @@ impl Env {
 
     pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (done, result) = tokio::sync::oneshot::channel();
-        self.0.offload(Box::new(move || drop(done.send(work()))));
+        self.machine.offload(Box::new(move || drop(done.send(work()))));
         match result.await {
             Ok(value) => value,
             // The work is dropped unfinished only when the process is going down.
@@ -155,7 +172,7 @@ impl Env {
     }
 
     pub fn random(&self) -> u64 {
-        self.0.random()
+        self.machine.random()
     }
 
     pub fn random_bytes<const N: usize>(&self) -> [u8; N] {

@@ -2,20 +2,28 @@
 //! functions, and the two seams ([`Env`] and [`Transport`]) through which the simulation drives
 //! production code.
 
+mod cache;
 pub mod catalog;
 mod env;
 mod flaws;
 mod ids;
+mod names;
 mod paused;
 mod placement;
+mod recent;
 pub mod record;
+mod shares;
 mod transport;
 pub mod version;
 
+pub use cache::{LoadingLru, Lru};
 pub use env::{Env, Machine, Task, Tick, TimedOut};
 pub use flaws::*;
 pub use ids::{
     BadId, Digest, Epoch, FunctionId, Incarnation, NamespaceId, ObjectId, Slot, TenantId, VersionId,
 };
+pub use names::look_up;
 pub use placement::{GroupId, Jurisdiction, Kind, ObjectKey, ShardId};
+pub use recent::Recent;
+pub use shares::{Share, Shares};
 pub use transport::{Address, CallError, Transport};

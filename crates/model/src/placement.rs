@@ -7,13 +7,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{NamespaceId, ObjectId};
 
-/// A set of shards that some tenants share, which keeps a quiet tenant on few nodes. A node that
-/// owns any of a group's shards may have to run all of its functions, so groups are small.
+/// The shards of one tenant or a few, which keeps a quiet tenant on one node. A node that owns
+/// any of a group's shards may have to run all of its functions, so groups are small.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u16);
 
 impl GroupId {
-    pub const COUNT: u16 = 512;
+    pub const COUNT: u16 = 4096;
+    /// Control format 1 has only this many, and the jurisdictions' are the last of them.
+    pub const FIRST: u16 = 512;
     pub const SHARDS: u32 = 256;
 
     pub fn all() -> impl Iterator<Item = Self> {
@@ -70,7 +72,7 @@ impl Jurisdiction {
     }
 
     pub fn group(self) -> GroupId {
-        GroupId(GroupId::COUNT - 1 - self as u16)
+        GroupId(GroupId::FIRST - 1 - self as u16)
     }
 
     /// The bytes that start the id of every object in this jurisdiction.

@@ -19,8 +19,8 @@ use serde::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The newest format that this release reads, and the one that it writes.
-pub const FORMAT: u16 = 1;
+/// The newest format that this release reads.
+pub const FORMAT: u16 = 2;
 const HEADER_BYTES: usize = 18;
 /// LZ4 can't shrink anything more than this, so a longer claim is damage.
 const MAX_RATIO: usize = 256;
@@ -36,10 +36,15 @@ pub enum Unreadable {
 pub trait Record: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];
 
+    /// The oldest format whose readers would all understand this record.
+    fn format(&self) -> u16 {
+        1
+    }
+
     fn encode(&self) -> Bytes {
         let mut body = Vec::new();
         ciborium::into_writer(self, &mut body).expect("records are plain data");
-        wrap(Self::MAGIC, &body)
+        wrap_as(Self::MAGIC, self.format(), &body)
     }
 
     fn decode(mut bytes: &[u8]) -> Result<Self, Unreadable> {
@@ -66,10 +71,14 @@ pub trait Record: Serialize + DeserializeOwned {
 }
 
 pub fn wrap(magic: [u8; 4], body: &[u8]) -> Bytes {
+    wrap_as(magic, 1, body)
+}
+
+fn wrap_as(magic: [u8; 4], format: u16, body: &[u8]) -> Bytes {
     let rest = lz4_flex::block::compress_prepend_size(body);
     let mut bytes = Vec::with_capacity(HEADER_BYTES + rest.len());
     bytes.put_slice(&magic);
-    bytes.put_u16_le(FORMAT);
+    bytes.put_u16_le(format);
     bytes.put_u64_le(xxh3_64(&rest));
     bytes.put_slice(&rest);
     bytes.into()

@@ -108,6 +108,19 @@ pub enum Binding {
     },
     D1(NamespaceId),
     Assets,
+    RateLimit {
+        /// The tenant's bindings that have the same one share their counts.
+        namespace: String,
+        limit: u32,
+        period_seconds: u32,
+    },
+    Analytics {
+        dataset: String,
+    },
+    /// Of a type that we lack. It throws when it is used.
+    Missing {
+        kind: String,
+    },
 }
 
 impl Binding {

@@ -22,6 +22,8 @@ const SETTINGS: &str = "
 ";
 /// Free pages are kept for reuse up to this many, or a quarter of the file if that is more.
 const SPARE_PAGES: u32 = 2048;
+/// How many entries of the list of free pages a turn may search, in about 10 ms.
+const MOST_SEARCHED: u32 = 1 << 24;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DatabaseError {
@@ -86,6 +88,11 @@ impl<O: Object> Database<O> {
         Ok(Self { key, rows_changed: connection.total_changes(), connection, pages, object: None })
     }
 
+    /// Its scratch file, which stays open for as long as this is held.
+    pub fn copy(&self) -> Arc<File> {
+        self.pages.lock().copy.clone()
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.pages.lock().length()
     }
@@ -109,12 +116,13 @@ impl<O: Object> Database<O> {
         let wake_ms = object.advance(&turn, &mut jobs)?;
 
         let wrote = self.connection.total_changes() != self.rows_changed;
-        if wrote {
-            shrink(&turn)?;
-        }
         turn.execute("COMMIT", [])?;
         let mut change = Change::new();
         if wrote {
+            // A page can't be cut off before it has arrived.
+            if self.pages.lock().is_whole() {
+                shrink(&turn)?;
+            }
             self.rows_changed = self.connection.total_changes();
             self.pages.lock().take(&mut change)?;
         }
@@ -122,16 +130,20 @@ impl<O: Object> Database<O> {
     }
 }
 
-/// Gives free pages back, so that a drained queue restores as fast as one that was never long.
+/// Gives free pages back, so that a drained queue takes no more room than one that was never long. It comes after
+/// the turn's transaction, and no turn's share of it grows with the file.
 fn shrink(turn: &Turn) -> Result<()> {
     let pages = (turn.size_bytes / crate::pages::PAGE_BYTES) as u32;
     let free = if pages > SPARE_PAGES { turn.value("PRAGMA freelist_count", [])?.unwrap_or(0) } else { 0 };
-    if free > SPARE_PAGES.max(pages / 4) {
-        // Dropping a free page is cheap, but moving a used one is a write. So only a file that is
-        // nearly all free shrinks by much in one turn.
-        let count = if pages.saturating_sub(free) < SPARE_PAGES { free.min(1 << 16) } else { 512 };
-        let mut vacuum = turn.db.prepare(&format!("PRAGMA incremental_vacuum({count})"))?;
-        vacuum.query_map([], |_| Ok(()))?.collect::<Result<()>>()?;
+    if free <= SPARE_PAGES.max(pages / 4) {
+        return Ok(());
     }
-    Ok(())
+    if pages.saturating_sub(free) < SPARE_PAGES {
+        // This costs what is left. It may change rowids that are no primary key, so none may outlive its turn.
+        return turn.db.execute_batch("VACUUM");
+    }
+    // To give one page back, SQLite may search the whole list of free ones.
+    let count = (MOST_SEARCHED / free).clamp(4, 512);
+    let mut vacuum = turn.db.prepare(&format!("PRAGMA incremental_vacuum({count})"))?;
+    vacuum.query_map([], |_| Ok(()))?.collect()
 }

@@ -13,7 +13,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use leasehold_control::Owner;
+use leasehold_member::Owner;
 use leasehold_model::catalog::Catalog;
 
 use crate::{Native, Object, Place, WAKING};
@@ -21,28 +21,28 @@ use crate::{Native, Object, Place, WAKING};
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// One of the catalog's records, which equals only itself.
-pub struct Edition<T>(Arc<T>);
+pub struct ByIdentity<T>(Arc<T>);
 
-impl<T> Edition<T> {
+impl<T> ByIdentity<T> {
     pub fn of(record: &Arc<T>) -> Self {
         Self(record.clone())
     }
 }
 
-impl<T> Clone for Edition<T> {
+impl<T> Clone for ByIdentity<T> {
     fn clone(&self) -> Self {
         Self::of(&self.0)
     }
 }
 
-impl<T> PartialEq for Edition<T> {
+impl<T> PartialEq for ByIdentity<T> {
     fn eq(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }
 }
 
 impl<O: Object> Native<O> {
-    /// `configured` lists objects, each with the [`Edition`]s that matter to it.
+    /// `configured` lists objects, each with the [`ByIdentity`]s that matter to it.
     pub fn follow_catalog<S>(&self, configured: fn(&Catalog) -> Vec<(Place, S)>)
     where
         S: PartialEq + Clone + Send + 'static,

@@ -25,7 +25,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::select_all};
-use leasehold_control::Member;
+use leasehold_member::Member;
 use leasehold_model::{Env, ObjectKey};
 use leasehold_peer::Peers;
 use leasehold_storage::Storage;
@@ -37,7 +37,7 @@ use self::resident::{Mail, Request, Resident};
 pub use self::{
     cbor::Cbor,
     database::{Database, Effects, Moment},
-    follow::Edition,
+    follow::ByIdentity,
     object::{Call, Object, Place, Result, Turn},
     route::Unserved,
 };
@@ -66,7 +66,7 @@ pub enum Failure {
 
 /// The parts of a node that objects run on.
 #[derive(Clone)]
-pub struct Node {
+pub struct NativeNode {
     pub env: Env,
     pub member: Member,
     pub peers: Peers,
@@ -78,7 +78,7 @@ pub struct Node {
 pub struct Native<O: Object>(Arc<Shared<O>>);
 
 struct Shared<O: Object> {
-    node: Node,
+    node: NativeNode,
     open: Mutex<HashMap<ObjectKey, Mailbox<O>>>,
     jobs: mpsc::UnboundedSender<(Place, O::Job)>,
     complained_in: AtomicU64,
@@ -117,7 +117,7 @@ impl<O: Object> Jobs<O> {
 
 impl<O: Object> Native<O> {
     /// Call this once on a node for each sort of object.
-    pub fn start(node: &Node) -> (Self, Jobs<O>) {
+    pub fn start(node: &NativeNode) -> (Self, Jobs<O>) {
         let (jobs, asked) = mpsc::unbounded_channel();
         let native = Self(Arc::new(Shared {
             node: node.clone(),
@@ -129,7 +129,7 @@ impl<O: Object> Native<O> {
         (native, Jobs(node.env.clone(), asked))
     }
 
-    pub fn node(&self) -> &Node {
+    pub fn node(&self) -> &NativeNode {
         &self.0.node
     }
 

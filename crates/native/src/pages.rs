@@ -3,9 +3,11 @@
 //! the copy always holds exactly what storage holds, and is what the next difference is made from.
 //!
 //! Each page that comes from the copy is checked against storage, since the disk may have altered it.
+//! A large copy may still be arriving, and then the thread blocks until the pages that it needs are there.
 
-use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, sync::Arc};
+use std::{collections::BTreeMap, fs::File, io, ops::Range, os::unix::fs::FileExt, sync::Arc};
 
+use futures::executor::block_on;
 use leasehold_storage::{Change, OpenObject, Sighting};
 
 pub(crate) const SUFFIX: &str = ".sqlite";
@@ -14,7 +16,7 @@ pub(crate) const PAGE_BYTES: u64 = 4096;
 type Page = [u8; PAGE_BYTES as usize];
 
 pub(crate) struct Pages {
-    copy: File,
+    pub copy: Arc<File>,
     stored: Option<Arc<OpenObject>>,
     copy_count: u32,
     count: u32,
@@ -27,7 +29,7 @@ impl Pages {
         if stored.as_ref().is_some_and(|stored| !stored.matches(SUFFIX, Sighting::pages(count))) {
             return Err(damaged());
         }
-        Ok(Self { copy, stored, copy_count: count, count, written: BTreeMap::new() })
+        Ok(Self { copy: Arc::new(copy), stored, copy_count: count, count, written: BTreeMap::new() })
     }
 
     pub fn length(&self) -> u64 {
@@ -49,7 +51,18 @@ impl Pages {
         Ok(())
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.stored.as_ref().is_none_or(|stored| stored.is_whole())
+    }
+
+    fn wait_for(&self, pages: Range<u32>) -> io::Result<()> {
+        let lacking =
+            self.stored.as_ref().filter(|stored| stored.first_missing(SUFFIX, pages.clone()).is_some());
+        lacking.map_or(Ok(()), |stored| block_on(stored.fetch(SUFFIX, pages)).map_err(io::Error::other))
+    }
+
     fn read_copy(&self, index: u32) -> io::Result<Page> {
+        self.wait_for(index..index + 1)?;
         let mut page: Page = [0; _];
         // SQLite would take an early end for zeros.
         self.copy.read_exact_at(&mut page, u64::from(index) * PAGE_BYTES).map_err(io::Error::other)?;
@@ -75,6 +88,7 @@ impl Pages {
 
     pub fn take(&mut self, change: &mut Change) -> io::Result<()> {
         if self.count != self.copy_count {
+            self.wait_for(self.count..self.copy_count)?;
             change.set_pages(SUFFIX, self.count);
             self.copy.set_len(self.length())?;
         }

@@ -7,7 +7,7 @@
 use std::{fs::File, pin::pin, sync::Arc, time::Duration};
 
 use leasehold_storage::{OpenError, OpenObject, Storage};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};
 
 use crate::{
     Call, Failure, Native, Object, Place, Result, Turn,
@@ -24,6 +24,13 @@ const IDLE: Duration = Duration::from_secs(60);
 /// Past this many open objects of one sort, each closes soon after its last call.
 const CROWD: usize = 2048;
 const CROWDED_IDLE: Duration = Duration::from_secs(2);
+
+/// A turn that waits for a page blocks its thread, and bringing the page takes another from the same pool.
+/// So only a few objects that are still arriving may have one.
+async fn thread_for(object: &OpenObject) -> Option<SemaphorePermit<'static>> {
+    static THREADS: Semaphore = Semaphore::const_new(128);
+    if object.is_whole() { None } else { THREADS.acquire().await.ok() }
+}
 
 pub(crate) type Mail<O> = Box<dyn Waiting<O>>;
 type Answer = Box<dyn FnOnce() + Send>;
@@ -70,8 +77,12 @@ impl<O: Object> Resident<O> {
     pub async fn run(mut self, storage: Storage) {
         let open = metrics::gauge!("leasehold_native_objects_open");
         open.increment(1);
+        let mut copy = None;
         let served = match self.open(&storage).await {
-            Ok((object, database)) => self.serve(object, database).await,
+            Ok((object, database)) => {
+                copy = Some(database.copy());
+                self.serve(object, database).await
+            }
             Err(why) => Err(why),
         };
         if let Err(why) = served {
@@ -81,6 +92,8 @@ impl<O: Object> Resident<O> {
             }
         }
         open.decrement(1);
+        // Freeing a large file takes a while, and the object's next holder need not wait for that.
+        self.native.node().env.offload(move || drop(copy)).await;
     }
 
     async fn open(&self, storage: &Storage) -> std::result::Result<(Arc<OpenObject>, Database<O>), Unserved> {
@@ -88,9 +101,9 @@ impl<O: Object> Resident<O> {
         let object = storage.open(self.place.shard, key).await.map_err(|error| self.unopened(error))?;
         let object = Arc::new(object);
         let folder = tempfile::tempdir_in(&*node.dir).map_err(|error| self.broken(error))?;
-        object.restore_into(folder.path()).await.map_err(|error| self.unopened(error))?;
+        object.restore_on_demand(folder.path()).await.map_err(|error| self.unopened(error))?;
         // The folder goes at once. The open file lives on, and no crash leaves it behind.
-        let stored = object.clone();
+        let (stored, _thread) = (object.clone(), thread_for(&object).await);
         let database = node.env.offload(move || -> std::result::Result<_, DatabaseError> {
             let path = folder.path().join(format!("{}{SUFFIX}", key.id));
             Database::restored(
@@ -151,7 +164,9 @@ impl<O: Object> Resident<O> {
 
         let node = self.native.node();
         let (env, catalog) = (node.env.clone(), node.member.catalog());
+        let thread = thread_for(object).await;
         let done = node.env.offload(move || {
+            let _thread = thread;
             let moment = Moment { now_ms: env.wall_ms(), catalog: &catalog, env: &env };
             let done = database.turn(moment, |object, turn| {
                 batch.into_iter().map(|mail| mail.run(object, turn)).collect::<Result<Vec<_>>>()

@@ -6,12 +6,13 @@ use std::{sync::Arc, time::Duration};
 use axum::{Router, body::Body, extract::DefaultBodyLimit, routing::post};
 use bytes::Bytes;
 use http::{Request, StatusCode};
-use leasehold_control::{Miss, Owner, RouteError};
+use leasehold_bucket::Backoff;
+use leasehold_member::{Miss, Owner, RouteError};
 use leasehold_model::{Address, CallError, Epoch};
 use leasehold_storage::Storage;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Call, Failure, Native, Node, Object, Place, cbor};
+use crate::{Call, Failure, Native, NativeNode, Object, Place, cbor};
 
 /// Longer than a failover, so that one is waited out.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -39,8 +40,8 @@ enum Outcome<R> {
     Failed(Failure),
 }
 
-impl Node {
-    /// Sends a message to a [`Node::receiver`] on another node.
+impl NativeNode {
+    /// Sends a message to a [`NativeNode::receiver`] on another node.
     pub async fn send<R: DeserializeOwned>(
         &self,
         to: &Address,
@@ -57,7 +58,7 @@ impl Node {
         cbor::decode(&body.map_err(|error| unknown(&error))?).map_err(|error| unknown(&error))
     }
 
-    /// The route that answers [`Node::send`].
+    /// The route that answers [`NativeNode::send`].
     pub fn receiver<M, F>(name: &str, answer: impl Fn(M) -> F + Clone + Send + Sync + 'static) -> Router
     where
         M: DeserializeOwned + Send,
@@ -75,9 +76,9 @@ fn path(name: &str) -> String {
     format!("/services/{name}")
 }
 
-impl Node {
+impl NativeNode {
     /// Makes a call on an object's owner, once at most: by `here` if that is this node, and
-    /// otherwise by the [`Node::as_owner`] route of the same name.
+    /// otherwise by the [`NativeNode::as_owner`] route of the same name.
     pub async fn on_owner<R, F>(
         &self,
         name: &str,
@@ -153,14 +154,13 @@ impl<O: Object> Native<O> {
     pub async fn call<C: Call<Object = O>>(&self, place: Place, call: C) -> Result<C::Reply, Failure> {
         let node = self.node();
         let attempts = async {
-            let mut backoff = Duration::from_millis(10);
+            let mut backoff = Backoff::default();
             loop {
                 let here = |storage| self.run_here(storage, place, call.clone());
                 match node.on_owner(C::NAME, place, &call, here).await {
-                    Err(Failure::OutcomeUnknown) if C::REPEATABLE => node.env.sleep(backoff).await,
+                    Err(Failure::OutcomeUnknown) if C::REPEATABLE => backoff.wait(&node.env).await,
                     result => return result,
                 }
-                backoff = (backoff * 2).min(Duration::from_millis(500));
             }
         };
         let result = tokio::time::timeout(PATIENCE, attempts).await.unwrap_or(Err(Failure::OutcomeUnknown));

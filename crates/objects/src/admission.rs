@@ -35,6 +35,10 @@ impl Admission {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.calls
+    }
+
     pub fn is_empty(&self) -> bool {
         self.calls == 0
     }

@@ -6,42 +6,47 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, stream};
-use leasehold_model::{GroupId, Kind, catalog::Catalog};
+use futures::{StreamExt, stream};
+use leasehold_model::{GroupId, Kind, Shares, catalog::Catalog};
 use leasehold_runtime::Order;
 use leasehold_storage::{DueAlarm, Storage};
 use metrics::counter;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::{objects::Node, target::Target};
+use crate::{Visit, objects::ObjectsNode, room, target::Target};
 
-const MAX_WAKING: usize = 256;
+const MAX_WAKING: u64 = 320;
 /// A wake-up that takes longer goes on, but gives up its turn. Otherwise one function with a stuck
-/// process would make every other's alarms late.
+/// process would make its tenant's other alarms late.
 const WAKING_TURN: Duration = Duration::from_millis(250);
+/// While half of its function's places are taken, it keeps its turn until its alarm has run, for up to this long.
+const LONGEST_RUN: Duration = Duration::from_secs(10);
+const RUN_PAUSE: Duration = Duration::from_millis(50);
 /// A group can have hundreds of functions, and each process takes memory and a moment of CPU.
 const MAX_WARMED: usize = 128;
 const MAX_WARMING: usize = 4;
 
-pub async fn follow(node: Arc<Node>) {
+pub async fn follow(node: Arc<ObjectsNode>) {
     tokio::join!(
         deploys(&node),
         alarms(&node),
         inheritances(&node),
         failovers(&node),
-        empty_processes(&node)
+        old_suspects(&node),
+        room::keep(&node),
+        crate::together::watch(&node)
     );
 }
 
 /// Calls check the version themselves. This stops old code that no call reaches: its alarms,
 /// timers and sockets.
-async fn deploys(node: &Node) {
+async fn deploys(node: &ObjectsNode) {
     let mut catalogs = node.member.watch_catalog();
     let mut before = catalogs.borrow_and_update().clone();
     while catalogs.changed().await.is_ok() {
         let catalog = catalogs.borrow_and_update().clone();
         let mut transferred = BTreeSet::new();
-        node.pool.retire(|host| {
+        for host in node.hosts.all() {
             let namespaces = host.version.classes.values().map(|class| class.namespace);
             let lost: Vec<_> =
                 namespaces.filter(|id| Target::version_of(&catalog, *id) != Some(host.version.id)).collect();
@@ -50,8 +55,10 @@ async fn deploys(node: &Node) {
                 lost.len() == host.version.classes.len() && !catalogs.has_changed().unwrap_or(false);
             let newly = |id: &_| !outdated && Target::version_of(&before, *id) == Some(host.version.id);
             transferred.extend(lost.into_iter().filter(newly));
-            outdated
-        });
+            if outdated {
+                host.runner.retire();
+            }
+        }
         if !transferred.is_empty() {
             let grants: Vec<_> = node.grants.lock().values().cloned().collect();
             for grant in grants.iter().filter(|grant| transferred.contains(&grant.key.namespace)) {
@@ -78,7 +85,7 @@ fn forget_deleted(storage: &Storage, before: &Catalog, after: &Catalog) {
 /// Forgets what was deleted before its shard came here. Absence is proof of that: the namespace was
 /// made before its objects, and they before the assignment, and a node never has a map that is
 /// newer than its catalog.
-async fn inheritances(node: &Node) {
+async fn inheritances(node: &ObjectsNode) {
     with_each_storage(node, |storage| async move {
         while let Ok(inherited) = storage.inherited().await {
             let catalog = node.member.catalog();
@@ -93,17 +100,53 @@ async fn inheritances(node: &Node) {
     .await;
 }
 
-async fn alarms(node: &Arc<Node>) {
-    with_each_storage(node, |storage| async move {
-        let due = storage.due_alarms(Kind::Durable);
-        let start = |alarm| timeout(WAKING_TURN, tokio::spawn(wake(node.clone(), alarm))).map(drop);
-        due.for_each_concurrent(MAX_WAKING, start).await;
-    })
-    .await;
+async fn alarms(node: &Arc<ObjectsNode>) {
+    let turns = &Shares::new(MAX_WAKING);
+    let start = |alarm: DueAlarm| {
+        // Storage offers an alarm again while it waits for its turn.
+        if node.openings.alarms.lock().insert(alarm.key) {
+            let (node, turns) = (node.clone(), turns.clone());
+            tokio::spawn(async move {
+                wake_in_turn(node.clone(), &turns, alarm).await;
+                node.openings.alarms.lock().remove(&alarm.key);
+            });
+        }
+        std::future::ready(())
+    };
+    with_each_storage(node, |storage| async move { storage.due_alarms(Kind::Durable).for_each(start).await })
+        .await;
+}
+
+async fn wake_in_turn(node: Arc<ObjectsNode>, turns: &Shares, alarm: DueAlarm) {
+    let target = Target::of(&node.member.catalog(), alarm.key.namespace).map(|it| (it.tenant.id, it.version));
+    let Ok((tenant, version)) = target else { return };
+    let _turn = turns.wait(tenant, 1).await;
+    let mut waking = tokio::spawn(wake(node.clone(), alarm));
+    // While it waits for memory, more of its kind would only stand ahead of calls.
+    let woken = loop {
+        match timeout(WAKING_TURN, &mut waking).await {
+            Ok(woken) => break woken.ok().flatten(),
+            Err(_) if room::is_short(&node, tenant, version) => {}
+            Err(_) => return,
+        }
+    };
+    // Alarms that run can't be made to leave, so they would take every place, and queue at any object that they share.
+    let Some(visit) = woken else { return };
+    let has_run = async {
+        while visit.placement().host().intake().alarm(&alarm.key) == Some(alarm.at_ms)
+            && room::is_half_taken(&node, tenant, version)
+        {
+            sleep(RUN_PAUSE).await;
+        }
+    };
+    tokio::select! {
+        _ = timeout(LONGEST_RUN, has_run) => {}
+        () = visit.cut() => {}
+    }
 }
 
 /// Runs `work` for each of the node's incarnations. It must end when its storage is deposed.
-async fn with_each_storage<F: Future<Output = ()>>(node: &Node, work: impl Fn(Storage) -> F) {
+async fn with_each_storage<F: Future<Output = ()>>(node: &ObjectsNode, work: impl Fn(Storage) -> F) {
     let mut storages = node.member.storage();
     loop {
         let storage = storages.borrow_and_update().clone();
@@ -117,53 +160,63 @@ async fn with_each_storage<F: Future<Output = ()>>(node: &Node, work: impl Fn(St
 }
 
 /// workerd runs and retries alarms itself, but knows of a restored one only after a first call.
-/// Storage offers the alarm again until it has run, so a failure here needs no retry.
-async fn wake(node: Arc<Node>, DueAlarm { shard, key, .. }: DueAlarm) {
-    let Ok(mut visit) = node.enter(shard, key, None).await else { return };
+/// Storage offers the alarm again until it has run, so a failure here needs no retry. Gives the visit that woke it.
+async fn wake(node: Arc<ObjectsNode>, DueAlarm { shard, key, at_ms }: DueAlarm) -> Option<Visit> {
+    let version = Target::version_of(&node.member.catalog(), key.namespace);
+    if version.is_some_and(|version| node.suspects.is_pausing(&key, version, at_ms)) {
+        return None;
+    }
+    let mut visit = node.enter(shard, key, None).await.ok()?;
     visit.idle();
     let placement = visit.placement();
     if placement.host().intake().is_armed(&key) || placement.woken.swap(true, Relaxed) {
-        return;
+        return None;
     }
     counter!("leasehold_object_alarm_wakes_total").increment(1);
     let order = [Order::Wake(key)];
     tokio::select! {
-        answers = visit.process().order(&order) => {
-            placement.woken.store(answers.is_ok_and(|answers| answers.iter().all(Result::is_ok)), Relaxed);
+        answer = visit.process().order(&order) => {
+            placement.woken.store(answer.is_ok_and(|answer| answer.is_ok()), Relaxed);
         }
-        () = visit.cut() => {}
+        () = visit.cut() => return None,
     }
+    Some(visit)
 }
 
 /// Starts processes for the groups that this node is about to inherit.
-async fn failovers(node: &Node) {
+async fn failovers(node: &ObjectsNode) {
     let mut inheriting = node.member.inheriting();
     while inheriting.changed().await.is_ok() {
         let groups: BTreeSet<GroupId> = inheriting.borrow_and_update().clone();
-        let Some(storage) = node.member.storage().borrow().clone() else { continue };
-        let catalog = node.member.catalog();
-        let mut versions: BTreeSet<_> = node.pool.hosts().iter().map(|host| host.version.id).collect();
-        let targets: Vec<_> = (catalog.tenants().filter(|tenant| groups.contains(&tenant.group)))
-            .flat_map(|tenant| catalog.namespaces_of(tenant.id))
-            .filter_map(|namespace| Target::of(&catalog, namespace.id).ok())
-            .filter(|target| versions.insert(target.version))
-            .take(MAX_WARMED)
-            .collect();
-        stream::iter(targets).for_each_concurrent(MAX_WARMING, |target| warm(node, &storage, target)).await;
+        warm_groups(node, &groups).await;
     }
 }
 
-async fn warm(node: &Node, storage: &Storage, target: Target<'_>) {
+pub async fn warm_groups(node: &ObjectsNode, groups: &BTreeSet<GroupId>) {
+    let Some(storage) = node.member.storage().borrow().clone() else { return };
+    let catalog = node.member.catalog();
+    let started = node.hosts_of(groups).into_iter().filter(|host| host.started().is_some());
+    let mut versions: BTreeSet<_> = started.map(|host| host.version.id).collect();
+    let targets: Vec<_> = (catalog.tenants().filter(|tenant| groups.contains(&tenant.group)))
+        .flat_map(|tenant| catalog.namespaces_of(tenant.id))
+        .filter_map(|namespace| Target::of(&catalog, namespace.id).ok())
+        .filter(|target| versions.insert(target.version))
+        .take(MAX_WARMED)
+        .collect();
+    stream::iter(targets).for_each_concurrent(MAX_WARMING, |target| warm(node, &storage, target)).await;
+}
+
+async fn warm(node: &ObjectsNode, storage: &Storage, target: Target<'_>) {
     if let Ok(version) = node.version(target).await
-        && let Ok(seat) = node.pool.seat(storage, target.tenant, &version)
+        && let Ok(host) = node.hosts.first(storage, target.tenant, &version)
     {
-        _ = seat.0.process().await;
+        _ = host.process().await;
     }
 }
 
-async fn empty_processes(node: &Node) {
+async fn old_suspects(node: &ObjectsNode) {
     loop {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        node.pool.retire_empty();
+        sleep(Duration::from_secs(1)).await;
+        node.suspects.forget_old();
     }
 }

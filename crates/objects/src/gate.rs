@@ -7,18 +7,24 @@
 //! ```
 //!
 //! The caller has read its bytes before it asks to pass. So every commit that they can depend on
-//! is in the ring by then, and draining it puts that commit ahead of storage's own gate.
+//! is in the ring by then, and draining it puts that commit ahead of storage's own gate. Where
+//! workerd sends before it commits, the ring says so by then, and the gate waits for that commit too.
 
 use std::sync::{Arc, Weak};
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use leasehold_model::{ObjectKey, flaw};
-use leasehold_runtime::{Closed, Gate};
+use leasehold_runtime::{Closed, Gate, Order};
+use tokio::sync::OwnedRwLockReadGuard;
 use tokio_util::sync::CancellationToken;
 
 use crate::host::Host;
 
-/// For output that is known to be one object's. It waits for that object's commits alone.
+/// For output that is known to be one object's. It waits for that object's commits alone, unless
+/// objects in its process call each other natively.
 pub struct ObjectGate {
     pub host: Arc<Host>,
     pub key: ObjectKey,
@@ -29,18 +35,39 @@ pub struct ObjectGate {
 
 impl Gate for ObjectGate {
     fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
-        let passed = pass(&self.host, Some(self.key), &self.saved);
+        let passed = pass(&self.host, Some((self.key, self.saved.clone())));
         // Checked after the drain: until the cut, the object's commits are still this grant's.
         if self.cut.is_cancelled() { closed() } else { passed }
     }
+
+    fn encloses_process(&self) -> bool {
+        self.host.is_enclosed()
+    }
 }
 
-/// For any other output of a process. It waits for all of the node's commits.
+/// For any other output of a process. It waits for all of the process's commits. Whatever the process
+/// has heard from outside has passed a gate already.
 pub struct ProcessGate(pub Weak<Host>);
 
 impl Gate for ProcessGate {
     fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
-        self.0.upgrade().map_or_else(closed, |host| pass(&host, None, &host.storage.gate()))
+        self.0.upgrade().map_or_else(closed, |host| pass(&host, None))
+    }
+
+    fn encloses_process(&self) -> bool {
+        self.0.upgrade().is_some_and(|host| host.is_enclosed())
+    }
+
+    fn starting_call(&self) -> Option<OwnedRwLockReadGuard<()>> {
+        self.0.upgrade()?.unstarted_calls.clone().try_read_owned().ok()
+    }
+}
+
+/// Takes the way of a call's answer: behind what the process has been given so far, and through its gate.
+pub async fn probe(host: &Arc<Host>) -> bool {
+    tokio::select! {
+        _ = host.orders.change_grant(Order::Check) => pass(host, None).await.is_ok(),
+        () = host.ended() => false,
     }
 }
 
@@ -50,26 +77,33 @@ fn closed() -> BoxFuture<'static, Result<(), Closed>> {
 
 fn pass(
     host: &Arc<Host>,
-    key: Option<ObjectKey>,
-    saved: &leasehold_storage::Gate,
+    object: Option<(ObjectKey, leasehold_storage::Gate)>,
 ) -> BoxFuture<'static, Result<(), Closed>> {
-    if flaw("no-gate") {
+    if flaw("no-gate") || object.is_none() && host.is_settled() && host.drained().is_ok() {
         return std::future::ready(Ok(())).boxed();
     }
+    // Without a key, it is the whole process that is waited for.
+    let key =
+        object.as_ref().map(|(key, _)| *key).filter(|_| !host.is_enclosed() || flaw("own-commits-only"));
+    let saved = move |host: &Host| {
+        let own = OptionFuture::from(object.map(|(_, gate)| gate.pass()));
+        let all = OptionFuture::from(key.is_none().then(|| host.saved.pass()));
+        async { own.await.transpose().and(all.await.transpose()).map(drop).map_err(|_| Closed) }
+    };
     if host.storage.has_room() && host.drained().is_ok_and(|intake| intake.unfinished(key.as_ref()).is_none())
     {
-        return saved.pass().map(|passed| passed.map_err(|_| Closed)).boxed();
+        return saved(host).boxed();
     }
-    let (host, saved) = (host.clone(), saved.clone());
+    let host = host.clone();
     async move {
         host.storage.room().await.map_err(|_| Closed)?;
-        // Output can follow an operation such as `deleteAll()` before that is marked as whole.
+        // Output can follow an operation such as `deleteAll()`, or a write, before its commit.
         let unfinished = host.drained()?.unfinished(key.as_ref());
         if let Some(mut finished) = unfinished {
             _ = finished.changed().await;
             drop(host.drained()?);
         }
-        saved.pass().await.map_err(|_| Closed)
+        saved(&host).await
     }
     .boxed()
 }

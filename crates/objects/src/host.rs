@@ -4,184 +4,168 @@
 //! That is the proof, always available, that none of its objects can commit again.
 
 use std::{
-    collections::HashMap,
     error::Error,
-    fs, io,
-    os::{fd::OwnedFd, unix::fs::MetadataExt},
-    path::{Path, PathBuf},
+    io,
     sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        Arc, OnceLock,
+        atomic::{
+            AtomicBool, AtomicUsize,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use futures::future::OptionFuture;
 use leasehold_capture::{Doorbell, Ring};
-use leasehold_model::{NamespaceId, catalog::Tenant, version::Version};
-use leasehold_runtime::{Closed, Gate, ObjectHost, Process, Runtimes};
-use leasehold_storage::Storage;
+use leasehold_model::{ObjectKey, catalog::Tenant, version::Version};
+use leasehold_runtime::{Closed, Handlers, HostStart, ObjectHost, Order, Process, Runner, Runtimes};
+use leasehold_storage::{JointGate, Storage};
 use metrics::{counter, gauge};
 use parking_lot::{Mutex, MutexGuard};
-use tempfile::TempDir;
 use tokio::{
-    sync::SetOnce,
-    time::{Instant, sleep},
+    sync::{Notify, RwLock, SetOnce},
+    time::{sleep, sleep_until},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Refusal,
     gate::ProcessGate,
+    handover::{Remaining, Retirement, Step},
+    hosts::{Folder, Hosts},
     intake::{Breach, Intake},
     library,
     orders::Orders,
-    pool::Backlog,
+    suspects::Fault,
+    together::Apart,
 };
 
 /// How long the ring is left to the gates after the doorbell has been answered. They drain it
 /// anyway, so a busy process is spared a system call for each commit.
 const DOORBELL_REST: Duration = Duration::from_millis(4);
-/// How long a retired process may take over the calls that it has in flight.
-const RETIREMENT_GRACE: Duration = Duration::from_secs(1);
-
-/// What every process of a node is started with.
-pub struct Launcher {
-    pub runtimes: Runtimes,
-    pub dir: PathBuf,
-    pub library: PathBuf,
-}
-
-/// A process's folder, with one inside it for each namespace.
-pub struct Folder {
-    root: TempDir,
-    pub namespaces_by_inode: HashMap<u64, NamespaceId>,
-}
-
-impl Launcher {
-    /// Empties the folder, since no local file outlives the node that wrote it.
-    pub fn prepare(dir: &Path, runtimes: Runtimes) -> io::Result<Self> {
-        if dir.exists() {
-            fs::remove_dir_all(dir)?;
-        }
-        fs::create_dir_all(dir)?;
-        let dir = dir.canonicalize()?;
-        let library = library::install(&dir)?;
-        Ok(Self { runtimes, dir, library })
-    }
-
-    pub fn folder(&self, version: &Version) -> io::Result<Folder> {
-        let mut folder =
-            Folder { root: TempDir::with_prefix_in("", &self.dir)?, namespaces_by_inode: HashMap::new() };
-        for class in version.classes.values() {
-            let path = folder.of(class.namespace);
-            fs::create_dir_all(&path)?;
-            folder.namespaces_by_inode.insert(fs::metadata(path)?.ino(), class.namespace);
-        }
-        Ok(folder)
-    }
-
-    pub fn settings(&self, dir: &Path, ring: [OwnedFd; 2], gate: Arc<dyn Gate>) -> ObjectHost {
-        ObjectHost {
-            dir: dir.to_owned(),
-            preload: self.library.clone(),
-            fds: ring.into(),
-            env: Vec::new(),
-            gate,
-        }
-    }
-}
-
-impl Folder {
-    pub fn path(&self) -> &Path {
-        self.root.path()
-    }
-
-    pub fn of(&self, namespace: NamespaceId) -> PathBuf {
-        self.path().join(namespace.to_string())
-    }
-}
 
 pub struct Host {
+    pub runner: Arc<Runner>,
     pub version: Arc<Version>,
     pub storage: Storage,
+    /// Waits for the commits of all its objects.
+    pub saved: JointGate,
     pub folder: Folder,
     pub orders: Orders,
-    pub backlog: Backlog,
     /// Calls in flight.
     pub calls: AtomicUsize,
-    /// Grants, from the choice of this process to their end.
-    pub grants: AtomicUsize,
-    /// Instances of objects and facets, as of the last drain.
-    pub instances: AtomicUsize,
+    /// Each call that it has made on an object holds this for reading, until that call has started.
+    pub unstarted_calls: Arc<RwLock<()>>,
+    /// Each object whose files are worth keeping holds it once more, until they are closed.
+    pub files_to_keep: Arc<()>,
+    /// The objects that have come here, less those that have left with all their commits saved.
+    pub unsettled_objects: AtomicUsize,
+    /// Set before it has ended, if its code ended it.
+    pub fault: OnceLock<Fault>,
     intake: Mutex<Intake>,
     process: SetOnce<Result<Process, Refusal>>,
-    /// Each of these implies those before it.
-    retired: CancellationToken,
-    killed: CancellationToken,
+    /// Set before any native call can be made, and for good.
+    is_enclosed: AtomicBool,
+    /// Locked while an order about native calls is queued, so that none allows them after their end.
+    have_native_calls_ended: Mutex<bool>,
+    wants_handlers: Notify,
+    /// `None` if the process can't run requests.
+    handlers: SetOnce<Option<Arc<Handlers>>>,
+    /// It is retired, and goes on only for its requests or for files. Its objects must leave one by one.
+    emptying: CancellationToken,
     ended: CancellationToken,
 }
 
 impl Host {
     /// Begins to start a process. Files can be restored into its folder meanwhile.
     pub fn start(
-        launcher: &Launcher,
+        hosts: &Hosts,
+        start: HostStart,
         storage: Storage,
         tenant: Arc<Tenant>,
         version: Arc<Version>,
     ) -> io::Result<Arc<Self>> {
-        let folder = launcher.folder(&version)?;
+        let folder = hosts.folder(&version)?;
         let (ring, doorbell, descriptors) = Ring::new()?;
-        let killed = CancellationToken::new();
+        let saved = storage.gate().joint();
         let host = Arc::new(Self {
-            intake: Mutex::new(Intake::new(ring, folder.namespaces_by_inode.clone())),
+            intake: Mutex::new(Intake::new(ring, folder.namespaces_by_inode.clone(), saved.clone())),
+            runner: start.runner.clone(),
+            saved,
             version,
             storage,
             folder,
             orders: Orders::default(),
-            backlog: Backlog::of_new_process(),
             calls: AtomicUsize::new(0),
-            grants: AtomicUsize::new(0),
-            instances: AtomicUsize::new(0),
+            unstarted_calls: Arc::default(),
+            files_to_keep: Arc::default(),
+            unsettled_objects: AtomicUsize::new(0),
+            fault: OnceLock::new(),
             process: SetOnce::new(),
-            retired: killed.child_token(),
-            killed,
+            is_enclosed: AtomicBool::new(false),
+            have_native_calls_ended: Mutex::new(false),
+            wants_handlers: Notify::new(),
+            handlers: SetOnce::new(),
+            emptying: CancellationToken::new(),
             ended: CancellationToken::new(),
         });
         let settings =
-            launcher.settings(host.folder.path(), descriptors, Arc::new(ProcessGate(Arc::downgrade(&host))));
-        tokio::spawn(host.clone().run(launcher.runtimes.clone(), tenant, settings, doorbell));
+            hosts.settings(host.folder.path(), descriptors, Arc::new(ProcessGate(Arc::downgrade(&host))));
+        tokio::spawn(host.clone().run(
+            start,
+            hosts.runtimes.clone(),
+            hosts.apart.clone(),
+            tenant,
+            settings,
+            doorbell,
+        ));
         Ok(host)
     }
 
     async fn run(
         self: Arc<Self>,
+        start: HostStart,
         runtimes: Runtimes,
+        apart: Arc<Apart>,
         tenant: Arc<Tenant>,
         settings: ObjectHost,
         doorbell: Doorbell,
     ) {
         gauge!("leasehold_object_processes").increment(1);
-        match self.spawn(&runtimes, &tenant, settings).await {
+        match self.spawn(start, &tenant, settings).await {
             Ok(process) => {
                 _ = self.process.set(Ok(process.clone()));
+                let has_run = || self.intake().take_has_run();
+                let orders =
+                    self.orders.send_grants(&process, has_run, |calls| self.count_native_calls(calls));
                 tokio::select! {
                     () = self.pump(&doorbell) => {}
-                    failure = self.orders.send_grants(&process, || self.intake().take_has_run()) => self.fail(&format!("an order failed: {failure}")),
-                    () = self.finish_calls_once_retired(&process) => {}
-                    () = self.killed.cancelled() => {}
-                    () = self.storage.deposed() => {}
+                    failure = orders => self.fail(&format!("an order failed: {failure}")),
+                    () = self.open_handlers(&runtimes, &process) => {}
+                    () = self.run_until_retired(&process) => {}
+                    () = self.runner.killed() => {}
+                    () = self.deposed_with_objects() => {}
                     exit = process.exited() => self.fail(&exit.to_string()),
                 }
-                self.killed.cancel();
-                process.kill();
+                self.runner.kill();
+                // Requests may be to blame as well as objects.
+                let objects = self.runner.seats() + usize::from(self.had_requests_just_now());
                 process.exited().await;
+                if self.orders.lost_grants.load(Relaxed) || process.was_ended_by_its_code().await {
+                    _ = self.fault.set(Fault::new(process.id(), objects));
+                    if self.is_enclosed() {
+                        apart.keep(self.version.id);
+                    }
+                }
             }
             Err(error) => {
                 tracing::warn!(function = self.version.function_name, %error, "an object process did not start");
                 _ = self.process.set(Err(Refusal::because("its process did not start", error)));
-                self.killed.cancel();
+                self.runner.kill();
             }
         }
+        _ = self.handlers.set(None);
         if let Ok(mut intake) = self.drained() {
             intake.close();
         }
@@ -199,13 +183,13 @@ impl Host {
     /// and confirm writes that nothing saves.
     async fn spawn(
         &self,
-        runtimes: &Runtimes,
+        start: HostStart,
         tenant: &Arc<Tenant>,
         settings: ObjectHost,
     ) -> Result<Process, Box<dyn Error + Send + Sync>> {
         let library = settings.preload.clone();
         tokio::task::spawn_blocking(move || library::mend(&library)).await??;
-        let process = runtimes.spawn(tenant, self.version.clone(), settings).await?;
+        let process = start.run(tenant, self.version.clone(), settings).await?;
         self.intake()
             .is_attached()
             .then_some(process)
@@ -235,12 +219,98 @@ impl Host {
         }
     }
 
-    async fn finish_calls_once_retired(&self, process: &Process) {
-        self.retired.run_until_cancelled(process.superseded()).await;
-        self.retire();
-        let deadline = Instant::now() + RETIREMENT_GRACE;
-        while self.calls.load(Relaxed) > 0 && Instant::now() < deadline {
-            sleep(Duration::from_millis(2)).await;
+    /// Carries out its [`Retirement`], and returns when it is to end.
+    async fn run_until_retired(&self, process: &Process) {
+        tokio::select! {
+            () = self.runner.winding_down() => {}
+            () = process.superseded() => self.runner.retire(),
+        }
+        _ = self.handlers.set(None);
+        let handlers = self.handlers.get().and_then(Option::as_deref);
+        handlers.inspect(|handlers| handlers.close());
+        let mut retirement = Retirement::new(Instant::now());
+        loop {
+            let remaining = Remaining {
+                requests: handlers.is_some_and(Handlers::is_working),
+                calls: self.calls.load(Relaxed) > 0,
+                files_to_keep: Arc::strong_count(&self.files_to_keep) > 1,
+            };
+            match retirement.next(Instant::now(), self.runner.is_retired(), remaining) {
+                Step::Wait(until) => sleep_until(until.into()).await,
+                Step::Retire => {
+                    self.runner.retire();
+                    drop(self.end_native_calls());
+                }
+                Step::Empty => self.emptying.cancel(),
+                Step::End => return,
+            }
+        }
+    }
+
+    /// A drained node's log is sealed too, and by then the process has only its last requests.
+    async fn deposed_with_objects(&self) {
+        self.storage.deposed().await;
+        if self.is_settled() {
+            self.runner.retire();
+            std::future::pending().await
+        }
+    }
+
+    /// Whether all that it can know of its objects is saved, and was so while this node still had them.
+    /// Its output then needs neither the log nor the lease, like that of a stateless process.
+    pub fn is_settled(&self) -> bool {
+        self.unsettled_objects.load(SeqCst) == 0
+    }
+
+    /// Sends every later call through the node, for good. If the process may be making native calls,
+    /// this gives the answer to that order.
+    pub fn end_native_calls(&self) -> Option<impl Future<Output = bool> + use<>> {
+        let mut have_ended = self.have_native_calls_ended.lock();
+        *have_ended = true;
+        self.is_enclosed().then(|| self.orders.change_grant(Order::Relay))
+    }
+
+    /// Readies the process for requests once one asks. It never returns.
+    async fn open_handlers(&self, runtimes: &Runtimes, process: &Process) {
+        self.wants_handlers.notified().await;
+        let allowed = {
+            let have_ended = self.have_native_calls_ended.lock();
+            self.is_enclosed.store(true, SeqCst);
+            OptionFuture::from((!*have_ended).then(|| self.orders.change_grant(Order::Together)))
+        };
+        let handlers = match allowed.await == Some(true) {
+            true => runtimes.open_handlers(process.clone()).await.ok(),
+            false => None,
+        };
+        _ = self.handlers.set(handlers);
+        std::future::pending().await
+    }
+
+    pub async fn handlers(&self) -> Option<&Handlers> {
+        if !self.handlers.initialized() {
+            self.wants_handlers.notify_one();
+        }
+        self.handlers.wait().await.as_deref()
+    }
+
+    pub fn had_requests_just_now(&self) -> bool {
+        matches!(self.handlers.get(), Some(Some(handlers)) if handlers.had_requests_just_now())
+    }
+
+    /// Whether all its output waits for all its commits.
+    pub fn is_enclosed(&self) -> bool {
+        self.is_enclosed.load(SeqCst)
+    }
+
+    pub async fn emptying(&self) {
+        self.emptying.cancelled().await;
+    }
+
+    fn count_native_calls(&self, counts: Vec<(ObjectKey, u32, bool)>) {
+        for (key, calls, is_running) in counts {
+            // A grant's lock comes before the intake's.
+            let grant = self.intake().count_native_calls(&key, calls);
+            grant.inspect(|grant| grant.count_native_calls(calls, is_running));
         }
     }
 
@@ -250,7 +320,7 @@ impl Host {
         if let Err(breach) = intake.drain() {
             self.breach(&breach);
         }
-        self.instances.store(intake.instances(), Relaxed);
+        self.runner.set_instances(intake.instances());
         if let Some(Ok(process)) = self.process.get() {
             process.report_objects(intake.instances(), intake.alarm_signs());
         }
@@ -266,30 +336,26 @@ impl Host {
         self.process.wait().await.as_ref().map_err(Clone::clone)
     }
 
-    pub fn is_starting(&self) -> bool {
-        !self.process.initialized()
+    /// Its process, if that has started.
+    pub fn started(&self) -> Option<&Process> {
+        self.process.get()?.as_ref().ok()
     }
 
-    /// Takes no more calls, and ends once those in flight have.
-    pub fn retire(&self) {
-        self.retired.cancel();
-    }
-
-    pub fn is_retired(&self) -> bool {
-        self.retired.is_cancelled()
+    pub fn failure_to_start(&self) -> Option<Refusal> {
+        self.process.get()?.as_ref().err().cloned()
     }
 
     pub fn breach(&self, breach: &Breach) {
-        if self.storage.is_deposed() { self.killed.cancel() } else { self.fail(&breach.to_string()) }
+        if self.storage.is_deposed() { self.runner.kill() } else { self.fail(&breach.to_string()) }
     }
 
     /// Ends the process now, because of something that an operator should hear of.
     pub fn fail(&self, reason: &str) {
-        if !self.killed.is_cancelled() {
+        if !self.runner.is_killed() {
             counter!("leasehold_object_process_failures_total").increment(1);
             tracing::warn!(function = self.version.function_name, reason, "resetting an object process");
         }
-        self.killed.cancel();
+        self.runner.kill();
     }
 
     pub async fn ended(&self) {

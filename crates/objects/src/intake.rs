@@ -4,15 +4,25 @@
 //! the process lives. Anything else breaks the intake for good, which closes the process's gates:
 //! output that may follow a lost commit never leaves.
 
+mod paging;
+
 use std::{
     collections::HashMap,
     sync::{Arc, Weak},
+    time::Instant,
 };
 
 use leasehold_capture::{Edit, Event, FileId, Malformed, Record, Ring};
 use leasehold_model::{NamespaceId, ObjectId, ObjectKey};
-use leasehold_storage::{Change, CommitError, OpenObject, Sighting};
+use leasehold_storage::{Change, CommitError, JointGate, OpenObject, Sighting};
 use tokio::sync::watch;
+
+use self::paging::Paging;
+use crate::{
+    grant::{Grant, Size},
+    room::Place,
+    timers::{Timers, now_ms},
+};
 
 /// A larger commit goes to storage in pieces.
 const PIECE_BYTES: usize = 1 << 20;
@@ -35,21 +45,27 @@ pub enum Breach {
 pub struct Intake {
     /// Gone once the intake is closed.
     ring: Option<Ring>,
+    /// Whether it was closed by a breach, and not after the process's last record.
+    is_breached: bool,
     residents: Residents,
 }
 
 struct Residents {
+    /// Waits for every commit that has come through.
+    saved: JointGate,
     namespaces_by_folder: HashMap<u64, NamespaceId>,
     by_key: HashMap<(NamespaceId, ObjectId), Resident>,
     instances: usize,
     /// Whether there has been an instance since [`Intake::take_has_run`] was last called.
     has_run: bool,
     alarm_signs: u64,
-    /// How many objects have edits that await their commit.
+    /// How many objects are part-way through a commit.
     unfinished: usize,
     /// Announces each time that none has.
     finished: watch::Sender<()>,
     bulk_writer: Weak<OpenObject>,
+    timers: Timers<(NamespaceId, ObjectId)>,
+    paging: Paging,
 }
 
 /// An object that the process has open, or may open.
@@ -60,18 +76,33 @@ struct Resident {
     holding: Option<Box<Holding>>,
 }
 
+impl Resident {
+    fn has_place(&self) -> bool {
+        self.instances > 0 || self.holding.as_ref().is_some_and(|holding| holding.place.is_some())
+    }
+}
+
 struct Holding {
     object: Arc<OpenObject>,
+    grant: Weak<Grant>,
     name: Option<Arc<str>>,
     /// The edits since its last commit, or since the last piece of this one.
     change: Option<Change>,
+    /// Whether output was sent during a transaction that is still open.
+    is_held: bool,
     armed: bool,
+    size: Size,
+    /// Until its first instance has been seen.
+    place: Option<Place>,
+    /// When it last started or committed.
+    worked: Instant,
 }
 
 impl Intake {
-    pub fn new(ring: Ring, namespaces_by_folder: HashMap<u64, NamespaceId>) -> Self {
+    pub fn new(ring: Ring, namespaces_by_folder: HashMap<u64, NamespaceId>, saved: JointGate) -> Self {
         let finished = watch::Sender::new(());
         let residents = Residents {
+            saved,
             namespaces_by_folder,
             by_key: HashMap::new(),
             instances: 0,
@@ -80,14 +111,21 @@ impl Intake {
             unfinished: 0,
             finished,
             bulk_writer: Weak::new(),
+            timers: Timers::default(),
+            paging: Paging::new(ring.answerer()),
         };
-        Self { ring: Some(ring), residents }
+        Self { ring: Some(ring), is_breached: false, residents }
     }
 
     /// Takes in all that the process has published.
     pub fn drain(&mut self) -> Result<(), Breach> {
         let Some(ring) = &mut self.ring else { return Ok(()) };
-        ring.drain(|record| self.residents.apply(record)).inspect_err(|_| self.close())
+        ring.drain(|record| self.residents.apply(record)).inspect_err(|_| self.breach())
+    }
+
+    fn breach(&mut self) {
+        self.is_breached = true;
+        self.close();
     }
 
     pub fn close(&mut self) {
@@ -104,21 +142,37 @@ impl Intake {
     }
 
     /// Accepts the object's commits from now on.
-    pub fn hold(&mut self, object: Arc<OpenObject>, name: Option<Arc<str>>) {
+    pub fn hold(
+        &mut self,
+        object: Arc<OpenObject>,
+        grant: Weak<Grant>,
+        name: Option<Arc<str>>,
+        place: Place,
+    ) {
         let resident = self.residents.by_key.entry(local(&object.key())).or_default();
-        let holding = Holding { object, name, change: None, armed: false };
+        let holding = Holding {
+            size: Size::of(object.size()),
+            object,
+            grant,
+            name,
+            change: None,
+            is_held: false,
+            armed: false,
+            place: Some(place),
+            worked: Instant::now(),
+        };
         assert!(resident.holding.replace(holding.into()).is_none(), "an object is granted twice");
     }
 
     /// Stops accepting them. The object has no instance left, so it can't be part-way through one.
     pub fn let_go(&mut self, key: &ObjectKey) -> Result<(), Breach> {
         let Some(resident) = self.residents.by_key.get_mut(&local(key)) else { return Ok(()) };
-        let unfinished = resident.holding.take().is_some_and(|holding| holding.change.is_some());
+        let unfinished = resident.holding.take().is_some_and(|holding| holding.is_unfinished());
         if resident.instances == 0 {
             self.residents.by_key.remove(&local(key));
         }
         if unfinished && !self.is_closed() {
-            self.close();
+            self.breach();
             return Err(Breach::NoGrant);
         }
         Ok(())
@@ -135,9 +189,39 @@ impl Intake {
         }
     }
 
+    /// Counts native calls toward the shard's load, and gives the object's grant to count them too.
+    pub fn count_native_calls(&self, key: &ObjectKey, calls: u32) -> Option<Arc<Grant>> {
+        let holding = self.holding(key)?;
+        holding.object.gate().count_calls(calls);
+        holding.grant.upgrade()
+    }
+
     /// Whether the object or a facet of it has an instance.
     pub fn is_running(&self, key: &ObjectKey) -> bool {
         self.residents.by_key.get(&local(key)).is_some_and(|resident| resident.instances > 0)
+    }
+
+    /// Whether storage has taken, in whole commits, all that the process has published for the object.
+    pub fn is_whole(&self, key: &ObjectKey) -> bool {
+        !self.is_breached && !self.holding(key).is_some_and(Holding::is_unfinished)
+    }
+
+    /// When the object last started or committed.
+    pub fn worked(&self, key: &ObjectKey) -> Option<Instant> {
+        self.holding(key).map(|holding| holding.worked)
+    }
+
+    /// The granted objects that have a place and no alarm due by `now_ms`, with when each last worked.
+    pub fn resting(&self, now_ms: u64) -> Vec<(Weak<Grant>, Instant)> {
+        let placed = self.residents.by_key.values().filter(|resident| resident.has_place());
+        (placed.filter_map(|resident| resident.holding.as_deref()))
+            .filter(|holding| holding.object.alarm().is_none_or(|at_ms| at_ms > now_ms))
+            .map(|holding| (holding.grant.clone(), holding.worked))
+            .collect()
+    }
+
+    pub fn timers(&mut self) -> &mut Timers<(NamespaceId, ObjectId)> {
+        &mut self.residents.timers
     }
 
     pub fn instances(&self) -> usize {
@@ -158,9 +242,14 @@ impl Intake {
         self.holding(key).is_some_and(|holding| holding.armed)
     }
 
+    /// As of the object's last commit.
+    pub fn alarm(&self, key: &ObjectKey) -> Option<u64> {
+        self.holding(key)?.object.alarm()
+    }
+
     /// If the object (or any object) is part-way through a commit, what to wait on for its end.
     pub fn unfinished(&self, key: Option<&ObjectKey>) -> Option<watch::Receiver<()>> {
-        let unfinished = |key| self.holding(key).is_some_and(|holding| holding.change.is_some());
+        let unfinished = |key| self.holding(key).is_some_and(Holding::is_unfinished);
         (self.residents.unfinished > 0 && key.is_none_or(unfinished))
             .then(|| self.residents.finished.subscribe())
     }
@@ -185,6 +274,10 @@ impl Residents {
                 self.instances += 1;
                 self.has_run = true;
                 self.alarm_signs += u64::from(file == FileId::DATABASE);
+                if let Some(holding) = &mut resident.holding {
+                    (holding.place, holding.worked) = (None, Instant::now());
+                    self.timers.set(key, holding.object.alarm(), now_ms());
+                }
                 // The glue can make an object inert, but not a facet.
                 if file != FileId::DATABASE && resident.holding.is_none() {
                     return Err(Breach::NoGrant);
@@ -192,6 +285,10 @@ impl Residents {
             }
             Event::Found { file, pages } => self.check(&key, file, Sighting::pages(pages))?,
             Event::Read { file, index, page } => self.check(&key, file, Sighting::page(index, page))?,
+            Event::Wanted { file, pages } => {
+                let holding = self.by_key.get(&key).and_then(|resident| resident.holding.as_ref());
+                self.paging.want(holding.map(|holding| &holding.object), file, pages);
+            }
             Event::Closed => {
                 let resident = self.by_key.get_mut(&key).ok_or(Malformed)?;
                 resident.instances = resident.instances.checked_sub(1).ok_or(Malformed)?;
@@ -201,17 +298,25 @@ impl Residents {
                 }
             }
             event => {
-                self.alarm_signs += u64::from(matches!(event, Event::Alarm(_)));
                 let holding =
                     self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut()).ok_or(Breach::NoGrant)?;
-                let was_unfinished = holding.change.is_some();
+                if let Event::Alarm(at_ms) = event {
+                    self.alarm_signs += 1;
+                    self.timers.set(key, at_ms, now_ms());
+                }
+                let was_unfinished = holding.is_unfinished();
+                let is_commit = matches!(event, Event::Commit);
                 holding.apply(event)?;
+                if is_commit {
+                    holding.worked = Instant::now();
+                    self.saved.include(&holding.object.gate());
+                }
                 if let Some(piece) = holding.change.as_mut().filter(|change| change.size() >= PIECE_BYTES) {
                     holding.object.stage(std::mem::take(piece))?;
                     self.bulk_writer = Arc::downgrade(&holding.object);
                 }
                 self.unfinished =
-                    self.unfinished + usize::from(holding.change.is_some()) - usize::from(was_unfinished);
+                    self.unfinished + usize::from(holding.is_unfinished()) - usize::from(was_unfinished);
                 if self.unfinished == 0 && self.finished.receiver_count() > 0 {
                     self.finished.send_replace(());
                 }
@@ -240,7 +345,15 @@ impl Residents {
 }
 
 impl Holding {
+    fn is_unfinished(&self) -> bool {
+        self.change.is_some() || self.is_held
+    }
+
     fn apply(&mut self, event: Event) -> Result<(), CommitError> {
+        if let Event::Held(is_held) = event {
+            self.is_held = is_held;
+            return Ok(());
+        }
         let change = self.change.get_or_insert_default();
         match event {
             Event::Edit(file, Edit::Page { index, old, new }) => {
@@ -261,9 +374,14 @@ impl Holding {
                 if let Some(name) = self.name.as_ref().filter(|_| self.object.name().is_none()) {
                     change.set_name(name);
                 }
-                return self.object.commit(self.change.take().unwrap_or_default());
+                self.object.commit(self.change.take().unwrap_or_default())?;
+                let size = Size::of(self.object.size());
+                if std::mem::replace(&mut self.size, size) != size {
+                    self.grant.upgrade().inspect(|grant| grant.resized.notify_one());
+                }
             }
-            Event::Opened(_) | Event::Found { .. } | Event::Read { .. } | Event::Closed => {}
+            Event::Opened(_) | Event::Found { .. } | Event::Read { .. } | Event::Wanted { .. } => {}
+            Event::Closed | Event::Held(_) => {}
         }
         Ok(())
     }

@@ -10,34 +10,43 @@
 //!
 //! | Module | Promise |
 //! | --- | --- |
-//! | `grant` | An object runs in one process at a time, and leaves it through one hand-over |
+//! | `grant` | An object runs in one process at a time. A large one has its own, and keeps its files for the next |
+//! | `handover` | It leaves that process in one way and by one deadline, whatever the reason |
 //! | `intake` | Every whole commit of a granted object reaches storage, in order |
 //! | `gate` | Nothing that follows a commit leaves the node before that commit is saved |
 //! | `host` | A process is reaped and its ring drained before its objects run elsewhere |
+//! | `together` | A quiet function's requests run beside its objects, and call them natively |
 //! | `admission` | An object's queue of calls is bounded |
+//! | `pace` | That queue stands in the node, which drops the calls that nobody waits for |
+//! | `room` | Objects stay within the memory budget |
 //! | `thinning` | A move holds calls only while the objects in use leave |
-//! | `lull` | A move doesn't begin while its objects wait on each other |
-//! | `patience` | A move kills a process that is stuck, and waits for one that is slow |
-//! | `pool` | A busy function gets more processes, and a quiet one has one or none |
+//! | `doors` | A move doesn't begin while its objects wait on each other |
+//! | `suspects` | An alarm that ends its process is given up, and its neighbours' alarms are not |
 //! | `follow` | Deploys, due alarms and failovers take effect with no call to prompt them |
 
 mod admission;
+mod doors;
 mod follow;
 mod gate;
 mod grant;
+pub mod handover;
 mod host;
+mod hosts;
 mod intake;
 mod library;
-mod lull;
 mod objects;
 mod orders;
-mod patience;
-mod pool;
+mod pace;
 mod probe;
+mod room;
+mod suspects;
 mod target;
 mod thinning;
+mod timers;
+mod together;
 mod visit;
 
 pub use grant::Busy;
 pub use objects::{Objects, Options, StartError};
+pub use together::Together;
 pub use visit::{Caller, Refusal, Visit};

@@ -1,17 +1,20 @@
 //! The node's table of grants, and the way in for calls.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     io,
-    num::NonZero,
     path::PathBuf,
-    sync::{Arc, OnceLock},
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use futures::FutureExt;
-use leasehold_control::Member;
-use leasehold_model::{NamespaceId, ObjectKey, ShardId, catalog::Namespace, version::Version};
+use futures::future::{OptionFuture, join_all};
+use leasehold_member::Member;
+use leasehold_model::{
+    GroupId, NamespaceId, ObjectKey, ShardId, Shares,
+    catalog::{Namespace, Tenant},
+    version::Version,
+};
 use leasehold_runtime::Runtimes;
 use metrics::counter;
 use parking_lot::Mutex;
@@ -19,18 +22,20 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Caller, Refusal, Visit, follow,
+    Caller, Refusal, Together, Visit,
+    doors::Doors,
+    follow, gate,
     grant::{self, Busy, Grant},
-    host::Launcher,
-    lull::Doors,
-    pool::Pool,
+    handover::LONGEST_STALL,
+    host::Host,
+    hosts::Hosts,
     probe,
+    room::Openings,
+    suspects::Suspects,
     target::Target,
     thinning::thin_out,
 };
 
-/// How long a call waits for its object to open. The opening itself goes on.
-const OPENING_LIMIT: Duration = Duration::from_secs(15);
 /// How long a call waits for this node to hear of a class that its caller already knows.
 const CATALOG_LAG: Duration = Duration::from_secs(1);
 /// Cloudflare doesn't give an object a longer name either.
@@ -39,17 +44,16 @@ const MAX_NAME_BYTES: usize = 1024;
 pub struct Options {
     /// A folder for local copies of objects. It is emptied at start.
     pub dir: PathBuf,
-    /// How many objects the node holds at once. Past half of this, idle ones are dropped early;
-    /// at this, calls to others are refused as overloaded.
+    /// How many objects the node holds at once. Past a third of this, idle ones are dropped early.
+    /// Past a tenant's share of it, calls to its others are refused as overloaded.
     pub max_objects: usize,
-    /// How many cores one function may keep busy with opening objects.
-    pub cores: usize,
+    /// What runs a D1 database. The version must have the database's id as its own.
+    pub database_code: fn(&Namespace) -> Version,
 }
 
 impl Options {
-    pub fn new(dir: impl Into<PathBuf>) -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Self { dir: dir.into(), max_objects: 200_000, cores }
+    pub fn new(dir: impl Into<PathBuf>, database_code: fn(&Namespace) -> Version) -> Self {
+        Self { dir: dir.into(), max_objects: 300_000, database_code }
     }
 }
 
@@ -64,56 +68,67 @@ pub enum StartError {
 /// The Durable Objects that this node owns.
 #[derive(Clone)]
 pub struct Objects {
-    node: Arc<Node>,
-    doors: Arc<Doors>,
+    node: Arc<ObjectsNode>,
     _following: Arc<AbortOnDropHandle<()>>,
 }
 
-pub(crate) struct Node {
+pub(crate) struct ObjectsNode {
     pub member: Member,
-    pub pool: Pool,
+    pub hosts: Hosts,
+    pub doors: Arc<Doors>,
     pub grants: Mutex<HashMap<ObjectKey, Arc<Grant>>>,
+    pub suspects: Suspects,
+    pub openings: Openings,
+    grant_shares: Shares,
     runtimes: Runtimes,
-    database_code: OnceLock<fn(&Namespace) -> Version>,
+    database_code: fn(&Namespace) -> Version,
     max_objects: usize,
 }
 
 impl Objects {
     /// Checks that a write in workerd reaches this process, and begins to follow deploys and alarms.
     pub async fn start(member: Member, runtimes: Runtimes, options: Options) -> Result<Self, StartError> {
-        let launcher = Launcher::prepare(&options.dir, runtimes.clone());
-        let launcher = launcher.map_err(|source| StartError::Folder { dir: options.dir, source })?;
-        probe::check(&launcher).await.map_err(|error| StartError::Capture(error.to_string()))?;
-        let doors = Doors::new();
-        member.before_release({
-            let doors = doors.clone();
-            move |shards| doors.clone().lull(shards).map(|lull| Box::new(lull) as _).boxed()
-        });
-        let pool = Pool::new(launcher, options.cores);
-        let node = Arc::new(Node {
+        let hosts = Hosts::prepare(&options.dir, runtimes.clone());
+        let hosts = hosts.map_err(|source| StartError::Folder { dir: options.dir, source })?;
+        probe::check(&hosts).await.map_err(|error| StartError::Capture(error.to_string()))?;
+        let node = Arc::new(ObjectsNode {
             member,
-            pool,
+            hosts,
+            doors: Doors::new(),
             grants: Mutex::default(),
+            suspects: Suspects::default(),
+            openings: Openings::default(),
+            grant_shares: Shares::new(options.max_objects as u64),
             runtimes,
-            database_code: OnceLock::new(),
+            database_code: options.database_code,
             max_objects: options.max_objects,
         });
-        node.member.on_recall({
-            let node = Arc::downgrade(&node);
-            move |shards| thin_out(node.clone(), shards).boxed()
-        });
         let following = AbortOnDropHandle::new(tokio::spawn(follow::follow(node.clone())));
-        Ok(Self { node, doors, _following: following.into() })
+        Ok(Self { node, _following: following.into() })
     }
 
-    /// Says what runs a D1 database. The version must have the database's id as its own.
-    pub fn run_databases_with(&self, code: fn(&Namespace) -> Version) {
-        let _ = self.node.database_code.set(code);
+    /// Drops the idle objects of shards that are about to move.
+    pub async fn thin_out(&self, shards: Vec<ShardId>) {
+        thin_out(&self.node, shards).await;
+    }
+
+    /// Starts the processes of groups that are about to come here, and waits until they are ready.
+    pub async fn warm(&self, groups: &BTreeSet<GroupId>) {
+        follow::warm_groups(&self.node, groups).await;
+    }
+
+    /// Holds new calls to these shards until the result is dropped, and waits for those in progress.
+    pub async fn hold_calls(&self, shards: Vec<ShardId>) -> impl Send + use<> {
+        let (node, groups) =
+            (Arc::downgrade(&self.node), BTreeSet::from_iter(shards.iter().map(|it| it.group())));
+        let handlers = crate::together::hold_handlers(&self.node, &groups);
+        let probe = move || OptionFuture::from(node.upgrade().map(|node| node.probe(&groups)));
+        (self.node.doors.clone().hold(shards, probe).await, handlers)
     }
 
     /// The file without which no process for objects can start.
     pub fn library(&self) -> PathBuf {
-        self.node.pool.launcher.library.clone()
+        self.node.hosts.library.clone()
     }
 
     pub fn is_open(&self, key: &ObjectKey) -> bool {
@@ -142,6 +157,11 @@ impl Objects {
         counts.into_iter().collect()
     }
 
+    /// A place for one request in the process of its function's objects. Without one it must run apart.
+    pub async fn together(&self, tenant: &Arc<Tenant>, version: &Arc<Version>) -> Option<Together> {
+        crate::together::admit(&self.node, tenant, version).await
+    }
+
     /// Admits one call to an object, restoring it first if need be. `name` is what its id was made
     /// from, if the caller knows.
     pub async fn enter(
@@ -152,7 +172,7 @@ impl Objects {
         caller: Caller,
     ) -> Result<Visit, Refusal> {
         let inside = match caller {
-            Caller::Outside => Some(self.doors.pass(shard).await),
+            Caller::Outside => Some(self.node.doors.pass(shard).await),
             Caller::Object => None,
         };
         let entered = self.node.enter(shard, key, name.filter(|name| name.len() <= MAX_NAME_BYTES)).await;
@@ -163,7 +183,7 @@ impl Objects {
     }
 }
 
-impl Node {
+impl ObjectsNode {
     pub async fn enter(
         self: &Arc<Self>,
         shard: ShardId,
@@ -184,7 +204,8 @@ impl Node {
             }
         };
         let late = |_| Refusal::Unavailable("it is still being opened".into());
-        timeout(OPENING_LIMIT, attempts).await.map_err(late)?
+        // The opening itself goes on.
+        timeout(LONGEST_STALL, attempts).await.map_err(late)?
     }
 
     fn grant(
@@ -197,25 +218,39 @@ impl Node {
         if let Some(grant) = grants.get(&key) {
             return Ok(grant.clone());
         }
-        if grants.len() >= self.max_objects {
-            return Err(Refusal::Overloaded);
-        }
-        let grant = Grant::new(shard, key, name);
+        let tenant = self.member.catalog().namespace(key.namespace).ok_or(Refusal::Gone)?.tenant;
+        let grant =
+            Grant::new(shard, key, name, self.grant_shares.take(tenant, 1).ok_or(Refusal::Overloaded)?);
         grants.insert(key, grant.clone());
         drop(grants);
         tokio::spawn(grant::live(self.clone(), grant.clone()));
         Ok(grant)
     }
 
+    /// Probes the processes that may have calls or requests of these groups. Those may be waiting for calls of
+    /// their own that have yet to start, which is the platform's slowness too: a restore, a queue or another move.
+    fn probe(&self, groups: &BTreeSet<GroupId>) -> impl Future<Output = Vec<bool>> + use<> {
+        let hosts = self.hosts_of(groups).into_iter();
+        let hosts = hosts.filter(|host| host.calls.load(Relaxed) > 0 || host.is_enclosed());
+        join_all(hosts.map(|host| async move {
+            drop(host.unstarted_calls.write().await);
+            gate::probe(&host).await
+        }))
+    }
+
+    pub fn hosts_of(&self, groups: &BTreeSet<GroupId>) -> Vec<Arc<Host>> {
+        let (catalog, mut hosts) = (self.member.catalog(), self.hosts.all());
+        hosts.retain(|host| catalog.tenant(host.version.tenant).is_some_and(|it| groups.contains(&it.group)));
+        hosts
+    }
+
     pub fn is_crowded(&self) -> bool {
-        self.grants.lock().len() > self.max_objects / 2
+        self.grants.lock().len() > self.max_objects / 3
     }
 
     pub async fn version(&self, target: Target<'_>) -> Result<Arc<Version>, Refusal> {
-        if let Some(code) = self.database_code.get()
-            && let Some(database) = self.member.catalog().namespace(NamespaceId(target.version.0))
-        {
-            return Ok(Arc::new(code(database)));
+        if let Some(database) = self.member.catalog().namespace(NamespaceId(target.version.0)) {
+            return Ok(Arc::new((self.database_code)(database)));
         }
         let version = self.runtimes.versions().get(target.version).await;
         version.map_err(|error| Refusal::because("its code can't be read just now", error))

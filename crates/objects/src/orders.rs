@@ -3,10 +3,14 @@
 //! The glue runs an object's code only while it has that object's grant. Anything that wakes an
 //! object without one, such as a stale alarm timer or a closing socket, meets an inert instance.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::future::pending;
-use leasehold_runtime::{Order, Process};
+use leasehold_model::ObjectKey;
+use leasehold_runtime::{Answer, Order, Process, RunError};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore, oneshot},
@@ -14,18 +18,23 @@ use tokio::{
 };
 
 const MAX_BATCH: usize = 512;
-/// How often a process that has run code is asked whether it still has its grants. Running out of
-/// memory loses them, and may end its last instance too.
-const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// A process that has run code is asked whether it still has its grants, since running out of memory
+/// loses them. That takes computing, so a quiet process is asked seldom: waking it costs as much as a request.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const CHECK_AFTER_CPU: Duration = Duration::from_millis(30);
+const CHECK_AFTER: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Orders that start or stop an instance each take about a millisecond of the process's time.
 const MAX_INSTANCE_ORDERS: usize = 64;
 
 pub struct Orders {
     /// At most two for each grant.
-    queue: Mutex<Vec<(Order, oneshot::Sender<()>)>>,
+    queue: Mutex<Vec<(Order, oneshot::Sender<bool>)>>,
     queued: Notify,
     pub aborts: Semaphore,
+    /// Whether a check has failed, which means that the code ran out of memory.
+    pub lost_grants: AtomicBool,
+    watchers: AtomicUsize,
     answers: Mutex<Answers>,
 }
 
@@ -43,21 +52,33 @@ impl Default for Orders {
             queue,
             queued: Notify::new(),
             aborts: Semaphore::new(MAX_INSTANCE_ORDERS),
+            lost_grants: AtomicBool::new(false),
+            watchers: AtomicUsize::new(0),
             answers: Mutex::default(),
         }
     }
 }
 
+/// While this lives, checks go out as often as they can.
+pub struct Watching<'a>(&'a Orders);
+
+impl Drop for Watching<'_> {
+    fn drop(&mut self) {
+        self.0.watchers.fetch_sub(1, Relaxed);
+    }
+}
+
 impl Orders {
-    /// Queues a grant or a revocation at once, and resolves when the glue has applied it. If the
-    /// process ends first, it never resolves.
-    pub fn change_grant(&self, order: Order) -> impl Future<Output = ()> + use<> {
+    /// Queues an order that must keep its place at once, and says when the glue has applied it whether it
+    /// succeeded. If the process ends first, it never resolves.
+    pub fn change_grant(&self, order: Order) -> impl Future<Output = bool> + use<> {
         let (done, applied) = oneshot::channel();
         self.queue.lock().push((order, done));
         self.queued.notify_one();
         async {
-            if applied.await.is_err() {
-                pending().await
+            match applied.await {
+                Ok(has_succeeded) => has_succeeded,
+                Err(_) => pending().await,
             }
         }
     }
@@ -66,40 +87,62 @@ impl Orders {
         *self.answers.lock()
     }
 
+    pub fn watch(&self) -> Watching<'_> {
+        self.watchers.fetch_add(1, Relaxed);
+        Watching(self)
+    }
+
     fn count_answer(&self, is_check: bool) {
         let mut answers = self.answers.lock();
         *answers = Answers { checks: answers.checks + u64::from(is_check), all: answers.all + 1 };
     }
 
-    /// Sends the queue in order, as many in one request as have gathered. Returns on a failure,
-    /// after which nobody knows which grants the process has.
-    pub async fn send_grants(&self, process: &Process, has_run: impl Fn() -> bool) -> String {
-        let (mut next_check, mut is_in_doubt) = (Instant::now() + CHECK_EVERY, false);
+    /// Sends the queue in order, as many in one request as have gathered, with a check behind them. Returns
+    /// on a failure, after which nobody knows which grants the process has.
+    pub async fn send_grants(
+        &self,
+        process: &Process,
+        has_run: impl Fn() -> bool,
+        count_native_calls: impl Fn(Vec<(ObjectKey, u32, bool)>),
+    ) -> String {
+        let (mut answered, mut cpu_when_answered) = (Instant::now(), Duration::ZERO);
+        let mut next_look = answered + LOOK_EVERY;
         loop {
-            if next_check <= Instant::now() {
-                is_in_doubt |= has_run();
-                // A request that gets no answer proves nothing.
-                if is_in_doubt && let Ok(answers) = process.order(&[Order::Check]).await {
-                    if let Err(failure) = answers.into_iter().collect::<Result<(), _>>() {
-                        return failure;
-                    }
-                    self.count_answer(true);
-                    is_in_doubt = false;
-                }
-                next_check = Instant::now() + CHECK_EVERY;
-            }
-            let (orders, waiters): (Vec<_>, Vec<_>) = {
+            let (mut orders, waiters): (Vec<_>, Vec<_>) = {
                 let mut queue = self.queue.lock();
                 let count = queue.len().min(MAX_BATCH);
                 queue.drain(..count).unzip()
             };
-            if orders.is_empty() {
-                _ = timeout_at(next_check, self.queued.notified()).await;
-            } else if let Err(failure) = apply(process, &orders).await {
+            let is_time = next_look <= Instant::now();
+            if is_time {
+                next_look = Instant::now() + LOOK_EVERY;
+            }
+            let is_in_doubt = || {
+                self.watchers.load(Relaxed) > 0
+                    || process.cpu_time().saturating_sub(cpu_when_answered) >= CHECK_AFTER_CPU
+                    || answered.elapsed() >= CHECK_AFTER && has_run()
+            };
+            if orders.is_empty() && !(is_time && is_in_doubt()) {
+                _ = timeout_at(next_look, self.queued.notified()).await;
+                continue;
+            }
+            orders.push(Order::Check);
+            cpu_when_answered = process.cpu_time();
+            let mut answer = match apply(process, &orders).await {
+                Ok(answer) => answer,
+                // A check that gets no answer proves nothing.
+                Err(_) if waiters.is_empty() => continue,
+                Err(error) => return error.to_string(),
+            };
+            if let Some(Err(failure)) = answer.outcomes.pop() {
+                self.lost_grants.store(true, Relaxed);
                 return failure;
-            } else {
-                self.count_answer(false);
-                waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
+            }
+            answered = Instant::now();
+            self.count_answer(is_time);
+            count_native_calls(answer.native_calls);
+            for (waiter, outcome) in waiters.into_iter().zip(answer.outcomes) {
+                _ = waiter.send(outcome.is_ok());
             }
         }
     }
@@ -107,13 +150,10 @@ impl Orders {
 
 /// workerd may close an idle connection just as it is used. A request that was lost that way can't
 /// take effect later, and a batch that did take effect is harmless to repeat.
-async fn apply(process: &Process, orders: &[Order]) -> Result<(), String> {
-    let answers = match process.order(orders).await {
-        Ok(answers) => answers,
-        Err(_) => {
-            sleep(RETRY_PAUSE).await;
-            process.order(orders).await.map_err(|error| error.to_string())?
-        }
-    };
-    answers.into_iter().collect()
+async fn apply(process: &Process, orders: &[Order]) -> Result<Answer, RunError> {
+    if let Ok(answer) = process.order(orders).await {
+        return Ok(answer);
+    }
+    sleep(RETRY_PAUSE).await;
+    process.order(orders).await
 }

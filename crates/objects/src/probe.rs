@@ -14,7 +14,7 @@ use leasehold_model::{
 };
 use leasehold_runtime::{Closed, Gate, Order};
 
-use crate::host::Launcher;
+use crate::hosts::Hosts;
 
 const LIMIT: Duration = Duration::from_secs(60);
 /// workerd accepts only ids that are signed for their namespace. This one is, for namespace zero.
@@ -29,17 +29,18 @@ impl Gate for Shut {
     }
 }
 
-pub async fn check(launcher: &Launcher) -> Result<(), Box<dyn Error + Send + Sync>> {
+pub async fn check(hosts: &Hosts) -> Result<(), Box<dyn Error + Send + Sync>> {
     let key = ObjectKey { kind: Kind::Durable, namespace: NamespaceId([0; 16]), id: OBJECT.parse()? };
     let tenant = Arc::new(Tenant::new(TenantId([0; 16]), "leasehold", GroupId(0)));
     let version = version(&tenant, key.namespace);
-    let folder = launcher.folder(&version)?;
+    let folder = hosts.folder(&version)?;
     let (mut ring, _doorbell, descriptors) = Ring::new()?;
-    let settings = launcher.settings(folder.path(), descriptors, Arc::new(Shut));
-    let process = launcher.runtimes.spawn(&tenant, version.into(), settings).await?;
+    let settings = hosts.settings(folder.path(), descriptors, Arc::new(Shut));
+    let process = hosts.runtimes.spawn(&tenant, version.into(), settings).await?;
     for order in [Order::Grant { key, name: None }, Order::Wake(key)] {
         tokio::time::timeout(LIMIT, process.order(&[order]))
             .await??
+            .outcomes
             .into_iter()
             .collect::<Result<(), _>>()?;
     }
@@ -55,7 +56,7 @@ pub async fn check(launcher: &Launcher) -> Result<(), Box<dyn Error + Send + Syn
         Ok::<_, Malformed>(())
     })?;
     if committed != Some(ALARM_MS) {
-        let library = launcher.library.display();
+        let library = hosts.library.display();
         return Err(format!("workerd must be the pinned version, and able to load {library}").into());
     }
     Ok(())
@@ -99,12 +100,14 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let workerd = Tools::new(Tools::default_cache()).workerd().await.unwrap();
         let versions = Versions::new(Bucket::in_memory(), &Secret::generate().parse().unwrap());
-        let runtimes =
-            Runtimes::start(Options::new(workerd, dir.path().join("run")), versions).await.unwrap();
-        let launcher = Launcher::prepare(&dir.path().join("objects"), runtimes).unwrap();
-        check(&launcher).await.unwrap();
+        let (runtimes, _) =
+            Runtimes::start(Options::new(workerd, dir.path().join("run")), versions, Default::default())
+                .await
+                .unwrap();
+        let hosts = Hosts::prepare(&dir.path().join("objects"), runtimes).unwrap();
+        check(&hosts).await.unwrap();
 
-        std::fs::write(&launcher.library, "not a library").unwrap();
-        assert!(check(&launcher).await.unwrap_err().to_string().contains("able to load"));
+        std::fs::write(&hosts.library, "not a library").unwrap();
+        assert!(check(&hosts).await.unwrap_err().to_string().contains("able to load"));
     }
 }

@@ -2,29 +2,46 @@
 //!
 //! Stopping an instance takes its process over a millisecond. Left to the release, hundreds of them
 //! would hold the moving shards' calls, and those of every other object in the process.
+//!
+//! An object that is wanted again before the release has to be restored, while its callers hold the
+//! move up. So only those go that are known to be idle, and none that turns out to be working.
 
-use std::{collections::HashSet, sync::Weak, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    time::Duration,
+};
 
+use futures::future::join_all;
 use leasehold_model::ShardId;
-use tokio::time::interval;
+use leasehold_runtime::Order;
+use tokio::time::{interval, timeout};
 
-use crate::objects::Node;
+use crate::{objects::ObjectsNode, timers::now_ms};
 
 /// An object that was called more lately would probably have to be opened again.
 const IDLE_FOR: Duration = Duration::from_secs(1);
+/// So would one whose alarm is due sooner than this.
+const ALARM_HORIZON_MS: u64 = 4000;
+/// A process that takes longer to say which objects have had native calls has no time for this.
+const CHECK_PATIENCE: Duration = Duration::from_millis(200);
 /// One object in each step leaves most of a process to its calls.
 const STEP: Duration = Duration::from_millis(5);
 /// The leader expects a release soon, so more objects than this share steps.
 const MOST_STEPS: usize = 300;
 
-pub async fn thin_out(node: Weak<Node>, shards: Vec<ShardId>) {
-    let Some(node) = node.upgrade() else { return };
+pub async fn thin_out(node: &ObjectsNode, shards: Vec<ShardId>) {
+    let hosts = node.hosts_of(&BTreeSet::from_iter(shards.iter().map(|shard| shard.group())));
+    let resting = join_all(hosts.iter().map(async |host| {
+        let is_known = !host.is_enclosed()
+            || timeout(CHECK_PATIENCE, host.orders.change_grant(Order::Check)).await.is_ok();
+        if is_known { host.intake().resting(now_ms() + ALARM_HORIZON_MS) } else { Vec::new() }
+    }));
     let shards = HashSet::<ShardId>::from_iter(shards);
-    let mut grants = Vec::from_iter(node.grants.lock().values().cloned());
-    grants.retain(|grant| shards.contains(&grant.shard));
+    let grants = resting.await.into_iter().flatten().filter_map(|(grant, _)| grant.upgrade());
+    let grants = Vec::from_iter(grants.filter(|grant| shards.contains(&grant.shard)));
     let mut steps = interval(STEP);
     for step in grants.chunks(grants.len().div_ceil(MOST_STEPS).max(1)) {
-        if step.iter().filter(|grant| grant.leave_if_idle_for(IDLE_FOR)).count() > 0 {
+        if step.iter().filter(|grant| grant.try_leaving_if_idle_for(IDLE_FOR)).count() > 0 {
             steps.tick().await;
         }
     }

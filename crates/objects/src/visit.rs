@@ -6,9 +6,9 @@ use leasehold_runtime::{Gate, Process};
 use leasehold_storage::OpenError;
 
 use crate::{
+    doors::Inside,
     grant::{Grant, Placement},
-    lull::Inside,
-    pool::CALL_COST,
+    pace::LEAST_BATCH,
 };
 
 /// Who makes a call.
@@ -60,6 +60,8 @@ impl From<OpenError> for Refusal {
 pub struct Visit {
     grant: Arc<Grant>,
     placement: Arc<Placement>,
+    /// Whether many calls were in flight when it came.
+    is_in_crowd: bool,
     in_flight: bool,
     is_socket: bool,
     inside: Option<Inside>,
@@ -67,10 +69,17 @@ pub struct Visit {
 
 impl Visit {
     /// The grant has already counted this visit, as in flight.
-    pub(crate) fn new(grant: Arc<Grant>, placement: Arc<Placement>) -> Self {
+    pub(crate) fn new(grant: Arc<Grant>, placement: Arc<Placement>, calls_ahead: usize) -> Self {
         placement.host().calls.fetch_add(1, Relaxed);
-        placement.host().backlog.add(CALL_COST);
-        Self { grant, placement, in_flight: true, is_socket: false, inside: None }
+        placement.host().runner.count_call();
+        Self {
+            grant,
+            placement,
+            is_in_crowd: calls_ahead >= LEAST_BATCH,
+            in_flight: true,
+            is_socket: false,
+            inside: None,
+        }
     }
 
     pub(crate) fn with(mut self, inside: Option<Inside>) -> Self {
@@ -78,8 +87,33 @@ impl Visit {
         self
     }
 
+    /// Whether the call must [`Self::take_turn`] before it starts.
+    pub fn is_in_crowd(&self) -> bool {
+        self.is_in_crowd
+    }
+
+    /// `ping` must reach the process behind the calls that it has been sent.
+    pub async fn take_turn(
+        &self,
+        caller: Caller,
+        ping: impl Future<Output = ()>,
+        has_left: impl FnOnce() -> bool,
+    ) -> Result<(), Refusal> {
+        let cpu_time = || self.process().cpu_time();
+        if self.placement.pace.get_or_init(Box::default).admit(caller, ping, has_left, cpu_time).await {
+            return Ok(());
+        }
+        metrics::counter!("leasehold_object_overloaded_total").increment(1);
+        Err(Refusal::Overloaded)
+    }
+
     pub fn process(&self) -> &Process {
         &self.placement.process
+    }
+
+    /// Whether a caller in this process is behind the same gate as the object.
+    pub fn shares_gate_with(&self, caller: leasehold_runtime::ProcessId) -> bool {
+        self.process().id() == caller && self.placement.host().is_enclosed()
     }
 
     /// The name under which the process exports the object's class.

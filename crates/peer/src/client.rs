@@ -14,8 +14,8 @@ use axum::body::{Body, to_bytes};
 use bytes::Bytes;
 use http::{Request, Response, Uri, uri::Scheme};
 use hyper::client::conn::http2;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use leasehold_model::{Address, CallError, Transport};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use leasehold_model::{Address, CallError, Transport, look_up};
 use parking_lot::Mutex;
 use tokio::{
     net::{TcpSocket, TcpStream},
@@ -25,8 +25,8 @@ use tokio::{
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{
-    CONNECTION_WINDOW_BYTES, CONTROL_PATH, MAX_CONTROL_BYTES, MAX_FRAME_BYTES, MAX_HEADER_BYTES,
-    STREAM_WINDOW_BYTES, Secret, tls,
+    CONNECTION_WINDOW_BYTES, CONTROL_PATH, Credentials, MAX_CONTROL_BYTES, MAX_FRAME_BYTES, MAX_HEADER_BYTES,
+    STREAM_WINDOW_BYTES, tls,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,6 +52,7 @@ impl Link {
 }
 
 struct Shared {
+    credentials: Credentials,
     connector: TlsConnector,
     source: Option<IpAddr>,
     links: Mutex<HashMap<Address, Link>>,
@@ -63,9 +64,15 @@ pub struct Peers(Arc<Shared>);
 impl Peers {
     /// `listening_on` is where this process hears its peers. Processes that share a machine each
     /// dial from their own loopback address, so that a firewall can tell them apart.
-    pub fn new(secret: &Secret, listening_on: Option<IpAddr>) -> Self {
+    pub fn new(credentials: impl Into<Credentials>, listening_on: Option<IpAddr>) -> Self {
         let source = listening_on.filter(IpAddr::is_loopback);
-        Self(Arc::new(Shared { connector: tls::connector(secret), source, links: Mutex::default() }))
+        let credentials = credentials.into();
+        Self(Arc::new(Shared {
+            connector: tls::connector(&credentials),
+            credentials,
+            source,
+            links: Mutex::default(),
+        }))
     }
 
     /// Sends a request, of whose URI only the path and query count. Bodies stream both ways at
@@ -120,7 +127,7 @@ impl Peers {
     }
 
     async fn connect(&self, to: &Address) -> io::Result<http2::SendRequest<Body>> {
-        let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+        let (sender, connection) = http2::Builder::new(leasehold_tasks::Executor)
             .timer(TokioTimer::new())
             .keep_alive_interval(PING_AFTER)
             .keep_alive_timeout(PING_TIMEOUT)
@@ -133,7 +140,7 @@ impl Peers {
             .handshake(TokioIo::new(self.dial(to, None).await?))
             .await
             .map_err(io::Error::other)?;
-        tokio::spawn(connection);
+        leasehold_tasks::spawn(connection);
         Ok(sender)
     }
 
@@ -147,21 +154,33 @@ impl Peers {
                     socket.bind((source, 0).into())?;
                     socket.connect(target).await?
                 }
-                _ => TcpStream::connect(&*to.0).await?,
+                _ => TcpStream::connect(&*addresses_of(to).await?).await?,
             };
             stream.set_nodelay(true)?;
             let protocols = protocol.into_iter().map(<[u8]>::to_vec).collect();
-            self.0.connector.with_alpn(protocols).connect(tls::server_name(), stream).await.map_err(|error| {
+            let handshake = self.0.connector.with_alpn(protocols).connect(tls::server_name(), stream);
+            let mut stream = handshake.await.map_err(|error| {
                 match error.get_ref().and_then(|inner| inner.downcast_ref()) {
                     Some(rustls::Error::InvalidCertificate(_)) => {
                         io::Error::other("it has another cluster secret")
                     }
                     _ => error,
                 }
-            })
+            })?;
+            self.0.credentials.admit(tls::peer_greets(stream.get_ref().1), &mut stream).await?;
+            Ok(stream)
         };
         tokio::time::timeout(CONNECT_TIMEOUT, dial).await?
     }
+}
+
+async fn addresses_of(peer: &Address) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = peer.0.parse() {
+        return Ok(vec![address]);
+    }
+    let (host, port) = peer.0.rsplit_once(':').unwrap_or_default();
+    let port = port.parse().map_err(|_| io::Error::other("the address has no port"))?;
+    Ok(look_up(host).await?.into_iter().map(|ip| SocketAddr::new(ip, port)).collect())
 }
 
 async fn forget_when_idle(peers: Weak<Shared>, peer: Address) -> Option<()> {

@@ -1,6 +1,7 @@
 //! Traffic between a cluster's processes: HTTP/2 over TLS, on which both ends prove that they hold
-//! the cluster's one [`Secret`].
+//! the cluster's one [`Secret`], and then pass each other's [`Admission`].
 
+mod admission;
 mod client;
 mod pem;
 mod secret;
@@ -8,6 +9,7 @@ mod server;
 mod shunned;
 mod tls;
 
+pub use admission::{Admission, Credentials};
 pub use client::Peers;
 pub use pem::read_pem;
 pub use secret::{Secret, SecretError};

@@ -4,8 +4,11 @@ use std::path::Path;
 
 use rustls::pki_types::pem::{Error, PemObject};
 
-/// Every item of one kind in a file. The parser would skip the first if a byte order mark came before it.
+/// Every item of one kind in a file. The parser would pass over one whose first line doesn't start a
+/// line, as happens after a byte order mark, or where files were joined with no line end between them.
 pub fn read_pem<T: PemObject>(file: &Path) -> Result<Vec<T>, Error> {
     let bytes = std::fs::read(file).map_err(Error::Io)?;
-    T::pem_slice_iter(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes)).collect()
+    let text =
+        String::from_utf8_lossy(&bytes).replace('\u{feff}', "").replace("-----BEGIN ", "\n-----BEGIN ");
+    T::pem_slice_iter(text.as_bytes()).collect()
 }

@@ -45,6 +45,11 @@ impl Secret {
         hex::encode(self.derive("operator token"))
     }
 
+    /// The token that opens `/metrics` and nothing else.
+    pub fn metrics_token(&self) -> String {
+        hex::encode(self.derive("metrics token"))
+    }
+
     /// Encrypts for the bucket: a version byte, a random nonce, then AES-256-GCM-SIV. `context`
     /// names where the data belongs, so that it can't be passed off as other data.
     pub fn seal(&self, context: &str, plain: &[u8]) -> Vec<u8> {

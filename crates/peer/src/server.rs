@@ -1,4 +1,4 @@
-//! Hears peers. A connection that can't prove the cluster secret reaches no handler.
+//! Hears peers. A connection that can't prove the cluster secret, or isn't admitted, reaches no handler.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -6,15 +6,15 @@ use axum::{Router, extract::DefaultBodyLimit, routing::post};
 use bytes::Bytes;
 use hyper::server::conn::http2;
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::server::TlsStream;
 
 use crate::{
-    CONNECTION_WINDOW_BYTES, CONTROL_PATH, MAX_CONTROL_BYTES, MAX_FRAME_BYTES, MAX_HEADER_BYTES,
-    STREAM_WINDOW_BYTES, Secret, tls,
+    CONNECTION_WINDOW_BYTES, CONTROL_PATH, Credentials, MAX_CONTROL_BYTES, MAX_FRAME_BYTES, MAX_HEADER_BYTES,
+    STREAM_WINDOW_BYTES, tls,
 };
 
 /// The ALPN name of a connection from [`crate::Peers::stream`].
@@ -42,13 +42,14 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 /// Serves requests with `router`, and gives `on_stream` the connections that are not HTTP.
 pub async fn serve(
     listener: TcpListener,
-    secret: Secret,
+    credentials: impl Into<Credentials>,
     router: Router,
     on_stream: impl Fn(TlsStream<TcpStream>) + Send + Sync + 'static,
 ) {
-    let acceptor = tls::acceptor(&secret);
+    let credentials = credentials.into();
+    let acceptor = tls::acceptor(&credentials);
     let on_stream = Arc::new(on_stream);
-    let mut http = http2::Builder::new(TokioExecutor::new());
+    let mut http = http2::Builder::new(leasehold_tasks::Executor);
     http.timer(TokioTimer::new())
         .keep_alive_interval(PING_AFTER)
         .max_concurrent_streams(None)
@@ -61,9 +62,14 @@ pub async fn serve(
         .auto_date_header(false);
     loop {
         let (stream, from) = accept(&listener).await;
-        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream));
+        let (accepting, credentials) = (acceptor.accept(stream), credentials.clone());
+        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, async move {
+            let mut stream = accepting.await?;
+            credentials.admit(tls::peer_greets(stream.get_ref().1), &mut stream).await?;
+            std::io::Result::Ok(stream)
+        });
         let (http, router, on_stream) = (http.clone(), router.clone(), on_stream.clone());
-        tokio::spawn(async move {
+        leasehold_tasks::spawn(async move {
             match handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(stream) if stream.get_ref().1.alpn_protocol() == Some(STREAM_PROTOCOL) => {
                     on_stream(stream)

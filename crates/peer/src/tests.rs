@@ -44,7 +44,7 @@ async fn peers_with_the_same_secret_talk() {
 #[tokio::test]
 async fn another_secret_is_refused_by_name() {
     let address = echo_server(&new_secret()).await;
-    let refusal = Peers::new(&new_secret(), None).call(&address, "hello".into()).await.unwrap_err();
+    let refusal = Peers::new(new_secret(), None).call(&address, "hello".into()).await.unwrap_err();
     assert!(
         matches!(&refusal, CallError::NotSent(why) if why.contains("another cluster secret")),
         "{refusal}"
@@ -55,7 +55,7 @@ async fn another_secret_is_refused_by_name() {
 async fn a_client_that_trusts_the_server_but_has_no_certificate_is_refused() {
     let secret = new_secret();
     let address = echo_server(&secret).await;
-    let mut config = rustls::ClientConfig::clone(tls::connector(&secret).config());
+    let mut config = rustls::ClientConfig::clone(tls::connector(&secret.into()).config());
     config.client_auth_cert_resolver = rustls::ClientConfig::builder_with_provider(crypto())
         .with_safe_default_protocol_versions()
         .unwrap()
@@ -86,7 +86,8 @@ async fn an_idle_connection_is_closed_once_its_last_call_has_ended() {
     let secret = new_secret();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address: Address = listener.local_addr().unwrap().to_string().as_str().into();
-    let (acceptor, (finish, finished)) = (tls::acceptor(&secret), tokio::sync::watch::channel(false));
+    let (acceptor, (finish, finished)) =
+        (tls::acceptor(&(&secret).into()), tokio::sync::watch::channel(false));
     let server = tokio::spawn(async move {
         let router = control_router(move |message| {
             let mut finished = finished.clone();

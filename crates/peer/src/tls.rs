@@ -4,17 +4,21 @@
 use std::sync::Arc;
 
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    ClientConfig, CommonState, RootCertStore, ServerConfig,
+    client::verify_server_name,
     crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, ServerName},
-    server::WebPkiClientVerifier,
+    server::{ParsedCertificate, WebPkiClientVerifier},
     version::TLS13,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::Secret;
+use crate::Credentials;
 
 const NAME: &str = "peer.leasehold.invalid";
+/// A second name in the certificate of a process that sends a greeting. 0.2.1 ignores it, whereas it
+/// would refuse an application protocol that it doesn't know.
+const GREETS: &str = "greets.leasehold.invalid";
 /// The PKCS #8 wrapping of an Ed25519 seed (RFC 8410).
 const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 const WELL_FORMED: &str = "the cluster's own certificate is well formed";
@@ -30,11 +34,13 @@ struct Identity {
     roots: Arc<RootCertStore>,
 }
 
-fn identity(secret: &Secret) -> Identity {
+fn identity(Credentials { secret, admission }: &Credentials) -> Identity {
     let key = PrivatePkcs8KeyDer::from([&PKCS8_PREFIX[..], &secret.derive("peer identity")].concat());
     let pair = rcgen::KeyPair::try_from(&key).expect(WELL_FORMED);
     // It is valid from 1975 to 4096, so a wrong clock can't split the cluster.
-    let parameters = rcgen::CertificateParams::new([NAME.to_owned()]).expect(WELL_FORMED);
+    let names = [NAME].into_iter().chain(admission.as_ref().map(|_| GREETS));
+    let parameters =
+        rcgen::CertificateParams::new(Vec::from_iter(names.map(String::from))).expect(WELL_FORMED);
     let certificate = parameters.self_signed(&pair).expect(WELL_FORMED).der().clone();
     let mut roots = RootCertStore::empty();
     roots.add(certificate.clone()).expect(WELL_FORMED);
@@ -45,8 +51,16 @@ pub(crate) fn server_name() -> ServerName<'static> {
     ServerName::try_from(NAME).expect(WELL_FORMED)
 }
 
-pub(crate) fn connector(secret: &Secret) -> TlsConnector {
-    let Identity { chain, key, roots } = identity(secret);
+pub(crate) fn peer_greets(connection: &CommonState) -> bool {
+    let name = ServerName::try_from(GREETS).expect(WELL_FORMED);
+    let leaf = connection.peer_certificates().and_then(<[_]>::first);
+    leaf.is_some_and(|leaf| {
+        ParsedCertificate::try_from(leaf).and_then(|leaf| verify_server_name(&leaf, &name)).is_ok()
+    })
+}
+
+pub(crate) fn connector(credentials: &Credentials) -> TlsConnector {
+    let Identity { chain, key, roots } = identity(credentials);
     let config = ClientConfig::builder_with_provider(crypto())
         .with_protocol_versions(&[&TLS13])
         .expect(WELL_FORMED)
@@ -55,8 +69,8 @@ pub(crate) fn connector(secret: &Secret) -> TlsConnector {
     Arc::new(config.expect(WELL_FORMED)).into()
 }
 
-pub(crate) fn acceptor(secret: &Secret) -> TlsAcceptor {
-    let Identity { chain, key, roots } = identity(secret);
+pub(crate) fn acceptor(credentials: &Credentials) -> TlsAcceptor {
+    let Identity { chain, key, roots } = identity(credentials);
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, crypto()).build().expect(WELL_FORMED);
     let config = ServerConfig::builder_with_provider(crypto())
         .with_protocol_versions(&[&TLS13])

@@ -7,16 +7,19 @@ use leasehold_model::{
     TenantId,
     version::{Binding, Version},
 };
+use leasehold_outbound::Way;
 use tokio::net::UnixStream;
 
 use crate::{Gate, ProcessId, Request, Response};
 
-/// The process behind a socket. Nothing here comes from bytes that the process sent.
+/// The process behind a socket. Nothing here but an object's depth comes from bytes that the process sent.
 #[derive(Clone)]
-pub struct Origin {
+pub struct Requester {
     pub tenant: TenantId,
     pub version: Arc<Version>,
     pub process: ProcessId,
+    /// How deep in a possible loop all of its requests are, or one object's call says that it is.
+    pub depth: u8,
     /// Present if the process hosts objects, or a cron run.
     pub gate: Option<Arc<dyn Gate>>,
 }
@@ -24,13 +27,16 @@ pub struct Origin {
 /// The services behind a function's bindings.
 #[async_trait::async_trait]
 pub trait Backend: Send + Sync + 'static {
-    /// A request on a KV, R2, queue, D1 or assets binding. It has passed the origin's gate.
-    async fn binding(&self, origin: &Origin, binding: &Binding, request: Request) -> Response;
+    /// A request on a KV, R2, queue, D1, rate limit or assets binding. It has passed the requester's gate.
+    async fn binding(&self, requester: &Requester, binding: &Binding, request: Request) -> Response;
 
-    /// A request of the Cache API. It has passed the origin's gate.
-    async fn cache(&self, origin: &Origin, request: Request) -> Response;
+    /// A request of the Cache API. It has passed the requester's gate.
+    async fn cache(&self, requester: &Requester, request: Request) -> Response;
 
     /// Serves a connection that carries calls on stubs until it closes. The
     /// stream is not gated: only the callee can tell which object a message comes from.
-    async fn stub(&self, origin: Origin, stream: Held<UnixStream>);
+    async fn stub(&self, requester: Requester, stream: Held<UnixStream>);
+
+    /// Where an outbound request goes. The cluster serves some hosts itself.
+    async fn way(&self, sender: &Requester, request: Request) -> Way;
 }

@@ -2,19 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use leasehold_model::{
-    catalog::Tenant,
-    version::{Code, Version},
-};
+use leasehold_model::{catalog::Tenant, version::Version};
 use serde::Deserialize;
-use serde_json::json;
 
-use crate::{
-    RunError, Runtimes,
-    config::{Config, FUNCTION, Role, Source, Target, Worker, es_module},
-};
+use crate::{RunError, Runtimes, config::Role};
 
-const ENTRYPOINT: &str = "__leasehold_exports";
 /// What workerd adds when it refuses a flag, and a tenant can't act on.
 const ADVICE: &str = "To use this flag, you must pass --experimental on the command line.";
 const ANSWER_TIME: Duration = Duration::from_secs(10);
@@ -38,7 +30,7 @@ impl Runtimes {
     /// Runs a version's top-level code, in a process of its own. The catalog need not know it yet.
     pub async fn check(&self, tenant: &Arc<Tenant>, version: Arc<Version>) -> Result<Exports, RunError> {
         self.check_flags(tenant, &version).await?;
-        let process = self.pool.launcher.start(tenant, version, Role::Check, None).await?;
+        let process = self.pool.start_for_check(tenant, version, Role::Check).await?;
         let answer = tokio::time::timeout(ANSWER_TIME, process.call("/", "".into())).await;
         let mut named: BTreeMap<String, Entrypoint> = answer.map_err(RunError::failed)??;
         let handlers = named.remove("default").map(|default| default.handlers).unwrap_or_default();
@@ -50,7 +42,7 @@ impl Runtimes {
     async fn check_flags(&self, tenant: &Tenant, version: &Arc<Version>) -> Result<(), RunError> {
         let (launcher, flags) = (&self.pool.launcher, &version.compatibility_flags);
         if !flags.iter().all(|flag| launcher.stable_flags.lock().contains(flag)) {
-            launcher.start(tenant, version.clone(), Role::Flags, None).await.map_err(
+            self.pool.start_for_check(tenant, version.clone(), Role::Flags).await.map_err(
                 |error| match error {
                     RunError::Script(text) => {
                         RunError::Script(text.replace(ADVICE, "Experimental flags can't be deployed."))
@@ -61,30 +53,5 @@ impl Runtimes {
             launcher.stable_flags.lock().extend(flags.iter().cloned());
         }
         Ok(())
-    }
-}
-
-/// Makes the process answer every request with a description of the code's exports.
-pub(crate) fn describe_exports(worker: &mut Worker, config: &mut Config, version: &Version) {
-    match (&mut worker.source, &version.code) {
-        (Source::Modules(modules), Code::Modules(own)) => {
-            let [wrapped, own] = [&modules[0], &own[0]].map(|main| json!(format!("./{}", main.name)));
-            let main = format!(
-                "export * from {wrapped};
-                 import * as own from {own};
-                 import {{ describe }} from './{ENTRYPOINT}.js';
-                 export default own.default ?? {{}};
-                 export const {ENTRYPOINT} = describe(own);"
-            );
-            modules.insert(0, es_module("__leasehold_check.js", main));
-            modules.push(es_module(&format!("{ENTRYPOINT}.js"), include_str!("../glue/exports.js")));
-            config.serve(Target::entrypoint(FUNCTION, ENTRYPOINT));
-        }
-        (Source::ServiceWorker(script), _) => {
-            // On one line, so that errors give the script's own line numbers.
-            let listeners = include_str!("../glue/listeners.js").lines();
-            script.insert_str(0, &listeners.filter(|line| !line.starts_with("//")).collect::<String>());
-        }
-        (Source::Modules(_), _) => unreachable!("a script is never turned into modules"),
     }
 }

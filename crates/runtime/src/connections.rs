@@ -15,18 +15,16 @@ use axum::body::Body;
 use hyper::client::conn::http1::{Builder, SendRequest};
 use hyper_util::rt::TokioIo;
 use leasehold_annex::{Purpose, Turn};
+use leasehold_streams::{AnswerFirst, MOST_HEADERS};
 use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, fstat, openat};
 use tokio::net::UnixStream;
 
-use crate::{Request, RunError, early::AnswerFirst};
+use crate::{Gate, Gated, Request, RunError};
 
 /// workerd closes a connection that has been idle for 5 s. A request sent just then would fail
 /// with its outcome unknown, so we let go well before.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
-
-/// Cloudflare allows 128 KB of headers, however many they are.
-pub(crate) const MOST_HEADERS: usize = 1024;
 
 /// A path to an open file that fits a socket address, however deep the file lies.
 pub(crate) fn short_path(file: impl AsFd) -> PathBuf {
@@ -77,13 +75,19 @@ impl Connection {
 /// HTTP/1.1 connections to one process, kept alive between requests.
 pub(crate) struct Connections {
     socket: Arc<Listening>,
+    gate: Option<Arc<dyn Gate>>,
     /// The most recently used is last.
     idle: Mutex<Vec<Connection>>,
 }
 
 impl Connections {
     pub fn new(socket: Arc<Listening>) -> Self {
-        Self { socket, idle: Mutex::default() }
+        Self::behind(None, socket)
+    }
+
+    /// Every byte of the answers waits for `gate`.
+    pub fn behind(gate: Option<Arc<dyn Gate>>, socket: Arc<Listening>) -> Self {
+        Self { socket, gate, idle: Mutex::default() }
     }
 
     /// Give the connection to [`Self::keep`] once the response's body has been read.
@@ -142,9 +146,10 @@ impl Connections {
         };
         let (is_lent, stream) = (stream.is_lent(), AnswerFirst::new(stream));
         let left_unread = stream.left_unread.clone();
+        let stream = Gated::new(stream, self.gate.clone());
         let handshake = Builder::new().max_headers(MOST_HEADERS).handshake(TokioIo::new(stream));
         let (sender, connection) = handshake.await.map_err(io::Error::other)?;
-        tokio::spawn(connection.with_upgrades());
+        leasehold_tasks::spawn(connection.with_upgrades());
         Ok(Connection { sender, left_unread, is_lent, answered: Instant::now() })
     }
 }

@@ -3,6 +3,8 @@
 use axum::response::IntoResponse;
 use http::{StatusCode, header::RETRY_AFTER};
 
+use leasehold_workerd::config::Unfit;
+
 use crate::Response;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -25,6 +27,15 @@ impl RunError {
 
     pub(crate) fn failed(cause: impl ToString) -> Self {
         Self::Failed(cause.to_string())
+    }
+}
+
+impl From<Unfit> for RunError {
+    fn from(unfit: Unfit) -> Self {
+        match unfit {
+            Unfit::NoCode => Self::Script(unfit.to_string()),
+            Unfit::FolderName => Self::not_started(unfit),
+        }
     }
 }
 

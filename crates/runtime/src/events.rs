@@ -6,12 +6,13 @@ use std::{
 };
 
 use bytes::{BufMut, Bytes};
-use leasehold_model::{VersionId, catalog::Tenant};
+use leasehold_model::{VersionId, catalog::Tenant, version::Code};
+use leasehold_sandbox::Status;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::json;
 use tokio::time::timeout;
 
-use crate::{Exit, Gate, Lease, Process, RunError, Runtimes, config::Role, sandbox::Status};
+use crate::{Booking, Exit, Gate, Process, RunError, Runtimes, config::Role};
 
 /// Cloudflare's limit on the wall time of these handlers.
 const EVENT_TIME: Duration = Duration::from_secs(15 * 60);
@@ -19,6 +20,8 @@ const EVENT_TIME: Duration = Duration::from_secs(15 * 60);
 const EXIT_TIME: Duration = Duration::from_secs(5);
 /// Far more than the dispatcher needs for the largest batch.
 const DISPATCH_CPU: Duration = Duration::from_millis(250);
+/// For this long a run counts as using all the heap that it may, since many begin in the same second.
+const GROWING_TIME: Duration = Duration::from_secs(1);
 /// A tail worker reports an event only after it has ended.
 const TRACE_TIME: Duration = Duration::from_secs(1);
 
@@ -72,6 +75,8 @@ pub struct QueueOutcome {
     pub retry_all_delay_seconds: Option<u32>,
     pub acks: Vec<String>,
     pub retries: Vec<Retry>,
+    /// Messages that can't be decoded. If there are any, the handler has not run.
+    pub unreadable: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -91,6 +96,8 @@ struct QueueResult {
     retry_batch: RetryBatch,
     explicit_acks: Vec<String>,
     retry_messages: Vec<Retry>,
+    #[serde(default)]
+    unreadable: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -113,16 +120,20 @@ impl Runtimes {
     ) -> Result<ScheduledOutcome, RunError> {
         let role = Role::Events { traced: self.pool.is_traced(version).await, alone: true };
         let version = self.pool.versions.get(version).await.map_err(RunError::not_started)?;
-        let start = async {
-            self.overdraw()?;
-            self.pool.launcher.start_behind(gate, tenant, version, role, None).await
-        };
-        let process = self.pool.launcher.starts.in_turn(tenant.id, start).await?;
+        let (process, reserved) = self.pool.start_for_cron(tenant, version, role, gate).await?;
         // The watchdog judges a process by the requests that it has.
         process.life().in_flight.fetch_add(1, Relaxed);
         process.life().requests.fetch_add(1, Relaxed);
         let event = json!({ "cron": cron, "timeMs": time_ms }).to_string();
-        let outcome = timeout(EVENT_TIME, process.call("/scheduled", event.into())).await;
+        let hold_reserve = async {
+            tokio::time::sleep(GROWING_TIME).await;
+            drop(reserved);
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            outcome = timeout(EVENT_TIME, process.call("/scheduled", event.into())) => outcome,
+            never = hold_reserve => never,
+        };
         if role.is_traced() {
             tokio::time::sleep(TRACE_TIME).await;
         }
@@ -140,7 +151,7 @@ impl Runtimes {
         batch: &Batch,
     ) -> Result<QueueOutcome, RunError> {
         let event = batch.encode();
-        let shared = self.lease_for_batch(tenant, version, false).await?;
+        let shared = self.book_for_batch(tenant, version, false).await?;
         match run_batch(shared.process(), event.clone()).await {
             Ok(Some(result)) if !result.is_the_handlers() => {}
             Err(RunError::Failed(_)) => {}
@@ -148,8 +159,8 @@ impl Runtimes {
         }
         drop(shared);
 
-        let lease = self.lease_for_batch(tenant, version, true).await?;
-        let process = lease.process();
+        let booking = self.book_for_batch(tenant, version, true).await?;
+        let process = booking.process();
         if process.life().in_flight.load(Relaxed) > 1 {
             return Err(RunError::not_started("another batch is being run alone"));
         }
@@ -160,14 +171,28 @@ impl Runtimes {
         }
     }
 
-    async fn lease_for_batch(
+    /// workerd gives a batch that finds no handler the outcome of one whose handler threw. This tells
+    /// them apart, at the price of a process.
+    pub async fn has_queue_handler(
+        &self,
+        tenant: &Arc<Tenant>,
+        version: VersionId,
+    ) -> Result<bool, RunError> {
+        let version = self.pool.versions.get(version).await.map_err(RunError::not_started)?;
+        if matches!(version.code, Code::None) {
+            return Ok(false);
+        }
+        Ok(self.check(tenant, version).await?.handlers.iter().any(|handler| handler == "queue"))
+    }
+
+    async fn book_for_batch(
         &self,
         tenant: &Arc<Tenant>,
         version: VersionId,
         alone: bool,
-    ) -> Result<Lease, RunError> {
+    ) -> Result<Booking, RunError> {
         let traced = self.pool.is_traced(version).await;
-        self.pool.lease(tenant, (version, Role::Events { traced, alone })).await
+        self.pool.book(tenant, (version, Role::Events { traced, alone })).await
     }
 }
 
@@ -198,6 +223,7 @@ impl From<Option<QueueResult>> for QueueOutcome {
             retry_all_delay_seconds: result.retry_batch.delay_seconds,
             acks: result.explicit_acks,
             retries: result.retry_messages,
+            unreadable: result.unreadable,
         })
     }
 }

@@ -7,20 +7,25 @@
 //!
 //! While heavy tenants alone keep the node busy, nobody gains from interrupting. The node and its
 //! processes then wait for each other's turns to end, so that each finds a batch of messages when it
-//! runs, and keeps the core's caches for all of them.
+//! runs, and keeps the core's caches for all of them. So it is while the node refuses a crowd, whoever is
+//! active, since each refusal would otherwise interrupt a request.
 
 use std::{
     collections::HashMap,
     num::NonZero,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::available_parallelism,
     time::{Duration, Instant},
 };
 
 use leasehold_model::TenantId;
+use leasehold_sandbox::Manner;
 use parking_lot::Mutex;
 
-use crate::{life::Life, sandbox::Manner, watchdog::TICK};
+use crate::{life::Life, watchdog::TICK};
 
 /// How long a tenant counts as heavy after it last was. It bridges the gap between a process that
 /// is killed and its successor.
@@ -36,6 +41,7 @@ pub(crate) struct Fairness {
     busy: Duration,
     /// When the node was last busy, for as long as threads are patient.
     last_busy: Mutex<Option<Instant>>,
+    pub is_overloaded: AtomicBool,
     records: Mutex<HashMap<TenantId, Record>>,
     /// CPU time since the last review.
     used: Mutex<HashMap<TenantId, Duration>>,
@@ -59,6 +65,7 @@ impl Fairness {
             heavy: TICK * cores.max(2) as u32 / 4,
             busy: TICK * cores as u32 * 2 / 5,
             last_busy: Mutex::default(),
+            is_overloaded: false.into(),
             records: Mutex::default(),
             used: Mutex::default(),
         }
@@ -109,10 +116,11 @@ impl Fairness {
         let anyone_to_yield_to = !records.values().all(is_heavy);
         records.values_mut().for_each(|record| record.gives_way = anyone_to_yield_to && is_heavy(record));
         let mut last_busy = self.last_busy.lock();
-        *last_busy = is_busy
+        let is_overloaded = self.is_overloaded.load(Relaxed);
+        *last_busy = (is_busy || is_overloaded)
             .then_some(now)
             .or(*last_busy)
-            .filter(|last| now - *last < BUSY_FOR && !anyone_to_yield_to);
+            .filter(|last| now - *last < BUSY_FOR && (is_overloaded || !anyone_to_yield_to));
     }
 }
 
@@ -137,7 +145,7 @@ mod tests {
     }
 
     #[test]
-    fn threads_are_patient_only_while_heavy_tenants_alone_keep_the_node_busy() {
+    fn threads_are_patient_only_while_heavy_tenants_alone_keep_the_node_busy_or_it_is_overloaded() {
         let (fairness, start) = (Fairness::of_cores(2), Instant::now());
         let at = |millis, loads: &[(u8, u32)]| {
             loads
@@ -151,5 +159,7 @@ mod tests {
         assert_eq!(at(600, &[(1, 60)]), Manner::Patient);
         assert_eq!(at(1200, &[(1, 60)]), Manner::Prompt);
         assert_eq!(at(1300, &[(1, 120), (2, 1)]), Manner::Prompt);
+        fairness.is_overloaded.store(true, Relaxed);
+        assert_eq!(at(1400, &[(1, 120), (2, 1)]), Manner::Patient);
     }
 }

@@ -13,7 +13,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::OwnedRwLockReadGuard,
+};
 
 /// Reading goes on behind a shut gate, so that a stream doesn't pay a store round trip for each
 /// chunk. Past this many bytes it stops, and the process feels the pressure.
@@ -30,6 +33,17 @@ pub struct Closed;
 pub trait Gate: Send + Sync + 'static {
     /// Finishes once output that was read before this call may leave the node.
     fn pass(&self) -> BoxFuture<'static, Result<(), Closed>>;
+
+    /// Whether all of the process's output waits for all of its commits. What goes from the process
+    /// back into it need not wait then.
+    fn encloses_process(&self) -> bool {
+        false
+    }
+
+    /// To be kept from when the process makes a call on an object until that has started. A move waits for it.
+    fn starting_call(&self) -> Option<OwnedRwLockReadGuard<()>> {
+        None
+    }
 }
 
 /// A stream whose reads, the end of the stream included, wait for a gate. Writes go straight through.

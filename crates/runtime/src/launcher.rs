@@ -1,4 +1,4 @@
-//! Starts workerd processes, and keeps the list of those that live.
+//! Starts the workerd processes that the pool asks for, and keeps the list of those that live.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -6,7 +6,7 @@ use std::{
     io::{self, Seek, Write},
     num::NonZero,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     thread::available_parallelism,
@@ -14,22 +14,23 @@ use std::{
 };
 
 use leasehold_model::{catalog::Tenant, version::Version};
+use leasehold_outbound::Network;
+use leasehold_sandbox::{Launch, Sandbox, Status};
 use metrics::{counter, gauge, histogram};
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
-use tokio::net::unix::pipe;
+use tokio::{net::unix::pipe, sync::mpsc};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Backend, EventCount, Exit, Gate, ObjectHost, Options, Origin, Process, ProcessId, RunError,
+    EventCount, Exit, Gate, ObjectHost, Options, Process, ProcessId, Requester, RunError,
     config::{DEBUG_SOCKET, Plan, Role},
-    egress::Network,
     fairness::Fairness,
     life::Life,
-    output::Output,
+    nesting::Nesting,
+    output::{Exceptions, Line, Output, Report, Reports},
     process::KillOnDrop,
-    sandbox::{Launch, Sandbox, Status},
-    sockets,
+    sockets::{self, Listeners},
     starts::Starts,
     tail::Tails,
 };
@@ -37,11 +38,20 @@ use crate::{
 /// For a machine that is far too busy. Code that loops is stopped sooner, by its CPU time.
 const START_TIME: Duration = Duration::from_secs(60);
 
+/// The rest of the node, as processes reach it.
+#[derive(Clone)]
+pub(crate) struct NodeSide {
+    pub network: Arc<Network>,
+    pub listeners: mpsc::UnboundedSender<Listeners>,
+    pub has_older_nodes: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
 pub(crate) struct Launcher {
     pub options: Options,
-    pub backend: OnceLock<Arc<dyn Backend>>,
-    pub network: Arc<Network>,
+    pub node: NodeSide,
     pub tails: Tails,
+    pub nesting: Nesting,
+    pub reports: Arc<Reports>,
     pub fairness: Fairness,
     /// The compatibility flags that workerd has accepted without `--experimental`.
     pub stable_flags: Mutex<HashSet<String>>,
@@ -52,12 +62,18 @@ pub(crate) struct Launcher {
 }
 
 impl Launcher {
-    pub fn new(options: Options, sandbox: Option<Sandbox>, network: Arc<Network>) -> Arc<Self> {
+    pub fn new(
+        options: Options,
+        sandbox: Option<Sandbox>,
+        node: NodeSide,
+        reports: Arc<Reports>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             options,
-            backend: OnceLock::new(),
-            network,
             tails: Tails::default(),
+            nesting: Nesting::default(),
+            reports,
+            node,
             sandbox: sandbox.map(Arc::new),
             stable_flags: Mutex::default(),
             starts: Starts::new(available_parallelism().map_or(1, NonZero::get)),
@@ -69,6 +85,12 @@ impl Launcher {
 
     pub fn is_sandboxed(&self) -> bool {
         self.sandbox.is_some()
+    }
+
+    pub fn warn(&self, version: &Version, message: String) {
+        let line = Line::warning(message);
+        line.publish(version, Some(&self.tails));
+        line.collect(version, &self.reports);
     }
 
     pub fn count(&self) -> usize {
@@ -83,31 +105,8 @@ impl Launcher {
         self.lives.lock().values().filter(|life| life.is_alive()).cloned().collect()
     }
 
-    /// Starts a process, and waits until its code has loaded.
+    /// Starts a process whose turn has come, and waits until its code has loaded. All that it sends out waits for `gate`.
     pub async fn start(
-        self: &Arc<Self>,
-        tenant: &Tenant,
-        version: Arc<Version>,
-        role: Role,
-        objects: Option<ObjectHost>,
-    ) -> Result<Process, RunError> {
-        self.starts.in_turn(tenant.id, self.start_now(tenant, version, role, objects)).await
-    }
-
-    /// For a caller that has taken its turn.
-    pub async fn start_now(
-        self: &Arc<Self>,
-        tenant: &Tenant,
-        version: Arc<Version>,
-        role: Role,
-        objects: Option<ObjectHost>,
-    ) -> Result<Process, RunError> {
-        let gate = objects.as_ref().map(|objects| objects.gate.clone());
-        self.start_behind(gate, tenant, version, role, objects).await
-    }
-
-    /// For a caller that has taken its turn. All that the process sends out waits for `gate`.
-    pub async fn start_behind(
         self: &Arc<Self>,
         gate: Option<Arc<dyn Gate>>,
         tenant: &Tenant,
@@ -122,7 +121,8 @@ impl Launcher {
         let dir = objects.as_ref().map(|objects| objects.dir.clone());
         let traced = role.is_traced() || role == Role::Objects && self.tails.follows(version.function);
         let plan = Plan { version: &version, tenant, role, traced, objects: dir.as_deref() };
-        let launched = self.launch(&plan, version.clone(), plan.config()?.encode(), objects, gate).await;
+        let launched =
+            self.launch(&plan, version.clone(), plan.config()?.encode(), objects, gate.clone()).await;
         let (life, folder, mut output) = launched.map_err(RunError::not_started)?;
 
         let ready = tokio::time::timeout(START_TIME, output.ready()).await.map_err(RunError::not_started)?;
@@ -138,9 +138,12 @@ impl Launcher {
             });
         }
         // Where a tail worker runs, it tells listeners more than the printed lines can.
-        tokio::spawn(output.follow(version.clone(), (!traced).then(|| self.tails.clone())));
+        let tails = (!traced).then(|| self.tails.clone());
+        let exceptions = Exceptions::new(&tenant.name, version.clone(), self.reports.clone());
+        let exceptions = life.0.exceptions.get_or_init(|| exceptions).clone();
+        tokio::spawn(output.follow(version, tails, self.reports.clone(), exceptions));
         histogram!("leasehold_runtime_start_seconds").record(began.elapsed());
-        Process::new(life, &folder).map_err(RunError::not_started)
+        Process::new(life, &folder, gate).map_err(RunError::not_started)
     }
 
     async fn launch(
@@ -156,9 +159,15 @@ impl Launcher {
         let folder = fs::File::open(&path)?;
         let exited = CancellationToken::new();
         let announce_exit = exited.clone().drop_guard();
-        let origin = Origin { tenant: version.tenant, version: version.clone(), process: id, gate };
+        let requester = Requester {
+            tenant: version.tenant,
+            version: version.clone(),
+            process: id,
+            depth: plan.role.depth(),
+            gate,
+        };
         let events = EventCount::default();
-        sockets::listen(&folder, origin, events.clone(), self.clone(), &exited)?;
+        sockets::listen(&folder, requester, events.clone(), self.clone(), &exited)?;
 
         // The config holds secrets, so it never touches a disk.
         let mut stdin = fs::File::from(memfd_create("config", MemfdFlags::CLOEXEC)?);
@@ -166,7 +175,7 @@ impl Launcher {
         stdin.rewind()?;
         let (stdout, output) = pipe::pipe()?;
         let stdout = stdout.into_blocking_fd()?;
-        let command = "serve --binary - --multithreaded=off --control-fd=1";
+        let command = "serve --binary - --multithreaded=off --control-fd=1 --verbose";
         let debug_port = format!("--debug-port=unix:{DEBUG_SOCKET}");
         // Without the first, workerd sets it and starts over.
         let environment = [("GLIBC_TUNABLES", "glibc.pthread.rseq=0"), ("TZ", "UTC")];
@@ -193,16 +202,16 @@ impl Launcher {
         self.fairness.place(&life);
         self.lives.lock().insert(id, life.clone());
         gauge!("leasehold_runtime_processes").increment(1);
-        let (launcher, mourned) = (self.clone(), life.clone());
+        let (launcher, watched) = (self.clone(), life.clone());
         tokio::spawn(async move {
-            launcher.see_out(&mourned).await;
+            launcher.reap(&watched).await;
             drop(announce_exit);
             tokio::task::spawn_blocking(|| drop(path));
         });
         Ok((KillOnDrop(life), folder, Output::new(output)))
     }
 
-    async fn see_out(&self, life: &Life) {
+    async fn reap(&self, life: &Life) {
         let status = life.child.wait().await;
         let exit = life.exit.get_or_init(|| Exit::Crashed(status.to_string()));
         self.lives.lock().remove(&life.id);
@@ -216,6 +225,7 @@ impl Launcher {
             let (tenant, function) = (life.version.tenant, &life.version.function_name);
             tracing::warn!(%tenant, function, "a runtime process ended: {exit}");
             self.tails.exit(&life.version, exit);
+            self.reports.collect(&life.version, &Report::Log { level: "error", message: &exit.to_string() });
         }
     }
 }

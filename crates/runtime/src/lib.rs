@@ -4,55 +4,60 @@
 //! so the node knows who is asking from the socket alone, and can hold back everything that an
 //! object says until the object's writes are saved.
 //!
-//! [`Runtimes`] is the way in. It keeps a pool of processes for stateless work, and starts the
-//! processes in which objects live. What a process asks of its node goes to a [`Backend`].
+//! [`Runtimes`] is the way in. It keeps one pool of processes, for stateless work and for
+//! objects. What a process asks of its node goes to a [`Backend`].
 
 mod backend;
 mod check;
-pub mod config;
 mod connections;
-mod early;
-mod egress;
 mod error;
 mod events;
 mod fairness;
 mod gate;
+mod gradual;
 mod launcher;
 mod life;
+mod meter;
+mod nesting;
 mod options;
 mod orders;
 mod output;
-mod pipe;
 mod pool;
 mod probe;
 mod process;
-mod program;
 mod relay;
 mod runtimes;
-mod sandbox;
 mod sockets;
 mod starts;
 mod supervisor;
+mod surroundings;
 mod tail;
-mod tools;
 mod versions;
 mod watchdog;
 
-pub use backend::{Backend, Origin};
+pub use backend::{Backend, Requester};
 pub use check::{Entrypoint, Exports};
-pub use egress::ClusterHosts;
 pub use error::RunError;
 pub use events::{Batch, Format, QueueMessage, QueueOutcome, Retry, ScheduledOutcome};
 pub use gate::{Closed, Gate, Gated};
+pub use gradual::{VERSION_HEADERS, choose_version};
+pub use leasehold_outbound::{
+    ClusterHosts, MOST_FUNCTIONS, Way, count_hop, hops_left, mark_depth, marked_depth,
+};
+pub use leasehold_workerd::{InstallError, Tools, WORKERD_VERSION, WRANGLER_VERSION, config, quiet_wrangler};
 pub use life::{EventCount, Exit, ProcessId};
+pub use meter::{Meter, ProcessUse};
+pub use nesting::Hop;
 pub use options::Options;
-pub use orders::Order;
-pub use pool::Lease;
+pub use orders::{Answer, Order};
+pub use output::{Collector, Point, Report};
+pub use pool::{Booking, Claim, Handlers, HostStart, Mark, Purpose, Runner, Seat};
 pub use process::{ObjectHost, Process};
-pub use relay::CfBlob;
+pub use relay::{CfBlob, NoObjects};
 pub use runtimes::{Runtimes, StartError};
+pub use sockets::Incoming;
+pub use surroundings::Surroundings;
 pub use tail::Tail;
-pub use tools::{InstallError, Tools, WORKERD_VERSION, WRANGLER_VERSION, quiet_wrangler};
 pub use versions::{Neighbours, VersionError, Versions};
 
 pub type Request = http::Request<axum::body::Body>;

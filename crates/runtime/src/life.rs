@@ -10,6 +10,7 @@ use std::{
 };
 
 use leasehold_model::{catalog::Tenant, version::Version};
+use leasehold_sandbox::{Child, Manner};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
@@ -20,7 +21,6 @@ use crate::{
     connections::Listening,
     fairness::Fairness,
     probe::Probe,
-    sandbox::{Child, Manner},
     watchdog::{Limits, STALL, Sample, TICK, Verdict, Watchdog},
 };
 
@@ -85,6 +85,11 @@ impl EventCount {
     }
 }
 
+/// The CPU time that one request or object may use.
+pub(crate) fn cpu_limit(tenant: &Tenant, version: &Version) -> Duration {
+    Duration::from_millis(version.cpu_ms.unwrap_or(30_000).min(tenant.limits.cpu_ms).into())
+}
+
 pub(crate) struct Life {
     pub id: ProcessId,
     pub version: Arc<Version>,
@@ -92,8 +97,8 @@ pub(crate) struct Life {
     /// Set once the code has loaded.
     pub socket: OnceLock<Arc<Listening>>,
     pub debug_port: OnceLock<Listening>,
-    /// Only a stateless process has one.
     pub afterwork_socket: OnceLock<Arc<Listening>>,
+    pub exceptions: OnceLock<Arc<crate::output::Exceptions>>,
     /// The first cause wins, so a process that we kill isn't reported as a crash.
     pub exit: OnceLock<Exit>,
     pub exited: CancellationToken,
@@ -111,13 +116,14 @@ pub(crate) struct Life {
     /// Asks whoever runs the process's objects to move them to a new one.
     pub superseded: CancellationToken,
     /// Once set, the process gets no more stateless requests.
-    pub retired: AtomicBool,
+    pub has_stalled: AtomicBool,
     pub memory_bytes: AtomicU64,
     /// Its recent use of one core.
     pub load_percent: AtomicU32,
     /// For how many ticks it has done no work.
     pub idle_ticks: AtomicU32,
     tenants_cpu: Counter,
+    functions_cpu: Counter,
     manner: Mutex<Manner>,
     role: Role,
     limits: Limits,
@@ -146,15 +152,17 @@ impl Life {
         // Databases and WebSockets lie outside that heap.
         let beside_heap_mb = if role == Role::Objects { 2048 } else { 256 };
         let limits = Limits {
-            cpu: Duration::from_millis(version.cpu_ms.unwrap_or(30_000).min(limits.cpu_ms).into()),
+            cpu: cpu_limit(plan.tenant, &version),
             memory_bytes: (3 * u64::from(limits.memory_mb) + beside_heap_mb) << 20,
         };
+        let labels = [("tenant", name.clone()), ("function", version.function_name.clone())];
         Self {
             id,
             version,
             child,
             socket: OnceLock::new(),
             debug_port: OnceLock::new(),
+            exceptions: OnceLock::new(),
             afterwork_socket: OnceLock::new(),
             exit: OnceLock::new(),
             exited,
@@ -169,10 +177,11 @@ impl Life {
             is_traced: traced,
             superseded: CancellationToken::new(),
             idle_ticks: 0.into(),
-            retired: false.into(),
+            has_stalled: false.into(),
             memory_bytes: NEW_PROCESS_BYTES.into(),
             load_percent: 0.into(),
             tenants_cpu: counter!("leasehold_runtime_cpu_microseconds_total", "tenant" => name.clone()),
+            functions_cpu: counter!("leasehold_function_cpu_microseconds_total", &labels),
             manner: Mutex::default(),
             role,
             limits,
@@ -203,6 +212,7 @@ impl Life {
     pub fn charge(&self, fairness: &Fairness, cpu: Duration) {
         fairness.charge(self.version.tenant, cpu);
         self.tenants_cpu.increment(cpu.as_micros() as u64);
+        self.functions_cpu.increment(cpu.as_micros() as u64);
     }
 
     pub fn behave(&self, manner: Manner) {
@@ -280,7 +290,7 @@ impl Life {
     }
 
     fn carry_out(&self, verdict: Verdict, watch: &mut Watch) {
-        if verdict == Verdict::Stalled && !self.hosts_objects() && !self.retired.swap(true, Relaxed) {
+        if verdict == Verdict::Stalled && !self.hosts_objects() && !self.has_stalled.swap(true, Relaxed) {
             self.child.demote();
         }
         match verdict {

@@ -13,9 +13,11 @@ pub struct Options {
     pub allow_unsandboxed: bool,
     /// For all processes together. Near it, idle stateless ones are stopped; at it, none is started.
     pub memory_budget_bytes: u64,
-    /// How long a stateless process stays after its last request, when memory is plentiful.
+    /// How long a version's only process stays with nothing to do, when memory is plentiful.
     pub idle_time: Duration,
-    /// The most processes that a tenant's busy function gets. Its other busy functions share them.
+    /// How many processes may be kept busy before no version gets a further one.
+    pub cores: usize,
+    /// The most stateless processes that a tenant's busy function gets. Its other busy functions share them.
     pub busy_processes: usize,
     /// Networks that code may reach although they are not public.
     pub allow_outbound: Vec<IpNet>,
@@ -32,6 +34,7 @@ impl Options {
             allow_unsandboxed: false,
             memory_budget_bytes: memory_bytes() / 2,
             idle_time: Duration::from_secs(300),
+            cores,
             busy_processes: (cores * 3 / 4).max(2),
             allow_outbound: Vec::new(),
             outbound_authorities: None,

@@ -1,6 +1,9 @@
 //! What a process prints: that it is listening, why it won't start, and its code's logs.
 //! All of it is tenant input.
 
+mod exceptions;
+mod reports;
+
 use std::{sync::Arc, time::Duration};
 
 use leasehold_model::version::Version;
@@ -10,6 +13,8 @@ use tokio::{
     net::unix::pipe::Receiver,
 };
 
+pub use self::reports::{Collector, Point, Report};
+pub(crate) use self::{exceptions::Exceptions, reports::Reports};
 use crate::tail::Tails;
 
 /// After this much, reading rests until [`REST`] has passed. A function that prints without end then waits for its
@@ -43,9 +48,27 @@ impl Line {
         tails.inspect(|tails| tails.line(version, self));
     }
 
-    /// The message of an exception that the code didn't catch.
-    pub fn exception(&self) -> Option<&str> {
+    pub fn collect(&self, version: &Version, reports: &Reports) {
+        if self.source.is_none() {
+            reports.collect(version, &Report::Log { level: &self.level, message: &self.message });
+        }
+    }
+
+    /// Whether workerd prints it only with `--verbose`, which it is given for the sake of stacks.
+    fn is_verbose(&self) -> bool {
+        self.source.is_some() && self.level == "info"
+    }
+
+    /// The stack of an exception that left a handler, a method or work given to `waitUntil`.
+    pub fn stack(&self) -> Option<&str> {
         self.source.as_ref()?;
+        let (_, rest) = self.message.strip_prefix("uncaught exception; source = ")?.split_once("; ")?;
+        rest.strip_prefix("stack = ").or(rest.strip_prefix("exception = "))
+    }
+
+    /// The message of an exception that failed a request.
+    pub fn exception(&self) -> Option<&str> {
+        self.source.as_ref().filter(|_| !self.is_verbose())?;
         self.message.lines().next()?.split_once("jsg.").map(|(_, message)| message)
     }
 }
@@ -68,10 +91,20 @@ impl Output {
     }
 
     /// Passes every line on to the node's log, and to `tails`.
-    pub async fn follow(mut self, version: Arc<Version>, tails: Option<Tails>) {
+    pub async fn follow(
+        mut self,
+        version: Arc<Version>,
+        tails: Option<Tails>,
+        reports: Arc<Reports>,
+        exceptions: Arc<Exceptions>,
+    ) {
         let (mut burst, mut burst_began) = (0, tokio::time::Instant::now());
         while let Some(line) = self.next().await {
-            line.publish(&version, tails.as_ref());
+            exceptions.note(&line);
+            if !line.is_verbose() {
+                line.publish(&version, tails.as_ref());
+                line.collect(&version, &reports);
+            }
             burst += line.message.len() + 256;
             if burst > BURST_BYTES {
                 tokio::time::sleep_until(burst_began + REST).await;
@@ -89,7 +122,7 @@ impl Output {
                 return Ok(());
             }
             let from_workerd = line.source.is_some() || line.level.is_empty();
-            if from_workerd && !threw && complaint.len() < LONGEST_COMPLAINT {
+            if from_workerd && !line.is_verbose() && !threw && complaint.len() < LONGEST_COMPLAINT {
                 let message = line.message.strip_prefix("service function: ").unwrap_or(&line.message);
                 threw = message.starts_with("Uncaught ");
                 complaint.extend(message.lines().filter(is_own).flat_map(|line| [line, "\n"]));

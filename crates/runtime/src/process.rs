@@ -12,11 +12,12 @@ use axum::body::Body;
 use bytes::Bytes;
 use hyper::body::Incoming;
 use leasehold_model::version::Version;
+use leasehold_sandbox::Status;
 use serde::de::DeserializeOwned;
 
 use crate::{
     Exit, Gate, ProcessId, Request, RunError,
-    config::{AFTERWORK_SOCKET, DEBUG_SOCKET, HTTP_SOCKET},
+    config::{AFTERWORK_SOCKET, DEBUG_SOCKET, HANDLERS_SOCKET, HTTP_SOCKET},
     connections::{Connection, Connections, Listening, ReadFirst},
     life::Life,
 };
@@ -43,6 +44,8 @@ pub struct Process(Arc<Running>);
 struct Running {
     life: KillOnDrop,
     connections: Connections,
+    /// In a process that hosts objects, visitors' requests have a socket of their own, behind its gate.
+    handlers: Option<Connections>,
 }
 
 pub(crate) struct KillOnDrop(pub Arc<Life>);
@@ -54,14 +57,17 @@ impl Drop for KillOnDrop {
 }
 
 impl Process {
-    pub(crate) fn new(life: KillOnDrop, folder: &File) -> io::Result<Self> {
+    pub(crate) fn new(life: KillOnDrop, folder: &File, gate: Option<Arc<dyn Gate>>) -> io::Result<Self> {
         let socket = Arc::new(Listening::open(folder, HTTP_SOCKET)?);
         let connections = Connections::new(life.0.socket.get_or_init(|| socket).clone());
         let _ = life.0.debug_port.set(Listening::open(folder, DEBUG_SOCKET)?);
         if let Ok(socket) = Listening::open(folder, AFTERWORK_SOCKET) {
             let _ = life.0.afterwork_socket.set(socket.into());
         }
-        Ok(Self(Arc::new(Running { life, connections })))
+        let handlers =
+            life.0.hosts_objects().then(|| Listening::open(folder, HANDLERS_SOCKET)).transpose()?;
+        let handlers = handlers.map(|socket| Connections::behind(gate, socket.into()));
+        Ok(Self(Arc::new(Running { life, connections, handlers })))
     }
 
     pub fn id(&self) -> ProcessId {
@@ -93,6 +99,11 @@ impl Process {
         self.life().child.cpu_time()
     }
 
+    /// As last measured.
+    pub fn memory_bytes(&self) -> u64 {
+        self.life().memory_bytes.load(Relaxed)
+    }
+
     pub fn kill(&self) {
         self.life().kill(Exit::Stopped);
     }
@@ -102,6 +113,15 @@ impl Process {
     pub fn exited(&self) -> impl Future<Output = Exit> + Send + use<> {
         let life = self.0.life.0.clone();
         async move { life.exited().await }
+    }
+
+    /// Finishes once it has ended, and says whether it broke a limit or crashed of itself.
+    pub async fn was_ended_by_its_code(&self) -> bool {
+        use rustix::process::Signal;
+        const OWN_SIGNALS: [Signal; 4] = [Signal::ABORT, Signal::ILL, Signal::SEGV, Signal::TRAP];
+        let (exit, status) = (self.exited().await, self.life().child.wait().await);
+        matches!(exit, Exit::CpuLimit | Exit::MemoryLimit)
+            || OWN_SIGNALS.iter().any(|signal| status == Status::Signal(signal.as_raw()))
     }
 
     /// False once it has been killed or has ended.
@@ -117,17 +137,22 @@ impl Process {
         &self.0.connections
     }
 
-    /// Give the connection back to [`Self::connections`] once the response's body has been read.
+    /// Where visitors' requests go.
+    pub(crate) fn handlers(&self) -> &Connections {
+        self.0.handlers.as_ref().unwrap_or(&self.0.connections)
+    }
+
+    /// Give the connection back to `connections` once the response's body has been read.
     pub(crate) async fn send(
         &self,
+        connections: &Connections,
         request: Request,
     ) -> Result<(http::Response<Incoming>, Connection), RunError> {
-        let answer = self.connections().send(request).await.map_err(|error| {
-            match (error, self.life().exit.get()) {
+        let answer =
+            connections.send(request).await.map_err(|error| match (error, self.life().exit.get()) {
                 (RunError::Failed(_), Some(exit)) => RunError::failed(exit),
                 (error, _) => error,
-            }
-        })?;
+            })?;
         self.life().turns.fetch_add(1, Relaxed);
         Ok(answer)
     }
@@ -137,7 +162,7 @@ impl Process {
         let request =
             http::Request::post(format!("http://glue{path}")).header("host", "glue").extension(ReadFirst);
         let (response, connection) =
-            self.send(request.body(body.into()).map_err(RunError::not_started)?).await?;
+            self.send(self.connections(), request.body(body.into()).map_err(RunError::not_started)?).await?;
         let (head, body) = response.into_parts();
         let body = axum::body::to_bytes(Body::new(body), LONGEST_ANSWER).await.map_err(RunError::failed)?;
         self.connections().keep(connection);

@@ -8,41 +8,61 @@ use std::{
 use axum::body::Body;
 use bytes::Bytes;
 use http::{
-    HeaderValue, StatusCode, Uri,
+    HeaderName, HeaderValue, StatusCode, Uri,
     header::{CONNECTION, HOST},
     uri::{Authority, Scheme},
 };
 use http_body::{Frame, SizeHint};
 use hyper::{body::Incoming, upgrade::OnUpgrade};
-use hyper_util::rt::TokioIo;
+use leasehold_streams::{drained, pipe::splice};
 
 use crate::{
-    Lease, Request, Response, RunError, config::CF_HEADER, connections::Connection, early::drained, pipe,
+    Booking, Request, Response, RunError, config::CF_HEADER, connections::Connection, output::Exceptions,
 };
+
+const RAY: HeaderName = HeaderName::from_static("cf-ray");
 
 /// A request extension: the JSON text of `request.cf`.
 #[derive(Clone, Debug)]
 pub struct CfBlob(pub String);
 
-/// The lease lasts as long as the response's body or WebSocket does.
-pub(crate) async fn relay(lease: Lease, mut request: Request) -> Result<Response, RunError> {
-    address(&mut request);
-    let visitor = request.extensions_mut().remove::<OnUpgrade>();
-    let (mut response, connection) = lease.process().send(request.map(drained)).await?;
-    if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-        let visitor = visitor.ok_or(RunError::failed("this connection can't be upgraded"))?;
-        tokio::spawn(lease.hold_for_socket(splice(visitor, hyper::upgrade::on(&mut response))));
-        return Ok(response.map(|_| Body::empty()));
-    }
-    response.headers_mut().remove(CONNECTION);
-    Ok(response.map(|body| Body::new(Leased { body, connection: Some(connection), lease })))
+/// A response extension: the function answered without a call to an object. Only a request that ran
+/// beside objects is judged.
+#[derive(Clone, Copy, Debug)]
+pub struct NoObjects;
+
+impl NoObjects {
+    /// How the glue says so, and how one node tells another.
+    pub const HEADER: &str = "leasehold-no-objects";
 }
 
-/// Joins two upgraded connections until both have ended.
-pub(crate) async fn splice(one: OnUpgrade, other: OnUpgrade) {
-    if let Ok((one, other)) = tokio::try_join!(one, other) {
-        pipe::join(TokioIo::new(one), TokioIo::new(other)).await;
+impl Booking {
+    /// See [`Runtimes::fetch`](crate::Runtimes::fetch).
+    pub async fn fetch(self, request: Request) -> Result<Response, RunError> {
+        relay(self, request).await
     }
+}
+
+/// The booking lasts as long as the response's body or WebSocket does.
+async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunError> {
+    address(&mut request);
+    let visitor = request.extensions_mut().remove::<OnUpgrade>();
+    let ray = request.headers().get(RAY).cloned();
+    let (mut response, connection) =
+        booking.process().send(booking.process().handlers(), request.map(drained)).await?;
+    if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+        let visitor = visitor.ok_or(RunError::failed("this connection can't be upgraded"))?;
+        tokio::spawn(booking.hold_for_socket(splice(visitor, hyper::upgrade::on(&mut response))));
+        return Ok(response.map(|_| Body::empty()));
+    }
+    if let Some(ray) = ray.filter(|_| Exceptions::is_failure(&response)) {
+        booking.process().life().exceptions.get().inspect(|exceptions| exceptions.failed(&ray));
+    }
+    response.headers_mut().remove(CONNECTION);
+    if response.headers_mut().remove(NoObjects::HEADER).is_some() {
+        response.extensions_mut().insert(NoObjects);
+    }
+    Ok(response.map(|body| Body::new(Booked { body, connection: Some(connection), booking })))
 }
 
 /// Puts the request in the form that workerd's socket takes: a whole URL, and `cf` in a header.
@@ -81,13 +101,13 @@ fn ascii(json: String) -> String {
     json.encode_utf16().map(escape).collect()
 }
 
-struct Leased {
+struct Booked {
     body: Incoming,
     connection: Option<Connection>,
-    lease: Lease,
+    booking: Booking,
 }
 
-impl http_body::Body for Leased {
+impl http_body::Body for Booked {
     type Data = Bytes;
     type Error = hyper::Error;
 
@@ -107,11 +127,11 @@ impl http_body::Body for Leased {
     }
 }
 
-impl Drop for Leased {
+impl Drop for Booked {
     /// If the body was left unread, hyper closes the connection, and it is never taken again.
     fn drop(&mut self) {
         if let Some(connection) = self.connection.take() {
-            self.lease.process().connections().keep(connection);
+            self.booking.process().handlers().keep(connection);
         }
     }
 }

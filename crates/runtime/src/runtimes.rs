@@ -11,18 +11,19 @@ use leasehold_model::{
     catalog::Tenant,
     version::{Code, Version},
 };
+use leasehold_outbound::Network;
+use leasehold_sandbox::Sandbox;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::UnixStream;
 
 use crate::{
-    Backend, ClusterHosts, EventCount, Lease, ObjectHost, Options, Process, ProcessId, Request, Response,
-    RunError, Tail, Versions,
+    Booking, EventCount, Incoming, Options, Process, ProcessId, Request, Response, RunError, Surroundings,
+    Tail, Versions,
     config::Role,
-    egress::Network,
-    launcher::Launcher,
-    pool::{Pool, overdraft_limit},
-    relay::relay,
-    sandbox::Sandbox,
+    launcher::{Launcher, NodeSide},
+    life::cpu_limit,
+    output::Reports,
+    pool::{Claim, Handlers, Mark, Pool},
     supervisor::supervise,
 };
 
@@ -46,7 +47,11 @@ pub struct Runtimes {
 
 impl Runtimes {
     /// Fails unless a trial process starts in the sandbox.
-    pub async fn start(mut options: Options, versions: Versions) -> Result<Self, StartError> {
+    pub async fn start(
+        mut options: Options,
+        versions: Versions,
+        surroundings: Surroundings,
+    ) -> Result<(Self, Incoming), StartError> {
         // Each process takes about ten descriptors, and the usual soft limit is 1,024.
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(io::Error::from)?;
@@ -58,15 +63,21 @@ impl Runtimes {
         options.workerd = options.workerd.canonicalize()?;
 
         let workerd = options.workerd.clone();
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || crate::program::load(&workerd)).await {
+        if let Ok(Err(error)) =
+            tokio::task::spawn_blocking(move || leasehold_workerd::program::load(&workerd)).await
+        {
             tracing::debug!(%error, "workerd stays in small pages");
         }
 
-        let network = Arc::new(Network::new(&options)?);
+        let Surroundings { hosts, collector, has_older_nodes } = surroundings;
+        let authorities = options.outbound_authorities.as_deref();
+        let network = Arc::new(Network::new(options.allow_outbound.clone(), authorities, hosts)?);
+        let (listeners, incoming) = Incoming::new();
+        let (node, reports) = (NodeSide { network, listeners, has_older_nodes }, Reports::new(collector));
         let sandbox = Sandbox::new(&options.workerd, &options.dir)?;
-        let mut launcher = Launcher::new(options.clone(), Some(sandbox), network.clone());
+        let mut launcher = Launcher::new(options.clone(), Some(sandbox), node.clone(), reports.clone());
         if let Err(cause) = trial(&launcher).await {
-            launcher = Launcher::new(options, None, network);
+            launcher = Launcher::new(options, None, node, reports);
             trial(&launcher).await.map_err(StartError::Workerd)?;
             let refusal = StartError::NoSandbox(cause);
             if !launcher.options.allow_unsandboxed {
@@ -76,18 +87,17 @@ impl Runtimes {
         }
         let pool = Pool::new(launcher, versions);
         tokio::spawn(supervise(Arc::downgrade(&pool)));
-        Ok(Self { pool })
+        Ok((Self { pool }, incoming))
     }
 
-    /// Says who serves bindings. It is set apart from [`Self::start`] because they need this in turn.
-    pub fn set_backend(&self, backend: Arc<dyn Backend>) {
-        assert!(self.pool.launcher.backend.set(backend).is_ok(), "the backend is set once");
-    }
-
-    /// Says how to list the cluster's machines, which code may not reach even if their addresses are
-    /// public. They are asked for up to once a second, while code dials out.
-    pub fn set_cluster(&self, hosts: ClusterHosts) {
-        assert!(self.pool.launcher.network.cluster.hosts.set(hosts).is_ok(), "the cluster is set once");
+    /// Passes a request to the server that the operator has put behind a tenant's routes.
+    pub async fn fetch_origin(
+        &self,
+        tenant: TenantId,
+        origin: http::Uri,
+        request: Request,
+    ) -> io::Result<Response> {
+        self.pool.launcher.node.network.send_to_origin(tenant, origin, request).await
     }
 
     pub fn versions(&self) -> &Versions {
@@ -106,13 +116,36 @@ impl Runtimes {
         version: VersionId,
         request: Request,
     ) -> Result<Response, RunError> {
-        relay(self.lease(tenant, version).await?, request).await
+        self.book(tenant, version).await?.fetch(request).await
     }
 
     /// A stateless process of this version, to be held for the length of one request.
-    pub async fn lease(&self, tenant: &Arc<Tenant>, version: VersionId) -> Result<Lease, RunError> {
+    pub async fn book(&self, tenant: &Arc<Tenant>, version: VersionId) -> Result<Booking, RunError> {
+        self.book_at(0, tenant, version).await
+    }
+
+    /// The same for a call that [`Self::depth_of`] has given a depth.
+    pub async fn book_at(
+        &self,
+        depth: u8,
+        tenant: &Arc<Tenant>,
+        version: VersionId,
+    ) -> Result<Booking, RunError> {
         let traced = self.pool.is_traced(version).await;
-        self.pool.lease(tenant, (version, Role::Requests { traced })).await
+        self.pool.book(tenant, (version, Role::Requests { traced, depth })).await
+    }
+
+    /// Whether the version's requests may run in a process of its objects. Such a process is neither
+    /// watched closely enough for a short limit on CPU time, nor traced at once.
+    pub fn may_run_together(&self, tenant: &Tenant, version: &Version) -> bool {
+        let tails = &self.pool.launcher.tails;
+        cpu_limit(tenant, version) >= crate::watchdog::STALL
+            && !(tails.any() && tails.follows(version.function))
+    }
+
+    /// Readies a process that hosts objects for visitors' requests.
+    pub async fn open_handlers(&self, process: Process) -> Result<Arc<Handlers>, RunError> {
+        self.pool.open_handlers(process).await
     }
 
     /// Waits until the work that was given to `waitUntil` has finished, or has had its time.
@@ -129,10 +162,10 @@ impl Runtimes {
         Ok((life.debug_port.get().ok_or(io::ErrorKind::NotFound)?.connect().await?, life.events.clone()))
     }
 
-    /// Kills these tenants' stateless processes, with the sockets and streams that they serve.
+    /// Kills these tenants' processes that have run requests, with the sockets and streams that they serve.
     pub fn stop_tenants(&self, is_barred: impl Fn(TenantId) -> bool) {
         for life in self.pool.launcher.lives() {
-            if !life.hosts_objects() && is_barred(life.version.tenant) {
+            if (!life.hosts_objects() || life.requests.load(Relaxed) > 0) && is_barred(life.version.tenant) {
                 life.kill(crate::Exit::Stopped);
             }
         }
@@ -149,21 +182,40 @@ impl Runtimes {
         lives.any(|life| life.version.function == function && life.version.id != version)
     }
 
-    /// Whether processes use under half of the memory budget.
+    /// Whether processes use and have claimed no more than half of the memory budget.
     pub fn has_room(&self) -> bool {
-        self.pool.used_bytes() < self.pool.launcher.options.memory_budget_bytes / 2
+        !self.is_past(Mark::Tight)
     }
 
-    /// How much memory idle object processes should give back. They do so before stateless ones,
-    /// of which a function has fewer, and so uses each more often.
-    pub fn bytes_over_budget(&self) -> u64 {
-        self.pool.used_bytes().saturating_sub(self.pool.launcher.options.memory_budget_bytes / 8 * 7)
+    /// Whether what processes use and have claimed is past this mark.
+    pub fn is_past(&self, mark: Mark) -> bool {
+        self.pool.is_past(mark)
+    }
+
+    /// Counts memory that the tenant's processes are about to take, whether or not there is room.
+    pub fn claim(&self, tenant: TenantId, bytes: u64) -> Claim {
+        self.pool.claim(tenant, bytes)
+    }
+
+    /// How much more memory the tenant's objects may take. It is negative if they should take less.
+    pub fn room_for(&self, tenant: TenantId) -> i64 {
+        self.pool.room_for(tenant)
+    }
+
+    /// Whether what processes use, claims aside, is past [`Mark::Trim`].
+    pub fn should_trim(&self) -> bool {
+        self.pool.used_bytes() > Mark::Trim.of(self.pool.launcher.options.memory_budget_bytes)
     }
 
     /// The memory that the functions used in the last 30 s would need in order to stay warm together,
     /// as a share of the budget. Over 1, the node stops processes only to start them again.
     pub fn memory_pressure(&self) -> f32 {
         self.pool.wanted_bytes() as f32 / self.pool.launcher.options.memory_budget_bytes.max(1) as f32
+    }
+
+    /// Says whether the node is refusing a crowd. Its threads then interrupt each other less.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.pool.launcher.fairness.is_overloaded.store(is_overloaded, Relaxed);
     }
 
     /// How many cores the processes have kept busy of late.
@@ -176,25 +228,6 @@ impl Runtimes {
         self.pool.launcher.count()
     }
 
-    /// Starts a process for objects. The caller decides how long it lives.
-    pub async fn spawn(
-        &self,
-        tenant: &Arc<Tenant>,
-        version: Arc<Version>,
-        objects: ObjectHost,
-    ) -> Result<Process, RunError> {
-        self.overdraw()?;
-        self.pool.launcher.start(tenant, version, Role::Objects, Some(objects)).await
-    }
-
-    /// Work that can run on no other node is refused only at the limit of the overdraft.
-    pub(crate) fn overdraw(&self) -> Result<(), RunError> {
-        if self.pool.used_bytes() > overdraft_limit(self.pool.launcher.options.memory_budget_bytes) {
-            return Err(RunError::not_started("the node's memory budget is used up"));
-        }
-        Ok(())
-    }
-
     /// Follows what a function does on this node, until the [`Tail`] is dropped.
     pub fn tail(&self, function: FunctionId) -> Tail {
         self.pool.launcher.tails.subscribe(function)
@@ -205,5 +238,5 @@ async fn trial(launcher: &Arc<Launcher>) -> Result<(), RunError> {
     let tenant = Tenant::new(TenantId([0; 16]), "leasehold", GroupId(0));
     let code = Code::ServiceWorker("addEventListener('fetch', () => {})".into());
     let version = Version::new(VersionId([0; 16]), tenant.id, FunctionId([0; 16]), code);
-    launcher.start(&tenant, version.into(), Role::Requests { traced: false }, None).await.map(drop)
+    launcher.start(None, &tenant, version.into(), Role::VISITORS, None).await.map(drop)
 }

@@ -1,6 +1,6 @@
 //! The node's end of the sockets that a process connects to.
 //!
-//! Each process has sockets of its own, so the [`Origin`] is fixed before a byte is read. A request
+//! Each process has sockets of its own, so the [`Requester`] is fixed before a byte is read. A request
 //! only chooses among the bindings of that process's own version.
 
 use std::{
@@ -18,22 +18,22 @@ use http::{Method, StatusCode, header::UPGRADE};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use leasehold_annex::{Held, Purpose, Turn, descriptor_limit};
+use leasehold_outbound::Egress;
+use leasehold_streams::{MOST_HEADERS, drained};
 use tokio::{
     net::{UnixListener, UnixStream},
-    sync::Semaphore,
+    sync::{Semaphore, mpsc},
 };
 use tokio_util::{io::InspectWriter, sync::CancellationToken};
 
 use crate::{
-    EventCount, Gated, Origin, Request, Response,
+    Backend, CfBlob, EventCount, Gated, Request, Requester, Response,
     config::{
-        AFTERWORK_HOST, CACHE, CHANNEL_HEADER, GATEWAY_SOCKET, NODE_SOCKET, OUTBOUND, STUB_SOCKET, TAIL,
+        AFTERWORK_HOST, CACHE, CF_HEADER, CHANNEL_HEADER, GATEWAY_SOCKET, NODE_SOCKET, OUTBOUND, STUB_SOCKET,
+        TAIL,
     },
-    connections::{MOST_HEADERS, short_path},
-    early::drained,
-    egress::Egress,
+    connections::short_path,
     launcher::Launcher,
-    output::Line,
     tail::LONGEST_EVENT,
 };
 
@@ -46,30 +46,64 @@ fn most_stub_connections() -> usize {
     (descriptor_limit() / 3).min(65_536)
 }
 
+/// What processes ask of their node. It waits until there is a [`Backend`], whose parts need the runtime in turn.
+#[must_use]
+pub struct Incoming(mpsc::UnboundedReceiver<Listeners>);
+
+impl Incoming {
+    pub(crate) fn new() -> (mpsc::UnboundedSender<Listeners>, Self) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (sender, Self(receiver))
+    }
+
+    pub async fn serve(mut self, backend: Arc<dyn Backend>) {
+        while let Some(listeners) = self.0.recv().await {
+            let exited = listeners.exited.clone();
+            tokio::spawn(exited.run_until_cancelled_owned(listeners.serve(backend.clone())));
+        }
+    }
+}
+
+/// One process's sockets, before they are served.
+pub(crate) struct Listeners {
+    sockets: [UnixListener; 3],
+    requester: Requester,
+    events: EventCount,
+    launcher: Arc<Launcher>,
+    exited: CancellationToken,
+}
+
 /// Listens in a process's folder until `exited` is cancelled.
 pub(crate) fn listen(
     folder: impl AsFd,
-    origin: Origin,
+    requester: Requester,
     events: EventCount,
     launcher: Arc<Launcher>,
     exited: &CancellationToken,
 ) -> io::Result<()> {
     let bind = |name| UnixListener::bind(short_path(&folder).join(name));
-    let (node, stub, gateway) = (bind(NODE_SOCKET)?, bind(STUB_SOCKET)?, bind(GATEWAY_SOCKET)?);
-    let sockets =
-        Arc::new(Sockets { origin, events, egress: Egress::new(launcher.network.clone()), launcher });
-    let for_stubs = sockets.clone();
-    let serve_stub = move |it| for_stubs.clone().serve_stub(it);
-    let serve = async move {
+    let sockets = [bind(NODE_SOCKET)?, bind(STUB_SOCKET)?, bind(GATEWAY_SOCKET)?];
+    let listeners =
+        Listeners { sockets, requester, events, launcher: launcher.clone(), exited: exited.clone() };
+    // With nobody to serve them, the process's connections are refused.
+    _ = launcher.node.listeners.send(listeners);
+    Ok(())
+}
+
+impl Listeners {
+    async fn serve(self, backend: Arc<dyn Backend>) {
+        let Self { sockets: [node, stub, gateway], requester, events, launcher, .. } = self;
+        let egress = Egress::new(launcher.node.network.clone(), requester.tenant);
+        let sockets = Arc::new(Sockets { requester, events, launcher, egress, backend });
+        let for_stubs = sockets.clone();
+        let serve_stub = move |it| for_stubs.clone().serve_stub(it);
         tokio::join!(
             accept(node, MOST_CONNECTIONS, Purpose::Request, move |it| sockets.clone().serve_http(it)),
             accept(stub, most_stub_connections(), Purpose::Lasting, serve_stub.clone()),
             // It must not break with an annex, since workerd reorders calls while it connects again.
             accept(gateway, MOST_CONNECTIONS, Purpose::Kept, serve_stub),
-        )
-    };
-    tokio::spawn(exited.clone().run_until_cancelled_owned(serve));
-    Ok(())
+        );
+    }
 }
 
 /// Connections are lent side by side, as many as have a [`Turn`]. They may be served out of order,
@@ -103,17 +137,16 @@ async fn accept<F>(
 }
 
 struct Sockets {
-    origin: Origin,
+    requester: Requester,
     events: EventCount,
     launcher: Arc<Launcher>,
     egress: Egress,
+    backend: Arc<dyn Backend>,
 }
 
 impl Sockets {
     async fn serve_stub(self: Arc<Self>, stream: Held<UnixStream>) {
-        if let Some(backend) = self.launcher.backend.get() {
-            backend.stub(self.origin.clone(), stream).await;
-        }
+        self.backend.stub(self.requester.clone(), stream).await;
     }
 
     async fn serve_http(self: Arc<Self>, stream: Held<UnixStream>) {
@@ -125,7 +158,7 @@ impl Sockets {
                 events.add();
             }
         });
-        let stream = TokioIo::new(Gated::new(stream, self.origin.gate.clone()));
+        let stream = TokioIo::new(Gated::new(stream, self.requester.gate.clone()));
         let service = service_fn(move |request: http::Request<_>| {
             is_socket.store(
                 request.method() == Method::CONNECT || request.headers().contains_key(UPGRADE),
@@ -141,37 +174,49 @@ impl Sockets {
     }
 
     async fn answer(&self, mut request: Request) -> io::Result<Response> {
-        let (origin, launcher) = (&self.origin, &self.launcher);
-        let backend = || launcher.backend.get().ok_or(io::ErrorKind::NotConnected);
+        let (requester, launcher) = (&self.requester, &self.launcher);
         let channel = request.headers_mut().remove(CHANNEL_HEADER);
         // workerd adds no headers to the `CONNECT` of a TCP socket.
         Ok(match channel.as_ref().map_or(Ok(OUTBOUND), |channel| channel.to_str()).unwrap_or_default() {
             OUTBOUND if request.uri().host() == Some(AFTERWORK_HOST) => {
-                launcher.life(origin.process).inspect(|life| life.has_afterwork.store(true, Relaxed));
+                launcher.life(requester.process).inspect(|life| life.has_afterwork.store(true, Relaxed));
                 StatusCode::NO_CONTENT.into_response()
             }
             OUTBOUND => self.go_out(request).await?,
-            CACHE => backend()?.cache(origin, request).await,
+            CACHE => self.backend.cache(requester, request).await,
             TAIL => {
                 let event = axum::body::to_bytes(request.into_body(), LONGEST_EVENT).await;
-                launcher.tails.trace(&origin.version, &event.unwrap_or_default());
+                launcher.tails.trace(&requester.version, &event.unwrap_or_default());
                 StatusCode::NO_CONTENT.into_response()
             }
-            position => match position.parse().ok().and_then(|n| origin.version.bindings.values().nth(n)) {
-                Some(binding) => backend()?.binding(origin, binding, request).await,
-                None => StatusCode::NOT_FOUND.into_response(),
-            },
+            position => {
+                match position.parse().ok().and_then(|n| requester.version.bindings.values().nth(n)) {
+                    Some(binding) => self.backend.binding(requester, binding, request).await,
+                    None => StatusCode::NOT_FOUND.into_response(),
+                }
+            }
         })
     }
 
     /// A socket learns only that its connection failed, so the author is told why.
-    async fn go_out(&self, request: Request) -> io::Result<Response> {
+    async fn go_out(&self, mut request: Request) -> io::Result<Response> {
         let host = request.uri().authority().cloned();
         let is_socket = request.method() == Method::CONNECT;
-        self.egress.send(request).await.or_else(|error| {
+        if let Some(cf) = request.headers_mut().remove(CF_HEADER) {
+            // For the function at a custom domain, should the request go there.
+            request.extensions_mut().insert(CfBlob(String::from_utf8_lossy(cf.as_bytes()).into()));
+            for warning in self.egress.warnings(&cf) {
+                self.launcher.warn(&self.requester.version, warning);
+            }
+        }
+        let depth = leasehold_outbound::take_object_depth(request.headers_mut(), &self.requester.version);
+        let requester =
+            Requester { depth: self.requester.depth.max(depth.unwrap_or(0)), ..self.requester.clone() };
+        let way = |request| self.backend.way(&requester, request);
+        self.egress.send(request, way).await.or_else(|error| {
             let host = host.as_ref().map_or("", |host| host.host());
             let message = format!("Could not reach {host}: {error}");
-            Line::warning(message).publish(&self.origin.version, Some(&self.launcher.tails));
+            self.launcher.warn(&self.requester.version, message);
             // A `fetch` throws only if its connection closes, and a socket only if it is refused.
             if is_socket { Ok(StatusCode::BAD_GATEWAY.into_response()) } else { Err(error) }
         })

@@ -42,18 +42,19 @@ struct Rounds {
 
 impl Rounds {
     fn tick(&mut self, pool: &Arc<Pool>) {
+        let spent = pool.take_spent();
         let mut lives = pool.launcher.lives();
         lives.iter().for_each(|life| life.examine(&pool.launcher.fairness));
         pool.launcher.fairness.review(&lives);
         self.tailed.review(&pool.launcher.tails, &lives);
         pool.tend();
-        pool.make_room();
+        pool.make_room(spent);
         lives.retain(|life| life.needs_glances());
         self.closely_watched = lives;
     }
 
     fn make_room(&mut self, pool: &Arc<Pool>) {
-        pool.make_room();
+        pool.make_room(Default::default());
         self.glance(pool);
     }
 

@@ -23,7 +23,7 @@ const BACKLOG: usize = 256;
 pub(crate) const LONGEST_EVENT: usize = 1 << 20;
 
 /// Objects stay traced this long after the last listener, so that one who returns resets nothing.
-const AFTERGLOW: Duration = Duration::from_secs(600);
+const LINGER: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Default)]
 pub(crate) struct Tails(Arc<RwLock<HashMap<FunctionId, broadcast::Sender<Bytes>>>>);
@@ -37,7 +37,7 @@ impl Tailed {
     pub fn review(&mut self, tails: &Tails, lives: &[Arc<Life>]) {
         let now = Instant::now();
         self.0.extend(tails.0.read().keys().map(|function| (*function, now)));
-        self.0.retain(|_, seen| now - *seen < AFTERGLOW);
+        self.0.retain(|_, seen| now - *seen < LINGER);
         for life in lives.iter().filter(|life| life.hosts_objects()) {
             let seen = self.0.get(&life.version.function);
             if seen == Some(&now) && !life.is_traced || seen.is_none() && life.is_traced {

@@ -11,24 +11,20 @@
 //!
 //! The seal is also the checksum. It covers the file's name, so one version can't pose as another.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, persist};
 use leasehold_model::{
-    Env, VersionId,
+    Env, LoadingLru, VersionId,
     version::{Binding, Code, Version},
 };
 use leasehold_peer::Secret;
 use metrics::counter;
-use moka::future::Cache;
 use tokio::sync::Semaphore;
 
 const HEADER: &[u8] = b"LHVN\x01";
-const CACHE_BYTES: u64 = 256 << 20;
+const CACHE_BYTES: usize = 256 << 20;
 /// More reads of the bucket than these wait.
 const READS_AT_ONCE: usize = 8;
 const STORE_PATIENCE: Duration = Duration::from_secs(20);
@@ -54,33 +50,33 @@ pub enum VersionError {
 pub struct Versions {
     bucket: Bucket,
     secret: Secret,
-    cache: Cache<VersionId, Arc<Version>>,
-    neighbours: Arc<OnceLock<Box<dyn Neighbours>>>,
+    cache: Arc<LoadingLru<VersionId, Arc<Version>, VersionError>>,
+    neighbours: Option<Arc<dyn Neighbours>>,
     reads: Arc<Semaphore>,
 }
 
 impl Versions {
     pub fn new(bucket: Bucket, secret: &Secret) -> Self {
-        let cache = Cache::builder().max_capacity(CACHE_BYTES).weigher(|_, version: &Arc<_>| weight(version));
+        let cache = Arc::new(LoadingLru::new(CACHE_BYTES, |version: &Arc<_>| weight(version)));
         let reads = Semaphore::new(READS_AT_ONCE).into();
-        Self { bucket, secret: secret.clone(), cache: cache.build(), neighbours: Arc::default(), reads }
+        Self { bucket, secret: secret.clone(), cache, neighbours: None, reads }
     }
 
-    pub fn set_neighbours(&self, neighbours: impl Neighbours) {
-        assert!(self.neighbours.set(Box::new(neighbours)).is_ok(), "the neighbours are set once");
+    pub fn with_neighbours(self, neighbours: impl Neighbours) -> Self {
+        Self { neighbours: Some(Arc::new(neighbours)), ..self }
     }
 
     pub async fn put(&self, version: &Version) -> Result<(), VersionError> {
         let version = Arc::new(version.clone());
         let (key, file) = (key(version.id), self.encode(version.clone()).await);
         patiently(version.id, || self.bucket.put(&key, file.clone())).await?;
-        self.cache.insert(version.id, version).await;
+        self.cache.insert(version.id, version);
         Ok(())
     }
 
     /// Callers that ask at the same time share one read.
     pub async fn get(&self, id: VersionId) -> Result<Arc<Version>, VersionError> {
-        match self.cache.get(&id).await {
+        match self.cache.get(&id) {
             Some(version) => Ok(version),
             // Boxed, since this future is part of every request's.
             None => Box::pin(self.read(id)).await,
@@ -89,7 +85,7 @@ impl Versions {
 
     async fn read(&self, id: VersionId) -> Result<Arc<Version>, VersionError> {
         let read = async {
-            if let Some(neighbours) = self.neighbours.get()
+            if let Some(neighbours) = &self.neighbours
                 && let Some(file) = neighbours.file(id).await
                 && let Ok(version) = self.decode(id, file).await
             {
@@ -98,13 +94,12 @@ impl Versions {
             }
             self.read_bucket(id).await
         };
-        self.cache.try_get_with(id, read).await.map_err(Arc::unwrap_or_clone)
+        self.cache.get_or_load(&id, read).await
     }
 
     /// The version as it is stored, for another node.
     pub async fn file(&self, id: VersionId) -> Result<Bytes, VersionError> {
-        let version =
-            self.cache.try_get_with(id, self.read_bucket(id)).await.map_err(Arc::unwrap_or_clone)?;
+        let version = self.cache.get_or_load(&id, self.read_bucket(id)).await?;
         Ok(self.encode(version).await)
     }
 
@@ -130,8 +125,18 @@ impl Versions {
         version.map(Arc::new).ok_or(VersionError::Corrupt(id))
     }
 
+    /// Where a version lies in the bucket.
+    pub fn key(id: VersionId) -> String {
+        key(id)
+    }
+
+    /// Whether a stored file is that version. Without the secret, only its header can be checked.
+    pub fn is_sound(id: VersionId, file: &[u8], secret: Option<&Secret>) -> bool {
+        secret.map_or(file.starts_with(HEADER), |secret| decode(secret, id, file).is_some())
+    }
+
     pub async fn delete(&self, id: VersionId) -> Result<(), VersionError> {
-        self.cache.invalidate(&id).await;
+        self.cache.remove(&id);
         patiently(id, || self.bucket.delete(vec![key(id)])).await
     }
 }
@@ -167,7 +172,7 @@ fn decode(secret: &Secret, id: VersionId, file: &[u8]) -> Option<Version> {
 }
 
 /// About how much memory a version takes.
-fn weight(version: &Version) -> u32 {
+fn weight(version: &Version) -> usize {
     let code = match &version.code {
         Code::Modules(modules) => modules.iter().map(|module| module.content.len()).sum(),
         Code::ServiceWorker(script) => script.len(),
@@ -178,7 +183,7 @@ fn weight(version: &Version) -> u32 {
         Binding::Data(bytes) | Binding::Wasm(bytes) => bytes.len(),
         _ => 0,
     });
-    u32::try_from(2048 + code + bindings.sum::<usize>()).unwrap_or(u32::MAX)
+    2048 + code + bindings.sum::<usize>()
 }
 
 #[cfg(test)]

@@ -4,41 +4,58 @@
 // harm nothing but its own database's other queries. Only the node can reach it.
 
 import { dump } from "./dump.js";
-import { split } from "./statements.js";
+import { SqlFile } from "./files.js";
+import { UnenforcedKeys, checkDeferredKeys, hasDeferredKeys, switched } from "./keys.js";
+import { removeRollbacks, withRollback } from "./rollbacks.js";
+import { split, withParameters, withoutRollback } from "./statements.js";
 
 /** @typedef {{ sql: string, params?: unknown[] | null }} Query */
 
 const BOOKMARK = "x-cf-d1-session-commit-token";
 const LONGEST_ANSWER = 32 << 20;
 const TOO_LONG = "The result is larger than 32 MiB. Fetch it in pages.";
-/** workerd refuses a statement long before this. It bounds what an import holds while it looks for one's end. */
-const LONGEST_STATEMENT = 1 << 20;
-/** An import is one transaction already, so those of a file made by `sqlite3 .dump` are left out. */
-const TRANSACTION = /^(begin|commit|end)(\s+(deferred|immediate|exclusive))?(\s+transaction)?\s*$/i;
+/** What a file may switch for its own statements, and must not leave switched if it fails. */
+const SETTINGS = ["ignore_check_constraints", "legacy_alter_table"];
+const SLOW_IMPORT_MS = 10_000;
 
-/** Decodes a file piece by piece. A call with no bytes ends it. */
-function utf8Decoder() {
-  const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: false });
-  return (/** @type {Uint8Array | undefined} */ bytes = undefined) => {
-    try {
-      return decoder.decode(bytes, { stream: bytes !== undefined });
-    } catch {
-      throw new Error("The file is not UTF-8. Save it in that encoding.");
-    }
-  };
+/** @type {{ name: string | null, error: unknown } | undefined} It outlives a reset of the object. */
+let failedImport;
+
+/**
+ * @param {Query[]} queries
+ * @param {boolean} apart Whether each statement within a query gets a result of its own, as Wrangler's do.
+ */
+function statementsOf(queries, apart) {
+  const work = queries.flatMap(({ sql, params }) => {
+    const { statements } = split(sql, true, apart);
+    const texts = apart || statements.length === 0 ? statements : [statements.join(";")];
+    return texts.map((text, index) => ({ text, params: index === texts.length - 1 ? (params ?? []) : [] }));
+  });
+  if (work.length === 0) throw new Error("No SQL statements detected.");
+  return work;
 }
 
 export class Database {
+  #ctx;
   #storage;
   #sql;
   #calls = 0;
-  /** @type {Promise<unknown> | null} Set while an export needs the database to stay as it is. */
-  #exporting = null;
+  /** Whether a foreign key may be checked only at the commit. */
+  #mayDefer;
+  /** Whether the transaction has run anything but queries. */
+  #hasWritten = false;
+  /** @type {Promise<unknown> | null} Set while an import, an export or a script needs the database to itself. */
+  #reserved = null;
 
   /** @param {DurableObjectState} ctx */
   constructor(ctx) {
+    this.#ctx = ctx;
     this.#storage = ctx.storage;
     this.#sql = ctx.storage.sql;
+    this.#mayDefer = hasDeferredKeys(this.#sql);
+    new SqlFile(ctx.storage).discard();
+    // If this fails it is undone, and the database serves as it was.
+    if (withRollback(this.#sql).length > 0) this.#reserve(this.#withKeysOff(() => ctx.storage.transactionSync(() => removeRollbacks(this.#sql))));
   }
 
   /** @param {Request} request */
@@ -46,20 +63,93 @@ export class Database {
     const { pathname, searchParams } = new URL(request.url);
     try {
       const body = pathname === "/import" ? null : await request.json();
-      while (this.#exporting) await this.#exporting;
-      if (pathname === "/import") return Response.json(await this.#import(request));
+      while (this.#reserved) await this.#reserved;
+      if (pathname === "/import") return Response.json(await this.#reserve(this.#import(request, searchParams.get("file"))));
+      if (pathname === "/imported") return this.#imported(searchParams.get("file"));
       if (pathname === "/export") return this.#export(/** @type {import("./dump.js").Options} */ (body));
-      const queries = /** @type {Query[]} */ ([body].flat());
-      const answer = this.#storage.transactionSync(() => {
-        const results = this.#run(queries, pathname === "/script", searchParams.get("resultsFormat"));
-        const json = new TextEncoder().encode(JSON.stringify(results));
-        if (json.length > LONGEST_ANSWER) throw new Error(TOO_LONG);
-        return json;
-      });
-      return new Response(answer, { headers: { [BOOKMARK]: this.#bookmark() } });
+      const isScript = pathname === "/script";
+      const work = statementsOf(/** @type {Query[]} */ ([body].flat()), isScript);
+      const answer = (/** @type {UnenforcedKeys | null} */ keys) =>
+        this.#transaction(keys, () => {
+          const json = new TextEncoder().encode(JSON.stringify(this.#run(work, keys, searchParams.get("resultsFormat"))));
+          if (json.length > LONGEST_ANSWER) throw new Error(TOO_LONG);
+          return json;
+        });
+      const turnsKeysOff = isScript && work.some(({ text }) => switched(text) === false);
+      const json = turnsKeysOff ? await this.#reserve(this.#withKeysOff(answer)) : answer(null);
+      return new Response(json, { headers: { [BOOKMARK]: this.#bookmark() } });
     } catch (error) {
       return Response.json({ success: false, error: error instanceof Error ? error.message : `${error}` }, { status: 400 });
     }
+  }
+
+  /**
+   * Holds other requests back until some work has ended.
+   * @template T
+   * @param {Promise<T>} work
+   */
+  #reserve(work) {
+    this.#reserved = work.catch(() => {}).finally(() => (this.#reserved = null));
+    return work;
+  }
+
+  /**
+   * @template T
+   * @param {UnenforcedKeys | null} keys
+   * @param {() => T} work
+   */
+  #transaction(keys, work) {
+    try {
+      return this.#storage.transactionSync(() => {
+        this.#hasWritten = false;
+        const result = work();
+        keys?.endPart();
+        if (this.#mayDefer && this.#hasWritten) checkDeferredKeys(this.#storage);
+        return result;
+      });
+    } finally {
+      if (this.#mayDefer) {
+        // The next request may share workerd's transaction, to whose end this would last.
+        this.#sql.exec("PRAGMA defer_foreign_keys = OFF");
+        this.#mayDefer = hasDeferredKeys(this.#sql);
+      }
+    }
+  }
+
+  /**
+   * The database must be reserved.
+   * @template T
+   * @param {(keys: UnenforcedKeys) => T | Promise<T>} transaction
+   */
+  async #withKeysOff(transaction) {
+    await this.#enforceKeys(false);
+    try {
+      return await transaction(new UnenforcedKeys(this.#sql));
+    } finally {
+      await this.#enforceKeys(true);
+    }
+  }
+
+  /** @param {boolean} isOn */
+  async #enforceKeys(isOn) {
+    // SQLite ignores the switch until workerd has committed what came before, which it does before any timer.
+    await scheduler.wait(1);
+    this.#sql.exec(`PRAGMA foreign_keys = ${Number(isOn)}`);
+    if (this.#sql.exec("PRAGMA foreign_keys").one().foreign_keys !== Number(isOn)) this.#ctx.abort("foreign keys could not be switched");
+  }
+
+  /**
+   * Runs one of the tenant's statements to its end.
+   * @param {string} text
+   * @param {unknown[]} params
+   * @param {(row: SqlStorageValue[]) => void} take
+   */
+  #execute(text, params, take) {
+    this.#mayDefer ||= /defer/i.test(text);
+    const cursor = this.#sql.exec(withoutRollback(text), ...params);
+    for (const row of cursor.raw()) take(row);
+    this.#hasWritten ||= !/^select\b[^;]*$/i.test(text);
+    return cursor;
   }
 
   /** There is one copy, which satisfies every session. So a bookmark need only sort after earlier ones. */
@@ -68,17 +158,11 @@ export class Database {
   }
 
   /**
-   * @param {Query[]} queries
-   * @param {boolean} apart Whether each statement within a query gets a result of its own, as Wrangler's do.
+   * @param {{ text: string, params: unknown[] }[]} work
+   * @param {UnenforcedKeys | null} keys
    * @param {string | null} format
    */
-  #run(queries, apart, format) {
-    const work = queries.flatMap(({ sql, params }) => {
-      const { statements } = split(sql, true, apart);
-      const texts = apart || statements.length === 0 ? statements : [statements.join(";")];
-      return texts.map((text, index) => ({ text, params: index === texts.length - 1 ? (params ?? []) : [] }));
-    });
-    if (work.length === 0) throw new Error("No SQL statements detected.");
+  #run(work, keys, format) {
     // Counting as rows come stops most runaway results long before they fill the heap.
     let leastBytes = 0;
     /** @param {SqlStorageValue} value */
@@ -89,9 +173,12 @@ export class Database {
       return result;
     };
     return work.map(({ text, params }) => {
+      keys?.before(text);
       const before = this.#counters();
-      const cursor = this.#sql.exec(text, ...params.map((value) => (Array.isArray(value) ? new Uint8Array(value).buffer : value)));
-      const rows = Array.from(cursor.raw(), (row) => row.map(plain));
+      const values = params.map((value) => (Array.isArray(value) ? new Uint8Array(value).buffer : value));
+      /** @type {unknown[][]} */
+      const rows = [];
+      const cursor = this.#execute(text, values, (row) => rows.push(row.map(plain)));
       const columns = cursor.columnNames;
       const results =
         format === "ROWS_AND_COLUMNS"
@@ -128,33 +215,61 @@ export class Database {
   }
 
   /**
-   * Runs a stream of SQL as one transaction, during which workerd holds other requests back.
+   * Runs a file as one transaction.
+   *
+   * workerd resets an object whose transaction has taken 30 s, but only once its event loop turns, and
+   * one that never waits has committed by then. So a slow import leaves its outcome for `#imported`.
    * @param {Request} request
+   * @param {string | null} name
    */
-  async #import(request) {
-    const before = this.#counters();
-    const work = { statements: 0, rowsRead: 0, rowsWritten: 0 };
-    /** @type {(text: string, isLast: boolean) => string} */
-    const run = (text, isLast) => {
-      const { statements, rest } = split(text, isLast, true);
-      for (const statement of statements.filter((it) => !TRANSACTION.test(it))) {
-        const cursor = this.#sql.exec(statement);
-        for (const _ of cursor.raw());
+  async #import(request, name) {
+    const file = new SqlFile(this.#storage);
+    const settings = SETTINGS.map((name) => `PRAGMA ${name} = ${this.#sql.exec(`PRAGMA ${name}`).one()[name]}`);
+    const { size, at } = this.#counters();
+    const run = (/** @type {UnenforcedKeys | null} */ keys) => {
+      const before = { ...this.#counters(), size, at };
+      const work = { statements: 0, rowsRead: 0, rowsWritten: 0 };
+      this.#execute("PRAGMA defer_foreign_keys = TRUE", [], () => {});
+      for (const statement of file.statements()) {
+        keys?.before(statement);
+        const [text, ...params] = withParameters(statement);
+        const cursor = this.#execute(text, params, () => {});
         work.statements++;
         work.rowsRead += cursor.rowsRead;
         work.rowsWritten += cursor.rowsWritten;
       }
-      if (rest.length > LONGEST_STATEMENT) throw new Error("statement too long: SQLITE_TOOBIG");
-      return rest;
+      before.changes += file.storedPieces;
+      const result = { num_queries: work.statements, final_bookmark: this.#bookmark(), meta: this.#meta(before, work) };
+      if (result.meta.duration > SLOW_IMPORT_MS) this.#storage.kv.put("imported", { name, result });
+      return result;
     };
-    await this.#storage.transaction(async () => {
-      this.#sql.exec("PRAGMA defer_foreign_keys = TRUE");
-      const decode = utf8Decoder();
-      let rest = "";
-      for await (const bytes of request.body ?? []) rest = run(rest + decode(bytes), false);
-      run(rest + decode(), true);
-    });
-    return { num_queries: work.statements, final_bookmark: this.#bookmark(), meta: this.#meta(before, work) };
+    const commit = (/** @type {UnenforcedKeys | null} */ keys) =>
+      this.#storage.transaction(async () => {
+        try {
+          return this.#transaction(keys, () => run(keys));
+        } catch (error) {
+          failedImport = { name, error };
+          throw error;
+        }
+      });
+    try {
+      await file.receive(request.body);
+      return await (file.turnsKeysOff ? this.#withKeysOff(commit) : commit(null));
+    } finally {
+      file.discard();
+      for (const setting of settings) this.#sql.exec(setting);
+    }
+  }
+
+  /**
+   * The answer that an import could not give, if it is known.
+   * @param {string | null} name
+   */
+  #imported(name) {
+    const saved = /** @type {{ name: string, result: object } | undefined} */ (this.#storage.kv.get("imported"));
+    if (saved?.name === name) return Response.json(saved.result);
+    if (failedImport?.name === name) throw failedImport.error;
+    return Response.json({}, { status: 404 });
   }
 
   /** @param {import("./dump.js").Options} options */
@@ -175,10 +290,7 @@ export class Database {
       await writer.write(encoder.encode(text));
       await writer.close();
     };
-    this.#exporting = write()
-      .catch((error) => writer.abort(error))
-      .catch(() => {})
-      .finally(() => (this.#exporting = null));
+    this.#reserve(write().catch((error) => writer.abort(error)));
     return new Response(readable);
   }
 }

@@ -1,19 +1,45 @@
 // Writes a database out as the SQL that rebuilds it.
 
+import { asWritten } from "./statements.js";
+
 /** @typedef {{ no_schema?: boolean, no_data?: boolean, tables?: string[] | null }} Options */
 /** @typedef {{ type: string, name: string, tbl_name: string, sql: string }} Definition */
+
+/** By these an import can tell an export that was cut short. */
+export const FIRST_LINE = "-- Start of a D1 export";
+export const LAST_LINE = "-- End of a D1 export";
 
 /** @param {string} name */
 const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
 
+/** SQLite ignores the case of ASCII letters in names, and of no others. @param {string} name */
+const folded = (name) => name.replace(/[A-Z]/g, (letter) => letter.toLowerCase());
+
 /**
- * SQLite writes the literals itself, since a JavaScript number can't hold every integer.
- * `quote` stops at a NUL, so text that has one goes as bytes.
+ * SQLite writes a number's literal itself, since a JavaScript number can't hold every integer, and
+ * that of short, plain text. Other values come as bytes, after a letter for their type: `quote`
+ * stops at a NUL, can outgrow the limit on a value, and its result is changed if it isn't UTF-8.
  * @param {string} column
  */
-const literal = (column) =>
-  `CASE WHEN typeof(${column}) = 'text' AND instr(CAST(${column} AS BLOB), X'00')
-   THEN 'CAST(' || quote(CAST(${column} AS BLOB)) || ' AS TEXT)' ELSE quote(${column}) END`;
+const selected = (column) =>
+  `CASE typeof(${column}) WHEN 'blob' THEN CAST('b' || ${column} AS BLOB) WHEN 'text' THEN
+   iif(length(${column}) = octet_length(${column}) AND octet_length(${column}) < 9999 AND ${column} NOT GLOB '*[^ -~]*',
+   quote(${column}), CAST('t' || ${column} AS BLOB)) ELSE quote(${column}) END`;
+
+const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+/** @param {SqlStorageValue} value What `selected` gave. */
+function literal(value) {
+  if (!(value instanceof ArrayBuffer)) return value;
+  const [isText, bytes] = [new Uint8Array(value)[0] === "t".charCodeAt(0), new Uint8Array(value, 1)];
+  try {
+    if (isText && !bytes.includes(0)) return `'${decoder.decode(bytes).replaceAll("'", "''")}'`;
+  } catch {
+    // It is not UTF-8.
+  }
+  const blob = `X'${/** @type {any} */ (bytes).toHex()}'`;
+  return isText ? `CAST(${blob} AS TEXT)` : blob;
+}
 
 /**
  * @param {SqlStorage} sql
@@ -23,20 +49,29 @@ const literal = (column) =>
 export function* dump(sql, { no_schema, no_data, tables }) {
   /** @type {Definition[]} */
   const schema = /** @type {any} */ (sql.exec("SELECT * FROM sqlite_schema WHERE sql NOT NULL ORDER BY rowid").toArray());
-  const chosen = schema.filter(({ tbl_name }) => !/^(_cf_|sqlite_)/.test(tbl_name) && (!tables?.length || tables.includes(tbl_name)));
+  const wanted = new Set(tables?.map(folded));
+  const chosen = schema.filter(({ tbl_name }) => !/^(_cf_|sqlite_)/.test(tbl_name) && (!wanted.size || wanted.has(folded(tbl_name))));
+  const missing = tables?.find((table) => !chosen.some(({ name }) => folded(name) === folded(table)));
+  if (missing !== undefined) throw new Error(`D1 Export error: no such table: ${missing}`);
   if (chosen.some((definition) => definition.sql.startsWith("CREATE VIRTUAL TABLE"))) {
     throw new Error("D1 Export error: cannot export databases with Virtual Tables (fts5)");
   }
 
+  yield FIRST_LINE;
+  // Rows must load even if their parents are not in the file, or they broke a rule while it was
+  // switched off. Cloudflare ignores the first line and heeds the second.
+  yield "PRAGMA foreign_keys=OFF;";
   yield "PRAGMA defer_foreign_keys=TRUE;";
+  if (!no_schema) yield "PRAGMA ignore_check_constraints=ON;";
   const chosenTables = chosen.filter(({ type }) => type === "table");
-  // Every table comes before any row, since a row can't be inserted while a table it refers to is missing.
-  if (!no_schema) for (const table of chosenTables) yield `${table.sql};`;
+  // Where keys are enforced, a row needs the table that it refers to, and the unique index there.
+  const early = new Set([...chosenTables, ...chosen.filter((definition) => definition.sql.startsWith("CREATE UNIQUE INDEX"))]);
+  if (!no_schema) for (const definition of early) yield asWritten(definition.sql);
   for (const { name } of no_data ? [] : chosenTables) {
     const columns = Array.from(sql.exec(`PRAGMA table_info(${quoted(name)})`), (column) => quoted(`${column.name}`));
     const insert = `INSERT INTO ${quoted(name)} (${columns.join(",")}) VALUES`;
-    for (const row of sql.exec(`SELECT ${columns.map(literal).join(",")} FROM ${quoted(name)}`).raw()) {
-      yield `${insert}(${row.join(",")});`;
+    for (const row of sql.exec(`SELECT ${columns.map(selected).join(",")} FROM ${quoted(name)}`).raw()) {
+      yield `${insert}(${row.map(literal).join(",")});`;
     }
   }
   if (!no_data && schema.some(({ name }) => name === "sqlite_sequence")) {
@@ -47,5 +82,8 @@ export function* dump(sql, { no_schema, no_data, tables }) {
     }
   }
   // Triggers come after the rows, so that loading those doesn't fire them.
-  if (!no_schema) for (const other of chosen.filter(({ type }) => type !== "table")) yield `${other.sql};`;
+  if (!no_schema) for (const other of chosen.filter((definition) => !early.has(definition))) yield asWritten(other.sql);
+  if (!no_schema) yield "PRAGMA ignore_check_constraints=OFF;";
+  yield "PRAGMA foreign_keys=ON;";
+  yield LAST_LINE;
 }

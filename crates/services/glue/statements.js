@@ -1,10 +1,14 @@
-// Finds where SQL statements end, by the rules of SQLite's `sqlite3_complete`.
+// Reads SQL text: finds where statements end, by the rules of SQLite's `sqlite3_complete`, and fits them to workerd.
 
-/** A comment, a quoted string or name, a word, or one other character. The first two may be unfinished. */
-const TOKEN = /(--[^\n]*|\/\*[^]*?(?:\*\/|$))|'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*\]?|[\w$\u0080-\uffff]+|\S/g;
+/** A comment or byte order mark, a quoted string or name, a word, or one other character. Comments and quotes may be unfinished. */
+const TOKEN = /(\ufeff|--[^\n]*|\/\*[^]*?(?:\*\/|$))|'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*\]?|[\w$\u0080-\uffff]+|\S/g;
 const TRIGGER = /^(explain (query plan )?)?create (temp |temporary )?trigger /i;
 /** A line comment that an editor shows as several lines. */
 const SWALLOWING = /^--[^\r]*\r\s*\S/;
+/** workerd's limits on one statement. */
+const STATEMENT_BYTES = 100_000;
+const PARAMETERS = 100;
+const WAS_ROLLBACK = "/*ROLLBACK*/";
 
 /**
  * Splits text into statements, without their semicolons or the comments around them.
@@ -13,6 +17,7 @@ const SWALLOWING = /^--[^\r]*\r\s*\S/;
  * @param {boolean} isFile Whether it may come from a file, whose line ends are then checked.
  */
 export function split(text, isLast, isFile) {
+  if (isFile && text.includes("\0")) throw new Error("The SQL has a NUL character, as UTF-16 does. Save it as UTF-8.");
   const statements = [];
   let consumed = 0;
   let start = -1;
@@ -42,4 +47,72 @@ export function split(text, isLast, isFile) {
   }
   if (isLast && start >= 0) statements.push(text.slice(start, end));
   return { statements, rest: isLast ? "" : text.slice(consumed) };
+}
+
+/**
+ * A conflict that rolls back would end workerd's own transaction, which resets the object. A request
+ * is undone whole after any error, so aborting has the same effect. `asWritten` changes it back.
+ * @param {string} text
+ */
+export function withoutRollback(text) {
+  if (!/rollback/i.test(text)) return text;
+  let [twoBack, oneBack] = ["", ""];
+  return text.replace(TOKEN, (token, comment) => {
+    if (comment !== undefined) return token;
+    const word = token.toUpperCase();
+    const isAction = word === "ROLLBACK" && /^(INSERT OR|UPDATE OR|ON CONFLICT|RAISE \()$/.test(`${twoBack} ${oneBack}`);
+    [twoBack, oneBack] = [oneBack, word];
+    return isAction ? `ABORT${WAS_ROLLBACK}` : token;
+  });
+}
+
+/**
+ * A definition from the schema as a statement of a file.
+ * @param {string} definition
+ */
+export function asWritten(definition) {
+  const tokens = Array.from(definition.matchAll(TOKEN));
+  let [text, at] = ["", 0];
+  for (const [place, { 0: token, 1: comment, index }] of tokens.entries()) {
+    if (comment === WAS_ROLLBACK && tokens[place - 1]?.[0] === "ABORT") text = `${text.slice(0, -"ABORT".length)}ROLLBACK`;
+    else text += definition.slice(at, index) + (comment?.startsWith("--") ? token.replace(/\r(?!$)/g, " ") : token);
+    at = index + token.length;
+  }
+  return `${split(text, true, false).statements.join(";")};`;
+}
+
+/**
+ * A row may be far longer than a statement may. So the longest strings and blobs of a statement
+ * that writes one become parameters.
+ * @param {string} statement
+ * @returns {[string, ...(string | ArrayBuffer)[]]}
+ */
+export function withParameters(statement) {
+  // A UTF-16 unit takes at most three bytes.
+  if (statement.length * 3 <= STATEMENT_BYTES || !/^(insert|replace|update)\b/i.test(statement)) return [statement];
+  /** @type {{ start: number, end: number }[]} */
+  const literals = [];
+  let [previous, before] = ["", ""];
+  for (const { 0: token, 1: comment, index } of statement.matchAll(TOKEN)) {
+    if (comment !== undefined) continue;
+    const last = literals.at(-1);
+    const end = index + token.length;
+    if (token[0] !== "'") before = previous;
+    else if (last?.end === index) last.end = end;
+    else if (/^x$/i.test(statement[index - 1]) && previous.length === 1 && /^[(,=]$/.test(before)) literals.push({ start: index - 1, end });
+    else if (/^[(,=]$/.test(previous)) literals.push({ start: index, end });
+    previous = token;
+  }
+  // A short one may be a name, which SQLite lets stand in single quotes.
+  const long = literals.filter(({ start, end }) => end - start > 200 && statement[end - 1] === "'");
+  const chosen = long.sort((a, b) => b.end - b.start - (a.end - a.start)).slice(0, PARAMETERS);
+  let [text, at] = ["", 0];
+  const values = chosen
+    .sort((a, b) => a.start - b.start)
+    .map(({ start, end }) => {
+      [text, at] = [`${text}${statement.slice(at, start)}? `, end];
+      if (statement[start] === "'") return statement.slice(start + 1, end - 1).replaceAll("''", "'");
+      return /** @type {any} */ (Uint8Array).fromHex(statement.slice(start + 2, end - 1)).buffer;
+    });
+  return [text + statement.slice(at), ...values];
 }

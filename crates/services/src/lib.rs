@@ -7,10 +7,13 @@ mod cache;
 mod capacity;
 mod cron;
 mod d1;
+#[doc(hidden)]
+pub mod fuzz;
 mod kv;
-mod lru;
 mod queue;
 mod r2;
+mod rate_limit;
+mod revert;
 mod table;
 #[cfg(test)]
 mod testing;
@@ -25,17 +28,17 @@ use axum::{
     routing::any,
 };
 use leasehold_bucket::Buckets;
-use leasehold_control::Member;
+use leasehold_member::Member;
 use leasehold_model::{
     Env, FunctionId, Kind, NamespaceId, TenantId, VersionId,
     catalog::{Catalog, Namespace, Tenant},
     version::Binding,
 };
 pub use leasehold_native::Failure;
-use leasehold_native::Node;
+use leasehold_native::NativeNode;
 use leasehold_objects::Objects;
 use leasehold_peer::Peers;
-use leasehold_runtime::{Origin, Runtimes};
+use leasehold_runtime::{Requester, Runtimes};
 
 use self::{
     cache::Cache,
@@ -44,20 +47,27 @@ use self::{
     kv::Kv,
     queue::Queues,
     r2::R2,
+    rate_limit::RateLimits,
     table::{Refusal, Table, Tables},
     wire::{Error, Incoming},
 };
 pub use self::{
     cron::check_cron,
     kv::{KvNews, KvWrites},
+    revert::RevertError,
+    table::stored::{BodyFile, StoredKey, StoredPartition},
 };
+pub use crate::d1::database_code;
+
+/// The JSON of the largest data point, with every character escaped.
+const LONGEST_POINT: usize = 128 << 10;
 
 /// One node's part in every service.
 #[derive(Clone)]
 pub struct Services(Arc<Parts>);
 
 struct Parts {
-    node: Node,
+    node: NativeNode,
     tables: Tables,
     kv: Kv,
     r2: R2,
@@ -65,6 +75,8 @@ struct Parts {
     crons: Crons,
     d1: D1,
     cache: Cache,
+    rate_limits: RateLimits,
+    runtimes: Runtimes,
 }
 
 impl Services {
@@ -81,15 +93,17 @@ impl Services {
             std::fs::remove_dir_all(&dir)?;
         }
         std::fs::create_dir_all(&dir)?;
-        let node = Node { env: Env::system(), member, peers, dir: dir.into() };
+        let node = NativeNode { env: Env::system(), member, peers, dir: dir.into() };
         let tables = Tables::start(&node, buckets.control().clone());
         Ok(Self(Arc::new(Parts {
             kv: Kv::new(&node.env, tables.clone()),
             r2: R2::new(tables.clone()),
             queues: Queues::start(&node, runtimes.clone()),
-            crons: Crons::start(&node, runtimes),
+            crons: Crons::start(&node, runtimes.clone()),
+            runtimes,
             d1: D1::new(&node, objects, tables.clone()),
             cache: Cache::new(&node),
+            rate_limits: RateLimits::new(&node),
             tables,
             node,
         })))
@@ -102,22 +116,32 @@ impl Services {
 
     /// What other nodes call, all under `/services`.
     pub fn router(&self) -> Router {
-        let Parts { tables, r2, queues, crons, d1, cache, .. } = &*self.0;
-        let routers = [r2.router(), queues.router(), crons.router(), d1.router(), cache.router()];
+        let Parts { tables, r2, queues, crons, d1, cache, rate_limits, .. } = &*self.0;
+        let routers =
+            [r2.router(), queues.router(), crons.router(), d1.router(), cache.router(), rate_limits.router()];
         routers.into_iter().fold(tables.router(), Router::merge)
     }
 
-    /// For whoever forwards requests between nodes.
+    /// This node's recent KV writes, which travel with the requests that it forwards.
     pub fn kv_writes(&self) -> KvWrites {
         self.0.kv.writes.clone()
     }
 
-    /// Answers a request that a function made through a KV, R2, queue or D1 binding.
-    pub async fn binding(&self, origin: &Origin, binding: &Binding, request: Request) -> Response {
+    /// Answers a request that a function made through a KV, R2, queue, D1, rate limit or Analytics Engine binding.
+    pub async fn binding(&self, requester: &Requester, binding: &Binding, request: Request) -> Response {
         let (request, body) = request.into_parts();
         let mut body = Incoming::new(body);
         let answered = async {
-            let (tenant, namespace) = self.find(origin.tenant, binding.namespace())?;
+            if let Binding::Analytics { dataset } = binding {
+                let json = body.read_all(LONGEST_POINT).await?;
+                self.0.runtimes.write_point(&requester.version, dataset, &json).map_err(Error::bad)?;
+                return Ok(Response::default());
+            }
+            if let Binding::RateLimit { namespace, limit, period_seconds } = binding {
+                let scope = (requester.tenant, namespace.as_str());
+                return self.0.rate_limits.binding(scope, *limit, *period_seconds, &mut body).await;
+            }
+            let (tenant, namespace) = self.find(requester.tenant, binding.namespace())?;
             let table = table(&tenant, &namespace);
             match binding {
                 Binding::Kv(_) => self.0.kv.binding(&table, &request, &mut body).await,
@@ -140,8 +164,8 @@ impl Services {
     }
 
     /// Answers a request that a function made through the Cache API.
-    pub async fn cache(&self, origin: &Origin, request: Request) -> Response {
-        match self.0.node.member.catalog().tenant(origin.tenant) {
+    pub async fn cache(&self, requester: &Requester, request: Request) -> Response {
+        match self.0.node.member.catalog().tenant(requester.tenant) {
             Some(tenant) => self.0.cache.binding(tenant, request).await,
             None => Error::no_route().in_status_line(),
         }

@@ -3,7 +3,10 @@
 use std::{fmt, sync::Arc};
 
 pub use leasehold_log::Deposed;
+use leasehold_log::ReadError;
 use leasehold_model::ObjectKey;
+
+use crate::format::{Malformed, frame::NEWER};
 
 /// An object whose saved state can't be read. It is never served empty or old instead.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,10 +60,24 @@ impl Fault {
         Self::Damaged(format!("{key}: {cause}").into())
     }
 
+    /// A newer format is waited out like an outage: it passes when this process is upgraded.
+    pub(crate) fn undecodable(key: &str, cause: Malformed) -> Self {
+        if cause == NEWER { Self::Unavailable(format!("{key}: {cause}")) } else { Self::damaged(key, cause) }
+    }
+
     pub(crate) fn opening(self, object: ObjectKey) -> OpenError {
         match self {
             Self::Damaged(cause) => Damage { object, cause }.into(),
             Self::Unavailable(cause) => OpenError::Unavailable(cause),
+        }
+    }
+}
+
+impl From<ReadError> for Fault {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Newer { .. } => Self::Unavailable(error.to_string()),
+            _ => Self::Damaged(error.to_string().into()),
         }
     }
 }

@@ -9,8 +9,11 @@
 //! | `recovery` | What others do with its files: [`settle`], adoption and [`sweep`] |
 
 mod change;
+mod checksum;
 mod error;
 mod format;
+#[doc(hidden)]
+pub mod fuzz;
 mod holdings;
 mod image;
 mod node;
@@ -21,8 +24,9 @@ mod restore;
 pub use change::{Change, Sighting};
 pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
 pub use format::{MAX_FILE_BYTES, PAGE_BYTES};
-pub use node::{DueAlarm, Gate, Health, ObjectInfo, OpenObject, Options, ShardLoad, Storage};
+pub use node::{DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage};
 pub use recovery::{
-    Archive, Assignment, Estate, EstateId, Finding, Progress, Roots, SweepError, Swept, erase_log, settle,
-    sweep,
+    Archive, Assignment, Estate, EstateId, Finding, Portion, Problems, Roots, SweepError, Swept, erase_log,
+    settle, sweep,
 };
+pub use restore::ON_DEMAND_BYTES;

@@ -1,23 +1,37 @@
 //! Rebuilds an object's files from its chain, a few pages at a time, and checks them against the
 //! checksum of its last commit.
+//!
+//! A small object's patches are read from end to end. A large one is read in units, side by side, and its
+//! largest file may be left to arrive while the object runs.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     fs::{self, File},
     io,
+    ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
+    sync::Arc,
 };
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::{
     Fault,
     change::{ZERO_PAGE, page_hash},
-    format::{Checksum, Patch, Suffix},
+    format::{Checksum, Head, PAGE_BYTES, Patch, Suffix},
     image::{Image, offset},
-    packs::{Files, Link, Merge},
+    packs::{Files, Link, Merge, PageReader},
 };
 
 const WRITE_BYTES: usize = 1 << 20;
+/// A shorter file is always restored before its object runs.
+pub const ON_DEMAND_BYTES: u64 = 32 << 20;
+/// A large object is read this many pages at a time.
+pub const UNIT_PAGES: u32 = 1024;
+/// How many units a node reads at once for objects that wait to be opened.
+pub const OPENING_READS: usize = 16;
 
 /// Where restored files go. It is called away from other tasks, so it may block.
 pub trait Sink: Send + 'static {
@@ -64,6 +78,12 @@ impl Disk {
         Self { stem, files: BTreeMap::new(), _guard: Box::new(guard) }
     }
 
+    /// Makes a file of zeros, to be written later.
+    fn reserve(&mut self, suffix: &Suffix, length: u64) -> io::Result<File> {
+        self.create(suffix, length)?;
+        self.files[suffix].1.try_clone()
+    }
+
     pub fn keep(mut self) -> Vec<PathBuf> {
         std::mem::take(&mut self.files).into_values().map(|(path, _)| path).collect()
     }
@@ -102,14 +122,102 @@ pub async fn restore<S: Sink>(files: &Files, links: &[Link], sink: S) -> Result<
     let mut state = (Image::default(), sink);
     while let Some(patch) = merge.next().await? {
         let painted = files.env.offload(move || paint(&patch, &mut state.0, &mut state.1).map(|()| state));
-        state = painted
-            .await
-            .map_err(|error| Fault::Unavailable(format!("can't write a local file: {error}")))?;
+        state = painted.await.map_err(unwritable)?;
     }
     if state.0.checksum() != links.last().map_or(Checksum::NOTHING, |link| link.step.after.checksum) {
-        return Err(Fault::Damaged("its files do not match their checksum".into()));
+        return Err(mismatch());
     }
     Ok(state)
+}
+
+pub fn mismatch() -> Fault {
+    Fault::Damaged("its files do not match their checksum".into())
+}
+
+pub fn unwritable(error: io::Error) -> Fault {
+    Fault::Unavailable(format!("can't write a local file: {error}"))
+}
+
+pub struct Restored {
+    pub image: Image,
+    pub disk: Disk,
+    pub awaited: Option<AwaitedFile>,
+}
+
+/// A file of zeros whose pages are still in the bucket.
+pub struct AwaitedFile {
+    pub suffix: Suffix,
+    pub length: u64,
+    pub file: File,
+    pub reader: PageReader,
+}
+
+/// Restores a large object, but for its largest file if that `may_wait` and is long enough. Only one
+/// can wait, since the checksum gives away the sum of only one. Each unit in memory holds one of the `turns`.
+pub async fn restore_large(
+    files: &Files,
+    links: &[Link],
+    turns: &Semaphore,
+    disk: Disk,
+    may_wait: bool,
+) -> Result<Restored, Fault> {
+    let reader = PageReader::open(files, links).await?;
+    let mut lengths = reader.lengths();
+    let largest = (0..lengths.len()).max_by_key(|at| lengths[*at].1);
+    let awaited =
+        largest.filter(|at| may_wait && lengths[*at].1 >= ON_DEMAND_BYTES).map(|at| lengths.remove(at));
+
+    let state = Arc::new(Mutex::new((Image::default(), disk)));
+    let restore_unit = |unit: Unit| {
+        let (reader, state) = (&reader, state.clone());
+        async move {
+            let _turn = turns.acquire().await;
+            let (patch, mut state) = (reader.read(&unit).await?, state.lock_owned().await);
+            let painted = files.env.offload(move || {
+                let (image, disk) = &mut *state;
+                paint(&patch, image, disk)
+            });
+            painted.await.map_err(unwritable)
+        }
+    };
+    stream::iter(units(&lengths)).map(Ok).try_for_each_concurrent(OPENING_READS, restore_unit).await?;
+    let (mut image, mut disk) = Arc::into_inner(state).expect("every unit is done").into_inner();
+    let head = links.last().map_or(&Head::NOTHING, |link| &link.step.after);
+    awaited.iter().for_each(|(suffix, length)| image.await_file(suffix, *length, head.checksum));
+    if (image.checksum(), image.size()) != (head.checksum, head.size) {
+        return Err(mismatch());
+    }
+    let reserve = move || {
+        let reserve = |(suffix, length)| {
+            disk.reserve(&suffix, length).map(|file| AwaitedFile { suffix, length, file, reader })
+        };
+        let awaited = awaited.map(reserve).transpose()?;
+        Ok(Restored { image, disk, awaited })
+    };
+    files.env.offload(reserve).await.map_err(unwritable)
+}
+
+type Unit = Vec<(Suffix, Range<u32>)>;
+
+/// Cuts files into units. Small ones share one, and an empty one is in one too.
+fn units(lengths: &[(Suffix, u64)]) -> Vec<Unit> {
+    let (mut units, mut room) = (Vec::<Unit>::new(), 0);
+    for (suffix, length) in lengths {
+        let count = length.div_ceil(PAGE_BYTES as u64) as u32;
+        for first in (0..count.max(1)).step_by(UNIT_PAGES as usize) {
+            let pages = first..count.min(first + UNIT_PAGES);
+            let size = pages.end - pages.start;
+            match units.last_mut().filter(|_| size <= room) {
+                Some(unit) => unit.push((suffix.clone(), pages)),
+                None => {
+                    units.push(vec![(suffix.clone(), pages)]);
+                    room = UNIT_PAGES;
+                }
+            }
+            room -= size;
+        }
+    }
+    units
 }
 
 fn paint(patch: &Patch, image: &mut Image, sink: &mut impl Sink) -> io::Result<()> {

@@ -92,8 +92,21 @@ enum Wire {
         entrypoint: Option<String>,
         props: Option<Value>,
     },
+    Ratelimit {
+        namespace_id: String,
+        simple: Rate,
+    },
+    AnalyticsEngine {
+        dataset: Option<String>,
+    },
     #[serde(other)]
     Unsupported,
+}
+
+#[derive(Deserialize)]
+struct Rate {
+    limit: u32,
+    period: u32,
 }
 
 pub fn text(Field { name, content, .. }: Field) -> Result<String> {
@@ -123,6 +136,10 @@ pub fn parse(name: &str, value: &Value, form: &mut Form) -> Result<Declared> {
     })?;
     let invalid =
         |why: &dyn std::fmt::Display| ApiError::invalid(format!("the binding {name:?} is not valid: {why}"));
+    let short = |text: &str| match text.len() {
+        ..=MAX_NAME_BYTES => Ok(text.to_owned()),
+        _ => Err(invalid(&format!("a name in it is over {MAX_NAME_BYTES} bytes"))),
+    };
     let resource = |kind, reference| Declared::Resource { kind, reference, delay_seconds: None };
     Ok(match Wire::deserialize(value).map_err(|error| invalid(&error))? {
         Wire::Inherit => Declared::Inherited,
@@ -156,8 +173,19 @@ pub fn parse(name: &str, value: &Value, form: &mut Form) -> Result<Declared> {
             let props = props.map(|props| props.to_string());
             Declared::Ready(Binding::Service { function: service, entrypoint, props })
         }
+        Wire::Ratelimit { namespace_id, simple: Rate { limit, period } } => {
+            ensure([10, 60].contains(&period), || invalid(&"its period must be 10 or 60"))?;
+            Declared::Ready(Binding::RateLimit {
+                namespace: short(&namespace_id)?,
+                limit,
+                period_seconds: period,
+            })
+        }
+        Wire::AnalyticsEngine { dataset } => {
+            Declared::Ready(Binding::Analytics { dataset: short(dataset.as_deref().unwrap_or(name))? })
+        }
         Wire::Unsupported => {
-            return Err(ApiError::unsupported(format!("the binding {name:?}, of type {}", value["type"])));
+            Declared::Ready(Binding::Missing { kind: short(value["type"].as_str().unwrap_or_default())? })
         }
     })
 }
@@ -242,7 +270,7 @@ fn find_class(
     })
 }
 
-fn type_of(binding: &Binding) -> &'static str {
+fn type_of(binding: &Binding) -> &str {
     match binding {
         Binding::Text(_) => "plain_text",
         Binding::Secret(_) => SECRET,
@@ -257,6 +285,9 @@ fn type_of(binding: &Binding) -> &'static str {
         Binding::Queue { .. } => "queue",
         Binding::D1(_) => "d1",
         Binding::Assets => "assets",
+        Binding::RateLimit { .. } => "ratelimit",
+        Binding::Analytics { .. } => "analytics_engine",
+        Binding::Missing { kind } => kind,
     }
 }
 
@@ -277,6 +308,10 @@ pub fn describe(catalog: &Catalog, version: &Version) -> Vec<Value> {
             Binding::Queue { .. } => json!({ "queue_name": title }),
             Binding::D1(_) => json!({ "id": id, "database_id": id }),
             Binding::DurableObject(_) => json!({ "class_name": title, "namespace_id": id }),
+            Binding::RateLimit { namespace, limit, period_seconds } => {
+                json!({ "namespace_id": namespace, "simple": { "limit": limit, "period": period_seconds } })
+            }
+            Binding::Analytics { dataset } => json!({ "dataset": dataset }),
             _ => json!({}),
         };
         if let Some(Detail::Durable { function, .. }) = namespace.map(|found| &found.detail)

@@ -1,9 +1,11 @@
 //! Functions, which Cloudflare's API calls scripts, services or Workers by turns.
 
-mod bindings;
-mod classes;
+pub mod bindings;
+pub mod classes;
 mod deployments;
 mod describe;
+pub mod ignored;
+mod lacking;
 mod release;
 mod remove;
 mod settings;
@@ -45,5 +47,6 @@ pub fn router() -> Router<Api> {
         .route("/workers/workers/{function}/versions/latest", patch(settings::patch_latest))
         .route("/workers/subdomain", get(describe::account_subdomain))
         .route("/workers/durable_objects/namespaces", get(describe::classes))
+        .merge(lacking::routes())
         .route("/workers/tails/by-consumer/{function}", get(async |_: Call| ok([(); 0])))
 }

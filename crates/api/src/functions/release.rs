@@ -45,6 +45,8 @@ pub struct Program {
     pub cpu_ms: Option<u32>,
     pub migrations: Option<Migrations>,
     pub exports: classes::Exports,
+    /// It belongs to the function, and so changes only with a deploy.
+    pub logged_share: Option<f64>,
 }
 
 pub enum Files {
@@ -79,10 +81,12 @@ pub async fn release(call: &Call, recipe: Recipe, turn: OwnedSemaphorePermit) ->
     let exports = &start(call, trial).await?;
     let startup_ms = (call.env.now() - started).as_millis();
     let saved = call.save(call.tenant.id, |mut draft| async move {
-        let (function, mut history, version) = build(call, recipe, &mut draft).await?;
+        let (mut function, mut history, version) = build(call, recipe, &mut draft).await?;
         check_classes(&version, exports)?;
         history.versions.insert(0, summary(&version, &history, recipe, exports));
         if recipe.deploy {
+            function.logged_share =
+                recipe.program.as_ref().map_or(function.logged_share, |it| it.logged_share);
             let (id, created_ms, annotations) =
                 (call.env.random_bytes(), draft.now_ms, recipe.annotations.clone());
             history
@@ -116,7 +120,9 @@ async fn build(call: &Call, recipe: &Recipe, draft: &mut Draft) -> Result<(Funct
         (Some(program), _) => {
             with_program(call, program, recipe.deploy, draft, &function, &mut history).await?
         }
-        (None, Some(latest)) if !recipe.deploy || function.deployment == [(latest.id, 100.0)] => {
+        (None, Some(latest))
+            if !recipe.deploy || function.deployment.first() == Some(&(latest.id, 100.0)) =>
+        {
             Version::clone(latest)
         }
         (None, _) => {
@@ -138,8 +144,10 @@ fn new_function(call: &Call, draft: &Draft) -> Result<Function> {
         ApiError::refused(10037, format!("this account has reached its limit of {limit} Workers"))
     })?;
     let function = Function::new(FunctionId::random(&call.env), draft.tenant, call.param("function"));
-    // On a public domain it stays private until Wrangler says otherwise, which is after the upload.
-    Ok(Function { created_ms: draft.now_ms, subdomain: call.base_domain == "localhost", ..function })
+    // It stays private until Wrangler says otherwise, which is after the upload. Another client
+    // may never say, and under `localhost` is spared that.
+    let subdomain = call.base_domain == "localhost" && !call.is_wrangler;
+    Ok(Function { created_ms: draft.now_ms, subdomain, ..function })
 }
 
 /// Migrates the function's classes, and begins a version with the new code.

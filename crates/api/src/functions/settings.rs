@@ -135,17 +135,27 @@ pub async fn unversioned(call: Call) -> Reply {
     ok(json!({ "logpush": false, "tail_consumers": null, "tags": history.tags }))
 }
 
-/// Settings for Cloudflare's own logging are accepted and have no effect.
+/// `logpush` is accepted and has no effect.
 #[derive(Deserialize)]
 pub struct Unversioned {
     tags: Option<Vec<String>>,
     tail_consumers: Option<Vec<Value>>,
+    observability: Option<Value>,
 }
 
 pub async fn patch_unversioned(call: Call, Json(settings): Json<Unversioned>) -> Reply {
     ensure(settings.tail_consumers.is_none_or(|list| list.is_empty()), || {
         ApiError::unsupported("tail_consumers")
     })?;
+    if let Some(logged_share) = settings.observability.as_ref().map(super::ignored::logged_share) {
+        let change = call.edit(call.tenant.id, |draft| {
+            let mut function = draft.function(call.param("function"))?;
+            function.logged_share = logged_share;
+            draft.put_function(function);
+            Ok(())
+        });
+        change.await?;
+    }
     if let Some(tags) = &settings.tags {
         ensure(json!(tags).to_string().len() <= MAX_TAG_BYTES, || {
             ApiError::invalid("the tags are too long")

@@ -1,6 +1,6 @@
 //! Reads Wrangler's upload form. What it asks for and can't have is refused by name.
 
-use axum::extract::Request;
+use axum::{extract::Request, http::header::USER_AGENT};
 use leasehold_assets::{Config, Upload};
 use leasehold_model::version::{Code, Module, ModuleKind};
 use serde::Deserialize;
@@ -9,17 +9,19 @@ use serde_json::{Value, json};
 use super::{
     bindings::{self, Keep},
     classes::{Exports, Migrations},
-    describe,
+    describe, ignored,
     release::{self, Files, Program, Recipe, Released},
 };
 use crate::{
     auth::Call,
-    envelope::{ApiError, Field, Form, Reply, Result, check_name, ensure, ok, parse, uuid},
+    envelope::{ApiError, Field, Form, Reply, Result, check_name, ensure, ok_but, parse, uuid},
     history::Annotations,
 };
 
 /// What Cloudflare assumes of an upload that has no date.
 const OLDEST_COMPATIBILITY_DATE: &str = "2021-11-02";
+/// Room for the largest `_headers` and `_redirects`, and for variables.
+const MAX_METADATA_BYTES: usize = 16 << 20;
 
 pub const MODULE_TYPES: [(&str, ModuleKind); 8] = [
     ("application/javascript+module", ModuleKind::EsModule),
@@ -66,31 +68,59 @@ struct Limits {
 
 /// Uploads a version and sends all traffic to it.
 pub async fn deploy(call: Call, request: Request) -> Reply {
-    let Released { version, history, startup_ms } = upload(&call, request, true).await?;
-    let mut script = describe::script(&*call.latest_function()?, &history);
-    script["deployment_id"] = json!(uuid(version.id.0));
-    script["startup_time_ms"] = json!(startup_ms);
-    ok(script)
+    let is_wrangler = is_from_wrangler(&request);
+    let released = upload(&call, request, true).await?;
+    let mut script = describe::script(&*call.latest_function()?, &released.history);
+    script["deployment_id"] = json!(uuid(released.version.id.0));
+    answer(script, &released, is_wrangler)
 }
 
 /// Uploads a version that serves nothing yet.
 pub async fn version(call: Call, request: Request) -> Reply {
     call.function()?;
-    let Released { version, history, startup_ms } = upload(&call, request, false).await?;
-    let mut shown = describe::in_full(&call.member.catalog(), &version, history.latest()?);
-    shown["startup_time_ms"] = json!(startup_ms);
-    ok(shown)
+    let is_wrangler = is_from_wrangler(&request);
+    let released = upload(&call, request, false).await?;
+    let shown = describe::in_full(&call.member.catalog(), &released.version, released.history.latest()?);
+    answer(shown, &released, is_wrangler)
+}
+
+fn is_from_wrangler(request: &Request) -> bool {
+    request.headers().get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"wrangler/"))
+}
+
+fn answer(mut result: Value, Released { history, startup_ms, .. }: &Released, is_wrangler: bool) -> Reply {
+    let warning = ignored::warning(history);
+    result["startup_time_ms"] = match warning.filter(|_| is_wrangler) {
+        Some(warning) => ignored::startup_time_for_wrangler(startup_ms, warning),
+        None => json!(startup_ms),
+    };
+    ok_but(result, warning)
 }
 
 async fn upload(call: &Call, request: Request, deploy: bool) -> Result<Released> {
     check_name("Worker", call.param("function"))?;
     let turn = call.upload_turn(call.tenant.id).await?;
     let recipe = recipe(call, Form::read(request).await?, deploy).await?;
-    release::release(call, recipe, turn).await
+    let released = release::release(call, recipe, turn).await?;
+    if let Some(warning) = ignored::warning(&released.history) {
+        tracing::info!(tenant = call.tenant.name, function = released.version.function_name, warning);
+        call.runtimes.warn(&released.version, warning.clone());
+    }
+    Ok(released)
 }
 
 async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
-    let metadata: Metadata = parse("the upload's metadata", &form.take("metadata")?.content)?;
+    let (what, text) = ("the upload's metadata", form.take("metadata")?.content);
+    ensure(text.len() <= MAX_METADATA_BYTES, || {
+        ApiError::invalid(format!("{what} is over {} MiB", MAX_METADATA_BYTES >> 20))
+    })?;
+    let metadata: Metadata = parse(what, &text)?;
+    let settings: ignored::Settings = parse(what, &text)?;
+    let bindings = bindings::parse_all(metadata.bindings, &mut form)?;
+    let warning = settings.warning(&bindings, call.runtimes.has_collector());
+    let mut annotations =
+        release::annotate(metadata.annotations, if deploy { "upload" } else { "version_upload" })?;
+    annotations.extend(warning.map(|text| (ignored::ANNOTATION.into(), text)));
     for (name, used) in [
         ("tail_consumers", &metadata.tail_consumers),
         ("streaming_tail_consumers", &metadata.streaming_tail_consumers),
@@ -98,7 +128,6 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
     ] {
         ensure(used.as_ref().is_none_or(Vec::is_empty), || ApiError::unsupported(name))?;
     }
-    let bindings = bindings::parse_all(metadata.bindings, &mut form)?;
     let code = match (&metadata.main_module, &metadata.body_part) {
         (Some(main), _) => modules(form.take(main)?, form)?,
         (None, Some(body)) => Code::ServiceWorker(bindings::text(form.take(body)?)?),
@@ -125,15 +154,13 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
             cpu_ms: metadata.limits.and_then(|limits| limits.cpu_ms),
             migrations: metadata.migrations,
             exports: metadata.exports,
+            logged_share: ignored::logged_share(&settings.observability),
         }),
         bindings,
         // Secrets outlive a deploy that doesn't mention them.
         keep: Keep::Types(metadata.keep_bindings.unwrap_or_else(|| vec![bindings::SECRET.into()])),
         files,
-        annotations: release::annotate(
-            metadata.annotations,
-            if deploy { "upload" } else { "version_upload" },
-        )?,
+        annotations,
         deploy,
     })
 }

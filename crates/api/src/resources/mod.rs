@@ -3,6 +3,7 @@
 
 mod queues;
 mod stores;
+pub mod usage;
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use axum::{
 };
 use leasehold_model::{
     Kind, NamespaceId, TenantId,
-    catalog::{Catalog, Detail, Namespace, QueueSettings},
+    catalog::{Catalog, Detail, Function, Namespace, QueueSettings},
 };
 
 pub use self::queues::MAX_DELAY_SECONDS;
@@ -131,6 +132,22 @@ pub fn check_room(draft: &Draft) -> Result<()> {
         ApiError::invalid(format!(
             "an account may have {MAX_PER_TENANT} classes, namespaces, buckets, databases and queues"
         ))
+    })
+}
+
+/// For a deploy that takes a function's `queue` handler away.
+pub fn check_consumes_nothing(draft: &Draft, function: &Function) -> Result<()> {
+    let feeds = |queue: &&Arc<Namespace>| match &queue.detail {
+        Detail::Queue(settings) => settings.consumer.as_ref().is_some_and(|it| it.function == function.id),
+        _ => false,
+    };
+    all(&draft.catalog, draft.tenant, Kind::Queue).find(feeds).map_or(Ok(()), |queue| {
+        let (queue, function) = (&queue.name, &function.name);
+        let why = format!(
+            "Queue handler is missing, and this Worker is the consumer of {queue:?}; \
+             first run `wrangler queues consumer remove {queue} {function}`"
+        );
+        Err(ApiError::refused(11001, why))
     })
 }
 

@@ -20,19 +20,21 @@ pub fn router() -> Router<Api> {
     let adding =
         |detail: Detail| async move |call, headers, new| add(call, detail.clone(), headers, new).await;
     let one = |kind| {
-        get(async move |call| show(call, kind).await).delete(async move |call| delete(call, kind).await)
+        get(async move |call, headers| show(call, headers, kind).await)
+            .delete(async move |call| delete(call, kind).await)
     };
+    let renamable = |kind| one(kind).put(async move |call, new| rename(call, kind, new).await);
     Router::new()
         .route(
             "/storage/kv/namespaces",
             get(async |call| list(&call, Kind::Kv)).post(adding(Detail::Kv { alias: None })),
         )
-        .route("/storage/kv/namespaces/{resource}", one(Kind::Kv).put(rename))
+        .route("/storage/kv/namespaces/{resource}", renamable(Kind::Kv))
         .route(
             "/d1/database",
             get(async |call| list(&call, Kind::D1)).post(adding(Detail::D1 { alias: None })),
         )
-        .route("/d1/database/{resource}", one(Kind::D1))
+        .route("/d1/database/{resource}", renamable(Kind::D1))
         .route("/r2/buckets", get(buckets).post(adding(Detail::R2)))
         .route("/r2/buckets/{resource}", one(Kind::R2))
 }
@@ -61,9 +63,26 @@ async fn buckets(call: Call) -> Reply {
     )
 }
 
-async fn show(call: Call, kind: Kind) -> Reply {
+/// OpenNext fills its R2 cache through a preview session on Cloudflare's edge, and waits for ever if
+/// that is refused. Its look for the bucket comes first, and is the last step whose error it shows.
+fn refuse_open_next(headers: &HeaderMap) -> Result<()> {
+    let text = |name| headers.get(name).map_or(&b""[..], |value| value.as_bytes());
+    ensure(
+        !text("user-agent").starts_with(b"Cloudflare/JS") || text("accept-encoding") != b"identity",
+        || {
+            ApiError::unsupported(
+                "the preview sessions through which OpenNext fills an R2 cache. Deploy with \
+             `OPEN_NEXT_DEPLOY=true npx wrangler deploy`, and the cache fills as pages are asked for; \
+             or use OpenNext's KV cache",
+            )
+        },
+    )
+}
+
+async fn show(call: Call, headers: HeaderMap, kind: Kind) -> Reply {
     // Wrangler looks for a bucket before it uploads the binding that would create it.
     if kind == Kind::R2 {
+        refuse_open_next(&headers)?;
         call.provision(kind, &[call.param("resource")]).await?;
     }
     ok(describe(&*find(&call.member.catalog(), call.tenant.id, kind, call.param("resource"))?))
@@ -85,11 +104,11 @@ async fn add(call: Call, detail: Detail, headers: HeaderMap, Json(new): Json<Nam
     ok(describe(&call.edit(call.tenant.id, |draft| create(&call, draft, &new.name, detail.clone())).await?))
 }
 
-async fn rename(call: Call, Json(new): Json<Named>) -> Reply {
+async fn rename(call: Call, kind: Kind, Json(new): Json<Named>) -> Reply {
     let change = call.edit(call.tenant.id, |draft| {
-        let old = find(&draft.catalog, draft.tenant, Kind::Kv, call.param("resource"))?;
+        let old = find(&draft.catalog, draft.tenant, kind, call.param("resource"))?;
         if old.name != new.name {
-            check_free(draft, Kind::Kv, &new.name)?;
+            check_free(draft, kind, &new.name)?;
         }
         let renamed = Namespace { name: new.name.clone(), ..Namespace::clone(&old) };
         draft.put_namespace(renamed.clone());

@@ -32,6 +32,10 @@ impl End {
     }
 }
 
+/// Aliases stay below this, and a process's own ids are small or have the highest bit. An alias with this
+/// bit set is the id that the bridge uses for the same thing on another line.
+pub const MIRRORED: u32 = 1 << 30;
+
 /// Finds the line that a message from the process belongs to.
 #[derive(Default)]
 pub struct Index {
@@ -46,11 +50,11 @@ impl Index {
     pub fn line_of(&self, message: &Message) -> Option<LineId> {
         match message {
             Message::Call(Call { target, .. }) | Message::Disembargo { target, .. } => match target {
-                Reference::Export(id) => self.aliases.get(&id.value).map(|(line, _)| *line),
+                Reference::Export(id) => self.line_of_alias(id.value),
                 Reference::Answer(id) => self.questions.get(&id.value).copied(),
             },
             Message::Return(Return { answer: id, .. }) | Message::Release { export: id, .. } => {
-                self.aliases.get(&id.value).map(|(line, _)| *line)
+                self.line_of_alias(id.value)
             }
             Message::Finish { question, .. } => self.questions.get(&question.value).copied(),
             Message::Resolve { promise, .. } => self.promises.get(&promise.value).copied(),
@@ -58,11 +62,15 @@ impl Index {
         }
     }
 
+    pub fn line_of_alias(&self, alias: u32) -> Option<LineId> {
+        self.aliases.get(&alias).map(|(line, _)| *line)
+    }
+
     /// Aliases count upward and skip zero, which is the switch's own `Bootstrap`. So one is not
     /// used again while a late message about it may still be on its way.
     pub fn alias(&mut self, line: LineId, id: u32) -> u32 {
         loop {
-            self.last_alias = self.last_alias.checked_add(1).unwrap_or(1);
+            self.last_alias = self.last_alias % (MIRRORED - 1) + 1;
             if let std::collections::hash_map::Entry::Vacant(free) = self.aliases.entry(self.last_alias) {
                 free.insert((line, id));
                 return self.last_alias;

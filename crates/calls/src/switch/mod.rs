@@ -5,6 +5,7 @@
 //! callers and callees. They differ only in who opens lines: the process, through a
 //! [`Reception`], or the node, through [`Switch::dial`].
 
+mod bridge;
 mod ledger;
 mod reception;
 mod table;
@@ -20,41 +21,46 @@ use parking_lot::Mutex;
 use tokio::{io::AsyncRead, net::UnixStream};
 use tokio_util::io::poll_read_buf;
 
+use bridge::Bridge;
 pub use reception::{Arrival, Reception};
 use table::Table;
 
 use crate::{
-    desk::Desk,
     failure::Failure,
     line::{Carrier, Line, LineId},
     outbox::{Outbox, Urgency},
+    passing::StubTranslator,
     wire::{self, Frames, Malformed, Message, build, workerd::Recipient},
 };
 
 const READ_BYTES: usize = 32 << 10;
 
 pub struct Switch {
-    table: Mutex<Table>,
+    state: Mutex<(Table, Bridge)>,
     outbox: Outbox,
-    desk: Desk,
+    translator: StubTranslator,
 }
 
 impl Switch {
     /// A switch for a connection that a process made for its stubs.
-    pub fn for_caller(desk: Desk) -> Arc<Self> {
-        Arc::new(Self { table: Mutex::default(), outbox: Outbox::default(), desk })
+    pub fn for_caller(translator: StubTranslator) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::default(), outbox: Outbox::default(), translator })
     }
 
     /// A switch for a process's debug port.
-    pub fn for_callee(desk: Desk) -> Arc<Self> {
-        let switch = Self::for_caller(desk);
+    pub fn for_callee(translator: StubTranslator) -> Arc<Self> {
+        let switch = Self::for_caller(translator);
         switch.outbox.append(Urgency::of, |out| build::bootstrap(out, table::DEBUG_PORT));
         switch
     }
 
     /// A caller's first frames, as [`Self::dial`] must be given them.
     pub async fn import(&self, frames: &[u8]) -> Result<BytesMut, Failure> {
-        Ok(self.desk.import(frames).await?.unwrap_or_else(|| frames.into()))
+        Ok(self.translator.import(frames).await?.unwrap_or_else(|| frames.into()))
+    }
+
+    pub async fn ping(&self) {
+        self.translator.ping().await;
     }
 
     /// Starts an event in the process and queues the caller's first frames for it. Events start
@@ -75,8 +81,17 @@ impl Switch {
     }
 
     fn edit<T>(&self, edit: impl FnOnce(&mut Table, &mut BytesMut) -> T) -> T {
-        let mut table = self.table.lock();
-        self.outbox.append(Urgency::of, |out| edit(&mut table, out))
+        self.edit_with_bridge(|table, _, out| edit(table, out))
+    }
+
+    fn edit_with_bridge<T>(&self, edit: impl FnOnce(&mut Table, &mut Bridge, &mut BytesMut) -> T) -> T {
+        let (table, bridge) = &mut *self.state.lock();
+        self.outbox.append(Urgency::of, |out| {
+            let start = out.len();
+            let edited = edit(table, bridge, out);
+            bridge.intercept(table, out, start);
+            edited
+        })
     }
 
     /// Carries a callee's lines until the connection ends.
@@ -115,9 +130,12 @@ impl Switch {
         frames: &mut Frames,
         mut take: impl FnMut(&mut Table, &Message, &mut [u8], &mut BytesMut) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        self.edit(|table, out| {
+        self.edit_with_bridge(|table, bridge, out| {
             while let Some(frame) = frames.pop()? {
-                take(table, &Message::parse(frame)?, frame, out)?;
+                let mut message = Message::parse(frame)?;
+                if bridge.admit(table, &mut message, frame, out)? {
+                    take(table, &message, frame, out)?;
+                }
             }
             table.flush(out);
             Ok(())
@@ -144,7 +162,7 @@ impl Switch {
     }
 
     pub fn disconnect(&self) {
-        self.table.lock().disconnect();
+        self.state.lock().0.disconnect();
         self.outbox.close();
     }
 
@@ -186,8 +204,8 @@ impl Carrier for Switch {
         self.edit(|table, out| table.close(line, failure, out));
     }
 
-    fn desk(&self) -> Option<&Desk> {
-        Some(&self.desk)
+    fn translator(&self) -> Option<&StubTranslator> {
+        Some(&self.translator)
     }
 
     fn outbox(&self) -> &Outbox {

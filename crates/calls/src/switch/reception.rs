@@ -123,7 +123,9 @@ impl Reception {
         match (&mut self.roots.get_mut(&root).ok_or(Malformed)?.step, call.method) {
             (Step::Bootstrap, workerd::GET_ENTRYPOINT) => Ok(Step::Stub(workerd::first_text(frame)?.parse())),
             (Step::Bootstrap, workerd::START_EVENT) => start(None),
-            (Step::Stub(address), workerd::START_EVENT) => start(Some(address.clone())),
+            (Step::Stub(address), workerd::START_EVENT) => {
+                start(Some(address.as_mut().map(Address::next_call).map_err(|it| it.clone())))
+            }
             (Step::Event(event), method) if workerd::opens_event(method) => {
                 Ok(Step::Event(Event { address: event.address.take(), cf: event.cf.take() }))
             }

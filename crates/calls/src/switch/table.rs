@@ -67,7 +67,7 @@ impl Event {
 }
 
 /// Whether dropping this stray message would leave a question unanswered for good. It happens when
-/// a tail call leaves its line.
+/// a tail call leaves its line, and is not on a stream, which the bridge would carry.
 fn strands_a_question(stray: &Message) -> bool {
     matches!(stray, Message::Return(answer) if answer.take_from.is_some())
 }
@@ -119,6 +119,11 @@ impl Table {
 
     pub fn line_of(&self, message: &Message) -> Option<LineId> {
         self.index.line_of(message)
+    }
+
+    /// The line whose far end exports this to the process.
+    pub fn line_of_export(&self, alias: u32) -> Option<LineId> {
+        self.index.line_of_alias(alias)
     }
 
     /// Passes a message from the process to its line. `is_first` marks the call that opens it.

@@ -58,6 +58,23 @@ impl<'a> Builder<'a> {
         self.slots()
     }
 
+    /// A list of structs, each with the same data and one pointer.
+    pub fn list(&mut self, slot: Slot, data: &[u64], count: usize) -> impl Iterator<Item = Slot> + use<> {
+        let words = data.len() + 1;
+        self.point(slot, 1, 7 | ((count * words) as u64) << 3);
+        self.out.put_u64_le((count as u64) << 2 | (data.len() as u64) << 32 | 1 << 48);
+        let first = self.out.len() + data.len() * WORD;
+        for _ in 0..count {
+            data.iter().chain(&[0]).for_each(|word| self.out.put_u64_le(*word));
+        }
+        (0..count).map(move |index| Slot(first + index * words * WORD))
+    }
+
+    /// Points `slot` at the first entry in its payload's table.
+    pub fn first_capability(&mut self, slot: Slot) {
+        self.out[slot.0] = 3;
+    }
+
     fn slots<const POINTERS: usize>(&mut self) -> [Slot; POINTERS] {
         let first = self.out.len();
         self.out.put_bytes(0, POINTERS * WORD);
@@ -76,7 +93,6 @@ impl<'a> Builder<'a> {
     }
 
     /// Exports one capability in a payload's table.
-    #[cfg(test)]
     pub fn export(&mut self, table: Slot, export: u32) {
         self.single::<1>(table, 1 | u64::from(export) << 32);
     }
@@ -115,6 +131,17 @@ pub fn question(
     start_call(out, id, target, method, 0)
 }
 
+/// As [`question`], but for one whose answer will not be pipelined on.
+pub fn final_question(
+    out: &mut BytesMut,
+    id: u32,
+    target: Pipelined,
+    method: (u64, u16),
+) -> (Builder<'_>, [Slot; 2]) {
+    const NO_PROMISE_PIPELINING: u64 = 1 << 1;
+    start_call(out, id, target, method, NO_PROMISE_PIPELINING)
+}
+
 fn start_call(
     out: &mut BytesMut,
     question: u32,
@@ -139,6 +166,20 @@ fn start_call(
 pub fn bootstrap(out: &mut BytesMut, question: u32) {
     let (mut builder, body) = Builder::new(out, tag::BOOTSTRAP);
     let [_] = builder.structure(body, &[question.into()]);
+}
+
+/// Starts an answer that holds no capability, needs no `Finish`, and releases the question's capabilities.
+/// Returns the place for its results.
+pub fn result(out: &mut BytesMut, question: u32) -> (Builder<'_>, Slot) {
+    const NO_FINISH_NEEDED: u64 = 1 << 33;
+    let (mut builder, body) = Builder::new(out, tag::RETURN);
+    let [payload] = builder.structure(body, &[u64::from(question) | NO_FINISH_NEEDED, 0]);
+    let [results, _] = builder.structure(payload, &[]);
+    (builder, results)
+}
+
+pub fn empty_result(out: &mut BytesMut, question: u32) {
+    drop(result(out, question));
 }
 
 /// How the node answers a question in its callee's stead.

@@ -150,16 +150,12 @@ impl Message {
     /// The frame is therefore read again, and refused unless it says just what `self` says.
     pub fn rewrite(&self, frame: &mut [u8]) -> Result<(), Malformed> {
         let mut put = |at: usize, bytes: &[u8]| frame[at..at + bytes.len()].copy_from_slice(bytes);
-        let (first, second) = match self {
-            Self::Call(call) => (call.question, Some(call.target.id())),
-            Self::Return(answer) => (answer.answer, answer.take_from),
-            Self::Disembargo { target, .. } => (target.id(), None),
-            Self::Bootstrap { question: id }
-            | Self::Finish { question: id, .. }
-            | Self::Resolve { promise: id, .. }
-            | Self::Release { export: id, .. } => (*id, None),
+        let second = match self {
+            Self::Call(call) => Some(call.question),
+            Self::Return(answer) => answer.take_from,
+            _ => None,
         };
-        for id in [first].into_iter().chain(second) {
+        for id in [self.subject()].into_iter().chain(second) {
             put(id.at, &id.value.to_le_bytes());
         }
         for (cap, descriptor_at) in self.caps() {
@@ -174,6 +170,52 @@ impl Message {
         (Self::parse(frame)? == *self).then_some(()).ok_or(Malformed)
     }
 
+    /// The question or export that the message is about. For a call, that is its target.
+    pub fn subject(&self) -> Id {
+        match self {
+            Self::Call(Call { target, .. }) | Self::Disembargo { target, .. } => target.id(),
+            Self::Return(Return { answer: id, .. })
+            | Self::Bootstrap { question: id }
+            | Self::Finish { question: id, .. }
+            | Self::Resolve { promise: id, .. }
+            | Self::Release { export: id, .. } => *id,
+        }
+    }
+
+    /// The same message, with these bits flipped in each of its ids.
+    pub fn flipped(&self, bits: u32) -> Self {
+        let flip = |id: &mut Id| id.value ^= bits;
+        let flip_caps = |caps: &mut Caps| {
+            for (cap, _) in caps {
+                match cap {
+                    Cap::Null => {}
+                    Cap::Sender { export, .. } => flip(export),
+                    Cap::Receiver(reference) => flip(reference.id_mut()),
+                }
+            }
+        };
+        let mut message = self.clone();
+        match &mut message {
+            Self::Call(Call { question, target, caps, .. }) => {
+                [question, target.id_mut()].into_iter().for_each(flip);
+                flip_caps(caps);
+            }
+            Self::Return(Return { answer, take_from, caps, .. }) => {
+                take_from.iter_mut().chain([answer]).for_each(flip);
+                flip_caps(caps);
+            }
+            Self::Resolve { promise, caps } => {
+                flip(promise);
+                flip_caps(caps);
+            }
+            Self::Disembargo { target, .. } => flip(target.id_mut()),
+            Self::Bootstrap { question: id }
+            | Self::Finish { question: id, .. }
+            | Self::Release { export: id, .. } => flip(id),
+        }
+        message
+    }
+
     pub fn caps(&self) -> &[(Cap, usize)] {
         match self {
             Self::Call(Call { caps, .. })
@@ -182,6 +224,20 @@ impl Message {
             _ => &[],
         }
     }
+}
+
+/// The messages in these frames, which must have been parsed before.
+pub fn messages(bytes: &[u8]) -> impl Iterator<Item = Message> {
+    frames(bytes).filter_map(Message::read)
+}
+
+/// The first call of `method` in these frames, and its frame.
+pub fn call_of(bytes: &[u8], method: (u64, u16)) -> Result<(Call, &[u8]), Malformed> {
+    let found = frames(bytes).find_map(|frame| match Message::read(frame)? {
+        Message::Call(call) if call.method == method => Some((call, frame)),
+        _ => None,
+    });
+    found.ok_or(Malformed)
 }
 
 /// Whether these frames only end questions and let go of capabilities.
@@ -202,6 +258,11 @@ pub fn only_tidy_up(bytes: &[u8]) -> bool {
 
 impl Reference {
     pub fn id(self) -> Id {
+        let (Self::Export(id) | Self::Answer(id)) = self;
+        id
+    }
+
+    fn id_mut(&mut self) -> &mut Id {
         let (Self::Export(id) | Self::Answer(id)) = self;
         id
     }
@@ -232,4 +293,16 @@ fn cap(descriptor: Struct) -> Option<(Cap, usize)> {
         _ => return None,
     };
     Some((cap, descriptor.position::<2>(0)?))
+}
+
+/// Whether a caller's frames deliver an event and then take it back.
+pub fn cancels_event(batches: &[&[u8]]) -> bool {
+    let mut messages = batches.iter().flat_map(|bytes| messages(bytes));
+    let delivery = messages.find_map(|message| match message {
+        Message::Call(call) if super::workerd::delivers_event(call.method) => Some(call.question.value),
+        _ => None,
+    });
+    messages.any(
+        |message| matches!(message, Message::Finish { question, .. } if Some(question.value) == delivery),
+    )
 }

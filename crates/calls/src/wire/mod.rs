@@ -6,13 +6,18 @@
 //! types that we have never heard of arrive whole. Every byte is tenant input.
 
 pub mod build;
+mod edit;
+pub mod http;
 mod message;
 mod pointer;
 pub mod values;
 pub mod workerd;
 
-pub use message::{Call, Cap, Id, Message, Reference, Return, only_tidy_up};
-pub use pointer::{Frames, frame_length};
+pub use edit::{export_in_place, make_plain_call, readdress_answer};
+pub use message::{
+    Call, Cap, Id, Message, Reference, Return, call_of, cancels_event, messages, only_tidy_up,
+};
+pub use pointer::{Frames, frame_length, frames};
 
 /// Bytes that are not a message that workerd would send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -26,12 +26,38 @@ pub struct Value {
 }
 
 impl Value {
-    /// The text in an `ArrayBuffer`: a version, a tag, a length in groups of seven bits, the bytes.
+    /// The text in an `ArrayBuffer`.
     pub fn text(&self) -> Result<&str, Malformed> {
-        let [0xff, _, b'B', rest @ ..] = &self.serialized[..] else { return Err(Malformed) };
-        let length_end = rest.iter().position(|byte| *byte < 0x80).ok_or(Malformed)?;
-        str::from_utf8(&rest[length_end + 1..]).map_err(|_| Malformed)
+        let [0xff, _, rest @ ..] = &self.serialized[..] else { return Err(Malformed) };
+        str::from_utf8(buffer(rest)?).map_err(|_| Malformed)
     }
+}
+
+/// The `ArrayBuffer` that these bytes start with: a tag, a length in groups of seven bits, its bytes.
+fn buffer(serialized: &[u8]) -> Result<&[u8], Malformed> {
+    let [b'B', rest @ ..] = serialized else { return Err(Malformed) };
+    postcard::take_from_bytes(rest).map(|(bytes, _)| bytes).map_err(|_| Malformed)
+}
+
+/// The only argument of an RPC, which must be an `ArrayBuffer`.
+pub fn buffer_argument(call: &[u8]) -> Result<&[u8], Malformed> {
+    let Some([0xff, _, b'A', 1, rest @ ..]) = value(call).and_then(|value| value.bytes(0)) else {
+        return Err(Malformed);
+    };
+    buffer(rest)
+}
+
+/// The frame that answers an RPC with an `ArrayBuffer`.
+pub fn buffer_result(question: u32, bytes: &[u8]) -> BytesMut {
+    let mut serialized = postcard::to_extend(&bytes.len(), b"\xff\x0fB".to_vec()).expect("it is a number");
+    serialized.extend_from_slice(bytes);
+    let mut out = BytesMut::with_capacity(serialized.len() + 128);
+    let (mut answer, results) = build::result(&mut out, question);
+    let [value] = answer.structure(results, &[]);
+    let [slot, _externals] = answer.structure(value, &[]);
+    answer.bytes(slot, &serialized);
+    drop(answer);
+    out
 }
 
 /// The arguments of an RPC, or a result. Other calls' results have nothing of this shape.

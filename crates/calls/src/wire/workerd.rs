@@ -20,7 +20,8 @@ use leasehold_runtime::config::FUNCTION;
 use super::{
     Malformed,
     build::{self, Pipelined},
-    pointer::{Struct, WORD},
+    call_of,
+    pointer::{Struct, WORD, frames, repoint},
 };
 use crate::destination::Props;
 
@@ -30,6 +31,7 @@ const DEBUG_PORT: u64 = 0xea5b_0b48_7aea_7327;
 const EVENT_DISPATCHER: u64 = 0xf206_9747_5ec1_752d;
 const HTTP_SERVICE: u64 = 0x9296_3bfd_ad2b_eb6a;
 const HTTP_CLIENT_CONTEXT: u64 = 0xea32_5670_5c0b_63ba;
+const BYTE_STREAM: u64 = 0xd2e7_d8a0_dc0a_9766;
 
 pub const GET_ENTRYPOINT: Method = (DEBUG_PORT, 0);
 pub const GET_ACTOR: Method = (DEBUG_PORT, 1);
@@ -37,6 +39,9 @@ pub const START_EVENT: Method = (0x8780_48cd_a334_ade3, 0);
 pub const GET_HTTP_SERVICE: Method = (EVENT_DISPATCHER, 0);
 pub const JS_RPC_SESSION: Method = (EVENT_DISPATCHER, 9);
 pub const JS_RPC_CALL: Method = (0xa1a9_6525_142a_9d98, 0);
+pub const HTTP_REQUEST: Method = (HTTP_SERVICE, 1);
+pub const BODY_WRITE: Method = (BYTE_STREAM, 0);
+pub const BODY_END: Method = (BYTE_STREAM, 1);
 pub const START_RESPONSE: Method = (HTTP_CLIENT_CONTEXT, 0);
 pub const START_WEB_SOCKET: Method = (HTTP_CLIENT_CONTEXT, 1);
 
@@ -50,13 +55,49 @@ pub fn delivers_event(method: Method) -> bool {
     method == JS_RPC_CALL || method.0 == HTTP_SERVICE
 }
 
-fn params(call: &[u8]) -> Option<Struct<'_>> {
+pub fn is_of_stream(method: Method) -> bool {
+    method.0 == BYTE_STREAM
+}
+
+pub(super) fn params(call: &[u8]) -> Option<Struct<'_>> {
     Struct::root(call)?.child(0)?.child(1)?.child(0)
 }
 
 /// The first parameter of a call: the service of `getEntrypoint`, or `request.cf` of `startEvent`.
 pub fn first_text(call: &[u8]) -> Result<&str, Malformed> {
     params(call).and_then(|params| params.text(0)).ok_or(Malformed)
+}
+
+/// As much of the `fetch` that these frames deliver as decides which version or asset answers it: its URL,
+/// a few headers, and whether its method is `GET`, `HEAD` or another, which reads as `POST`.
+pub fn request_head(bytes: &[u8]) -> Option<http::Request<()>> {
+    let request = params(call_of(bytes, HTTP_REQUEST).ok()?.1)?.child(0)?;
+    let method = ["GET", "HEAD"].get(usize::from(request.u16(0))).unwrap_or(&"POST");
+    // A common header has a text where an uncommon one has a struct.
+    let headers = request.children(1)?.filter_map(|header| header?.child(0));
+    let mut head = http::Request::builder().method(*method).uri(request.text(0)?);
+    for header in headers {
+        let name = header.bytes(0).and_then(|name| name.strip_suffix(b"\0")).unwrap_or_default();
+        let mut wanted = leasehold_runtime::VERSION_HEADERS.into_iter().chain(["sec-fetch-mode"]);
+        if let Some(name) = wanted.find(|wanted| wanted.as_bytes().eq_ignore_ascii_case(name)) {
+            head = head.header(name, header.text(1)?);
+        }
+    }
+    head.body(()).ok()
+}
+
+/// The same frames, with `url` as that of the `fetch` that they deliver.
+pub fn with_url(bytes: &[u8], url: &str) -> Result<BytesMut, Malformed> {
+    let (mut out, text) = (BytesMut::new(), format!("{url}\0"));
+    for frame in frames(bytes) {
+        if call_of(frame, HTTP_REQUEST).is_ok() {
+            let at = params(frame).and_then(|params| params.child(0)?.pointer_position(0));
+            repoint(frame, &[(at.ok_or(Malformed)?, text.as_bytes())], &mut out)?;
+        } else {
+            out.extend_from_slice(frame);
+        }
+    }
+    Ok(out)
 }
 
 /// Removes the first name from the method path of a JS RPC call, and reads it with `read`.

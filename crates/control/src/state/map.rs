@@ -14,7 +14,7 @@ use leasehold_model::{Address, Epoch, GroupId, Incarnation, Jurisdiction, flaw};
 use leasehold_storage::EstateId;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, RangeMap, Span, Version};
+use super::{Change, RangeMap, Span, StateVersion};
 
 /// One incarnation of a node, as the cluster knows it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,9 @@ pub struct Node {
     pub log_bucket: Option<BucketUrl>,
     /// The release of Leasehold that it runs.
     pub release: String,
+    /// Release 0.2.1 doesn't. Its leaders drop this field, so it counts only in a request to join.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub knows_scribes: bool,
     pub standing: Standing,
 }
 
@@ -47,7 +50,7 @@ pub enum Standing {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Holding {
+pub struct Holding {
     pub owner: Option<Incarnation>,
     /// While the shard is vacant, the last owner's.
     pub epoch: Epoch,
@@ -57,9 +60,9 @@ pub(crate) struct Holding {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Map {
+pub struct Map {
     /// The last version that changed the map.
-    pub version: Version,
+    pub version: StateVersion,
     pub nodes: OrdMap<Incarnation, Arc<Node>>,
     /// Every bucket that was ever a log bucket, beside the control bucket.
     pub log_buckets: OrdSet<BucketUrl>,
@@ -68,6 +71,8 @@ pub(crate) struct Map {
     pub holdings: RangeMap<Holding>,
     /// Where each shard's state was when its epoch began. `None` means that it was empty.
     pub sources: RangeMap<Option<EstateId>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allows_scribes: bool,
 }
 
 impl Map {
@@ -95,6 +100,7 @@ impl Map {
                 self.sources
                     .update(span, |old| estate.clone().or(old.filter(|_| !flaw("silent-heir-was-empty"))));
             }
+            Change::AllowScribes => self.allows_scribes = true,
             Change::Commit(..) => {}
         }
     }

@@ -15,7 +15,7 @@ use leasehold_model::{
 use leasehold_storage::EstateId;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{map::Map, ranges::RangeMap};
+pub use self::{map::Map, ranges::RangeMap};
 pub use self::{
     map::{Node, Standing},
     ranges::Span,
@@ -24,12 +24,10 @@ use leasehold_model::record::Record;
 
 /// How many changes the cluster has had, to the catalog and the map together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CatalogVersion(pub u64);
-
-pub(crate) type Version = CatalogVersion;
+pub struct StateVersion(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Change {
+pub enum Change {
     Join(Node),
     Stand(Incarnation, Standing),
     /// The node is expired and settled, and owns nothing.
@@ -45,45 +43,56 @@ pub(crate) enum Change {
     Vacate(Span, Option<EstateId>),
     /// The number lets the author recognise its own transaction after a lost answer.
     Commit(u64, Transaction),
+    /// Every node can read shared logs, so they may be written from now on. It is never taken back.
+    AllowScribes,
 }
 
 /// The changes in one slot of the leader's log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Batch {
-    pub after: Version,
+pub struct Batch {
+    pub after: StateVersion,
     pub changes: Vec<Change>,
 }
 
 impl Record for Batch {
     const MAGIC: [u8; 4] = *b"LHcb";
+
+    fn format(&self) -> u16 {
+        if self.changes.contains(&Change::AllowScribes) { 2 } else { 1 }
+    }
 }
 
 /// A clone is a cheap snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct State {
-    pub version: Version,
+pub struct State {
+    pub version: StateVersion,
     pub map: Map,
     pub catalog: Catalog,
     /// The last version that changed the catalog.
-    pub catalog_version: Version,
+    pub catalog_version: StateVersion,
     pub last_commits: OrdMap<TenantId, u64>,
 }
 
 impl Record for State {
     const MAGIC: [u8; 4] = *b"LHcs";
+
+    /// Release 0.2.1 would skip the field, and then take shared logs for damage. This makes it refuse.
+    fn format(&self) -> u16 {
+        if self.map.allows_scribes { 2 } else { 1 }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error("the changes after version {} don't fit version {}", .after.0, .have.0)]
-pub(crate) struct Mismatch {
-    after: Version,
-    have: Version,
+pub struct Mismatch {
+    after: StateVersion,
+    have: StateVersion,
 }
 
 impl State {
     /// A change that fails has no effect.
     pub fn apply(&mut self, change: &Change) -> Result<(), Conflict> {
-        let version = CatalogVersion(self.version.0 + 1);
+        let version = StateVersion(self.version.0 + 1);
         if let Change::Commit(id, transaction) = change {
             self.catalog.commit(transaction)?;
             self.last_commits.insert(transaction.tenant, *id);

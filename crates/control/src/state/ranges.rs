@@ -1,7 +1,7 @@
 //! A value for every shard, stored as runs of neighbours that share one.
 //!
 //! Objects hash evenly, so a range of shards is as fair a share as any other set. Handing out
-//! ranges keeps the map at a few runs a node, where a table would have 131,072 rows.
+//! ranges keeps the map at a few runs a node, where a table would have a million rows.
 
 use std::ops::Range;
 
@@ -19,11 +19,11 @@ pub struct Span {
 
 impl Span {
     /// Panics unless the shards are a span. Decoders use `try_from`.
-    pub(crate) fn new(shards: Range<u32>) -> Self {
+    pub fn new(shards: Range<u32>) -> Self {
         Self::try_from((shards.start, shards.end)).expect("a span is a part of one group")
     }
 
-    pub(crate) fn of_group(group: GroupId) -> Self {
+    pub fn of_group(group: GroupId) -> Self {
         let start = u32::from(group.0) * GroupId::SHARDS;
         Self::new(start..start + GroupId::SHARDS)
     }
@@ -45,12 +45,12 @@ impl Span {
     }
 
     /// The fewest spans that hold these shards, if they come in rising order.
-    pub(crate) fn gather(shards: impl IntoIterator<Item = ShardId>) -> Vec<Self> {
+    pub fn gather(shards: impl IntoIterator<Item = ShardId>) -> Vec<Self> {
         Self::gather_by(shards.into_iter().map(|shard| (shard, ()))).into_iter().map(|run| run.0).collect()
     }
 
     /// Like [`Self::gather`], but neighbours share a span only if they share a value.
-    pub(crate) fn gather_by<T: PartialEq>(shards: impl IntoIterator<Item = (ShardId, T)>) -> Vec<(Self, T)> {
+    pub fn gather_by<T: PartialEq>(shards: impl IntoIterator<Item = (ShardId, T)>) -> Vec<(Self, T)> {
         let mut runs: Vec<(Self, T)> = Vec::new();
         for (ShardId(shard), value) in shards {
             match runs.last_mut() {
@@ -83,7 +83,7 @@ impl From<Span> for (u32, u32) {
 /// A clone is a cheap snapshot. Shards that were never set have the default value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub(crate) struct RangeMap<T: Clone> {
+pub struct RangeMap<T: Clone> {
     /// Each value holds from its key up to the next key.
     starts: OrdMap<u32, T>,
 }

@@ -1,149 +1,242 @@
-//! Sheds excess load at the door, where a refusal costs least. Each function has its own lane, so
-//! a spike on one is refused without its neighbours waiting behind it.
+//! Sheds excess load at the door, where a refusal costs least.
+//!
+//! | Module | Where | Decides |
+//! | --- | --- | --- |
+//! | `pressure` | On the node that runs a request | How many run at once, and how long the rest may wait |
+//! | `turns`, `queue` | The same | Whose request is next |
+//! | `throttle` | Where it came in | Whether it is worth sending on, and when a refused client should return |
 
-mod lane;
+mod pressure;
+mod queue;
+mod retries;
+mod throttle;
+mod turns;
 
 use std::{
     collections::HashMap,
-    sync::Arc,
+    num::NonZero,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
-use lane::{Lane, TICK, Verdict};
+use axum::response::Response;
 use leasehold_model::{FunctionId, TenantId, catalog::Tenant};
 use leasehold_runtime::Runtimes;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use pressure::TICK;
+pub(crate) use retries::Fingerprint;
+use retries::Retries;
+use throttle::Throttle;
+use tokio::{sync::oneshot, time::timeout};
+use turns::{Key, Turns};
 
 use crate::{processors::Processors, refusal::Refusal};
 
-const MAX_WAIT: Duration = Duration::from_millis(1200);
+/// The node that the request came in at decides how long its client should stay away.
+const OVERLOADED: Refusal = Refusal::Overloaded { retry_seconds: 1 };
 
-#[derive(Default)]
-struct State {
-    lanes: HashMap<FunctionId, Lane<oneshot::Sender<()>>>,
-    /// Requests that have a turn or once had one, and have no answer yet.
-    in_progress: HashMap<TenantId, u32>,
+type Answer = Result<Response, Refusal>;
+
+/// Requests that queue and are refused together.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
+pub(crate) struct Class {
+    pub function: FunctionId,
+    /// A function's paths that call no object must not wait behind those that do, which may all be stuck.
+    pub is_stateless: bool,
 }
 
-pub(crate) struct Admission(Arc<Mutex<State>>);
+struct State {
+    turns: Turns<oneshot::Sender<()>>,
+    throttle: Throttle,
+    /// Requests that have a turn or once had one, and have no answer yet.
+    in_progress: HashMap<TenantId, u32>,
+    retries: Retries,
+}
 
-/// A request's place among its lane's running requests, or its claim to one.
+struct Shared {
+    state: Mutex<State>,
+    is_shedding: AtomicBool,
+}
+
+pub(crate) struct Admission(Arc<Shared>);
+
+/// A request's place among the running requests, or its claim to one.
 struct Turn<'a> {
     state: &'a Mutex<State>,
-    function: FunctionId,
+    key: Key,
     awaited: Option<oneshot::Receiver<()>>,
 }
 
-/// A request's place within its tenant's limit.
-struct Counted<'a> {
+/// A request until its end. One that ends with no answer may come back.
+struct Attempt<'a> {
     state: &'a Mutex<State>,
-    tenant: TenantId,
-    function: FunctionId,
+    key: Key,
+    request: Fingerprint,
+    /// Whether it counts toward its tenant's limit.
+    is_counted: bool,
     took: Option<Duration>,
 }
 
-fn promote(lane: &mut Lane<oneshot::Sender<()>>) {
-    while let Some(waiter) = lane.promote() {
-        if waiter.send(()).is_err() {
-            lane.forfeit();
+impl State {
+    fn promote(&mut self) {
+        while let Some((key, waiter)) = self.turns.promote() {
+            if waiter.send(()).is_err() {
+                self.turns.leave(key);
+            }
         }
+    }
+}
+
+impl Shared {
+    fn tick(&self, are_processors_full: bool) {
+        let state = &mut *self.state.lock();
+        state.turns.tick(are_processors_full);
+        state.promote();
+        state.throttle.tick();
+        state.retries.tick();
+        self.is_shedding.store(state.throttle.is_in_use(), Relaxed);
     }
 }
 
 impl Admission {
     pub fn start(runtimes: Runtimes) -> Self {
-        let state = Arc::new(Mutex::new(State::default()));
-        let watched = Arc::downgrade(&state);
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let state = State {
+            turns: Turns::new(cores),
+            throttle: Throttle::new(cores),
+            in_progress: HashMap::new(),
+            retries: Retries::default(),
+        };
+        let shared = Arc::new(Shared { state: state.into(), is_shedding: false.into() });
+        let watched = Arc::downgrade(&shared);
         // A thread of its own, so that it keeps time when the tasks are behind.
         std::thread::spawn(move || {
             let mut processors = Processors::now();
-            while let Some(state) = watched.upgrade() {
-                let idle = state.lock().lanes.is_empty();
-                let full = !idle && processors.were_full(Processors::now(), || runtimes.busy_cores());
-                state.lock().lanes.retain(|_, lane| {
-                    let in_use = lane.tick(full);
-                    promote(lane);
-                    in_use
-                });
+            while let Some(shared) = watched.upgrade() {
+                let idle = shared.state.lock().turns.is_idle();
+                shared.tick(!idle && processors.were_full(Processors::now(), || runtimes.busy_cores()));
+                runtimes.set_overloaded(shared.state.lock().throttle.has_crowd());
                 std::thread::sleep(TICK);
             }
         });
-        Self(state)
+        Self(shared)
+    }
+
+    /// Whether [`Self::check`] is worth its cost.
+    pub fn is_shedding(&self) -> bool {
+        self.0.is_shedding.load(Relaxed)
+    }
+
+    /// Refuses a client's request before any work is done on it, if it would probably be refused later.
+    pub fn check(&self, class: Class, request: Fingerprint) -> Result<(), Refusal> {
+        let State { throttle, retries, .. } = &mut *self.0.state.lock();
+        throttle.pass(class, || retries.since(request).is_some()).map_err(|retry_seconds| {
+            retries.failed(request);
+            Refusal::Overloaded { retry_seconds }
+        })
+    }
+
+    /// Refuses work that would only make a function dearer to run, while it is one of a crowd that fills this node.
+    pub fn afford_more(&self, class: Class) -> Result<(), Refusal> {
+        let State { turns, throttle, .. } = &*self.0.state.lock();
+        let is_swamped = turns.is_full() && throttle.has_crowd() && throttle.holds(class);
+        if is_swamped { Err(OVERLOADED) } else { Ok(()) }
+    }
+
+    /// Learns from the answer to a client's request, wherever that ran.
+    pub fn settle(&self, class: Class, request: Fingerprint, answer: Answer) -> Answer {
+        if let Err(Refusal::Overloaded { .. }) = answer {
+            let mut state = self.0.state.lock();
+            state.retries.failed(request);
+            self.0.is_shedding.store(true, Relaxed);
+            return Err(Refusal::Overloaded { retry_seconds: state.throttle.refused(class) });
+        }
+        if self.is_shedding() {
+            let mut state = self.0.state.lock();
+            state.throttle.answered(class);
+            if is_answered(&answer) {
+                state.retries.answered(request);
+            }
+        }
+        answer
     }
 
     /// Runs `work` when it is the request's turn, or refuses without having started it.
-    pub async fn admit<T>(
+    pub async fn admit(
         &self,
         tenant: &Tenant,
-        function: FunctionId,
-        mut work: impl Future<Output = T> + Unpin,
-    ) -> Result<T, Refusal> {
-        let (mut turn, hold) = self.arrive(function)?;
+        class: Class,
+        request: Fingerprint,
+        mut work: impl Future<Output = Answer> + Unpin,
+    ) -> Answer {
+        let (state, key) = (&self.0.state, (tenant.id, class));
+        let mut attempt = Attempt { state, key, request, is_counted: false, took: None };
+        let (mut turn, hold) = self.arrive(key, request);
         if let Some(awaited) = &mut turn.awaited {
-            tokio::time::timeout(MAX_WAIT, awaited)
-                .await
-                .ok()
-                .and_then(Result::ok)
-                .ok_or(Refusal::Overloaded { retry_seconds: 1 })?;
+            awaited.await.or(Err(OVERLOADED))?;
             turn.awaited = None;
         }
-        let mut counted = self.count(tenant, function)?;
+        self.count(tenant)?;
+        attempt.is_counted = true;
         let start = Instant::now();
-        let early = tokio::time::timeout(hold, &mut work).await;
+        let early = timeout(hold, &mut work).await;
         drop(turn);
         let answer = match early {
             Ok(answer) => answer,
             Err(_) => work.await,
         };
-        counted.took = Some(start.elapsed());
-        Ok(answer)
+        attempt.took = is_answered(&answer).then(|| start.elapsed());
+        answer
     }
 
-    fn arrive(&self, function: FunctionId) -> Result<(Turn<'_>, Duration), Refusal> {
-        let mut state = self.0.lock();
-        let lane = state.lanes.entry(function).or_default();
-        let awaited = match lane.arrive() {
-            Verdict::Run => None,
-            Verdict::Refuse => return Err(Refusal::Overloaded { retry_seconds: lane.retry_seconds() }),
-            Verdict::Wait => {
-                let (waiter, awaited) = oneshot::channel();
-                lane.enqueue(waiter);
-                Some(awaited)
-            }
-        };
-        Ok((Turn { state: &self.0, function, awaited }, lane.hold()))
+    fn arrive(&self, key: Key, request: Fingerprint) -> (Turn<'_>, Duration) {
+        let State { turns, retries, .. } = &mut *self.0.state.lock();
+        let mut awaited = None;
+        let hold = turns.arrive(key, || {
+            let (waiter, turn) = oneshot::channel();
+            awaited = Some(turn);
+            (retries.since(request), waiter)
+        });
+        (Turn { state: &self.0.state, key, awaited }, hold)
     }
 
-    fn count(&self, tenant: &Tenant, function: FunctionId) -> Result<Counted<'_>, Refusal> {
-        let mut state = self.0.lock();
+    fn count(&self, tenant: &Tenant) -> Result<(), Refusal> {
+        let mut state = self.0.state.lock();
         let in_progress = state.in_progress.entry(tenant.id).or_default();
         if *in_progress >= tenant.limits.concurrent_requests {
-            return Err(Refusal::Overloaded { retry_seconds: 1 });
+            return Err(OVERLOADED);
         }
         *in_progress += 1;
-        Ok(Counted { state: &self.0, tenant: tenant.id, function, took: None })
+        Ok(())
     }
+}
+
+fn is_answered(answer: &Answer) -> bool {
+    answer.as_ref().is_ok_and(|response| !response.status().is_server_error())
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let mut state = self.state.lock();
         // Turns are handed out under the same lock, so this one has come already or never will.
-        let had_turn = self.awaited.take().is_none_or(|mut awaited| awaited.try_recv().is_ok());
-        if let Some(lane) = state.lanes.get_mut(&self.function).filter(|_| had_turn) {
-            lane.leave();
-            promote(lane);
+        if self.awaited.take().is_none_or(|mut awaited| awaited.try_recv().is_ok()) {
+            state.turns.leave(self.key);
+            state.promote();
         }
     }
 }
 
-impl Drop for Counted<'_> {
+impl Drop for Attempt<'_> {
     fn drop(&mut self) {
         let mut state = self.state.lock();
-        state.in_progress.entry(self.tenant).and_modify(|in_progress| *in_progress -= 1);
-        if let (Some(took), Some(lane)) = (self.took, state.lanes.get_mut(&self.function)) {
-            lane.answered(took);
+        if self.is_counted {
+            state.in_progress.entry(self.key.0).and_modify(|in_progress| *in_progress -= 1);
         }
+        let Some(took) = self.took else { return state.retries.failed(self.request) };
+        state.retries.answered(self.request);
+        state.turns.answered(self.key, took);
     }
 }

@@ -1,14 +1,23 @@
 //! `leasehold export`: writes objects as plain SQLite files, laid out as workerd keeps them.
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
-use leasehold_model::{Jurisdiction, ObjectKey, ShardId};
+use leasehold_model::Kind;
+use leasehold_storage::ObjectInfo;
 
 use super::{
-    NAMES_FILE, Selection, Source,
+    NAMES_FILE, Selection,
     ids::Which,
-    meter::{Meter, amount},
+    meter::{amount, shown},
+    place::BucketOrBackup,
+    suffix_of, sync_parent,
+    values::Values,
 };
 use crate::process::write_json;
 
@@ -17,7 +26,7 @@ pub struct Arguments {
     /// Where to write: a new file for one object, or else a folder that gets <namespace id>/<id>.sqlite
     out: PathBuf,
     #[command(flatten)]
-    source: Source,
+    source: BucketOrBackup,
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
@@ -25,64 +34,68 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { out, source, selection, which }: Arguments) -> anyhow::Result<()> {
-    let (catalog, archive) = source.open().await?;
-    let namespace = selection.resolve(&catalog)?;
-    let only =
-        which.resolve(&namespace)?.map(|id| ObjectKey { kind: namespace.kind, namespace: namespace.id, id });
+    let source = source.open().await?;
+    let namespace = selection.resolve(&source.catalog())?;
+    let only = which.resolve(&namespace)?;
+    let has_values = matches!(namespace.kind, Kind::Kv | Kind::R2);
+    anyhow::ensure!(
+        !has_values || only.is_none(),
+        "a KV namespace or R2 bucket is exported whole, with no --name or --id"
+    );
     let out = std::path::absolute(if only.is_some() { out } else { out.join(namespace.id.to_string()) })?;
     anyhow::ensure!(!out.exists(), "{} exists already", out.display());
     let parent = out.parent().context("name a file or folder to write")?;
-    // Nothing gets its final name until it has been verified.
+    // Nothing gets its final name until it has been verified, and is on the disk.
     let scratch = fs::create_dir_all(parent).and_then(|()| tempfile::tempdir_in(parent));
     let scratch = scratch.with_context(|| format!("cannot write in {}", parent.display()))?;
 
-    let wanted_shard = |shard: ShardId| match only {
-        Some(key) => shard == key.shard(namespace.group),
-        None => {
-            shard.group() == namespace.group
-                || Jurisdiction::ALL.map(Jurisdiction::group).contains(&shard.group())
+    let (values, count) = (Values::new(&source, namespace, scratch.path()), Cell::new((0, 0)));
+    let each = async |object: &ObjectInfo, paths: &[PathBuf]| {
+        for partition in paths.iter().filter(|_| has_values) {
+            values.write(object.key.id, partition).await?;
         }
+        count.update(|(objects, bytes)| (objects + 1, bytes + object.size));
+        Ok(())
     };
-    let wanted = |key: &ObjectKey| key.namespace == namespace.id && only.is_none_or(|only| only == *key);
-    let (mut meter, mut names, mut files) = (Meter::new(), BTreeMap::new(), Vec::new());
-    let (mut objects, mut bytes, mut failures) = (0, 0, 0);
-    let exported = archive.export(wanted_shard, wanted, scratch.path(), |outcome| match outcome {
-        Ok((object, paths)) => {
-            (objects, bytes) = (objects + 1, bytes + object.size);
-            names.extend(object.name.map(|name| (object.key.id, name)));
-            files = paths;
-            meter.show(|| amount(objects, bytes));
-        }
-        Err(error) => {
-            meter.clear();
-            eprintln!("{error}");
-            failures += 1;
-        }
-    });
-    let whole = exported.await;
-    drop(meter);
+    let done = || amount(count.get().0, count.get().1 + values.bytes());
+    let (objects, findings) =
+        shown(source.write_objects(namespace.wanted(only), scratch.path(), each), done).await?;
+    findings.iter().for_each(|finding| eprintln!("{finding}"));
+    let mut summary = done();
 
-    if let Some(key) = only {
-        if objects == 0 {
-            whole.clone()?;
-            anyhow::ensure!(failures > 0, "object {} has no stored state", key.id);
+    let mut written = out.display().to_string();
+    if let Some(id) = only {
+        anyhow::ensure!(findings.is_empty(), "object {id} could not be exported");
+        let (_, files) = objects.get(&id).with_context(|| format!("object {id} has no stored state"))?;
+        let target = |file: &PathBuf| match suffix_of(file) {
+            ".sqlite" => out.clone(),
+            suffix => out.with_extension(&suffix[1..]),
+        };
+        let targets = Vec::from_iter(files.iter().map(target));
+        if let Some(taken) = targets.iter().find(|target| target.exists()) {
+            anyhow::bail!("{} exists already", taken.display());
         }
-        for file in files {
-            let suffix =
-                file.file_name().unwrap_or_default().to_string_lossy().replace(&key.id.to_string(), "");
-            let target = if suffix == ".sqlite" { out.clone() } else { out.with_extension(&suffix[1..]) };
-            anyhow::ensure!(!target.exists(), "{} exists already", target.display());
-            fs::rename(file, target)?;
-        }
+        sync_disk(scratch.path())?;
+        files.iter().zip(&targets).try_for_each(|(file, target)| fs::rename(file, target))?;
+        written = Vec::from_iter(targets.iter().map(|target| target.display().to_string())).join(", ");
     } else {
+        if has_values {
+            summary = format!("{} keys in {summary}", values.finish()?);
+        }
+        let signer = namespace.signer();
+        let named = objects.iter().filter_map(|(id, (object, _))| Some((*id, object.name.as_deref()?)));
+        let names = BTreeMap::from_iter(named.filter(|(id, name)| signer.is_name_of(name, id)));
         write_json(&scratch.path().join(NAMES_FILE), &names)?;
+        sync_disk(scratch.path())?;
         fs::rename(scratch.keep(), &out)?;
     }
-    if objects > 0 || failures == 0 {
-        println!("Exported {} to {}", amount(objects, bytes), out.display());
-    }
-    anyhow::ensure!(failures == 0, "objects that could not be exported: {failures}");
-    whole
-        .or_else(|fault| if only.is_some() { Ok(()) } else { Err(fault) })
-        .context("the export may be incomplete")
+    sync_parent(&out)?;
+    println!("Exported {summary} to {written}");
+    anyhow::ensure!(findings.is_empty(), "the export is incomplete; problems found: {}", findings.len());
+    Ok(())
+}
+
+/// One call for the whole file system, since an export may have millions of small files.
+fn sync_disk(folder: &Path) -> anyhow::Result<()> {
+    rustix::fs::syncfs(File::open(folder)?).context("cannot write the export to the disk")
 }

@@ -36,6 +36,11 @@ impl Signer {
         }
         self.sign(ObjectId(id))
     }
+
+    /// A recorded name may have been altered, as half of a surrogate pair is, and is then another object's.
+    pub fn is_name_of(&self, name: &str, id: &ObjectId) -> bool {
+        self.named(name, Jurisdiction::of(id)) == *id
+    }
 }
 
 impl Resolved {

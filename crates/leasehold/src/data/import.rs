@@ -1,7 +1,7 @@
 //! `leasehold import`: makes SQLite files the state of objects in a running cluster.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     sync::{
@@ -25,10 +25,11 @@ use super::{
     meter::{Meter, amount},
     owner::Upload,
     sqlite::{self, Facts},
+    suffix_of,
 };
 use crate::cluster_file::Target;
 
-const OBJECTS_AT_ONCE: usize = 16;
+pub const OBJECTS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -58,7 +59,8 @@ struct Prepared {
     facts: Facts,
 }
 
-/// Copies a database, and the facets that lie beside it.
+/// Copies a database, and the facets that lie beside it. An object that keeps all its data in facets
+/// has no database of its own.
 fn prepare(database: &Path) -> anyhow::Result<Prepared> {
     let scratch = tempfile::tempdir()?;
     let mut files = Vec::new();
@@ -67,8 +69,9 @@ fn prepare(database: &Path) -> anyhow::Result<Prepared> {
         files.push((suffix.to_owned(), copy.clone()));
         sqlite::prepare(original, &copy).with_context(|| format!("cannot import {}", original.display()))
     };
-    let facts = copy(".sqlite", database)?;
     let index = database.with_extension("facets");
+    let is_in_facets = index.exists() && database.symlink_metadata().is_err();
+    let facts = if is_in_facets { Facts::default() } else { copy(".sqlite", database)? };
     if index.exists() {
         // The index has an entry of several bytes for each facet, so no number is higher than this.
         for number in 1..=index.metadata()?.len().min(u16::MAX.into()) {
@@ -92,17 +95,16 @@ struct Job {
 impl Arguments {
     fn plan(&self, namespace: &Resolved) -> anyhow::Result<Vec<Job>> {
         let id = self.which.resolve(namespace)?;
-        let from =
-            self.from.canonicalize().with_context(|| format!("cannot read {}", self.from.display()))?;
         let (database, name) = (self.from.clone(), self.which.name.clone());
-        match (namespace.kind, from.is_dir(), id) {
-            (Kind::Durable, true, None) => self.plan_folder(&from, &namespace.signer()),
+        match (namespace.kind, self.from.is_dir(), id) {
+            (Kind::Durable, true, None) => self.plan_folder(&self.from.canonicalize()?, &namespace.signer()),
             (Kind::Durable, false, Some(id)) => Ok(vec![Job { database, id, name }]),
             (Kind::Durable, ..) => {
+                self.from.metadata().with_context(|| format!("cannot read {}", self.from.display()))?;
                 anyhow::bail!("give one file with --name or --id, or a folder with neither")
             }
             _ => anyhow::bail!(
-                "only a class's objects can be imported; for D1, use `wrangler d1 execute --file`"
+                "only a class's objects can be imported; for D1, use `wrangler d1 execute --file`, and for a backup, `leasehold revert`"
             ),
         }
     }
@@ -125,15 +127,20 @@ impl Arguments {
         names.extend(listed.map(|name| (theirs.named(name, None), name.to_owned())));
 
         let (mut jobs, mut unknown, mut meter) = (Vec::new(), Vec::new(), Meter::new());
-        for entry in fs::read_dir(folder)? {
-            let database = entry?.path();
-            let stem = database.file_name().and_then(|name| name.to_str()?.strip_suffix(".sqlite"));
-            let Some(old) = stem.and_then(|stem| stem.parse::<ObjectId>().ok()) else { continue };
+        let mut taken = BTreeMap::new();
+        for old in objects_in(folder)? {
+            let database = folder.join(format!("{old}.sqlite"));
             let recorded = prepare(&database)?.facts.name;
-            let name = names.remove(&old).or(recorded);
+            // A name can be checked if the id is known to come from this namespace, or from the folder's.
+            let maker = [ours, &theirs].into_iter().find(|signer| signer.sign(old) == old);
+            let mut candidates = names.remove(&old).into_iter().chain(recorded);
+            let name = candidates.find(|name| maker.is_none_or(|maker| maker.is_name_of(name, &old)));
             let id = name.as_ref().map_or(ours.sign(old), |name| ours.named(name, Jurisdiction::of(&old)));
             if name.is_none() && id != old {
                 unknown.push((old, id));
+            }
+            if let Some(other) = taken.insert(id, old) {
+                anyhow::bail!("objects {other} and {old} would both become {id}. Nothing was imported");
             }
             jobs.push(Job { database, id, name });
             meter.show(|| format!("{} databases checked", jobs.len()));
@@ -152,6 +159,26 @@ impl Arguments {
     }
 }
 
+/// The objects that have any file in a folder.
+fn objects_in(folder: &Path) -> anyhow::Result<BTreeSet<ObjectId>> {
+    let mut ids = BTreeSet::new();
+    for entry in fs::read_dir(folder)? {
+        let file = entry?.path();
+        let Some(id) = file.file_prefix().and_then(|stem| stem.to_str()?.parse().ok()) else { continue };
+        match suffix_of(&file) {
+            ".sqlite" | ".facets" => drop(ids.insert(id)),
+            facet
+                if facet.strip_suffix(".sqlite").is_some_and(|number| number[1..].parse::<u16>().is_ok()) =>
+            {
+                let index = folder.join(format!("{id}.facets"));
+                anyhow::ensure!(index.exists(), "{} is a facet, but {id}.facets is missing", file.display());
+            }
+            _ => {}
+        }
+    }
+    Ok(ids)
+}
+
 async fn send(
     client: &Client,
     namespace: &Resolved,
@@ -161,11 +188,21 @@ async fn send(
 ) -> anyhow::Result<()> {
     let Job { database, id, name } = job;
     let prepared = tokio::task::spawn_blocking(move || prepare(&database)).await??;
-    let lengths = prepared.files.iter().map(|(suffix, path)| Ok((suffix.clone(), path.metadata()?.len())));
     let key = ObjectKey { kind: namespace.kind, namespace: namespace.id, id };
-    let files = lengths.collect::<std::io::Result<_>>()?;
-    let upload = Upload { key, name, alarm_ms: prepared.facts.alarm_ms, replace, files };
-    let contents = stream::iter(prepared.files).then(|(_, path)| tokio::fs::File::open(path));
+    let object = Upload { key, name, alarm_ms: prepared.facts.alarm_ms, replace, files: Vec::new() };
+    upload(client, object, prepared.files, sent).await
+}
+
+/// Sends these files, by suffix, as the object's state.
+pub async fn upload(
+    client: &Client,
+    mut upload: Upload,
+    files: Vec<(String, PathBuf)>,
+    sent: Arc<AtomicU64>,
+) -> anyhow::Result<()> {
+    let lengths = files.iter().map(|(suffix, path)| Ok((suffix.clone(), path.metadata()?.len())));
+    upload.files = lengths.collect::<std::io::Result<_>>()?;
+    let contents = stream::iter(files).then(|(_, path)| tokio::fs::File::open(path));
     let contents = contents.map_ok(|file| ReaderStream::with_capacity(file, 1 << 20)).try_flatten();
     let contents = contents.inspect_ok(move |bytes| _ = sent.fetch_add(bytes.len() as u64, Relaxed));
     let query = [("upload", serde_json::to_string(&upload)?)];

@@ -5,7 +5,7 @@ use axum::http::Method;
 use leasehold_console::Location;
 use serde_json::json;
 
-use super::{Resolved, Selection, ids::Which};
+use super::{Resolved, Selection, ids::Which, time};
 use crate::cluster_file::Target;
 
 #[derive(clap::Args)]
@@ -30,9 +30,6 @@ pub async fn run(Arguments { target, selection, which, json }: Arguments) -> any
         return Ok(());
     }
 
-    let time = |ms: u64| {
-        jiff::Timestamp::from_millisecond(ms as i64).map_or(format!("{ms} ms"), |time| time.to_string())
-    };
     println!("Id     {id}");
     if let Some(name) = found.name.or(which.name) {
         println!("Name   {name:?}");

@@ -5,6 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use leasehold_backup::Tally;
+
 pub struct Meter {
     shown: Instant,
     on_terminal: bool,
@@ -39,5 +41,28 @@ impl Drop for Meter {
 
 /// Such as "3 objects, 1.2 MB".
 pub fn amount(objects: u64, bytes: u64) -> String {
-    format!("{objects} object{}, {:.1} MB", if objects == 1 { "" } else { "s" }, bytes as f64 / 1e6)
+    format!("{objects} object{}, {}", if objects == 1 { "" } else { "s" }, megabytes(bytes))
+}
+
+pub fn megabytes(bytes: u64) -> String {
+    format!("{:.1} MB", bytes as f64 / 1e6)
+}
+
+pub fn checked(Tally { objects, object_bytes, files, .. }: Tally) -> String {
+    format!("{}, and {files} files of code, assets and bodies", amount(objects, object_bytes))
+}
+
+pub fn walked(tally: Tally) -> String {
+    format!("{}; {} of {} shards done", checked(tally), tally.shards, tally.total_shards)
+}
+
+/// Shows a line while the work goes on.
+pub async fn shown<T>(work: impl Future<Output = T>, line: impl Fn() -> String) -> T {
+    let (mut work, mut meter) = (std::pin::pin!(work), Meter::new());
+    loop {
+        match tokio::time::timeout(Duration::from_millis(100), &mut work).await {
+            Ok(outcome) => return outcome,
+            Err(_) => meter.show(&line),
+        }
+    }
 }

@@ -1,60 +1,49 @@
-//! The commands that make the data an operator's own: verify, export and import.
+//! The commands that make the data an operator's own.
 //!
-//! The first two read the bucket and need no cluster. An import is a write, so it goes to the
-//! object's owner and through its log like any other.
+//! `verify`, `export`, `backup` and `restore` work on buckets, and need no cluster. `import` and
+//! `revert` are writes, so they go to each object's owner and through its log like any other.
 
 pub mod accept_loss;
+pub mod backup;
 pub mod export;
 mod ids;
 pub mod import;
 pub mod locate;
 mod meter;
 mod owner;
+mod place;
+pub mod revert;
 mod sqlite;
+mod values;
 pub mod verify;
 
+use std::{fs::File, io, path::Path};
+
 use anyhow::Context;
-use leasehold_bucket::{BucketUrl, Buckets};
-use leasehold_control::{Unread, read_saved};
+use leasehold_backup::Wanted;
 use leasehold_model::{
-    Env, GroupId, Kind, NamespaceId,
+    GroupId, Kind, NamespaceId, ObjectId,
     catalog::{Catalog, Detail},
 };
-use leasehold_storage::{Archive, Fault};
 pub use owner::Imports;
 use serde::{Deserialize, Serialize};
 
 /// Beside exported files, it maps each object's id to its name.
 const NAMES_FILE: &str = "names.json";
 
-#[derive(clap::Args)]
-struct Source {
-    /// The control bucket: s3://BUCKET/PREFIX, with keys from the AWS_* variables, or file:///FOLDER
-    #[arg(long, env = "LEASEHOLD_BUCKET", value_name = "URL")]
-    bucket: BucketUrl,
+/// What follows the id in the name of an object's file, such as `.3.sqlite`.
+fn suffix_of(file: &Path) -> &str {
+    let name = file.file_name().and_then(|name| name.to_str()).unwrap_or_default();
+    name.find('.').map_or("", |dot| &name[dot..])
 }
 
-impl Source {
-    async fn open(&self) -> anyhow::Result<(Catalog, Archive)> {
-        let (env, bucket) = (Env::system(), self.bucket.open()?);
-        // Reads wait out an outage, which is no way to report a mistyped bucket.
-        bucket.list("probes/").await.with_context(|| format!("cannot read {}", self.bucket))?;
-        let saved = read_saved(&env, &bucket).await?;
-        let saved = saved.with_context(|| format!("no cluster has used {}", self.bucket))?;
-        let archive = Archive::new(env.clone(), Buckets::new(bucket.clone()), saved.roots);
-        let latest = move || {
-            let (env, bucket) = (env.clone(), bucket.clone());
-            async move {
-                match read_saved(&env, &bucket).await {
-                    Ok(Some(saved)) => Ok(saved.roots),
-                    Ok(None) => Err(Fault::Damaged("the cluster's state is gone".into())),
-                    Err(Unread::Damaged(cause)) => Err(Fault::Damaged(cause.to_string().into())),
-                    Err(changing @ Unread::Changing) => Err(Fault::Unavailable(changing.to_string())),
-                }
-            }
-        };
-        Ok((saved.catalog, archive.following(latest)))
-    }
+/// Makes a new name in a folder survive a power loss. The path is absolute.
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.parent().unwrap_or(path))?.sync_all()
+}
+
+fn time(ms: u64) -> String {
+    jiff::Timestamp::from_millisecond(ms as i64).map_or(format!("{ms} ms"), |time| time.to_string())
 }
 
 /// Names a set of objects.
@@ -63,7 +52,7 @@ struct Selection {
     /// The tenant that owns the objects
     #[arg(long, default_value = leasehold_api::DEV_TENANT)]
     tenant: String,
-    /// A class as CLASS or FUNCTION/CLASS, a D1 database's name, or any namespace's id
+    /// A class as CLASS or FUNCTION/CLASS, the name of a KV namespace, R2 bucket or D1 database, or an id
     #[arg(long)]
     namespace: String,
 }
@@ -73,6 +62,12 @@ struct Resolved {
     id: NamespaceId,
     kind: Kind,
     group: GroupId,
+}
+
+impl Resolved {
+    fn wanted(&self, only: Option<ObjectId>) -> Wanted {
+        Wanted { namespace: self.id, kind: self.kind, group: self.group, only }
+    }
 }
 
 impl Selection {

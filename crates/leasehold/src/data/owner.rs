@@ -1,4 +1,4 @@
-//! The node's side of `import` and `accept-loss`. Any node takes the request, and passes it to the owner.
+//! The node's side of `import`, `revert` and `accept-loss`. Any node takes the request, and passes it to the owner.
 
 use std::{io, time::Duration};
 
@@ -11,7 +11,7 @@ use axum::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_api::{ApiError, Reply, ok, require_operator};
-use leasehold_control::{Member, Miss, Owner, RouteError};
+use leasehold_member::{Member, Miss, Owner, RouteError};
 use leasehold_model::{Address, Epoch, ObjectKey, ShardId};
 use leasehold_peer::{Peers, Secret};
 use leasehold_storage::{Change, OpenError, OpenObject, PAGE_BYTES, Storage};
@@ -27,7 +27,7 @@ const PIECE_BYTES: u64 = 1 << 20;
 const PIECE_PATIENCE: Duration = Duration::from_secs(30);
 const NODES_AT_ONCE: usize = 16;
 
-/// What an import's body is: the contents of these files, one after another.
+/// What an import's body is: the contents of these files, one after another. With none, the object is emptied.
 #[derive(Serialize, Deserialize)]
 pub struct Upload {
     pub key: ObjectKey,
@@ -160,7 +160,6 @@ async fn write(storage: &Storage, shard: ShardId, upload: &Upload, body: Body) -
 }
 
 async fn stage(object: &OpenObject, files: &[(String, u64)], body: Body) -> anyhow::Result<()> {
-    anyhow::ensure!(!files.is_empty(), "an import needs a file");
     let mut body = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
     for (suffix, length) in files {
         let mut change = Change::new();

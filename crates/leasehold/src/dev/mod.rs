@@ -2,28 +2,27 @@
 
 mod children;
 mod front;
+mod secret;
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use children::{Children, Launch};
 use leasehold_api::DEV_TENANT;
+use leasehold_backup::{Progress, Source, verify};
 use leasehold_bucket::{BucketUrl, probe};
+use leasehold_coordinator::read_saved;
 use leasehold_model::{Env, Jurisdiction};
-use leasehold_peer::Secret;
 use leasehold_runtime::Tools;
 
 use crate::{
     cluster_file::{ClusterFile, CoordinatorEntry, NodeEntry},
     deploy::deploy_project,
-    process::{first_writer_wins, listen, lock_folder, parse_secret, stop_signal, write_json},
+    process::{listen, lock_folder, parse_secret, stop_signal, write_json},
 };
-
-/// With no secret given, one is kept in the bucket, so that the bucket alone restores the cluster.
-const SECRET_KEY: &str = "dev-secret";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -45,7 +44,7 @@ pub struct Arguments {
     /// Let functions reach this private or loopback network; may be repeated
     #[arg(long, value_name = "CIDR")]
     allow_outbound: Vec<leasehold_ingress::IpNet>,
-    /// The cluster's shared secret [default: one that is kept in the bucket]
+    /// The cluster's shared secret [default: one that is kept in DIR]
     #[arg(long, env = "LEASEHOLD_SECRET", hide_env_values = true)]
     secret: Option<String>,
 }
@@ -116,13 +115,32 @@ async fn start(arguments: &Arguments, data: &Path, children: &mut Children) -> a
     tokio::spawn(front::serve(front, admins));
 
     let api = leasehold_api::Client::new(&cluster.api_url, &cluster.api_token)?;
-    let tenant = api.ensure_tenant(DEV_TENANT, None).await?;
-    cluster.account_id = tenant.to_string();
+    let set_up = async {
+        let tenant = api.ensure_tenant(DEV_TENANT, None).await?;
+        api.grant_domain(DEV_TENANT, leasehold_model::catalog::Hosts::UNCLAIMED.0, None).await?;
+        anyhow::Ok(tenant)
+    };
+    cluster.account_id = match set_up.await {
+        Ok(tenant) => tenant.to_string(),
+        Err(error) => return require_sound(&bucket).await.and(Err(error)),
+    };
     if let Some(project) = &arguments.project {
         let function = deploy_project(&cluster, project, DEV_TENANT).await?;
         api.set_fallback(DEV_TENANT, &function).await?;
     }
     Ok(cluster)
+}
+
+/// A cluster on a damaged bucket takes no change, and its API can't say why.
+async fn require_sound(url: &BucketUrl) -> anyhow::Result<()> {
+    eprintln!("The cluster takes no change. Checking {url}...");
+    let problems = verify(Source::cluster(url.open()?).await?, None, &Progress::default()).await?;
+    let Some(first) = problems.first() else { return Ok(()) };
+    bail!("{}: {first}", damaged(url))
+}
+
+fn damaged(url: &BucketUrl) -> String {
+    format!("the bucket {url} is damaged, or was copied while its cluster ran (`leasehold verify` says more)")
 }
 
 /// Fails before anything has started if a port is in use.
@@ -147,12 +165,12 @@ async fn prepare_bucket(arguments: &Arguments, data: &Path) -> anyhow::Result<(B
     };
     let (env, bucket) = (Env::system(), url.open()?);
     probe(&env, &bucket).await?;
-    let secret = match &arguments.secret {
-        Some(secret) => secret.clone(),
-        None => {
-            String::from_utf8(first_writer_wins(&env, &bucket, SECRET_KEY, Secret::generate().into()).await)
-                .with_context(|| format!("the file `{SECRET_KEY}` in {url} is damaged"))?
-        }
+    // No coordinator would lead, and the nodes would wait for one for ever.
+    read_saved(&env, &bucket).await.with_context(|| damaged(&url))?;
+    let secret = match (&arguments.bucket, arguments.secret.as_deref()) {
+        (Some(_), given) => secret::beside_shared_bucket(&env, &bucket, data, given).await?,
+        (None, Some(given)) => given.into(),
+        (None, None) => secret::in_own_bucket(&env, &bucket).await?,
     };
     Ok((url, secret))
 }

@@ -12,7 +12,7 @@ use axum::{
     http::{Request, StatusCode},
     routing::get,
 };
-use leasehold_control::Member;
+use leasehold_member::Member;
 use leasehold_model::{Address, VersionId};
 use leasehold_peer::{Peers, Shunned};
 use leasehold_runtime::{Neighbours, Versions};
@@ -26,37 +26,37 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const SHUNNED: Duration = Duration::from_secs(5);
 const MAX_FILE_BYTES: usize = 256 << 20;
 
-pub struct Keepers {
+pub struct CodePeers {
     member: Member,
     peers: Peers,
     silent: Shunned,
 }
 
-impl Keepers {
+impl CodePeers {
     pub fn new(member: Member, peers: Peers) -> Self {
         Self { member, peers, silent: Shunned::new(SHUNNED) }
     }
 
     fn of(&self, id: VersionId) -> Option<Address> {
         let seed = xxh3_64_with_seed(&id.0, 0);
-        let keeper = (self.member.nodes_in_region().into_iter())
+        let peer = (self.member.nodes_in_region().into_iter())
             .filter(|node| !self.silent.has(&node.address))
             .min_by_key(|node| xxh3_64_with_seed(node.address.0.as_bytes(), seed))?;
-        (keeper.address != *self.member.address()).then(|| keeper.address.clone())
+        (peer.address != *self.member.address()).then(|| peer.address.clone())
     }
 }
 
 #[async_trait::async_trait]
-impl Neighbours for Keepers {
+impl Neighbours for CodePeers {
     async fn file(&self, id: VersionId) -> Option<Bytes> {
-        let keeper = self.of(id)?;
+        let peer = self.of(id)?;
         let request = Request::get(format!("{PATH}/{id}")).body(Body::empty()).ok()?;
         let ask = async {
-            let response = self.peers.request(&keeper, request).await.ok()?;
+            let response = self.peers.request(&peer, request).await.ok()?;
             Some((response.status(), to_bytes(response.into_body(), MAX_FILE_BYTES).await.ok()?))
         };
         let Ok(Some((status, file))) = timeout(PATIENCE, ask).await else {
-            self.silent.add(&keeper);
+            self.silent.add(&peer);
             return None;
         };
         status.is_success().then_some(file)

@@ -1,8 +1,5 @@
 //! Notices that the node's disk is full, hung or gone while the node lives. It would otherwise go on
 //! renewing its lease, and keep shards whose objects it can't open.
-//!
-//! A full disk has room again as soon as its objects have left it. So each relapse doubles the time
-//! for which the disk must be well before the node takes any back.
 
 use std::{
     io::{self, ErrorKind, Write},
@@ -11,15 +8,13 @@ use std::{
 };
 
 use rustix::io::Errno;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A probe that takes longer has met a hung disk.
 const HUNG: Duration = Duration::from_millis(1500);
 /// A disk with less room is as good as full.
 const LEAST_FREE_BYTES: u64 = 8 << 20;
-const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
-const LONGEST_QUARANTINE: Duration = Duration::from_secs(1800);
 
 /// Tells `report` whether the disk is bad, and finishes, with the cause, once one of the folders is
 /// gone or can't be written for good, or the `needed` file is gone.
@@ -35,9 +30,14 @@ async fn watch_by(
     probe: impl Fn() -> Result<(), Fault> + Clone + Send + 'static,
     report: impl Fn(bool),
 ) -> anyhow::Error {
-    let mut quarantine = Quarantine::default();
+    let mut was_bad = false;
     let mut note = |trouble: Option<&str>| {
-        let is_bad = quarantine.note(Instant::now(), trouble);
+        let is_bad = trouble.is_some();
+        if !std::mem::replace(&mut was_bad, is_bad)
+            && let Some(trouble) = trouble
+        {
+            tracing::error!("the disk is {trouble}; asking to own nothing");
+        }
         metrics::gauge!("leasehold_node_bad_disk").set(u8::from(is_bad));
         report(is_bad);
     };
@@ -89,44 +89,11 @@ fn judge(path: &Path, outcome: io::Result<()>) -> Result<(), Fault> {
     }
 }
 
-#[derive(Default)]
-struct Quarantine {
-    length: Duration,
-    last_trouble: Option<Instant>,
-}
-
-impl Quarantine {
-    /// Returns whether the disk counts as bad.
-    fn note(&mut self, now: Instant, trouble: Option<&str>) -> bool {
-        let well_for = self.last_trouble.map_or(Duration::MAX, |last| now - last);
-        let Some(trouble) = trouble else { return well_for < self.length };
-        if well_for >= self.length {
-            let is_relapse = well_for < 2 * LONGEST_QUARANTINE;
-            self.length = if is_relapse { LONGEST_QUARANTINE.min(2 * self.length) } else { FIRST_QUARANTINE };
-            tracing::error!(until_well_for = ?self.length, "the disk is {trouble}; asking to own nothing");
-        }
-        self.last_trouble = Some(now);
-        true
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
     use super::*;
-
-    #[test]
-    fn a_disk_that_fills_whenever_it_is_used_is_used_ever_less() {
-        let (mut quarantine, start) = (Quarantine::default(), Instant::now());
-        let (mut is_bad, mut relapses) = (false, 0);
-        for second in 0..3600 {
-            let trouble = (!is_bad).then_some("full");
-            relapses += u32::from(trouble.is_some());
-            is_bad = quarantine.note(start + Duration::from_secs(second), trouble);
-        }
-        assert_eq!(relapses, 10);
-    }
 
     #[tokio::test]
     async fn a_probe_that_does_not_return_is_a_bad_disk() {

@@ -9,7 +9,7 @@ use std::{
 
 use futures::FutureExt;
 use leasehold_bucket::{Bucket, BucketUrl};
-use leasehold_control::Member;
+use leasehold_member::Member;
 use leasehold_runtime::ClusterHosts;
 use tokio::{
     sync::{Mutex, watch},

@@ -2,29 +2,32 @@
 
 mod backend;
 mod code;
+mod collector;
 mod disk;
+mod heirs;
 mod machines;
 mod ports;
 mod runtimes;
 mod settings;
+mod usage;
+mod workload;
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use leasehold_api::Api;
 use leasehold_assets::Assets;
-use leasehold_bucket::probe;
 use leasehold_calls::Calls;
-use leasehold_console::Console;
-use leasehold_control::{Member, NodeConfig, Usage};
+use leasehold_console::{Console, Registration, RosterEntry};
 use leasehold_ingress::{Ingress, Listeners, Locator};
+use leasehold_member::{Member, NodeConfig};
 use leasehold_objects::Objects;
 use leasehold_peer::control_router;
-use leasehold_services::Services;
+use leasehold_services::{Services, database_code};
 pub use settings::Arguments;
 
-use self::{backend::Bindings, ports::Ports};
-use crate::process::{Process, admin_router, lock_folder, record_metrics, stop_signal};
+use self::{backend::Bindings, ports::Ports, workload::NodeWorkload};
+use crate::process::{Process, Role, admin_router, lock_folder, record_metrics, stop_signal};
 
 const ASSET_CACHE_BYTES: u64 = 128 << 20;
 /// How long requests in progress may take once the node has handed its shards over.
@@ -36,25 +39,23 @@ const JOIN_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let metrics = record_metrics()?;
+    leasehold_tasks::share_one_queue();
     let ports = Ports::bind(&settings)?;
     let locator = Locator::new(settings.proxy_location, &settings.geoip_database, &settings.site)?;
     let _lock = lock_folder(&settings.data)?;
-    let (process, peer_listener) = settings.process.start().await?;
+    let (process, peer_listener) = settings.process.start(Role::Node).await?;
     let addresses = ports.addresses(peer_listener.local_addr()?)?;
 
-    let runtimes = runtimes::start(&settings, &process).await?;
-    let member = join(&settings, &process).await?;
-    runtimes.set_cluster(machines::source(member.clone(), process.buckets.control().clone()).await);
-    tokio::spawn(runtimes::stop_barred_tenants(member.clone(), runtimes.clone()));
-    let versions = runtimes.versions().clone();
-    versions.set_neighbours(code::Keepers::new(member.clone(), process.peers.clone()));
-    let Process { env, buckets, secret, peers, .. } = process;
-    let objects = leasehold_objects::Options::new(settings.data.join("objects"));
+    let member = new_member(&settings, &process).await?;
+    let (runtimes, incoming) = runtimes::start(&settings, &process, &member).await?;
+    let objects = leasehold_objects::Options::new(settings.data.join("objects"), database_code);
     let objects = Objects::start(member.clone(), runtimes.clone(), objects).await?;
-    member.report_usage({
-        let (runtimes, objects) = (runtimes.clone(), objects.clone());
-        move || Usage { memory: runtimes.memory_pressure(), sockets: objects.sockets_by_shard() }
-    });
+    // Only a node that has shown that it can run code and save its writes may be given shards.
+    member.join(NodeWorkload::new(&member, process.peers.clone(), runtimes.clone(), objects.clone()));
+    tokio::spawn(runtimes::stop_barred_tenants(member.clone(), runtimes.clone()));
+    let registration =
+        Registration::start(&process.env, process.buckets.control(), RosterEntry::node(member.config()));
+    let Process { env, buckets, secret, peers, credentials, .. } = process;
     let assets = Assets::new(buckets.control().clone(), ASSET_CACHE_BYTES);
     let calls = Calls::new(member.clone(), peers.clone(), objects.clone(), runtimes.clone(), assets.clone());
     let services = Services::new(
@@ -65,21 +66,25 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         objects.clone(),
         settings.data.join("services"),
     )?;
-    runtimes.set_backend(Arc::new(Bindings {
-        assets: assets.clone(),
-        calls: calls.clone(),
-        services: services.clone(),
-    }));
     let ingress = Ingress::new(leasehold_ingress::Parts {
         member: member.clone(),
         peers: peers.clone(),
         runtimes: runtimes.clone(),
+        objects: objects.clone(),
+        together_percent: settings.together_percent,
         assets: assets.clone(),
         kv_writes: services.kv_writes(),
         base_domain: settings.base_domain.clone(),
         trusted_proxies: settings.trusted_proxy.clone(),
         locator,
+        is_dev: settings.dev,
     });
+    tokio::spawn(incoming.serve(Arc::new(Bindings {
+        assets: assets.clone(),
+        calls: calls.clone(),
+        ingress: ingress.clone(),
+        services: services.clone(),
+    })));
     let imports = crate::data::Imports { member: member.clone(), peers: peers.clone() };
     let scraped = metrics.clone();
     let console = Console::start(leasehold_console::Parts {
@@ -111,12 +116,13 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     });
     let peer_routes = peer_routes
         .merge(ingress.peer_router())
-        .merge(code::peer_router(versions))
+        .merge(code::peer_router(runtimes.versions().clone()))
+        .merge(heirs::peer_router(objects.clone()))
         .merge(services.router())
         .merge(api.peer_router())
         .merge(console.peer_router())
         .merge(imports.peer_router());
-    tokio::spawn(leasehold_peer::serve(peer_listener, secret.clone(), peer_routes, move |stream| {
+    tokio::spawn(leasehold_peer::serve(peer_listener, credentials, peer_routes, move |stream| {
         calls.serve_peer(stream)
     }));
 
@@ -125,7 +131,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     }
     let stop = stop_signal()?;
     let watched = member.clone();
-    let readiness = move || watched.is_ready().then_some(()).ok_or("joining or draining");
+    let readiness = move || watched.readiness();
     let admin = admin_router(&secret, metrics, readiness)
         .merge(api.router())
         .merge(console.router(&secret))
@@ -144,10 +150,15 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
             Err(anyhow::anyhow!("{cause:#}"))
         }
     };
+    let is_asked = outcome.is_ok();
     let leave = async {
         tracing::info!("draining; a second signal stops at once");
-        finish_crons(&services, disk_lost).await;
-        drain(&member, &ingress, &clients).await;
+        let hand_over = async {
+            finish_crons(&services, disk_lost).await;
+            drain(&member, &ingress, &clients).await;
+        };
+        // A node that stops for a fault stays on the roster, and so shows as dead.
+        tokio::join!(hand_over, OptionFuture::from(is_asked.then(|| registration.withdraw())));
         if !settings.dev {
             _ = tokio::time::timeout(LAST_REQUESTS_PATIENCE, runtimes.finish_afterwork()).await;
         }
@@ -158,17 +169,19 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     }
 }
 
-async fn join(settings: &Arguments, process: &Process) -> anyhow::Result<Member> {
-    let log_bucket = settings.log_bucket.clone().filter(|url| url != process.buckets.control().url());
+async fn new_member(settings: &Arguments, process: &Process) -> anyhow::Result<Member> {
+    let log_bucket = process.claim_log_bucket(settings.log_bucket.as_ref()).await?;
     if let Some(url) = &log_bucket {
-        probe(&process.env, &process.buckets.open(url)?).await?;
+        // The first request checks the bucket's owner, which must not be left until the control bucket is down.
+        let bucket = process.buckets.open(url)?;
+        leasehold_bucket::persist(&process.env, || bucket.list("probes/")).await?;
     }
     let mut config = NodeConfig::new(&process.name, process.address.clone());
     config.region.clone_from(&settings.process.region);
     config.jurisdictions.clone_from(&settings.jurisdiction);
     config.log_bucket = log_bucket;
     config.storage.puts_per_second = settings.puts_per_second;
-    Ok(Member::start(process.env.clone(), process.buckets.clone(), Arc::new(process.peers.clone()), config))
+    Ok(Member::new(process.env.clone(), process.buckets.clone(), Arc::new(process.peers.clone()), config))
 }
 
 /// With no disk a run's end can't be saved, and every call to the node's objects fails meanwhile.

@@ -1,16 +1,29 @@
 //! Starts the node's runtime processes as the operator has set them, and stops those that may not run.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
-use leasehold_control::Member;
-use leasehold_runtime::{Options, Runtimes, Tools, Versions};
+use leasehold_member::Member;
+use leasehold_runtime::{Incoming, Options, Runtimes, Surroundings, Tools, Versions};
 
-use super::Arguments;
+use super::{Arguments, code::CodePeers, collector, machines};
 use crate::process::Process;
 
-pub async fn start(settings: &Arguments, process: &Process) -> anyhow::Result<Runtimes> {
-    let workerd = Tools::new(Tools::default_cache()).workerd().await?;
+pub async fn start(
+    settings: &Arguments,
+    process: &Process,
+    member: &Member,
+) -> anyhow::Result<(Runtimes, Incoming)> {
+    let tools = Tools::new(Tools::default_cache());
+    let workerd = match tools.aligned_workerd().await {
+        Ok(aligned) => aligned,
+        // A release archive has always run with no cache folder.
+        Err(error) => {
+            let stock = tools.workerd().await?;
+            tracing::warn!(%error, "workerd runs in small pages, so quiet functions take more CPU");
+            stock
+        }
+    };
     let mut options = Options::new(workerd, settings.data.join("processes"));
     options.allow_unsandboxed = settings.dev;
     options.allow_outbound.clone_from(&settings.allow_outbound);
@@ -18,8 +31,15 @@ pub async fn start(settings: &Arguments, process: &Process) -> anyhow::Result<Ru
     if let Some(megabytes) = settings.memory_budget_mb {
         options.memory_budget_bytes = megabytes.saturating_mul(1 << 20);
     }
-    let versions = Versions::new(process.buckets.control().clone(), &process.secret);
-    Runtimes::start(options, versions).await.context("cannot start runtime processes")
+    let (bucket, watched) = (process.buckets.control(), member.clone());
+    let neighbours = CodePeers::new(member.clone(), process.peers.clone());
+    let versions = Versions::new(bucket.clone(), &process.secret).with_neighbours(neighbours);
+    let surroundings = Surroundings {
+        hosts: machines::source(member.clone(), bucket.clone()).await,
+        collector: collector::start(&settings.collector, member)?,
+        has_older_nodes: Arc::new(move || watched.has_older_nodes()),
+    };
+    Runtimes::start(options, versions, surroundings).await.context("cannot start runtime processes")
 }
 
 /// Refusing new requests is not enough, since a WebSocket keeps a tenant's code running. This looks

@@ -33,7 +33,7 @@ pub struct Arguments {
     /// The bucket for this node's log, such as one in its region [default: the control bucket]
     #[arg(long, env = "LEASEHOLD_LOG_BUCKET", value_name = "URL")]
     pub log_bucket: Option<BucketUrl>,
-    /// The most log puts a second. Fewer cost less at the store, and add latency under load
+    /// The most log puts a second. A node sends fewer by itself when the store slows or refuses them
     #[arg(long, env = "LEASEHOLD_PUTS_PER_SECOND", value_name = "N", value_parser = clap::value_parser!(u32).range(1..),
         default_value_t = leasehold_storage::Options::default().puts_per_second)]
     pub puts_per_second: u32,
@@ -64,6 +64,14 @@ pub struct Arguments {
     /// Memory for runtime processes, past which idle ones are stopped [default: half the machine's]
     #[arg(long, env = "LEASEHOLD_MEMORY_BUDGET_MB", value_name = "MB")]
     pub memory_budget_mb: Option<u64>,
+    /// Of the requests that enter here and could run in their objects' process, the share that do. At 0 a
+    /// handler that loops never resets objects, and a request costs about twice the CPU
+    // Lower it only where that isolation is worth the cores: journal/running-together.md.
+    #[arg(long, env = "LEASEHOLD_TOGETHER_PERCENT", value_name = "N", value_parser = clap::value_parser!(u8).range(..=100),
+        default_value_t = 100)]
+    pub together_percent: u8,
+    #[command(flatten)]
+    pub collector: super::collector::Settings,
     /// Started by `leasehold dev`, so it may go on where the host can't sandbox
     #[arg(long, hide = true)]
     pub dev: bool,

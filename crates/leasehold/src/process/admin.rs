@@ -1,9 +1,9 @@
-//! `/ready` for load balancers, and `/metrics` for Prometheus behind the operator's token.
+//! `/ready` for load balancers, and `/metrics` for Prometheus behind a token.
 
 use std::time::Duration;
 
 use axum::{Router, http::StatusCode, routing::get};
-use leasehold_api::require_operator;
+use leasehold_api::require_scraper;
 use leasehold_peer::Secret;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 
@@ -36,5 +36,5 @@ pub fn admin_router(
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     };
     let scrape = Router::new().route("/metrics", get(async move || metrics.render()));
-    require_operator(secret, scrape).route("/ready", get(ready))
+    require_scraper(secret, scrape).route("/ready", get(ready))
 }

@@ -1,29 +1,45 @@
-//! Keeps a process with the wrong secret away from a cluster's bucket. A coordinator needs only
-//! the bucket to take the lead, and no node could then talk to it.
+//! Keeps a process away from buckets that are not its cluster's. A coordinator needs only the bucket
+//! to take the lead, and with the wrong secret no node could then talk to it.
 
-use leasehold_bucket::{Bucket, persist};
+use leasehold_bucket::{
+    Bucket, BucketUrl,
+    identity::{IdentityError, SECRET_CHECK, claim, first_writer_wins, is_log_bucket},
+    persist, probe,
+};
+use leasehold_coordinator::read_saved;
 use leasehold_model::Env;
 use leasehold_peer::Secret;
 
-/// Nothing, encrypted under the cluster's secret.
-const KEY: &str = "identity";
+use super::Process;
 
 pub async fn check(env: &Env, bucket: &Bucket, secret: &Secret) -> anyhow::Result<()> {
-    let stored = first_writer_wins(env, bucket, KEY, secret.seal(KEY, &[])).await;
+    let url = bucket.url();
+    anyhow::ensure!(!persist(env, || is_log_bucket(bucket)).await?, "{url} is a cluster's log bucket");
+    let offer = || first_writer_wins(bucket, SECRET_CHECK, secret.seal(SECRET_CHECK, &[]).into());
     anyhow::ensure!(
-        secret.open(KEY, &stored).is_ok(),
-        "{} belongs to a cluster with another secret (or its file `{KEY}` is damaged)",
-        bucket.url()
+        secret.open(SECRET_CHECK, &persist(env, offer).await?).is_ok(),
+        "{url} belongs to a cluster with another secret (or its file `{SECRET_CHECK}` is damaged)"
     );
     Ok(())
 }
 
-/// What the key holds, after offering it `content`.
-pub async fn first_writer_wins(env: &Env, bucket: &Bucket, key: &str, content: Vec<u8>) -> Vec<u8> {
-    loop {
-        if let Ok(stored) = persist(env, || bucket.get(key)).await {
-            return stored.into();
-        }
-        let _ = persist(env, || bucket.create(key, content.clone().into())).await;
+impl Process {
+    /// Tests a node's log bucket and makes it the cluster's. It returns the URL to name it by, or
+    /// `None` for the control bucket.
+    pub async fn claim_log_bucket(&self, url: Option<&BucketUrl>) -> anyhow::Result<Option<BucketUrl>> {
+        let (env, control) = (&self.env, self.buckets.control());
+        let Some(url) = url.filter(|url| *url != control.url()) else { return Ok(None) };
+        probe(env, &url.open()?).await?;
+        let named = async || match read_saved(env, control).await {
+            Ok(saved) => Ok(saved.map(|saved| saved.roots.buckets).unwrap_or_default()),
+            Err(cause) => Err(IdentityError::Refused(cause.to_string())),
+        };
+        let attempt = || async {
+            match claim(env, control, self.mark, url, named).await {
+                Err(IdentityError::Store(failure)) => Err(failure),
+                outcome => Ok(outcome),
+            }
+        };
+        Ok(persist(env, attempt).await??)
     }
 }

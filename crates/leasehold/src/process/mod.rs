@@ -1,6 +1,7 @@
 //! What every long-running process does: check its bucket and secret, log, report, and stop.
 
 mod admin;
+mod admission;
 pub mod coordinators;
 mod identity;
 mod logging;
@@ -11,14 +12,14 @@ use std::{
     io::Write,
     net::SocketAddr,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 pub use admin::{admin_router, record_metrics};
 use anyhow::Context;
-pub use identity::first_writer_wins;
-use leasehold_bucket::{BucketUrl, Buckets, probe};
+use leasehold_bucket::{BucketUrl, Buckets, identity::Mark, persist, probe};
 use leasehold_model::{Address, Env};
-use leasehold_peer::{Peers, Secret};
+use leasehold_peer::{Credentials, Peers, Secret};
 pub use logging::{LogFormat, start_logging};
 use serde::{Deserialize, Serialize};
 pub use signals::{end_with_parent, stop_signal};
@@ -33,7 +34,7 @@ pub struct Settings {
     /// A TOML file whose keys are these flags
     #[arg(long, env = "LEASEHOLD_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
-    /// The control bucket: s3://BUCKET/PREFIX, with keys from the AWS_* variables, or file:///FOLDER
+    /// The control bucket: s3://BUCKET/PREFIX, with keys from the AWS_* variables or as LEASEHOLD_STORE_KEYS says, or file:///FOLDER
     #[arg(long, env = "LEASEHOLD_BUCKET", value_name = "URL")]
     bucket: BucketUrl,
     /// The cluster's shared secret; prefer the variable or the file, since flags are public
@@ -51,7 +52,7 @@ pub struct Settings {
     /// The region that this machine is in
     #[arg(long, env = "LEASEHOLD_REGION", default_value = "default")]
     pub region: String,
-    /// What to log: a level, or a filter such as warn,leasehold_control=debug
+    /// What to log: a level, or a filter such as warn,leasehold_member=debug
     #[arg(long, env = "LEASEHOLD_LOG", default_value = "info")]
     log: String,
     #[arg(long, env = "LEASEHOLD_LOG_FORMAT", value_enum, default_value = "text")]
@@ -81,10 +82,19 @@ pub struct Process {
     pub secret: Secret,
     pub address: Address,
     pub peers: Peers,
+    /// What [`leasehold_peer::serve`] shows to peers.
+    pub credentials: Credentials,
+    mark: Mark,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    Node,
+    Coordinator,
 }
 
 impl Settings {
-    pub async fn start(&self) -> anyhow::Result<(Process, TcpListener)> {
+    pub async fn start(&self, role: Role) -> anyhow::Result<(Process, TcpListener)> {
         if let Some(parent) = self.parent {
             end_with_parent(parent)?;
         }
@@ -106,9 +116,19 @@ impl Settings {
         let (env, secret, bucket) = (Env::system(), parse_secret(&self.secret)?, self.bucket.open()?);
         probe(&env, &bucket).await?;
         identity::check(&env, &bucket, &secret).await?;
-        let peers = Peers::new(&secret, Some(bound.ip()));
         let address = address.as_str().into();
-        Ok((Process { env, name, buckets: Buckets::new(bucket), secret, address, peers }, listener))
+        let mark = Mark::new(&env, &address);
+        persist(&env, || mark.leave_in(&bucket)).await?;
+        let admission =
+            admission::SameBucket::new(env.clone(), bucket.clone(), mark, role == Role::Coordinator);
+        let credentials =
+            Credentials { secret: secret.clone(), admission: Some(Arc::new(admission.clone())) };
+        let peers = Peers::new(credentials.clone(), Some(bound.ip()));
+        if role == Role::Coordinator {
+            tokio::spawn(admission.greet_leaders(peers.clone()));
+        }
+        let buckets = Buckets::new(bucket).for_process(mark);
+        Ok((Process { env, name, buckets, secret, address, peers, credentials, mark }, listener))
     }
 
     pub fn announce(&self, addresses: &Announcement) -> anyhow::Result<()> {

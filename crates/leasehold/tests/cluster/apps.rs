@@ -3,12 +3,12 @@
 
 use std::process::Stdio;
 
-use leasehold_testbed::{Dev, Node, Scratch, eventually, tools};
+use leasehold_testbed::{Dev, NodeProcess, Scratch, eventually, tools};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 /// A node makes a folder for each process that hosts objects.
-fn hosts_objects(node: &&Node) -> bool {
+fn hosts_objects(node: &&NodeProcess) -> bool {
     std::fs::read_dir(node.data_dir.join("objects")).unwrap().any(|entry| entry.unwrap().path().is_dir())
 }
 

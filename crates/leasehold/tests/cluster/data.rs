@@ -1,5 +1,10 @@
 //! An operator can check the data, take it out as SQLite files, and bring such files in.
 
+pub mod backups;
+mod names;
+mod races;
+mod reverts;
+
 use std::{
     path::{Path, PathBuf},
     process::{Command, Output},
@@ -247,4 +252,16 @@ async fn a_bucket_of_the_first_format_is_verified_exported_and_served() {
     dev.process.family().into_iter().for_each(Process::kill);
     std::fs::remove_dir_all(scratch.join("bucket/state")).unwrap();
     fails(run(&["verify"]), "is damaged: state/");
+}
+
+/// That release recorded no log's length, so only its checkpoints show what such a copy lacks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_the_first_format_that_missed_the_live_slots_is_refused() {
+    let scratch = Scratch::default();
+    copy_folder(&tools::repository(GOLDEN_BUCKET), &scratch.join("bucket"));
+    let slots = leasehold_testbed::files_under(&scratch.join("bucket/logs")).into_iter();
+    slots.filter(|slot| !slot.ends_with("0".repeat(16))).for_each(|slot| std::fs::remove_file(slot).unwrap());
+    let url = format!("file://{}", scratch.join("bucket").display());
+    let verified = Command::new(tools::leasehold()).args(["verify", "--bucket", &url]).output().unwrap();
+    fails(verified, "the log is cut short");
 }

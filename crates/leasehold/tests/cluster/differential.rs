@@ -19,6 +19,28 @@ async fn objects() {
     compare(&Cluster::start(NODES).await, "objects").await;
 }
 
+/// Handlers run in their objects' process, and call them natively once they are granted.
+#[tokio::test]
+async fn objects_together() {
+    compare(&Dev::nodes(NODES).whole().start().await, "objects").await;
+}
+
+#[tokio::test]
+async fn objects_apart() {
+    compare(&Dev::nodes(NODES).env("LEASEHOLD_TOGETHER_PERCENT", "0").start().await, "objects").await;
+}
+
+#[tokio::test]
+async fn objects_together_and_apart_by_turns() {
+    compare(&Dev::nodes(NODES).whole().env("LEASEHOLD_TOGETHER_PERCENT", "50").start().await, "objects")
+        .await;
+}
+
+#[tokio::test]
+async fn functions_together() {
+    compare(&Dev::nodes(NODES).whole().start().await, "functions").await;
+}
+
 #[tokio::test]
 async fn functions() {
     compare(&Cluster::start(NODES).await, "functions").await;
@@ -27,6 +49,11 @@ async fn functions() {
 #[tokio::test]
 async fn services() {
     compare(&Cluster::start(NODES).await, "services").await;
+}
+
+#[tokio::test]
+async fn services_on_one_owner() {
+    compare(&Dev::nodes(NODES).whole().start().await, "services").await;
 }
 
 #[tokio::test]
@@ -90,7 +117,7 @@ async fn compare_with(cluster: &Cluster, suite: &str, stock_arguments: &[String]
     assert!(!cases.is_empty());
 
     let mut faults = Vec::new();
-    for node in 0..cluster.nodes.len() {
+    for node in (0..cluster.nodes.len()).cycle().take(NODES) {
         let run = async |case: &String| {
             let ask =
                 async |app: &App| app.get(&format!("/run/{case}?front={}&{query}", app.address())).await;

@@ -1,5 +1,10 @@
 //! The front door, as clients see it.
 
+mod forwarding;
+mod hosts;
+mod loops;
+mod settings;
+
 use std::{net::SocketAddr, time::Duration};
 
 use futures::{

@@ -2,17 +2,21 @@
 
 mod apps;
 mod bad_input;
+mod bindings;
 mod calls;
 mod data;
 mod deploys;
 mod differential;
+mod express;
 mod faults;
+mod identity;
 mod ingress;
 mod isolation;
 mod location;
 mod monitoring;
 mod objects;
 mod placement;
+mod reports;
 mod services;
 mod settings;
 mod tenants;

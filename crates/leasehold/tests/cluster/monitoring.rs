@@ -1,6 +1,8 @@
 //! `leasehold status`, `object` and `doctor`, and the web console in a real browser.
 
-use std::{path::Path, time::Duration};
+mod console;
+
+use std::time::Duration;
 
 use leasehold_testbed::{
     App, Cluster, Fleet, Launch, Minio, Reply, Script, Trial, client, eventually, fails, printed, succeeds,
@@ -57,6 +59,7 @@ async fn status_and_object_follow_a_failover() {
     assert_eq!((&after["size_bytes"], &after["open"]), (&before["size_bytes"], &json!(false)));
     let table = printed(&cluster.run(&["status"]).await);
     assert_eq!(table.matches("serving").count(), 2, "{table}");
+    assert!(table.contains(&format!("Dead         {},", before["node"].as_str().unwrap())), "{table}");
     assert!(table.contains(&format!("{} failed over", nodes[owner]["shards"])), "{table}");
 
     cluster.coordinators.iter().for_each(|coordinator| coordinator.kill());
@@ -152,10 +155,9 @@ async fn a_tenants_requests_and_cpu_time_are_counted_under_its_name() {
 /// Leaves screenshots in `target/tmp/console`.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_console_shows_a_failover() {
-    let chromium = tools::chromium().expect("this test needs Chromium on PATH, or CHROMIUM set to its path");
     let launch = |region| Launch::default().env("LEASEHOLD_REGION", region);
     let regions = ["dublin", "dublin", "oregon", "oregon", "tokyo", "tokyo"];
-    let fleet = Fleet::start_with(1, regions.map(launch).into()).await;
+    let fleet = Fleet::start_with(2, regions.map(launch).into()).await;
     let operator = fleet.operator();
     operator.tenant(&client(), "dev", Some("dublin")).await.unwrap();
     for (tenant, region) in [("globex", "oregon"), ("initech", "tokyo")] {
@@ -168,11 +170,14 @@ async fn the_console_shows_a_failover() {
             .unwrap();
     }
     let trial = Trial::on(fleet, 300.0).await;
-    let (victim, watcher) = (&trial.fleet.nodes[0], &trial.fleet.nodes[5]);
+    let owner = usize::from(trial.fleet.shards_of(&trial.fleet.nodes[0]).await == Some(0));
+    let (victim, watcher) = (&trial.fleet.nodes[owner], &trial.fleet.nodes[5]);
     trial.shun(victim.address).await;
 
     let url = format!("http://{}", watcher.admin);
-    for path in ["status", "figures", "deployments", "checkup"] {
+    for path in
+        ["status", "figures", "deployments", "deployments/dev/tickets", "known-tenants", "roster", "checkup"]
+    {
         assert_eq!(Reply::to(client().get(format!("{url}/client/v4/operator/{path}"))).await.status, 401);
     }
     let markup = "<img src=x onerror=alert(1)>";
@@ -183,21 +188,10 @@ async fn the_console_shows_a_failover() {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     };
-    let settings = json!({
-        "executablePath": chromium,
-        "url": url,
-        "token": operator.api_token,
-        "victim": { "name": "node0", "pid": victim.pid },
-        "markup": markup,
-        "screenshots": Path::new(env!("CARGO_TARGET_TMPDIR")).join("console"),
-    });
-    let mut browser = Command::new(tools::node24());
-    browser.arg(tools::repository("crates/console/tests/browser.js")).arg(settings.to_string());
+    let settings =
+        json!({ "victim": { "name": format!("node{owner}"), "pid": victim.pid }, "markup": markup });
     tokio::select! {
-        output = browser.kill_on_drop(true).output() => {
-            let output = output.unwrap();
-            assert!(output.status.success(), "{}", printed(&output));
-        }
+        () = console::browse("browser.js", &trial.fleet, watcher, settings, async |_| {}) => {}
         () = chatter => {}
     }
 }

@@ -1,10 +1,13 @@
 // /NAME gives a tally, after raising it to ?count=N. With ?in=JURISDICTION it is that jurisdiction's.
+// With ?spin=N it first computes for that many steps.
 
 import { DurableObject } from "cloudflare:workers";
 
 export class Tally extends DurableObject {
   // Each step is a commit.
-  async raise(to) {
+  async raise(to, steps) {
+    this.sum = 0;
+    for (let step = 0; step < steps; step++) this.sum += Math.sqrt(step);
     const { storage } = this.ctx;
     let count = storage.kv.get("count") ?? 0;
     while (count < to) {
@@ -20,7 +23,7 @@ export default {
     const { pathname, searchParams } = new URL(request.url);
     const tallies = env.TALLIES.jurisdiction(searchParams.get("in") ?? undefined);
     try {
-      return Response.json(await tallies.getByName(pathname.slice(1)).raise(Number(searchParams.get("count"))));
+      return Response.json(await tallies.getByName(pathname.slice(1)).raise(Number(searchParams.get("count")), Number(searchParams.get("spin"))));
     } catch ({ retryable }) {
       return Response.json({ retryable }, { status: 500 });
     }

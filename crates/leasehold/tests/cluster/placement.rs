@@ -1,15 +1,33 @@
-//! Placement heeds jurisdictions, and the load, sockets and memory that nodes report.
+//! Placement heeds jurisdictions, and the CPU, sockets and memory that nodes report.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use futures::future::join_all;
-use leasehold_testbed::{Fleet, Launch, Script, eventually, exchange, printed, succeeds};
+use leasehold_testbed::{
+    Fleet, Launch, Minio, Script, Treatment, cores, eventually, exchange, printed, reqwest::Method, succeeds,
+};
 use serde_json::{Value, json};
 
 use crate::calls::rooms;
 
 fn tallies() -> Script {
     Script::new("tallies", include_str!("placement.js")).object("TALLIES", "Tally")
+}
+
+/// As a cluster runs by default.
+async fn with_whole_groups(nodes: Vec<Launch>) -> Fleet {
+    Fleet::empty(Minio::start().await).with_group_width(1).started(1, nodes).await
+}
+
+async fn shards(fleet: &Fleet) -> Vec<u64> {
+    let mut shards =
+        join_all(fleet.nodes.iter().map(async |node| fleet.shards_of(node).await.unwrap_or(0))).await;
+    shards.sort();
+    shards
 }
 
 /// What `leasehold object` says of a tally.
@@ -44,6 +62,9 @@ async fn an_object_in_a_jurisdiction_lives_only_on_its_nodes_and_waits_for_one()
     fleet.nodes[2].destroy();
     assert_kept_on(&fleet, &["node3"]).await;
 
+    // The jurisdiction's last node is left with its group alone, since nobody else may read its log.
+    let is_clear = async || (fleet.shards_of(&fleet.nodes[3]).await? == 256).then_some(());
+    eventually("other objects have left it", is_clear).await;
     fleet.nodes[3].destroy();
     // Their namesakes outside it fail over as usual.
     for name in &names {
@@ -58,43 +79,67 @@ async fn an_object_in_a_jurisdiction_lives_only_on_its_nodes_and_waits_for_one()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_hot_object_stays_and_its_neighbours_move_away_with_their_data() {
-    let fleet = Fleet::start(1, 2).await;
-    let app = fleet.deploy(tallies()).await;
-    app.get_when_served("/hot").await;
-    let hot = locate(&fleet, "hot", &[]).await;
-    let (mut neighbours, mut shards) = (Vec::new(), vec![hot["shard"].clone()]);
-    for name in (0..).map(|number| number.to_string()) {
-        let found = locate(&fleet, &name, &[]).await;
-        if found["node"] == hot["node"] && !shards.contains(&found["shard"]) {
-            app.get_when_served(&format!("/{name}?count=3")).await;
-            shards.push(found["shard"].clone());
-            neighbours.push(name);
+async fn the_logs_of_a_jurisdiction_that_loses_all_its_nodes_wait_unread() {
+    let inside = || Launch::default().env("LEASEHOLD_JURISDICTION", "eu");
+    let mut fleet = Fleet::start_with(1, vec![Launch::default(), inside(), inside()]).await;
+    let outsiders = [fleet.coordinators[0].ip, fleet.nodes[0].ip];
+    // The logs that were written inside, and those that were read outside.
+    let logs = Arc::new(Mutex::new([BTreeSet::new(), BTreeSet::new()]));
+    let seen = logs.clone();
+    fleet.store.treat(move |request| {
+        let is_outside = outsiders.contains(&request.sender);
+        let log = request.path.split_once("/cluster/logs/").and_then(|(_, key)| key.split_once('/'));
+        if let Some((log, _)) = log.filter(|_| is_outside == (request.method == Method::GET)) {
+            seen.lock().unwrap()[usize::from(is_outside)].insert(log.to_owned());
         }
-        if neighbours.len() == 6 {
-            break;
-        }
+        Treatment::Pass
+    });
+    let app = fleet.deploy(tallies()).await.via(0);
+    let paths = Vec::from_iter((0..16).flat_map(|name| [format!("/{name}?in=eu"), format!("/{name}?")]));
+    for path in &paths {
+        app.get_when_served(&format!("{path}&count=3")).await;
     }
 
-    // Each call is many commits, so even a few calls a second make the object hot.
-    let heat = async {
-        for count in (1..).map(|call| call * 500) {
-            app.get_when_served(&format!("/hot?count={count}")).await;
+    fleet.nodes[1..].iter().for_each(|node| node.destroy());
+    eventually("both logs wait", async || {
+        let log = std::fs::read_to_string(&fleet.coordinators[0].log).unwrap();
+        (log.matches("waits for a node in its jurisdiction").count() >= 2).then_some(())
+    })
+    .await;
+    fleet.add_node(inside()).await.ready().await;
+    for path in &paths {
+        assert_eq!(app.get_when_served(path).await.json(), 3);
+    }
+    let [written, read] = &*logs.lock().unwrap();
+    assert!(written.len() >= 2 && written.is_disjoint(read), "{written:?} {read:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_is_whole_until_it_outgrows_its_node_and_then_spreads_with_its_data() {
+    let cores = cores();
+    let fleet =
+        with_whole_groups(cores.iter().rev().take(2).map(|core| Launch::on_cores(&[*core])).collect()).await;
+    let app = fleet.deploy(tallies()).await;
+    for name in 0..24 {
+        app.get_when_served(&format!("/quiet{name}?count=3")).await;
+    }
+    assert_eq!(shards(&fleet).await, [0, 256]);
+
+    let heat = async |name| {
+        for count in 1.. {
+            assert_eq!(
+                app.get_when_served(&format!("/busy{name}?count={count}&spin=2000000")).await.json(),
+                count
+            );
         }
     };
-    // The other node is filled up to the level and no further, which may leave one shard over.
-    let parted = eventually("its neighbours have gone", async || {
-        let found = join_all(neighbours.iter().map(|name| locate(&fleet, name, &[]))).await;
-        (found.iter().filter(|found| found["node"] == hot["node"]).count() <= 1).then_some(())
-    });
+    let is_split = eventually("both nodes have shards", async || (shards(&fleet).await[0] > 0).then_some(()));
     tokio::select! {
-        () = heat => unreachable!(),
-        () = parted => {}
+        _ = join_all((0..40).map(heat)) => unreachable!(),
+        () = is_split => {}
     }
-    let now = locate(&fleet, "hot", &[]).await;
-    assert_eq!((&now["node"], &now["epoch"]), (&hot["node"], &hot["epoch"]));
-    for name in neighbours {
-        assert_eq!(app.get_when_served(&format!("/{name}")).await.json(), 3);
+    for name in 0..24 {
+        assert_eq!(app.get_when_served(&format!("/quiet{name}")).await.json(), 3);
     }
 }
 
@@ -122,17 +167,19 @@ async fn a_new_node_takes_its_share_and_cuts_no_crowded_room() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_whose_functions_outgrow_its_memory_is_relieved() {
     let small = Launch::default().env("LEASEHOLD_MEMORY_BUDGET_MB", 200);
-    let fleet = Fleet::start_with(1, vec![small, Launch::default()]).await;
+    let mut fleet = with_whole_groups(vec![small]).await;
+    fleet.account().await;
+    fleet.replenish(1, 2).await;
     let mut apps = Vec::new();
     for number in 0..20 {
         apps.push(fleet.deploy(rooms(&format!("rooms{number}"))).await.via(1));
     }
-    assert_eq!(fleet.shards_of(&fleet.nodes[0]).await, Some(128));
-    eventually("the small node owns less", async || {
+    assert_eq!(fleet.shards_of(&fleet.nodes[0]).await, Some(256));
+    eventually("the small node owns nothing", async || {
         for app in &apps {
             join_all((0..4).map(async |room| app.get_when_served(&format!("/{room}/about")).await)).await;
         }
-        (fleet.shards_of(&fleet.nodes[0]).await? < 128).then_some(())
+        (fleet.shards_of(&fleet.nodes[0]).await? == 0).then_some(())
     })
     .await;
     let log = std::fs::read_to_string(&fleet.coordinators[0].log).unwrap();

@@ -83,6 +83,8 @@ async fn nothing_reaches_another_tenant() {
     let version =
         text(&result(&owner, "GET /workers/scripts/vault/versions", Value::Null).await["items"][0]["id"]);
     result(&owner, "POST /r2/buckets", json!({ "name": "files" })).await;
+    succeed(&cluster, &["tenant", "domain", "grant", "owner", "*.eu.example.com"]).await;
+    succeed(&cluster, &["tenant", "domain", "grant", "other", "*"]).await;
     result(&owner, "PUT /workers/scripts/vault/routes", json!([{ "pattern": "*.eu.example.com/a" }])).await;
 
     // The other's token, in the owner's account and at the operator's endpoints.

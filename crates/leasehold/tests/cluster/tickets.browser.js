@@ -1,9 +1,11 @@
-// Two buyers use the seat picker. Arguments: the browser, the shop's URL, and where to save a screenshot.
+// Two buyers use the seat picker. Arguments: the browser, the cluster file, and a folder for screenshots.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { chromium } from "playwright-core";
 
-const [executablePath, url, screenshot] = process.argv.slice(2);
+const [executablePath, cluster, screenshots] = process.argv.slice(2);
+const [{ url }] = JSON.parse(readFileSync(cluster, "utf8")).nodes;
 const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
 const errors = [];
 
@@ -23,7 +25,7 @@ for (const number of [7, 8]) {
 assert.ok(await seat(bob, 8, "held").isDisabled());
 await seat(bob, 12, "free").click();
 await seat(ann, 12, "held").waitFor();
-await ann.screenshot({ path: screenshot });
+await ann.screenshot({ path: `${screenshots}/tickets.png` });
 
 await ann.getByRole("button", { name: "Buy" }).click();
 await ann.getByText("These seats are yours").waitFor();

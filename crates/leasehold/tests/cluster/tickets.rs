@@ -5,7 +5,7 @@ use std::time::Duration;
 use leasehold_check::workload::OnSale;
 use leasehold_check::{Load, Options, Pace};
 use leasehold_testbed::reqwest::Method;
-use leasehold_testbed::{App, Dev, Reply, eventually, tools};
+use leasehold_testbed::{App, Cluster, Dev, Reply, eventually, tools};
 use serde_json::{Value, json};
 
 async fn change(shop: &App, cart: &str, step: &str, body: Value) -> Reply {
@@ -65,13 +65,23 @@ async fn dev_loses_a_node_in_an_on_sale_and_keeps_its_data_over_ctrl_c() {
     assert_eq!(first_seats(&cluster.app("tickets")).await, "s..");
 }
 
+/// Leaves screenshots in `target/tmp`.
+async fn browse(script: &str, cluster: &Cluster) {
+    let chromium = tools::chromium().expect("this test needs Chromium on PATH, or named by CHROMIUM");
+    let mut node = tokio::process::Command::new(tools::node24());
+    node.arg(tools::repository("crates/leasehold/tests/cluster").join(script)).arg(chromium);
+    node.arg(cluster.file()).arg(env!("CARGO_TARGET_TMPDIR")).arg(tools::leasehold());
+    assert!(node.kill_on_drop(true).status().await.unwrap().success());
+}
+
 #[tokio::test]
 async fn two_buyers_pick_seats_in_a_browser() {
-    let chromium = tools::chromium().expect("this test needs Chromium on PATH, or named by CHROMIUM");
     let cluster = Dev::nodes(2).arg(tools::repository("examples/tickets")).start().await;
-    let mut script = tokio::process::Command::new(tools::node24());
-    script.arg(tools::repository("crates/leasehold/tests/cluster/tickets.browser.js")).arg(chromium);
-    script.arg(format!("http://{}/", cluster.node(0).address));
-    script.arg(concat!(env!("CARGO_TARGET_TMPDIR"), "/tickets.png"));
-    assert!(script.kill_on_drop(true).status().await.unwrap().success());
+    browse("tickets.browser.js", &cluster).await;
+}
+
+#[tokio::test]
+async fn the_readmes_demo_works_in_a_browser() {
+    let cluster = Dev::nodes(3).whole().arg(tools::repository("examples/tickets")).start().await;
+    browse("tickets.demo.browser.js", &cluster).await;
 }

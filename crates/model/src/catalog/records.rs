@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Domains;
 use crate::{Digest, FunctionId, GroupId, Kind, NamespaceId, TenantId, VersionId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,11 +15,22 @@ pub struct Tenant {
     /// Asset uploads that began before this can no longer be deployed, so their files may go.
     #[serde(default)]
     pub uploads_from_ms: u64,
+    /// Read it through [`Catalog::domains_of`](super::Catalog::domains_of).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domains: Option<Domains>,
 }
 
 impl Tenant {
     pub fn new(id: TenantId, name: impl Into<String>, group: GroupId) -> Self {
-        Self { id, name: name.into(), group, suspended: false, limits: Limits::default(), uploads_from_ms: 0 }
+        Self {
+            id,
+            name: name.into(),
+            group,
+            suspended: false,
+            limits: Limits::default(),
+            uploads_from_ms: 0,
+            domains: None,
+        }
     }
 }
 
@@ -54,6 +66,9 @@ pub struct Function {
     pub modified_ms: u64,
     /// Names the file that lists its versions and deployments, which only the API reads.
     pub history: Option<String>,
+    /// With `observability` on, the share of its log lines that go to the operator's collector.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub logged_share: Option<f64>,
 }
 
 impl Function {
@@ -69,6 +84,7 @@ impl Function {
             created_ms: 0,
             modified_ms: 0,
             history: None,
+            logged_share: None,
         }
     }
 
@@ -77,8 +93,10 @@ impl Function {
     }
 
     /// Given a random number from 0 to 1, picks a version with the odds that the deployment gives.
+    /// While a version's share grows, it keeps the numbers that it had.
     pub fn version_at(&self, draw: f64) -> Option<VersionId> {
-        let mut left = draw * 100.0;
+        let is_in_order = self.deployment.is_sorted_by_key(|(version, _)| *version);
+        let mut left = 100.0 * if is_in_order { draw } else { 1.0 - draw };
         let drawn = self.deployment.iter().find(|(_, percent)| {
             left -= percent;
             left < 0.0

@@ -24,9 +24,10 @@ fn two_tenants() -> Catalog {
 }
 
 fn route(function: u8, pattern: &str) -> Edit {
+    let scheme = Scheme::ALL.into_iter().find(|scheme| pattern.starts_with(scheme.prefix()));
+    let pattern = &pattern[scheme.map_or(0, |scheme| scheme.prefix().len())..];
     let (host, path) = pattern.split_at(pattern.find('/').unwrap());
-    let function = FunctionId([function; 16]);
-    Edit::PutRoute(Route { host: host.into(), path: path.into(), function, custom_domain: false })
+    Edit::PutRoute(Route { scheme, ..Route::new(host, path, FunctionId([function; 16])) })
 }
 
 #[test]
@@ -77,9 +78,54 @@ fn the_most_specific_route_wins() {
         ("x.com", "/", Some("*/*")),
         ("y.com", "/other", None),
     ] {
-        let found = catalog.route(host, path).map(|route| format!("{}{}", route.host, route.path));
+        let found = catalog.route(Scheme::Http, host, path).map(ToString::to_string);
         assert_eq!(found.as_deref(), expected, "{host}{path}");
     }
+}
+
+#[test]
+fn a_route_takes_only_its_scheme_and_every_spelling_of_its_path() {
+    let mut catalog = two_tenants();
+    let patterns = ["http://x.com/*", "https://x.com/pay*", "x.com/café*", "x.com/a%2fb", "x.com/pb*"];
+    commit(&mut catalog, A, patterns.map(|pattern| route(A, pattern)).into()).unwrap();
+    for (scheme, path, expected) in [
+        (Scheme::Http, "/pay/now", Some("http://x.com/*")),
+        (Scheme::Https, "/pay/now", Some("https://x.com/pay*")),
+        (Scheme::Https, "/paz", None),
+        (Scheme::Https, "/%63af%c3%A9/menu", Some("x.com/café*")),
+        (Scheme::Http, "/café", Some("x.com/café*")),
+        (Scheme::Https, "/a%2Fb", Some("x.com/a%2fb")),
+        (Scheme::Https, "/a/b", None),
+    ] {
+        let found = catalog.route(scheme, "x.com", &respelt(path)).map(ToString::to_string);
+        assert_eq!(found.as_deref(), expected, "{scheme:?} {path}");
+    }
+}
+
+#[test]
+fn a_claim_asks_about_each_host_once_however_many_routes_there_are() {
+    let (mut routes, function) = (Routes::default(), FunctionId([A; 16]));
+    for n in 0..1000 {
+        routes.insert(Route::new(format!("h{}.a.a.a.x.com", n % 10), format!("/{n}*"), function));
+    }
+    let wanted = ["*.x.com", "*.a.x.com", "*a.a.x.com", "h1.a.a.a.x.com"].map(Hosts).repeat(250);
+    let asked = std::cell::Cell::new(0);
+    assert_eq!(routes.contested(wanted.into_iter(), |_| asked.replace(asked.get() + 1) < 0), None);
+    assert_eq!(asked.get(), 10);
+}
+
+#[test]
+fn a_tenant_from_before_grants_keeps_exactly_the_hosts_that_it_had() {
+    let mut catalog = two_tenants();
+    commit(&mut catalog, A, ["x.com/a", "*.y.com/*", "y.com/", "*/*"].map(|it| route(A, it)).into()).unwrap();
+    let domains = catalog.domains_of(catalog.tenant_named("a").unwrap());
+    for hosts in ["x.com", "*y.com", "a.y.com", "*.a.y.com"] {
+        assert!(domains.include(Hosts(hosts)), "{hosts}");
+    }
+    for hosts in ["a.x.com", "*x.com", "ay.com", "z.com"] {
+        assert!(!domains.include(Hosts(hosts)), "{hosts}");
+    }
+    assert!(!domains.include_unclaimed());
 }
 
 #[test]
@@ -87,7 +133,12 @@ fn a_deleted_route_frees_its_host() {
     let mut catalog = two_tenants();
     commit(&mut catalog, A, vec![route(A, "*.x.com/*")]).unwrap();
     assert_eq!(catalog.routes_of(FunctionId([A; 16])).count(), 1);
-    commit(&mut catalog, A, vec![Edit::DeleteRoute { host: "*.x.com".into(), path: "/*".into() }]).unwrap();
+    commit(
+        &mut catalog,
+        A,
+        vec![Edit::DeleteRoute { host: "*.x.com".into(), path: "/*".into(), scheme: None }],
+    )
+    .unwrap();
     assert_eq!(catalog.routes_of(FunctionId([A; 16])).count(), 0);
     commit(&mut catalog, B, vec![route(B, "a.x.com/*")]).unwrap();
 }

@@ -1,29 +1,39 @@
-//! An object's stay in one process. On its node an object has at most one grant, and the next
+//! An object's time on its node, in one process after another. It has at most one grant, and the next
 //! begins only when this one has ended.
 //!
 //! ```text
 //! Opening ──▶ Serving ──▶ Leaving ──▶ Ended
+//!    ▲                       │          ▲
+//!    └────────── Kept ◀──────┘          │
+//!                 └─────────────────────┘
 //! ```
 //!
 //! This file is what callers see of those phases. `life` moves a grant through them.
 
+mod growth;
+mod kept;
+mod leave;
 mod life;
+mod size;
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
-use leasehold_model::{ObjectKey, ShardId, VersionId};
-use leasehold_runtime::{Order, Process};
+use leasehold_model::{ObjectKey, ShardId, Share, VersionId};
+use leasehold_runtime::{Order, Process, ProcessId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-pub use self::life::live;
-use crate::{Refusal, Visit, admission::Admission, gate::ObjectGate, host::Host};
+pub use self::{life::live, size::Size};
+use crate::{Refusal, Visit, admission::Admission, gate::ObjectGate, host::Host, pace::Pace};
+
+/// With this many calls in flight, an object takes no native ones until half are done. Those pass no admission.
+const CROWD: usize = 512;
 
 /// An object that has been called lately.
 pub struct Busy {
@@ -39,8 +49,12 @@ pub struct Grant {
     state: Mutex<State>,
     /// Tells callers of a new phase.
     phase_changed: Notify,
-    /// Tells the grant's own task that it is to leave, or that its calls have finished.
+    /// Tells the grant's own task that it is to leave, that its calls have finished, or that its kept files are wanted.
     attention: Notify,
+    /// Tells that task that the object has another [`Size`].
+    pub resized: Notify,
+    /// This object's part of the number that a node may hold.
+    _share: Share,
 }
 
 struct State {
@@ -48,6 +62,11 @@ struct State {
     /// Callers that wait for a phase or are in flight.
     admission: Admission,
     in_flight: usize,
+    is_crowded: bool,
+    /// As of the process's last answer.
+    has_native_calls: bool,
+    /// Whether the hand-over that has been asked for may be called off.
+    may_stay: bool,
     /// Calls that have finished since [`Grant::take_calls`] was last called.
     calls: u64,
     visits: usize,
@@ -68,6 +87,8 @@ enum Phase {
     Opening,
     Serving(Arc<Placement>),
     Leaving,
+    /// It has no process, and its files wait for the next.
+    Kept,
     /// With the reason, if it never came to serve.
     Ended(Option<Refusal>),
 }
@@ -81,6 +102,7 @@ pub struct Placement {
     named: AtomicBool,
     /// Whether a call for its alarm has reached the object, or is on its way.
     pub woken: AtomicBool,
+    pub pace: OnceLock<Box<Pace>>,
 }
 
 impl Placement {
@@ -101,11 +123,14 @@ impl Drop for Ticket {
 }
 
 impl Grant {
-    pub fn new(shard: ShardId, key: ObjectKey, name: Option<&str>) -> Arc<Self> {
+    pub fn new(shard: ShardId, key: ObjectKey, name: Option<&str>, share: Share) -> Arc<Self> {
         let state = State {
             phase: Phase::Opening,
             admission: Admission::default(),
             in_flight: 0,
+            is_crowded: false,
+            has_native_calls: false,
+            may_stay: false,
             calls: 0,
             visits: 0,
             sockets: 0,
@@ -118,6 +143,8 @@ impl Grant {
             state: state.into(),
             phase_changed: Notify::new(),
             attention: Notify::new(),
+            resized: Notify::new(),
+            _share: share,
         })
     }
 
@@ -140,14 +167,16 @@ impl Grant {
                     // A killed process can take seconds to go, and this grant ends when it has.
                     Phase::Serving(at) if !at.process.is_alive() => {}
                     Phase::Serving(at)
-                        if Some(at.host().version.id) == version() && !at.host().is_retired() =>
+                        if Some(at.host().version.id) == version() && !at.host().runner.is_retired() =>
                     {
-                        let visit = Visit::new(self.clone(), at.clone());
+                        let visit = Visit::new(self.clone(), at.clone(), state.in_flight);
                         (state.in_flight, state.visits, ticket.0) =
                             (state.in_flight + 1, state.visits + 1, None);
+                        self.note_crowd(&mut state);
                         break visit;
                     }
                     Phase::Serving(_) => self.begin_leaving(&mut state),
+                    Phase::Kept => self.attention.notify_one(),
                     Phase::Opening | Phase::Leaving => {}
                     Phase::Ended(refusal) => return refusal.clone().map_or(Ok(None), Err),
                 }
@@ -167,13 +196,15 @@ impl Grant {
             // The lock keeps this order ahead of the hand-over's revocation.
             let state = self.state.lock();
             let order = Order::Grant { key: self.key, name: Some(name.to_string()) };
-            matches!(state.phase, Phase::Serving(_)).then(|| {
-                host.intake().set_name(&self.key, name);
-                host.orders.change_grant(order)
-            })?
+            matches!(&state.phase, Phase::Serving(at) if std::ptr::eq(&**at, visit.placement())).then(
+                || {
+                    host.intake().set_name(&self.key, name);
+                    host.orders.change_grant(order)
+                },
+            )?
         };
         tokio::select! {
-            () = applied => visit.placement().named.store(true, Relaxed),
+            _ = applied => visit.placement().named.store(true, Relaxed),
             () = visit.cut() => return None,
         }
         Some(visit)
@@ -187,6 +218,37 @@ impl Grant {
         }
     }
 
+    /// `None` unless it serves, and has no call of any kind.
+    pub fn idle_since(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        let is_idle = state.is_idle_for(Duration::ZERO) && !state.has_native_calls;
+        (is_idle && matches!(state.phase, Phase::Serving(_))).then_some(state.visited)
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        matches!(self.state.lock().phase, Phase::Leaving)
+    }
+
+    fn calls(&self) -> u32 {
+        self.state.lock().in_flight as u32
+    }
+
+    fn has_waiting_calls(&self) -> bool {
+        let state = self.state.lock();
+        state.admission.len() > state.in_flight
+    }
+
+    fn has_native_calls(&self) -> bool {
+        self.state.lock().has_native_calls
+    }
+
+    /// Its process, if it has a socket or a stream there.
+    pub fn process_if_held_open(&self) -> Option<ProcessId> {
+        let state = self.state.lock();
+        let Phase::Serving(at) = &state.phase else { return None };
+        (state.sockets > 0).then(|| at.process.id())
+    }
+
     /// Returns whether it started the hand-over.
     pub fn leave_if_idle_for(&self, time: Duration) -> bool {
         let mut state = self.state.lock();
@@ -197,14 +259,41 @@ impl Grant {
         leaves
     }
 
+    /// The same, but the object stays after all if it turns out to have work.
+    pub fn try_leaving_if_idle_for(&self, time: Duration) -> bool {
+        let mut state = self.state.lock();
+        let leaves =
+            matches!(state.phase, Phase::Serving(_)) && state.is_idle_for(time) && !state.has_native_calls;
+        if leaves {
+            self.begin_leaving(&mut state);
+            state.may_stay = true;
+        }
+        leaves
+    }
+
     fn begin_leaving(&self, state: &mut State) {
-        state.phase = Phase::Leaving;
+        (state.phase, state.may_stay) = (Phase::Leaving, false);
         self.attention.notify_one();
     }
 
     fn enter_phase(&self, phase: Phase) {
-        self.state.lock().phase = phase;
+        let mut state = self.state.lock();
+        if matches!(phase, Phase::Kept) {
+            // These were so of the process that it has left.
+            (state.is_crowded, state.has_native_calls) = (false, false);
+        }
+        state.phase = phase;
+        drop(state);
         self.phase_changed.notify_waiters();
+    }
+
+    fn note_crowd(&self, state: &mut State) {
+        let is_crowded = state.in_flight >= if state.is_crowded { CROWD / 2 } else { CROWD };
+        if std::mem::replace(&mut state.is_crowded, is_crowded) != is_crowded
+            && let Phase::Serving(at) = &state.phase
+        {
+            drop(at.host().orders.change_grant(Order::Crowded(self.key, is_crowded)));
+        }
     }
 
     pub fn finish_call(&self) {
@@ -212,8 +301,17 @@ impl Grant {
         state.admission.finish();
         state.calls += 1;
         state.in_flight -= 1;
+        self.note_crowd(&mut state);
         if state.in_flight == 0 && matches!(state.phase, Phase::Leaving) {
             self.attention.notify_one();
+        }
+    }
+
+    pub fn count_native_calls(&self, calls: u32, is_running: bool) {
+        let mut state = self.state.lock();
+        state.has_native_calls = is_running;
+        if calls > 0 {
+            (state.calls, state.visited) = (state.calls + u64::from(calls), Instant::now());
         }
     }
 
@@ -237,5 +335,8 @@ impl Grant {
         state.sockets -= u32::from(was_socket);
         state.visits -= 1;
         state.visited = Instant::now();
+        if state.visits == 0 && matches!(state.phase, Phase::Leaving) {
+            self.attention.notify_one();
+        }
     }
 }

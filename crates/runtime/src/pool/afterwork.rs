@@ -4,7 +4,7 @@
 //! request pays nothing. An answer holds only for the requests that had ended before the question:
 //!
 //! ```text
-//! node      asks ············ leases a request ── hears "none" ── may not stop it
+//! node      asks ············ books a request  ── hears "none" ── may not stop it
 //! process          answers "none" ·········· calls waitUntil
 //! ```
 

@@ -1,109 +1,100 @@
-//! Processes for stateless work: started when first needed, multiplied when busy, and stopped when
-//! idle or when others need their memory.
+//! The node's one pool of processes. It starts each when it is first needed, adds more when they are
+//! busy, and retires them when they are idle or others need their memory.
+//!
+//! A [`Crew`] is the processes of one version in one role, and a [`Runner`] is one of them. A request
+//! holds a [`Booking`] on its runner, and an object a [`Seat`].
+//!
+//! | Module | Decides |
+//! | --- | --- |
+//! | `crew`, `seats`, `handlers` | Which process gets a request, an object, or a request that could run beside objects |
+//! | `scale` | When there should be one more, or one fewer |
+//! | `start` | When a start has its memory and its turn |
+//! | `ledger`, `budget`, `memory` | What memory is in use, and who gives way |
 
 mod afterwork;
 mod budget;
-mod group;
+mod crew;
+mod handlers;
+mod ledger;
+mod memory;
+mod reception;
+mod runner;
+mod scale;
+mod seats;
+mod start;
 
 use std::{
     collections::HashMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    sync::{Arc, Weak},
+    time::Instant,
 };
 
-pub(crate) use budget::overdraft_limit;
-use futures::FutureExt;
-pub use group::Lease;
+pub use budget::Mark;
+pub use handlers::Handlers;
 use leasehold_model::{TenantId, VersionId, catalog::Tenant};
-use metrics::{counter, gauge};
+pub use ledger::Claim;
 use parking_lot::{Mutex, RwLock};
-use tokio::{sync::Notify, time::timeout};
+pub use reception::Booking;
+pub use runner::Runner;
+pub use seats::{Purpose, Seat};
+pub use start::HostStart;
+use tokio::sync::Notify;
 
-use self::{
-    budget::{Candidate, Holdings},
-    group::{Group, Member, Starting},
-};
-use crate::{
-    Exit, RunError, Versions, config::Role, launcher::Launcher, life::NEW_PROCESS_BYTES, watchdog::TICK,
-};
-
-/// How long a cold request waits for memory before it is refused.
-const ROOM_TIME: Duration = Duration::from_secs(2);
-
-/// A function that was used this recently counts toward the memory that the node wants.
-const IN_USE: Duration = Duration::from_secs(30);
+use self::{crew::Crew, ledger::Ledger};
+use crate::{RunError, Versions, config::Role, launcher::Launcher};
 
 type Key = (VersionId, Role);
-type SharedGroup = Arc<Mutex<Group>>;
+type SharedCrew = Arc<Mutex<Crew>>;
 
 pub(crate) struct Pool {
     pub launcher: Arc<Launcher>,
     pub versions: Versions,
     /// Asks for [`Self::make_room`] before the next tick.
     pub short_of_room: Notify,
-    groups: RwLock<HashMap<Key, SharedGroup>>,
-    /// Each tenant's processes beyond the first of a group.
+    crews: RwLock<HashMap<Key, SharedCrew>>,
+    /// The runners of all crews, and the retired ones that have yet to end. It may be read under a crew's lock.
+    runners: Mutex<Vec<Weak<Runner>>>,
+    /// Each tenant's stateless processes beyond the first of a crew.
     extras: Mutex<HashMap<TenantId, usize>>,
-    ledger: Mutex<Ledger>,
+    ledger: Arc<Mutex<Ledger>>,
     made_room: Notify,
     /// Versions that are in use and have no process for lack of room: their last use, and their bytes.
     crowded_out: Mutex<HashMap<VersionId, (Instant, u64)>>,
-}
-
-/// The memory of all the node's processes, those of objects included.
-#[derive(Default)]
-struct Ledger {
-    measured: Holdings,
-    measured_bytes: u64,
-    starting: u64,
-    /// Processes that have started since the measuring began.
-    unmeasured: u64,
-}
-
-impl Ledger {
-    fn used_bytes(&self) -> u64 {
-        self.measured_bytes + (self.starting + self.unmeasured) * NEW_PROCESS_BYTES
-    }
+    /// The requests of each process that hosts objects.
+    handlers: Mutex<Vec<Weak<Handlers>>>,
 }
 
 impl Pool {
     pub fn new(launcher: Arc<Launcher>, versions: Versions) -> Arc<Self> {
-        let measured = Holdings { budget: launcher.options.memory_budget_bytes, ..Holdings::default() };
         Arc::new(Self {
+            ledger: Arc::new(Mutex::new(Ledger::new(launcher.options.memory_budget_bytes))),
             launcher,
             versions,
             short_of_room: Notify::new(),
-            groups: RwLock::default(),
+            crews: RwLock::default(),
+            runners: Mutex::default(),
             extras: Mutex::default(),
-            ledger: Mutex::new(Ledger { measured, ..Ledger::default() }),
             made_room: Notify::new(),
             crowded_out: Mutex::default(),
+            handlers: Mutex::default(),
         })
     }
 
     pub fn is_warm(&self, version: VersionId) -> bool {
-        let key = (version, Role::Requests { traced: false });
-        self.groups.read().get(&key).is_some_and(|group| group.lock().is_warm())
+        self.known_crew((version, Role::VISITORS)).is_some_and(|crew| crew.lock().is_warm())
     }
 
     pub fn may_have_afterwork(&self) -> bool {
-        let working = |(_, group): (Key, SharedGroup)| {
-            group.lock().members.iter().filter(|it| it.may_have_afterwork()).count()
-        };
+        let working = |(_, crew): (Key, SharedCrew)| crew.lock().count_with_afterwork();
         // It doesn't stop at the first, so that all are asked at once.
-        self.groups().into_iter().map(working).sum::<usize>() > 0
+        let beside_objects = self.handlers().iter().filter(|it| it.may_have_afterwork()).count();
+        beside_objects + self.crews().into_iter().map(working).sum::<usize>() > 0
     }
 
-    pub fn used_bytes(&self) -> u64 {
-        self.ledger.lock().used_bytes()
-    }
-
-    /// The memory that all functions in use would take.
-    pub fn wanted_bytes(&self) -> u64 {
-        let mut lives = self.launcher.lives();
-        lives.retain(|life| TICK * life.idle_ticks.load(Relaxed) < IN_USE);
-        let crowded_out: u64 = self.crowded_out.lock().values().map(|(_, bytes)| bytes).sum();
-        crowded_out + lives.iter().map(|life| life.memory_bytes.load(Relaxed)).sum::<u64>()
+    pub async fn open_handlers(&self, process: crate::Process) -> Result<Arc<Handlers>, RunError> {
+        let handlers = Arc::new(Handlers::new(process).await?);
+        self.handlers.lock().push(Arc::downgrade(&handlers));
+        Ok(handlers)
     }
 
     /// Whether someone is tailing the version's function.
@@ -112,33 +103,28 @@ impl Pool {
         tails.any() && self.versions.get(version).await.is_ok_and(|version| tails.follows(version.function))
     }
 
-    pub async fn lease(self: &Arc<Self>, tenant: &Arc<Tenant>, key: Key) -> Result<Lease, RunError> {
-        let known = self.groups.read().get(&key).cloned();
-        let group = known.unwrap_or_else(|| {
-            let new = || {
-                Arc::new(Mutex::new(Group { tenant: tenant.clone(), members: Vec::new(), starting: None }))
-            };
-            self.groups.write().entry(key).or_insert_with(new).clone()
-        });
+    pub async fn book(self: &Arc<Self>, tenant: &Arc<Tenant>, key: Key) -> Result<Booking, RunError> {
+        let crew = self.crew(tenant, key);
         let mut tries = 0;
         while tries < 3 {
             let starting = {
-                let mut locked = group.lock();
-                let lease = locked.lease().or_else(|| {
-                    let stuck =
-                        locked.starting.is_none() && locked.extras() > 0 && !self.allow_extra(tenant.id);
-                    stuck.then(|| locked.lease_any())?
+                let mut crew = crew.lock();
+                // Looked for first, since one that has just started could otherwise be missed twice.
+                let starting = crew.starting().cloned();
+                let booking = crew.book().or_else(|| {
+                    let stuck = starting.is_none() && crew.extras() > 0 && !self.allow_extra(tenant.id);
+                    stuck.then(|| crew.book_any())?
                 });
-                match lease {
-                    Some(lease) if lease.process().life().version.tenant == tenant.id => return Ok(lease),
+                match booking {
+                    Some(it) if it.process().version().tenant == tenant.id => return Ok(it),
                     Some(_) => return Err(RunError::not_started("the version belongs to another tenant")),
-                    None => locked.tenant = tenant.clone(),
+                    None => crew.tenant = tenant.clone(),
                 }
                 // A burst may fill one new process after another.
-                tries += usize::from(!locked.is_full());
-                locked.starting.get_or_insert_with(|| self.grow(&group, tenant, key)).clone()
+                tries += usize::from(!crew.is_full());
+                starting.unwrap_or_else(|| self.grow(&mut crew, key))
             };
-            starting.await?;
+            starting.process.wait().await.as_ref().map_err(Clone::clone)?;
         }
         Err(RunError::not_started("its process keeps ending"))
     }
@@ -151,147 +137,54 @@ impl Pool {
         *count < self.launcher.options.busy_processes
     }
 
-    /// The start runs on its own, since the request that asked for it may be cancelled.
-    fn grow(self: &Arc<Self>, group: &SharedGroup, tenant: &Arc<Tenant>, (id, role): Key) -> Starting {
-        let (pool, group, tenant) = (self.clone(), group.clone(), tenant.clone());
-        let task = tokio::spawn(async move {
-            let start = pool.start(&tenant, id, role);
-            let started = start.await.inspect_err(|error| {
-                counter!("leasehold_runtime_failed_starts_total").increment(1);
-                tracing::warn!(tenant = %tenant.id, version = %id, %error, "a function did not start");
-            });
-            let mut group = group.lock();
-            group.starting = None;
-            group.members.push(started?);
-            Ok(())
-        });
-        task.map(|ended| ended.map_err(RunError::not_started)?).boxed().shared()
-    }
-
-    async fn start(&self, tenant: &Tenant, id: VersionId, role: Role) -> Result<Arc<Member>, RunError> {
-        let version = self.versions.get(id).await.map_err(RunError::not_started)?;
-        let asked = Instant::now();
-        // Memory is taken only once the turn has come, or a queue of starts would evict every warm
-        // process. It is waited for before, so that no turn is spent on waiting.
-        let room = self.wait_for_room(tenant.id, ROOM_TIME, |_| ()).await;
-        match room {
-            Ok(()) => self.crowded_out.lock().remove(&id),
-            Err(_) => self.crowded_out.lock().insert(id, (asked, NEW_PROCESS_BYTES)),
-        };
-        room?;
-        let start = async {
-            self.wait_for_room(tenant.id, ROOM_TIME / 10, |ledger| ledger.starting += 1).await?;
-            let started =
-                async { Member::new(self.launcher.start_now(tenant, version, role, None).await?).await }
-                    .await;
-            let mut ledger = self.ledger.lock();
-            (ledger.starting, ledger.unmeasured) = (ledger.starting - 1, ledger.unmeasured + 1);
-            started
-        };
-        self.launcher.starts.for_visitor(tenant.id, start).await
-    }
-
-    async fn wait_for_room(
-        &self,
-        tenant: TenantId,
-        limit: Duration,
-        take: impl FnOnce(&mut Ledger),
-    ) -> Result<(), RunError> {
-        let wait = async {
-            loop {
-                let made_room = self.made_room.notified();
-                {
-                    let mut ledger = self.ledger.lock();
-                    if ledger.used_bytes() + NEW_PROCESS_BYTES <= ledger.measured.limit_for(tenant) {
-                        return take(&mut ledger);
-                    }
-                }
-                self.short_of_room.notify_one();
-                made_room.await;
-            }
-        };
-        timeout(limit, wait).await.map_err(|_| RunError::not_started("the node's memory budget is used up"))
-    }
-
-    /// Gives each function the number of processes that its load calls for.
+    /// Gives each version the number of processes that its load calls for.
     pub fn tend(self: &Arc<Self>) {
-        let groups = self.groups();
-        let mut extras = HashMap::new();
-        let mut hot = Vec::new();
-        for (key, group) in groups {
-            let mut locked = group.lock();
+        self.handlers().iter().for_each(|handlers| handlers.tend());
+        let (mut extras, mut behind) = (HashMap::new(), Vec::new());
+        for (key, crew) in self.crews() {
+            let mut locked = crew.lock();
             if locked.tend(self.launcher.options.idle_time) {
-                hot.push((key, group.clone()));
+                behind.push((key, crew.clone()));
             }
             *extras.entry(locked.tenant.id).or_default() += locked.extras();
         }
         *self.extras.lock() = extras;
-        for (key, group) in hot {
-            let mut locked = group.lock();
-            if locked.starting.is_none() && self.allow_extra(locked.tenant.id) {
-                locked.starting = Some(self.grow(&group, &locked.tenant, key));
+        for (key, crew) in behind {
+            let mut crew = crew.lock();
+            if crew.starting().is_none() && self.has_spare_core() && self.allow_extra(crew.tenant.id) {
+                self.grow(&mut crew, key);
             }
         }
-        self.crowded_out.lock().retain(|_, (used, _)| used.elapsed() < IN_USE);
-        // Whoever else holds a group is about to add to it.
-        self.groups
-            .write()
-            .retain(|_, group| Arc::strong_count(group) > 1 || !group.lock().members.is_empty());
+        self.runners.lock().retain(|runner| runner.strong_count() > 0);
+        // Whoever else holds a crew is about to add to it.
+        self.crews.write().retain(|_, crew| Arc::strong_count(crew) > 1 || !crew.lock().runners.is_empty());
     }
 
-    /// Stops processes until some of the budget is free, so that a cold request needn't wait.
-    pub fn make_room(&self) {
-        let budget = self.launcher.options.memory_budget_bytes;
-        let now_measured = self.ledger.lock().unmeasured;
-        let mut held = Holdings { budget, ..Holdings::default() };
-        for life in self.launcher.lives() {
-            *held.by_tenant.entry(life.version.tenant).or_default() += life.memory_bytes.load(Relaxed);
-        }
-        let (mut used, spare) = (held.total(), (4 * NEW_PROCESS_BYTES).max(budget / 16));
-        let victims =
-            if used + spare > budget { held.make_room(self.candidates(), spare) } else { Vec::new() };
-        for Candidate { process: (group, member), bytes, idle, .. } in victims {
-            let mut group = group.lock();
-            match (idle, member.idle_time()) {
-                (None, _) => member.life().kill(Exit::MemoryLimit),
-                // It has been given a request meanwhile.
-                (Some(_), None) => continue,
-                (Some(_), Some(_)) if member.may_have_afterwork() => {
-                    // The next round has its answer.
-                    self.short_of_room.notify_one();
-                    continue;
-                }
-                (Some(_), Some(_)) => group.members.retain(|other| !Arc::ptr_eq(other, &member)),
-            }
-            let last_used = Instant::now() - idle.unwrap_or_default();
-            self.crowded_out.lock().insert(member.life().version.id, (last_used, bytes));
-            used = used.saturating_sub(bytes);
-            counter!("leasehold_runtime_evictions_total").increment(1);
-        }
-        let mut ledger = self.ledger.lock();
-        (ledger.measured, ledger.measured_bytes) = (held, used);
-        ledger.unmeasured -= now_measured;
-        self.made_room.notify_waiters();
-        gauge!("leasehold_runtime_memory_bytes").set(used as f64);
+    fn known_crew(&self, key: Key) -> Option<SharedCrew> {
+        self.crews.read().get(&key).cloned()
     }
 
-    fn candidates(&self) -> Vec<Candidate<(SharedGroup, Arc<Member>)>> {
-        let mut candidates = Vec::new();
-        for (_, group) in self.groups() {
-            let locked = group.lock();
-            candidates.extend(locked.members.iter().filter(|it| it.life().is_alive()).map(|member| {
-                Candidate {
-                    process: (group.clone(), member.clone()),
-                    tenant: member.life().version.tenant,
-                    bytes: member.life().memory_bytes.load(Relaxed),
-                    idle: member.idle_time(),
-                }
-            }));
-        }
-        candidates
+    fn crew(&self, tenant: &Arc<Tenant>, key: Key) -> SharedCrew {
+        let new = || Arc::new(Mutex::new(Crew { tenant: tenant.clone(), runners: Vec::new() }));
+        self.known_crew(key).unwrap_or_else(|| self.crews.write().entry(key).or_insert_with(new).clone())
     }
 
-    fn groups(&self) -> Vec<(Key, SharedGroup)> {
-        self.groups.read().iter().map(|(key, group)| (*key, group.clone())).collect()
+    fn enlist(&self, crew: &mut Crew, runner: Arc<Runner>) {
+        self.runners.lock().push(Arc::downgrade(&runner));
+        crew.runners.push(runner);
+    }
+
+    fn crews(&self) -> Vec<(Key, SharedCrew)> {
+        self.crews.read().iter().map(|(key, crew)| (*key, crew.clone())).collect()
+    }
+
+    fn runners(&self) -> Vec<Arc<Runner>> {
+        self.runners.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn handlers(&self) -> Vec<Arc<Handlers>> {
+        let mut all = self.handlers.lock();
+        all.retain(|handlers| handlers.strong_count() > 0);
+        all.iter().filter_map(Weak::upgrade).collect()
     }
 }

@@ -11,7 +11,7 @@ use leasehold_model::{
 };
 use leasehold_peer::Secret;
 use leasehold_runtime::{
-    Backend, Options, Origin, Process, Request, Response, RunError, Runtimes, Tools, Versions,
+    Backend, Options, Process, Request, Requester, Response, RunError, Runtimes, Tools, Versions, Way,
 };
 use tokio::net::UnixStream;
 
@@ -25,16 +25,20 @@ struct Echo;
 
 #[async_trait::async_trait]
 impl Backend for Echo {
-    async fn binding(&self, origin: &Origin, binding: &Binding, request: Request) -> Response {
+    async fn binding(&self, requester: &Requester, binding: &Binding, request: Request) -> Response {
         let namespace = binding.namespace().map(|id| id.to_string()).unwrap_or_default();
-        format!("{} {namespace} {}", origin.tenant, request.uri()).into_response()
+        format!("{} {namespace} {}", requester.tenant, request.uri()).into_response()
     }
 
-    async fn cache(&self, _: &Origin, request: Request) -> Response {
+    async fn cache(&self, _: &Requester, request: Request) -> Response {
         ([("cf-cache-status", "HIT")], request.uri().to_string()).into_response()
     }
 
-    async fn stub(&self, _: Origin, _: leasehold_annex::Held<UnixStream>) {}
+    async fn stub(&self, _: Requester, _: leasehold_annex::Held<UnixStream>) {}
+
+    async fn way(&self, _: &Requester, request: Request) -> Way {
+        Way::Network(request)
+    }
 }
 
 impl Bench {
@@ -50,8 +54,8 @@ impl Bench {
         adjust(&mut options);
         let secret: Secret = Secret::generate().parse().unwrap();
         let versions = Versions::new(Bucket::in_memory(), &secret);
-        let runtimes = Runtimes::start(options, versions).await.unwrap();
-        runtimes.set_backend(Arc::new(Echo));
+        let (runtimes, incoming) = Runtimes::start(options, versions, Default::default()).await.unwrap();
+        tokio::spawn(incoming.serve(Arc::new(Echo)));
         let tenant = Tenant::new(TenantId::random(&Env::system()), "tenant", GroupId(0));
         Self { runtimes, tenant: tenant.into(), dir }
     }
@@ -72,7 +76,7 @@ impl Bench {
 
     /// The process that a request would go to.
     pub async fn process(&self, version: VersionId) -> Process {
-        self.runtimes.lease(&self.tenant, version).await.unwrap().process().clone()
+        self.runtimes.book(&self.tenant, version).await.unwrap().process().clone()
     }
 
     pub async fn try_get(&self, version: VersionId, path: &str) -> Result<Response, RunError> {

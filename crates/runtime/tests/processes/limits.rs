@@ -154,9 +154,26 @@ async fn idle_functions_make_way_but_working_ones_stay() {
 }
 
 #[tokio::test]
+async fn cron_runs_that_begin_together_leave_room_for_requests() {
+    let bench = Bench::with(|options| options.memory_budget_bytes = 500 << 20).await;
+    let hoard = "let rows; export default { async scheduled() { rows = new Uint8Array(60e6).fill(1); await scheduler.wait(6000) } }";
+    let (version, page) = (bench.deploy(bench.script(hoard)).await, unruly(&bench, 100).await);
+    let runs =
+        join_all((0..16).map(|_| bench.runtimes.scheduled(&bench.tenant, version, "* * * * *", 0, None)));
+    let request = async {
+        sleep(Duration::from_secs(4)).await;
+        bench.try_get(page, "/").await.unwrap().status()
+    };
+    let (runs, status) = tokio::join!(runs, request);
+    let put_off = runs.iter().filter(|run| matches!(run, Err(RunError::NotStarted(_)))).count();
+    assert_eq!((status.as_u16(), put_off + runs.iter().flatten().count()), (200, 16), "{runs:?}");
+    assert!((9..16).contains(&put_off), "{put_off} were put off");
+}
+
+#[tokio::test]
 async fn with_nothing_to_evict_a_cold_request_is_refused() {
     let bench = Bench::with(|options| options.memory_budget_bytes = 15 << 20).await;
-    let held = bench.runtimes.lease(&bench.tenant, unruly(&bench, 100).await).await.unwrap();
+    let held = bench.runtimes.book(&bench.tenant, unruly(&bench, 100).await).await.unwrap();
     let other = unruly(&bench, 100).await;
     assert!(matches!(bench.try_get(other, "/").await, Err(RunError::NotStarted(_))));
     drop(held);

@@ -6,7 +6,7 @@ mod code;
 mod gate;
 mod limits;
 mod outbound;
+mod pool;
 mod sandbox;
 mod stubs;
 mod tail;
-mod tools;

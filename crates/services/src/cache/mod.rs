@@ -12,35 +12,46 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
+    body::{Body, HttpBody},
     extract::{Path, Request},
     response::{IntoResponse, Response},
     routing::any,
 };
+use futures::StreamExt;
 use http::{HeaderValue, Method, StatusCode};
 use hyper::ext::ReasonPhrase;
-use leasehold_control::Owner;
-use leasehold_model::{Kind, NamespaceId, ObjectId, ObjectKey, ShardId, catalog::Tenant};
-use leasehold_native::Node;
+use leasehold_member::Owner;
+use leasehold_model::{Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Shares, TenantId, catalog::Tenant};
+use leasehold_native::NativeNode;
 use leasehold_storage::Storage;
 use sha2::{Digest, Sha256};
 
 use self::store::Store;
+pub use self::store::fuzz;
+use crate::wire;
 
 const STATUS: &str = "cf-cache-status";
 /// Carries an entry's status text between nodes, since HTTP/2 has none.
 const REASON: &str = "leasehold-reason";
+const TENANT: &str = "leasehold-tenant";
+/// The most that one stream between nodes sends ahead of its reader.
+const STREAM_WINDOW_BYTES: u64 = 1 << 20;
+/// Well under the window of a whole connection between nodes.
+const UNREAD_BYTES: u64 = 512 << 20;
 /// For a match or a delete. A put takes as long as its body does.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(crate) struct Cache {
-    node: Node,
+    node: NativeNode,
     store: Arc<Store>,
+    unread: Shares,
 }
 
 impl Cache {
-    pub fn new(node: &Node) -> Self {
-        Self { node: node.clone(), store: Arc::new(Store::new(node.env.clone(), node.dir.clone())) }
+    pub fn new(node: &NativeNode) -> Self {
+        let store = Arc::new(Store::new(node.env.clone(), node.dir.clone()));
+        Self { node: node.clone(), store, unread: Shares::new(UNREAD_BYTES) }
     }
 
     pub fn router(&self) -> Router {
@@ -50,33 +61,32 @@ impl Cache {
             .member
             .owner(ShardId(shard))
         {
-            Some(Owner::Local(storage)) => cache.serve(&storage, ShardId(shard), id, request).await,
+            Some(Owner::Local(storage)) => {
+                // Nodes of 0.2.1 don't name the tenant, so their puts have one share between them.
+                let tenant = wire::header(request.headers(), TENANT).and_then(|id| id.parse().ok());
+                cache.serve(&storage, tenant.unwrap_or(TenantId([0; 16])), ShardId(shard), id, request).await
+            }
             _ => unanswered(request.method()),
         };
         Router::new().route("/services/cache/{shard}/{id}", any(serve))
     }
 
-    pub async fn binding(&self, tenant: &Tenant, mut request: Request) -> Response {
+    pub async fn binding(&self, tenant: &Tenant, request: Request) -> Response {
         // The default cache has no name, which is not the same as an empty one.
         let name = format!("{:?}", request.headers().get("cf-cache-namespace"));
         let id = ObjectId(Sha256::digest(format!("{} {name} {}", tenant.id, request.uri())).into());
         let shard = ObjectKey { kind: Kind::Kv, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);
         let method = request.method().clone();
-        let response = match self.node.member.owner(shard) {
-            Some(Owner::Local(storage)) => Some(self.serve(&storage, shard, id, request).await),
-            Some(Owner::Remote { address, epoch }) => {
-                *request.uri_mut() =
-                    format!("/services/cache/{shard}/{id}").parse().expect("the path is ours");
-                request.headers_mut().remove("host");
-                tokio::select! {
-                    response = self.node.peers.request(&address, request) => response.ok(),
-                    () = self.node.member.deposed(shard, epoch) => None,
-                    () = self.node.env.sleep(PATIENCE), if method != Method::PUT => None,
-                }
-            }
-            None => None,
-        };
-        let mut response = response.unwrap_or_else(|| unanswered(&method));
+        let answer = self.ask_owner(tenant.id, shard, id, request).await;
+        if method == Method::PUT
+            && answer.as_ref().is_none_or(|answer| answer.status() != StatusCode::NO_CONTENT)
+        {
+            // The entry that it was to replace must not be served.
+            let purge = Request::builder().method("PURGE").body(Body::empty()).expect("the method is valid");
+            self.ask_owner(tenant.id, shard, id, purge).await;
+        }
+        let answer = answer.and_then(|answer| self.within_share(tenant.id, answer));
+        let mut response = answer.unwrap_or_else(|| unanswered(&method));
         if let Some(Ok(reason)) =
             response.headers_mut().remove(REASON).map(|text| ReasonPhrase::try_from(text.as_bytes()))
         {
@@ -85,14 +95,64 @@ impl Cache {
         response
     }
 
-    async fn serve(&self, storage: &Storage, shard: ShardId, id: ObjectId, request: Request) -> Response {
+    async fn ask_owner(
+        &self,
+        tenant: TenantId,
+        shard: ShardId,
+        id: ObjectId,
+        mut request: Request,
+    ) -> Option<Response> {
+        match self.node.member.owner(shard)? {
+            Owner::Local(storage) => Some(self.serve(&storage, tenant, shard, id, request).await),
+            Owner::Remote { address, epoch } => {
+                let is_put = request.method() == Method::PUT;
+                *request.uri_mut() =
+                    format!("/services/cache/{shard}/{id}").parse().expect("the path is ours");
+                request.headers_mut().remove("host");
+                request
+                    .headers_mut()
+                    .insert(TENANT, tenant.to_string().try_into().expect("an id is hexadecimal"));
+                tokio::select! {
+                    response = self.node.peers.request(&address, request) => response.ok(),
+                    () = self.node.member.deposed(shard, epoch) => None,
+                    () = self.node.env.sleep(PATIENCE), if !is_put => None,
+                }
+            }
+        }
+    }
+
+    /// A body that its function has yet to read fills buffers here, and the window of the connection
+    /// that all tenants' calls to its owner share. `None` if the tenant has too many such.
+    fn within_share(&self, tenant: TenantId, response: Response) -> Option<Response> {
+        let size = wire::content_length(response.headers()).or(response.body().size_hint().exact());
+        let buffered = size.map_or(STREAM_WINDOW_BYTES, |size| size.min(STREAM_WINDOW_BYTES));
+        if buffered == 0 {
+            return Some(response);
+        }
+        let held = self.unread.take(tenant, buffered)?;
+        let (mut head, body) = response.into_parts();
+        head.headers.extend(size.map(|size| (http::header::CONTENT_LENGTH, HeaderValue::from(size))));
+        let pieces = body.into_data_stream().inspect(move |_| {
+            let _held = &held;
+        });
+        Some(Response::from_parts(head, Body::from_stream(pieces)))
+    }
+
+    async fn serve(
+        &self,
+        storage: &Storage,
+        tenant: TenantId,
+        shard: ShardId,
+        id: ObjectId,
+        request: Request,
+    ) -> Response {
         let (key, method) = ((id, self.node.member.epoch(shard)), request.method().clone());
         let response = match method.as_str() {
             "GET" => match self.store.find(&key, request.headers()) {
                 Some(hit) => hit,
                 None => return miss(),
             },
-            "PUT" => return self.store.put(key, request).await.into_response(),
+            "PUT" => return self.store.put(tenant, key, request).await.into_response(),
             "PURGE" if self.store.remove(&key) => StatusCode::OK.into_response(),
             _ => StatusCode::NOT_FOUND.into_response(),
         };

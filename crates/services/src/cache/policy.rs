@@ -6,12 +6,16 @@ use crate::wire::{date_ms, header};
 
 const KEPT_STATUSES: [u16; 14] = [200, 203, 204, 300, 301, 302, 303, 307, 308, 404, 405, 410, 414, 501];
 
+/// It outranks `CDN-Cache-Control`, which outranks `Cache-Control` and `Expires` (RFC 9213), and is not passed on.
+const OURS_ALONE: &str = "cloudflare-cdn-cache-control";
+
 struct Directives(Vec<(String, String)>);
 
 impl Directives {
-    fn of(headers: &HeaderMap) -> Self {
-        let values = headers.get_all("cache-control").into_iter().filter_map(|value| value.to_str().ok());
-        let directives = values.flat_map(|value| value.split([',', ';'])).map(|directive| {
+    fn of(headers: &HeaderMap, name: &str) -> Self {
+        let values = headers.get_all(name).into_iter().map(|value| String::from_utf8_lossy(value.as_bytes()));
+        let text = Vec::from_iter(values).join(",");
+        let directives = text.split([',', ';']).map(|directive| {
             let (name, value) = directive.split_once('=').unwrap_or((directive, ""));
             (name.trim().to_ascii_lowercase(), value.trim().trim_matches('"').to_ascii_lowercase())
         });
@@ -35,9 +39,11 @@ pub(super) fn lifetime_ms(
     response: &mut HeaderMap,
     now_ms: u64,
 ) -> Option<u64> {
-    let mut directives = Directives::of(response);
+    let for_cdns = [OURS_ALONE, "cdn-cache-control"].into_iter().find(|name| response.contains_key(*name));
+    let mut directives = Directives::of(response, for_cdns.unwrap_or("cache-control"));
+    response.remove(OURS_ALONE);
     if directives.get("private") == Some("set-cookie") {
-        directives.0.retain(|(name, _)| name != "private");
+        directives.0.retain(|(name, value)| name != "private" || value != "set-cookie");
         response.remove("set-cookie");
     }
     let is_personal = request.contains_key("authorization")
@@ -56,7 +62,7 @@ pub(super) fn lifetime_ms(
     let made_ms = date("date").unwrap_or(now_ms);
     let lifetime_ms = if let Some(age) = directives.get("s-maxage").or(directives.get("max-age")) {
         seconds(age)
-    } else if response.contains_key("expires") {
+    } else if for_cdns.is_none() && response.contains_key("expires") {
         date("expires")?.saturating_sub(made_ms)
     } else {
         made_ms.saturating_sub(date("last-modified")?) / 10

@@ -14,19 +14,13 @@ use axum::{
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
-use leasehold_model::{Env, Epoch, ObjectId};
+use leasehold_model::{Env, Epoch, Lru, ObjectId, Shares, TenantId};
 use tempfile::{NamedTempFile, TempPath};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    sync::Semaphore,
-};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::io::ReaderStream;
 
 use super::{REASON, STATUS, policy};
-use crate::{
-    lru::Lru,
-    wire::{self, Incoming},
-};
+use crate::wire::{self, Incoming};
 
 const BUDGET_BYTES: usize = 256 << 20;
 /// A byte on disk counts this many times less than one in memory.
@@ -34,8 +28,8 @@ const DISK_DISCOUNT: u64 = 16;
 const IN_MEMORY_BYTES: usize = 256 << 10;
 const ENTRY_BYTES: u64 = 512 << 20;
 const HEADERS: usize = 256;
-/// Further large bodies are not kept while this many are being written.
-const FILES_WRITTEN_AT_ONCE: usize = 16;
+/// A large body is not kept if its tenant has its share of these.
+const FILES_WRITTEN_AT_ONCE: u64 = 32;
 
 pub(super) type Key = (ObjectId, Epoch);
 
@@ -56,12 +50,12 @@ pub(super) struct Store {
     env: Env,
     dir: Arc<Path>,
     entries: Lru<Key, Arc<Entry>>,
-    writers: Semaphore,
+    writers: Shares,
 }
 
 impl Store {
     pub fn new(env: Env, dir: Arc<Path>) -> Self {
-        Self { env, dir, entries: Lru::new(BUDGET_BYTES), writers: Semaphore::new(FILES_WRITTEN_AT_ONCE) }
+        Self { env, dir, entries: Lru::new(BUDGET_BYTES), writers: Shares::new(FILES_WRITTEN_AT_ONCE) }
     }
 
     pub fn remove(&self, key: &Key) -> bool {
@@ -69,15 +63,19 @@ impl Store {
     }
 
     /// The request's body is a whole HTTP response.
-    pub async fn put(&self, key: Key, request: Request) -> StatusCode {
+    pub async fn put(&self, tenant: TenantId, key: Key, request: Request) -> StatusCode {
         let (request, body) = request.into_parts();
         let mut body = Incoming::new(body);
-        let kept = self.keep(key, &request.headers, &mut body).await;
+        let kept = self.keep(tenant, key, &request.headers, &mut body).await;
+        if kept.is_none() {
+            // The function meant to replace it.
+            self.remove(&key);
+        }
         body.drain().await;
         if kept.is_some() { StatusCode::NO_CONTENT } else { StatusCode::PAYLOAD_TOO_LARGE }
     }
 
-    async fn keep(&self, key: Key, request: &HeaderMap, body: &mut Incoming) -> Option<()> {
+    async fn keep(&self, tenant: TenantId, key: Key, request: &HeaderMap, body: &mut Incoming) -> Option<()> {
         let front = body.take_bytes(IN_MEMORY_BYTES).await.ok()?;
         let (head_bytes, status, mut headers) = parse_head(&front)?;
         let now_ms = self.env.wall_ms();
@@ -87,7 +85,7 @@ impl Store {
             // A copy, so that the buffer's spare room is not kept with it.
             (start.len() as u64, front.len(), Kept::InMemory(BytesMut::from(&start[..]).freeze()))
         } else {
-            let _writing = self.writers.try_acquire().ok()?;
+            let _writing = self.writers.take(tenant, 1)?;
             let (size, path) = self.write_file(start, body).await.ok()?;
             (size, head_bytes + (size / DISK_DISCOUNT) as usize, Kept::OnDisk(path))
         };
@@ -185,4 +183,20 @@ fn parse_head(bytes: &[u8]) -> Option<(usize, StatusCode, HeaderMap)> {
         StatusCode::from_u16(head.code?).ok().filter(|status| !status.is_informational())?,
         headers,
     ))
+}
+
+/// A response's head. Its headers also serve as those of the put and of a match.
+pub fn fuzz(input: &[u8]) {
+    let Some((_, status, request)) = parse_head(input) else { return };
+    let mut response = request.clone();
+    if policy::lifetime_ms(&request, status, &mut response, 1_800_000_000_000).is_some() {
+        assert!(!response.contains_key("set-cookie"));
+    }
+    policy::is_not_modified(&request, &response);
+    let range = wire::header(&request, "range").and_then(wire::range_items);
+    assert!(
+        range
+            .and_then(|item| wire::byte_range(item, 100))
+            .is_none_or(|it| it.start <= it.end && it.end <= 100)
+    );
 }

@@ -18,7 +18,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use axum::Router;
 use futures::{FutureExt, future::BoxFuture};
 use leasehold_model::{FunctionId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog};
-use leasehold_native::{Call, Edition, Native, Node, Place};
+use leasehold_native::{ByIdentity, Call, Native, NativeNode, Place};
 use leasehold_runtime::{Closed, Gate, RunError, Runtimes};
 use leasehold_storage::Storage;
 use parking_lot::Mutex;
@@ -55,7 +55,7 @@ impl Gate for NodeGate {
 }
 
 impl Crons {
-    pub fn start(node: &Node, runtimes: Runtimes) -> Self {
+    pub fn start(node: &NativeNode, runtimes: Runtimes) -> Self {
         let (schedules, jobs) = Native::start(node);
         let crons = Self { schedules, runtimes, taken: Arc::default(), runs: TaskTracker::new() };
         jobs.run_with(crons.clone(), Self::consider);
@@ -70,7 +70,7 @@ impl Crons {
             let (tenant, _) = crate::runnable(catalog, function.id)?;
             let key =
                 ObjectKey { kind: Kind::Cron, namespace: NamespaceId(function.id.0), id: ObjectId([0; 32]) };
-            Some((Place::new(key, tenant.group), (Edition::of(function), Edition::of(tenant))))
+            Some((Place::new(key, tenant.group), (ByIdentity::of(function), ByIdentity::of(tenant))))
         });
         schedules.collect()
     }
@@ -149,5 +149,13 @@ impl Crons {
                 Err(_) => self.schedules.node().env.sleep(ASK_AGAIN).await,
             }
         }
+    }
+}
+
+pub fn fuzz(input: &[u8]) {
+    let Ok(expression) = Expression::parse(&String::from_utf8_lossy(input)) else { return };
+    let now_ms = 1_800_000_000_123;
+    if let Some(next_ms) = expression.next_after(now_ms) {
+        assert!(next_ms > now_ms && expression.next_after(next_ms - 1) == Some(next_ms));
     }
 }

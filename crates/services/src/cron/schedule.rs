@@ -131,14 +131,12 @@ impl Call for Claim {
 pub(super) struct Finish {
     lease: i64,
     retry: bool,
-    /// Absent from a node of release 0.1, whose leases each name one run.
-    #[serde(default)]
-    run: Option<Run>,
+    run: Run,
 }
 
 impl Finish {
     pub fn new(run: Run, runner: Incarnation, retry: bool) -> Self {
-        Self { lease: lease(runner), retry, run: Some(run) }
+        Self { lease: lease(runner), retry, run }
     }
 }
 
@@ -153,7 +151,7 @@ impl Call for Finish {
         for (row, cron, time_ms, failures) in
             turn.rows(held, [self.lease], |row| <(i64, _, _, _)>::try_from(row))?
         {
-            if self.run.as_ref().is_some_and(|run| *run != Run { cron, time_ms, failures }) {
+            if self.run != (Run { cron, time_ms, failures }) {
                 continue;
             }
             if self.retry && failures < RETRIES {

@@ -17,17 +17,16 @@ use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
 use http::{HeaderValue, Method, request::Parts};
 use leasehold_model::{
-    FunctionId, Kind, NamespaceId, ObjectId, ObjectKey, VersionId,
+    FunctionId, Kind, NamespaceId, ObjectId, ObjectKey, Shares, VersionId,
     catalog::Namespace,
     version::{Class, Code, Module, ModuleKind, Version},
 };
-use leasehold_native::{Failure, Node, Place};
+use leasehold_native::{Failure, NativeNode, Place};
 use leasehold_objects::Objects;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use sha2::{Digest, Sha256};
-use tokio::sync::Semaphore;
 
 use crate::{
     table::{Table, Tables},
@@ -36,20 +35,20 @@ use crate::{
 
 const CALL: &str = "d1.call";
 const BOOKMARK: &str = "x-cf-d1-session-commit-token";
-/// For a request, and for its answer.
+/// The largest request, and the largest answer.
 const MESSAGE_BYTES: usize = 32 << 20;
 /// The answers that a node reads from its databases at one time.
-const ANSWERS_BYTES: usize = 256 << 20;
+const ANSWERS_BYTES: u64 = 256 << 20;
 /// How long a caller waits, which is longer than the owner lets a query run.
 const QUERY_TIME: Duration = Duration::from_secs(45);
 const TRANSFER_TIME: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Clone)]
 pub(crate) struct D1 {
-    node: Node,
+    node: NativeNode,
     objects: Objects,
     tables: Tables,
-    answers: Arc<Semaphore>,
+    answers: Shares,
     /// The databases here that are being imported into or exported.
     transfers: Arc<Mutex<Vec<Weak<NamespaceId>>>>,
 }
@@ -82,10 +81,13 @@ enum Answer {
 }
 
 /// The code that runs a database.
-fn version(database: &Namespace) -> Version {
+pub fn database_code(database: &Namespace) -> Version {
     let modules = [
         ("d1.js", include_str!("../../glue/d1.js")),
         ("dump.js", include_str!("../../glue/dump.js")),
+        ("files.js", include_str!("../../glue/files.js")),
+        ("rollbacks.js", include_str!("../../glue/rollbacks.js")),
+        ("keys.js", include_str!("../../glue/keys.js")),
         ("statements.js", include_str!("../../glue/statements.js")),
     ];
     let modules = modules.map(|(name, source)| Module {
@@ -106,7 +108,8 @@ fn version(database: &Namespace) -> Version {
         bindings: Default::default(),
         classes: [("Database".into(), Class { namespace: database.id, sql: true })].into(),
         assets: None,
-        cpu_ms: Some(30_000),
+        // For imports and exports. The owner ends a query long before.
+        cpu_ms: Some(TRANSFER_TIME.as_millis() as u32),
     }
 }
 
@@ -120,13 +123,12 @@ fn object_key(namespace: NamespaceId) -> ObjectKey {
 }
 
 impl D1 {
-    pub fn new(node: &Node, objects: Objects, tables: Tables) -> Self {
-        objects.run_databases_with(version);
+    pub fn new(node: &NativeNode, objects: Objects, tables: Tables) -> Self {
         Self {
             node: node.clone(),
             objects,
             tables,
-            answers: Arc::new(Semaphore::new(ANSWERS_BYTES)),
+            answers: Shares::new(ANSWERS_BYTES),
             transfers: Arc::default(),
         }
     }

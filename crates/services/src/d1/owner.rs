@@ -9,7 +9,7 @@ use leasehold_native::{Failure, Place, Unserved};
 use leasehold_objects::{Caller, Refusal, Visit};
 use leasehold_runtime::RunError;
 
-use super::{Answer, BOOKMARK, Call, D1, MESSAGE_BYTES};
+use super::{Answer, BOOKMARK, Call, D1, MESSAGE_BYTES, TRANSFER_TIME};
 use crate::{
     table::{Keep, Table},
     wire::{self, Incoming},
@@ -17,11 +17,19 @@ use crate::{
 
 const QUERY_TIME: Duration = Duration::from_secs(30);
 const RESET_TIME: Duration = Duration::from_secs(10);
+const BUSY: &str = "The database is being imported into or exported. This query did not run; try again.";
 const RESET: &str = "D1 DB reset because a query exceeded its time or memory limit, or the database moved. \
                      This query may or may not have been committed.";
 
 impl D1 {
+    /// The call goes on if its caller leaves, since this is what ends a query that overruns.
     pub(super) async fn run_here(self, place: Place, call: Call) -> Result<Answer, Unserved> {
+        let (answer, answered) = tokio::sync::oneshot::channel();
+        self.node.env.clone().spawn(async move { drop(answer.send(self.supervise(place, call).await)) });
+        answered.await.unwrap_or(Err(Unserved::Failed(Failure::OutcomeUnknown)))
+    }
+
+    async fn supervise(self, place: Place, call: Call) -> Result<Answer, Unserved> {
         let visit =
             self.objects.enter(place.shard, place.key, None, Caller::Outside).await.map_err(|refusal| {
                 match refusal {
@@ -36,7 +44,8 @@ impl D1 {
             Call::Import { .. } | Call::Export { .. } => {
                 let transfer = Arc::new(place.key.namespace);
                 self.transfers.lock().push(Arc::downgrade(&transfer));
-                self.exchange(&visit, place, call).await
+                let exchange = self.node.env.timeout(TRANSFER_TIME, self.transfer_file(&visit, place, call));
+                exchange.await.unwrap_or(Err(Failure::OutcomeUnknown))
             }
         };
         // A process that overran, or whose JavaScript ran out of memory, is of no more use.
@@ -52,18 +61,38 @@ impl D1 {
         }
     }
 
+    async fn transfer_file(&self, visit: &Visit, place: Place, call: Call) -> Result<Answer, Failure> {
+        match (self.exchange(visit, place, call.clone()).await, call) {
+            // workerd resets the object after a long import, whether or not that committed.
+            (Err(Failure::OutcomeUnknown), Call::Import { file }) => {
+                let ask = Call::Query { path: format!("/imported?file={file}"), body: "null".into() };
+                self.exchange(visit, place, ask).await.map_err(|_| Failure::OutcomeUnknown)
+            }
+            (answer, _) => answer,
+        }
+    }
+
+    fn is_transferring(&self, place: Place) -> bool {
+        let mut transfers = self.transfers.lock();
+        transfers.retain(|transfer| transfer.strong_count() > 0);
+        transfers.iter().any(|transfer| transfer.upgrade().as_deref() == Some(&place.key.namespace))
+    }
+
     /// Gives up on a query that overruns, unless it is only waiting for a transfer.
     async fn query(&self, visit: &Visit, place: Place, call: Call) -> Result<Answer, Failure> {
+        // It waits here if it can, where the reset after a long import won't fail it.
+        let start = self.node.env.now();
+        while self.is_transferring(place) {
+            if self.node.env.now() - start > QUERY_TIME {
+                return Ok(Answer::Refused(BUSY.into()));
+            }
+            self.node.env.sleep(Duration::from_millis(50)).await;
+        }
         let overrun = async {
             let mut since = self.node.env.now();
             while self.node.env.now() - since < QUERY_TIME {
                 self.node.env.sleep(Duration::from_secs(1)).await;
-                let mut transfers = self.transfers.lock();
-                transfers.retain(|transfer| transfer.strong_count() > 0);
-                if transfers
-                    .iter()
-                    .any(|transfer| transfer.upgrade().as_deref() == Some(&place.key.namespace))
-                {
+                if self.is_transferring(place) {
                     since = self.node.env.now();
                 }
             }
@@ -80,10 +109,10 @@ impl D1 {
     async fn exchange(&self, visit: &Visit, place: Place, call: Call) -> Result<Answer, Failure> {
         let files = || self.files_of(place.key.namespace).ok_or(Failure::Unavailable);
         let (path, body) = match &call {
-            Call::Query { path, body } => (path.as_str(), Body::from(body.clone())),
-            Call::Export { options, .. } => ("/export", Body::from(options.clone())),
+            Call::Query { path, body } => (path.clone(), Body::from(body.clone())),
+            Call::Export { options, .. } => ("/export".to_owned(), Body::from(options.clone())),
             Call::Import { file } => match self.open(&files()?, file).await? {
-                Some(sql) => ("/import", sql),
+                Some(sql) => (format!("/import?file={file}"), sql),
                 None => return Ok(Answer::Refused("The file was not uploaded, or has expired.".into())),
             },
         };
@@ -109,7 +138,8 @@ impl D1 {
         if length > MESSAGE_BYTES as u64 {
             return Err(Failure::OutcomeUnknown);
         }
-        let _reading = self.answers.acquire_many(length as u32).await;
+        let tenant = files().or(Err(Failure::OutcomeUnknown))?.tenant;
+        let _reading = self.answers.wait(tenant, length).await;
         let json = body.read_all(MESSAGE_BYTES).await.map_err(|_| Failure::OutcomeUnknown)?;
         if head.status.is_success() {
             return Ok(Answer::Done {

@@ -8,7 +8,10 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::{Method, StatusCode, request::Parts};
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use serde_json::{json, value::RawValue};
 
 use super::{Kv, Put, VALUE_BYTES, metadata};
@@ -80,13 +83,11 @@ impl Kv {
                 Ok(envelope(HashMap::from([("values", values)])))
             }
             (&Method::PUT, "bulk", "") => {
-                let pairs: Vec<Pair> = body.json(BULK_BYTES).await?;
-                let done = bulk_answer(pairs.len())?;
+                let (pairs, done) = bulk(&body.read_all(BULK_BYTES).await?)?;
                 self.put_many(table, pairs).await.map(|()| done)
             }
             (&Method::DELETE, "bulk", "") | (&Method::POST, "bulk", "delete") => {
-                let keys: Vec<String> = body.json(BULK_BYTES).await?;
-                let done = bulk_answer(keys.len())?;
+                let (keys, done) = bulk(&body.read_all(BULK_BYTES).await?)?;
                 self.delete(table, keys).await.map(|()| done)
             }
             _ => Err(Error::no_route()),
@@ -155,9 +156,34 @@ fn whole(bytes: Bytes) -> stream::Iter<std::option::IntoIter<std::result::Result
     stream::iter(Some(Ok(bytes)))
 }
 
-fn bulk_answer(count: usize) -> Result<Response> {
+/// A bulk request's items, and the answer for when they are done.
+fn bulk<T: DeserializeOwned>(json: &[u8]) -> Result<(Vec<T>, Response)> {
+    let invalid = |error| Error::bad(format!("Invalid JSON: {error}"));
+    // They are counted first, since millions of empty ones take many times their text in memory.
+    let count = serde_json::from_slice::<Vec<IgnoredAny>>(json).map_err(invalid)?.len();
     if count > BULK_WRITES {
         return Err(Error::too_large(format!("A bulk request takes at most {BULK_WRITES} keys.")));
     }
-    Ok(envelope(json!({"successful_key_count": count, "unsuccessful_keys": []})))
+    let done = envelope(json!({"successful_key_count": count, "unsuccessful_keys": []}));
+    Ok((serde_json::from_slice(json).map_err(invalid)?, done))
+}
+
+/// The body of any bulk request.
+pub fn fuzz(input: &[u8]) {
+    let _ = bulk::<String>(input);
+    for pair in bulk::<Pair>(input).map(|(pairs, _)| pairs).unwrap_or_default() {
+        let [at, ttl] = [pair.expiration, pair.expiration_ttl].map(|number| number.map(|n| n.to_string()));
+        let metadata = pair.metadata.as_ref().map(|json| json.get().as_bytes());
+        let put = Put {
+            key: &pair.key,
+            metadata,
+            expiration: at.as_deref(),
+            expiration_ttl: ttl.as_deref(),
+            length: None,
+        };
+        let _ = (put.check(1_800_000_000_000), wire::decode_key(&pair.key));
+    }
+    if let Ok(get) = serde_json::from_slice::<super::rules::BulkGet>(input) {
+        let _ = (get.check(), get.render(input));
+    }
 }

@@ -12,11 +12,11 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use leasehold_model::{Env, Tick};
+use leasehold_model::{Env, Lru, Tick};
 use leasehold_native::Failure;
 use parking_lot::Mutex;
 
-use crate::{lru::Lru, table::Entry};
+use crate::table::Entry;
 
 const BUDGET_BYTES: usize = 128 << 20;
 /// A key, and the slot's own structures.

@@ -18,7 +18,10 @@ use futures::{
 use leasehold_model::Env;
 use serde_json::{Value, value::RawValue};
 
-pub use self::news::{KvNews, KvWrites};
+pub use self::{
+    api::fuzz,
+    news::{KvNews, KvWrites},
+};
 use self::{
     cache::{Found, ReadCache},
     news::CacheKey,
@@ -96,7 +99,7 @@ impl Kv {
     }
 
     /// A read that follows through this node sees the change.
-    async fn write(&self, table: &Table, changes: Vec<(String, Option<Entry>)>) -> Result<()> {
+    pub async fn write(&self, table: &Table, changes: Vec<(String, Option<Entry>)>) -> Result<()> {
         let keys: Vec<_> = changes.iter().map(|(key, _)| news::digest(table.namespace, key)).collect();
         let written = self.tables.write(table, changes).await;
         self.writes.wrote(table, keys);

@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use leasehold_model::{Address, CallError, FunctionId, NamespaceId, catalog::Catalog};
+use leasehold_model::{
+    Address, CallError, FunctionId, NamespaceId, VersionId,
+    catalog::{Catalog, Tenant},
+};
 use leasehold_native::Place;
 use leasehold_runtime::{Batch, QueueMessage, QueueOutcome};
 
@@ -79,22 +82,52 @@ impl Queues {
             format: message.format,
             body: message.body,
         });
-        let batch = Batch {
+        let mut batch = Batch {
             queue: catalog.namespace(queue)?.name.clone(),
             messages: messages.collect(),
             backlog_count: delivery.metrics.backlog_count,
             backlog_bytes: delivery.metrics.backlog_bytes,
             oldest_ms: delivery.metrics.oldest_message_timestamp,
         };
-        let outcome = match self.runtimes.queue(tenant, version, &batch).await {
-            Ok(outcome) => outcome,
-            Err(error) => {
+        let ids: Vec<_> = batch.messages.iter().map(|message| message.id.clone()).collect();
+        let mut unreadable = Vec::new();
+        let outcome = loop {
+            let ran = self.runtimes.queue(tenant, version, &batch).await.inspect_err(|error| {
                 tracing::warn!(%queue, %error, "a batch did not reach its consumer; will try again");
-                return None;
+            });
+            let outcome = ran.ok()?;
+            let count = batch.messages.len();
+            batch.messages.retain(|message| !outcome.unreadable.contains(&message.id));
+            if batch.messages.len() == count {
+                break outcome;
+            }
+            tracing::warn!(%queue, ids = ?outcome.unreadable, "messages can't be decoded, which costs them an attempt");
+            unreadable.extend(outcome.unreadable);
+            if batch.messages.is_empty() {
+                break QueueOutcome { ok: true, ..QueueOutcome::default() };
             }
         };
+        if !outcome.ok && outcome.acks.is_empty() && !self.has_handler(tenant, version).await? {
+            return None;
+        }
         metrics::counter!("leasehold_queue_messages_delivered_total").increment(batch.messages.len() as u64);
-        Some((outcome.ok, batch.messages.iter().map(|message| verdict(&outcome, &message.id)).collect()))
+        let verdict = |id: &String| match unreadable.contains(id) {
+            true => Verdict::Retry { delay_seconds: None },
+            false => verdict(&outcome, id),
+        };
+        Some((outcome.ok, ids.iter().map(verdict).collect()))
+    }
+
+    async fn has_handler(&self, tenant: &Arc<Tenant>, version: VersionId) -> Option<bool> {
+        let known = self.handlers.get_or_insert(&version, Arc::default, 0);
+        let find_out = async || {
+            let found = self.runtimes.has_queue_handler(tenant, version).await;
+            if !matches!(found, Ok(true)) {
+                tracing::warn!(%version, ?found, "a queue's consumer shows no queue handler, so its messages wait");
+            }
+            found
+        };
+        known.get_or_try_init(find_out).await.ok().copied()
     }
 
     /// A catalog with every confirmed deploy of `function`. A deploy doesn't wait for a node that is

@@ -9,17 +9,21 @@ mod producer;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
+
 use axum::Router;
 use bytes::Bytes;
 use leasehold_model::{
-    Kind, NamespaceId, ObjectId, ObjectKey,
+    Kind, Lru, NamespaceId, ObjectId, ObjectKey, VersionId,
     catalog::{Catalog, Detail, Tenant},
 };
-use leasehold_native::{Edition, Native, Node, Place};
+use leasehold_native::{ByIdentity, Native, NativeNode, Place};
 use leasehold_runtime::{Format, Runtimes};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
 use self::backlog::Backlog;
+pub use self::producer::fuzz;
 
 const DELAY_SECONDS: u32 = 86_400;
 
@@ -56,6 +60,8 @@ struct Metrics {
 pub(crate) struct Queues {
     backlogs: Native<Backlog>,
     runtimes: Runtimes,
+    /// Whether each version that has failed a batch has a handler at all.
+    handlers: Arc<Lru<VersionId, Arc<OnceCell<bool>>>>,
 }
 
 fn place(queue: NamespaceId, tenant: &Tenant) -> Place {
@@ -63,9 +69,9 @@ fn place(queue: NamespaceId, tenant: &Tenant) -> Place {
 }
 
 impl Queues {
-    pub fn start(node: &Node, runtimes: Runtimes) -> Self {
+    pub fn start(node: &NativeNode, runtimes: Runtimes) -> Self {
         let (backlogs, jobs) = Native::start(node);
-        let queues = Self { backlogs, runtimes };
+        let queues = Self { backlogs, runtimes, handlers: Arc::new(Lru::new(1 << 20)) };
         jobs.run_with(queues.clone(), Self::dispatch);
         queues.backlogs.follow_catalog(Self::configured);
         queues
@@ -78,7 +84,7 @@ impl Queues {
             let runs =
                 settings.consumer.as_ref().and_then(|consumer| crate::runnable(catalog, consumer.function));
             let tenant = catalog.tenant(queue.tenant)?;
-            Some((place(queue.id, tenant), (Edition::of(queue), Edition::of(tenant), runs.is_some())))
+            Some((place(queue.id, tenant), (ByIdentity::of(queue), ByIdentity::of(tenant), runs.is_some())))
         });
         queues.collect()
     }
@@ -89,7 +95,7 @@ impl Queues {
             queues.backlogs.node().env.spawn(queues.clone().deliver(place, delivery));
             async {}
         };
-        Node::receiver(delivery::NAME, deliver)
+        NativeNode::receiver(delivery::NAME, deliver)
             .merge(self.backlogs.route::<calls::Push>())
             .merge(self.backlogs.route::<calls::Settle>())
             .merge(self.backlogs.route::<calls::Purge>())

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use http::{HeaderValue, Method, StatusCode, request::Parts};
 use leasehold_model::catalog::{Detail, Namespace, Tenant};
 use leasehold_runtime::Format;
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{json, value::RawValue};
 
 use super::{
@@ -166,6 +166,10 @@ impl Queues {
         let env = &self.backlogs.node().env;
         let sent_ms = env.wall_ms();
         let messages = sent.into_iter().map(|Sent { format, body, delay_seconds }| {
+            // Such as `undefined`, which is what workerd makes of a function. No consumer could be given it.
+            if format == Format::Json && serde_json::from_slice::<IgnoredAny>(&body).is_err() {
+                return Err(Error::bad("the message has no JSON form"));
+            }
             let delay = delay_seconds.or(delay).unwrap_or(settings.delay_seconds.into());
             let valid = u32::try_from(delay).ok().filter(|delay| *delay <= DELAY_SECONDS);
             let invalid =
@@ -189,4 +193,14 @@ fn check_sizes(sent: &[Sent]) -> std::result::Result<(), String> {
     broken.map_or(Ok(()), |(what, value, limit)| {
         Err(format!("Payload Too Large: {what} of {value} exceeds limit of {limit}"))
     })
+}
+
+/// A batch, from a binding or through the API.
+pub fn fuzz(input: &[u8]) {
+    if let Ok(batch) = serde_json::from_slice::<Batch<BindingMessage>>(input) {
+        let _ = check_sizes(&Vec::from_iter(batch.messages.into_iter().flat_map(BindingMessage::decode)));
+    }
+    if let Ok(batch) = serde_json::from_slice::<Batch<ApiMessage>>(input) {
+        let _ = check_sizes(&Vec::from_iter(batch.messages.into_iter().flat_map(ApiMessage::decode)));
+    }
 }

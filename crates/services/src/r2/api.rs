@@ -24,6 +24,9 @@ impl R2 {
         if path == "objects" && request.method == Method::GET {
             return self.api_list(table, &request.uri).await;
         }
+        if path == "usage" && request.method == Method::GET {
+            return self.usage(table).await;
+        }
         let key = wire::decode_key(path.strip_prefix("objects/").ok_or_else(Error::no_route)?)?;
         match request.method {
             Method::GET => {
@@ -49,6 +52,21 @@ impl R2 {
                 self.delete(table, vec![key.to_string()]).await.map(|()| envelope(json!({"key": key})))
             }
             _ => Err(Error::no_route()),
+        }
+    }
+
+    /// Lists the whole bucket, a page at a time so that no partition is held up.
+    async fn usage(&self, table: &Table) -> Result<Response> {
+        let (mut count, mut bytes, mut start_after) = (0u64, 0u64, String::new());
+        loop {
+            let listing = self.list(table, ListOptions { start_after, ..ListOptions::default() }).await?;
+            for head in listing.items.iter().filter_map(|(_, head)| head.as_ref()) {
+                (count, bytes) = (count + 1, bytes + head.size);
+            }
+            match listing.items.last().filter(|_| listing.truncated) {
+                Some((key, _)) => start_after = key.clone(),
+                None => return Ok(envelope(json!({"objectCount": count, "payloadSize": bytes}))),
+            }
         }
     }
 

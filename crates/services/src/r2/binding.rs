@@ -219,3 +219,24 @@ fn describe_all(mut listing: Listing, include: &[u16]) -> String {
     let (objects, prefixes, truncated) = (objects.join(","), prefixes.join(","), listing.truncated);
     format!(r#"{{"objects":[{objects}],"delimitedPrefixes":[{prefixes}],"truncated":{truncated}{cursor}}}"#)
 }
+
+/// The JSON of a request.
+pub fn fuzz(input: &[u8]) {
+    let head = Head { size: 100, uploaded: 1_800_000_000_000, ..Head::default() };
+    match serde_json::from_slice(input).map(|request: Request| request.operation) {
+        Ok(Operation::Get { range, range_header, only_if }) => {
+            let _ = only_if.map(|condition| condition.holds(Some(&head)));
+            let ranges =
+                [range.and_then(|it| it.within(100).ok()), range_header.map(|it| range_of_header(&it, 100))];
+            assert!(ranges.iter().flatten().all(|range| range.start <= range.end && range.end <= 100));
+        }
+        Ok(Operation::Put(options)) => {
+            let _ = super::Digests::new(options.checksums).finish();
+            if let Ok(metadata) = options.metadata.accept() {
+                let head = Head { metadata, ..head };
+                assert_eq!(Head::decode(&head.encode()).ok(), Some(head));
+            }
+        }
+        _ => {}
+    }
+}

@@ -15,6 +15,7 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use leasehold_native::Call;
 use serde::Deserialize;
 
+pub use self::binding::fuzz;
 pub(crate) use self::digest::Digests;
 use self::{
     digest::Expected,
@@ -27,10 +28,10 @@ use crate::{
 };
 
 const KEY_BYTES: usize = 1024;
-/// For one put, or one part.
+/// The largest body of one put, or one part.
 const BODY_BYTES: u64 = 5 << 30;
 const PARTS: u32 = 10_000;
-/// For one list, or one delete.
+/// The most keys in one list, or one delete.
 const KEYS_AT_ONCE: usize = 1000;
 
 #[derive(Clone)]
@@ -180,12 +181,22 @@ impl R2 {
         if !(1..=KEYS_AT_ONCE).contains(&limit) {
             return Err(Fault::InvalidLimit.into());
         }
-        let mut from = BASE64.decode(&options.cursor).map_err(|_| Fault::InvalidRequest)?.into();
+        let mut from: bytes::Bytes =
+            BASE64.decode(&options.cursor).map_err(|_| Fault::InvalidRequest)?.into();
         if !options.start_after.is_empty() {
             from = table::after(&options.start_after).max(from);
         }
-        let query =
-            Query { prefix: options.prefix, delimiter: options.delimiter, from, limit, close_at: None };
+        // Every partition gets a copy of these, and searches each key for the delimiter. What is
+        // longer than any key means the same when it is cut to just longer.
+        let cut = |text: &str| text[..text.ceil_char_boundary(KEY_BYTES + 1)].to_owned();
+        from.truncate(KEY_BYTES + 1);
+        let query = Query {
+            prefix: cut(&options.prefix),
+            delimiter: cut(&options.delimiter),
+            from,
+            limit,
+            close_at: None,
+        };
         let page = self.tables.list(table, query).await?;
         let items = page
             .items

@@ -6,7 +6,7 @@ use super::{
     head::{Field, Head, HttpFields, Metadata},
 };
 use crate::{
-    table::{Files, Partition, Query, Refusal, Scan},
+    table::{Content, Entry, Files, Partition, Query, Refusal, Scan, Write},
     testing::{Driven, NAMESPACE, TENANT},
 };
 
@@ -66,6 +66,9 @@ fn a_closed_partition_takes_no_key_through_a_failover_until_its_tenant_moves_on(
     }
     partition.fail_over();
     assert_eq!(partition.call(complete.clone()), Err(Refusal::Closed { revision }.into()));
+    // As a revert puts a key back.
+    let entry = Entry { head: "head".into(), expires_ms: None, content: Content::Inline("body".into()) };
+    assert_eq!(partition.call(Write(vec![("old".into(), Some(entry))])), Err(Refusal::Closed { revision }));
 
     partition.edit(bucket());
     partition.call(complete.clone()).unwrap();

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use leasehold_model::TenantId;
+use leasehold_model::{Share, Shares, TenantId};
 use leasehold_native::Failure;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -17,18 +17,18 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Each holds up to two chunks.
 const UPLOADS_OF_A_TENANT: usize = 128;
 const UPLOAD_WAIT: Duration = Duration::from_secs(30);
-const PUTS: usize = 48;
-const READ_AHEAD_BYTES: usize = 384 << 20;
+const PUTS: u64 = 64;
+const READ_AHEAD_BYTES: u64 = 512 << 20;
 
 pub(super) struct Budgets {
     uploads: Mutex<HashMap<TenantId, Weak<Semaphore>>>,
-    puts: Arc<Semaphore>,
-    read_ahead: Arc<Semaphore>,
+    puts: Shares,
+    read_ahead: Shares,
 }
 
 impl Default for Budgets {
     fn default() -> Self {
-        let [puts, read_ahead] = [PUTS, READ_AHEAD_BYTES].map(|count| Arc::new(Semaphore::new(count)));
+        let (puts, read_ahead) = (Shares::new(PUTS), Shares::new(READ_AHEAD_BYTES));
         Self { uploads: Mutex::default(), puts, read_ahead }
     }
 }
@@ -49,13 +49,13 @@ impl Budgets {
     }
 
     /// Only the store can make this wait.
-    pub async fn put(&self) -> OwnedSemaphorePermit {
-        self.puts.clone().acquire_owned().await.expect("it is never closed")
+    pub async fn put(&self, tenant: TenantId) -> Share {
+        self.puts.wait(tenant, 1).await
     }
 
     /// A download that is given none goes on in small reads.
-    pub fn read_ahead(&self, bytes: u64) -> Option<OwnedSemaphorePermit> {
-        self.read_ahead.clone().try_acquire_many_owned(bytes as u32).ok()
+    pub fn read_ahead(&self, tenant: TenantId, bytes: u64) -> Option<Share> {
+        self.read_ahead.take(tenant, bytes)
     }
 }
 

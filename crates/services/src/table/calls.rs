@@ -46,6 +46,10 @@ impl Call for Write {
                 partition.remove(turn, key.as_bytes())?;
                 continue;
             };
+            // Only R2's partitions are ever closed.
+            if let (Some(_), Err(refusal)) = (partition.closed_at, partition.check_open(turn)) {
+                return Ok(Err(refusal));
+            }
             if let Err(refusal) = partition.put(turn, &key, &entry)? {
                 return Ok(Err(refusal));
             }

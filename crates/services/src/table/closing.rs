@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use leasehold_bucket::Backoff;
-use leasehold_control::CommitError;
+use leasehold_member::CommitError;
 use leasehold_model::catalog::Transaction;
 use leasehold_native::{Call, Cbor, Failure, Result, Turn};
 use rusqlite::params;

@@ -42,8 +42,10 @@ impl Tables {
             Content::Stored(parts) => parts.clone(),
         };
         let hold = parts.first().map(|files| self.hold(table.place_of(key), files.id));
-        let ahead =
-            self.budgets.read_ahead((range.end - range.start).min((GETS_IN_FLIGHT as u64 + 1) * CHUNK_BYTES));
+        let ahead = self.budgets.read_ahead(
+            table.tenant,
+            (range.end - range.start).min((GETS_IN_FLIGHT as u64 + 1) * CHUNK_BYTES),
+        );
         let (step, in_flight) =
             if ahead.is_some() { (CHUNK_BYTES, GETS_IN_FLIGHT) } else { (SMALL_READ_BYTES, 1) };
         let mut start = 0;

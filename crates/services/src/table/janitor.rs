@@ -9,26 +9,25 @@ use std::sync::Arc;
 
 use axum::Router;
 use leasehold_bucket::{Bucket, BucketError};
-use leasehold_model::{Kind, NamespaceId, ObjectId, ObjectKey, TenantId};
-use leasehold_native::{Call, Failure, Native, Node, Object, Place, Result, Turn};
+use leasehold_model::{Kind, Lru, NamespaceId, ObjectId, ObjectKey, TenantId};
+use leasehold_native::{Call, Failure, Native, NativeNode, Object, Place, Result, Turn};
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
 use super::{Table, chunk};
-use crate::lru::Lru;
 
 const CHECK_EVERY_MS: u64 = 30_000;
 
 #[derive(Clone)]
 pub(super) struct Janitor {
-    node: Node,
+    node: NativeNode,
     bucket: Bucket,
     registers: Native<Register>,
     registered: Arc<Lru<NamespaceId, ()>>,
 }
 
 impl Janitor {
-    pub fn start(node: &Node, bucket: Bucket) -> Self {
+    pub fn start(node: &NativeNode, bucket: Bucket) -> Self {
         let (registers, jobs) = Native::start(node);
         let janitor = Self { node: node.clone(), bucket, registers, registered: Arc::new(Lru::new(4 << 20)) };
         jobs.run_with(janitor.clone(), Self::empty);
@@ -36,7 +35,7 @@ impl Janitor {
     }
 
     pub fn router(&self) -> Router {
-        self.registers.route::<Enter>().merge(self.registers.route::<Strike>())
+        self.registers.route::<Enter>().merge(self.registers.route::<Unregister>())
     }
 
     pub async fn register(&self, table: &Table) -> std::result::Result<(), Failure> {
@@ -56,7 +55,7 @@ impl Janitor {
     async fn empty(self, place: Place, deleted: Vec<NamespaceId>) {
         for namespace in deleted {
             match self.delete_folder(namespace).await {
-                Ok(0) => drop(self.registers.call(place, Strike(namespace)).await),
+                Ok(0) => drop(self.registers.call(place, Unregister(namespace)).await),
                 Ok(files) => tracing::info!(%namespace, files, "deleted the bodies of a deleted namespace"),
                 Err(error) => tracing::warn!(%namespace, %error, "could not delete bodies; will try again"),
             }
@@ -127,9 +126,9 @@ impl Call for Enter {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Strike(NamespaceId);
+struct Unregister(NamespaceId);
 
-impl Call for Strike {
+impl Call for Unregister {
     type Object = Register;
     type Reply = ();
     const NAME: &'static str = "janitor.strike";

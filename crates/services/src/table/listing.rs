@@ -25,7 +25,6 @@ pub(crate) struct Query {
     pub from: Bytes,
     pub limit: usize,
     /// [Closes](super::closing) each partition that has no item, for this revision of its tenant.
-    /// Nodes of 0.2.0 and before ignore it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub close_at: Option<u64>,
 }

@@ -14,6 +14,7 @@ mod ledger;
 mod listing;
 mod partition;
 mod spares;
+pub(crate) mod stored;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -24,8 +25,8 @@ use std::sync::Arc;
 use axum::Router;
 use bytes::Bytes;
 use leasehold_bucket::Bucket;
-use leasehold_model::{GroupId, Kind, NamespaceId, ObjectId, ObjectKey, TenantId};
-use leasehold_native::{Call, Failure, Native, Node, Place};
+use leasehold_model::{GroupId, Kind, Lru, NamespaceId, ObjectId, ObjectKey, TenantId};
+use leasehold_native::{Call, Failure, Native, NativeNode, Place};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,7 +40,6 @@ pub(crate) use self::{
     upload::{Inspect, Sink, Upload, UploadError},
     writing::WriteError,
 };
-use crate::lru::Lru;
 
 /// Part of the stored format: changing it would move keys.
 const PARTITIONS: u8 = 16;
@@ -106,7 +106,7 @@ impl Content {
 /// This node's way to every table.
 #[derive(Clone)]
 pub(crate) struct Tables {
-    node: Node,
+    node: NativeNode,
     bucket: Bucket,
     pub partitions: Native<Partition>,
     janitor: janitor::Janitor,
@@ -117,7 +117,7 @@ pub(crate) struct Tables {
 }
 
 impl Tables {
-    pub fn start(node: &Node, bucket: Bucket) -> Self {
+    pub fn start(node: &NativeNode, bucket: Bucket) -> Self {
         let (partitions, jobs) = Native::start(node);
         let janitor = janitor::Janitor::start(node, bucket.clone());
         let chunks = Arc::new(Lru::new(CHUNK_CACHE_BYTES));

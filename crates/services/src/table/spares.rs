@@ -5,19 +5,18 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use leasehold_model::{ObjectKey, Tick};
+use leasehold_model::{Lru, ObjectKey, Tick};
 use leasehold_native::Place;
 use parking_lot::Mutex;
 
 use super::{Files, Table, Tables, chunk::CHUNK_BYTES, ledger::KEEP_MS};
-use crate::lru::Lru;
 
 /// Leaves an upload ample time to renew its reservation.
 const SHELF_LIFE: Duration = Duration::from_millis(KEEP_MS / 3);
 const MOST_OF_A_PARTITION: usize = 32;
 const BUDGET_BYTES: usize = 4 << 20;
 
-pub(super) struct Spares(Lru<ObjectKey, Arc<Mutex<Shelf>>>);
+pub(super) struct Spares(Lru<ObjectKey, Arc<Mutex<Reservations>>>);
 
 impl Default for Spares {
     fn default() -> Self {
@@ -26,13 +25,13 @@ impl Default for Spares {
 }
 
 #[derive(Default)]
-struct Shelf {
+struct Reservations {
     last_taken: Option<Tick>,
     /// Each with when it was asked for.
     ready: VecDeque<(Tick, Files)>,
 }
 
-impl Shelf {
+impl Reservations {
     /// A spare if there is one, and whether to make another.
     fn take(&mut self, now: Tick) -> (Option<Files>, bool) {
         self.ready.retain(|(asked, _)| now - *asked < SHELF_LIFE);
@@ -49,15 +48,15 @@ impl Tables {
             return None;
         }
         let weight = MOST_OF_A_PARTITION * size_of::<(Tick, Files)>();
-        let shelf = self.spares.0.get_or_insert(&place.key, Arc::default, weight);
+        let reservations = self.spares.0.get_or_insert(&place.key, Arc::default, weight);
         let (env, table) = (&self.node.env, *table);
         let now = env.now();
-        let (spare, wants_more) = shelf.lock().take(now);
+        let (spare, wants_more) = reservations.lock().take(now);
         if wants_more {
             let tables = self.clone();
             env.spawn(async move {
                 let reserved = tables.reserve_now(&table, place, CHUNK_BYTES).await;
-                shelf.lock().ready.extend(reserved.map(|files| (now, files)));
+                reservations.lock().ready.extend(reserved.map(|files| (now, files)));
             });
         }
         spare
@@ -75,12 +74,12 @@ mod tests {
     fn only_a_busy_partition_has_spares_and_none_is_used_twice_or_late() {
         let at = |seconds| Tick(Duration::from_secs(seconds));
         let [first, second] = [(); 2].map(|()| Files { id: BodyId::random(&Env::system()), size: 1 });
-        let mut shelf = Shelf::default();
+        let mut reservations = Reservations::default();
         assert_eq!(
-            [0, 10, 11].map(|time| shelf.take(at(time))),
+            [0, 10, 11].map(|time| reservations.take(at(time))),
             [(None, false), (None, false), (None, true)]
         );
-        shelf.ready.extend([(at(11), first), (at(11), second)]);
-        assert_eq!([12, 31].map(|time| shelf.take(at(time))), [(Some(first), true), (None, false)]);
+        reservations.ready.extend([(at(11), first), (at(11), second)]);
+        assert_eq!([12, 31].map(|time| reservations.take(at(time))), [(Some(first), true), (None, false)]);
     }
 }

@@ -106,8 +106,10 @@ impl Tables {
             if puts.len() == PUTS_IN_FLIGHT {
                 puts.next().await.transpose()?;
             }
-            let (budget, put) =
-                (self.budgets.put().await, self.clone().put_chunk(*sink.table, files, chunk.clone()));
+            let (budget, put) = (
+                self.budgets.put(sink.table.tenant).await,
+                self.clone().put_chunk(*sink.table, files, chunk.clone()),
+            );
             puts.push(env.task(put.inspect(move |_| drop(budget))));
             files.size += chunk.len() as u64;
             // Hashing is the slowest step, so it runs beside both the put and the next read.

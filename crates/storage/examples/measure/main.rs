@@ -21,7 +21,7 @@ use leasehold_storage::{Assignment, EstateId, OpenObject, Options, Storage, sett
 use crate::{store::Counted, traffic::Sale};
 
 /// What each of three nodes owns.
-const SHARDS: u32 = ShardId::COUNT / 3;
+const SHARDS: u32 = GroupId::FIRST as u32 * GroupId::SHARDS / 3;
 
 #[derive(Parser)]
 struct Arguments {
@@ -132,7 +132,16 @@ async fn fail_over(buckets: &Buckets, store: &Counted, options: &Options, dead: 
     let owned = Vec::from_iter((0..SHARDS).map(|shard| (ShardId(shard), Epoch(1))));
     store.reset();
     let began = Instant::now();
-    let estate = settle(&Env::system(), buckets, buckets.control(), dead, &owned).await;
+    let estate = settle(
+        &Env::system(),
+        buckets,
+        buckets.control(),
+        dead,
+        &owned,
+        Default::default(),
+        Default::default(),
+    )
+    .await;
     let (settled, settle_requests) = (began.elapsed(), store.requests.load(Relaxed));
     let (_, heir) = start(buckets, options, 2, Some(estate.id));
     let restore = |number| {

@@ -15,6 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Decoded, Malformed, Wire, ensure};
 
 const VERSION: u8 = 1;
+/// A sound frame that this release can't read. That is no damage, so nothing may be given up for it.
+pub const NEWER: Malformed = Malformed("a newer release of Leasehold wrote it");
 pub const HEADER_BYTES: usize = 12;
 const CHECKSUM_BYTES: usize = 8;
 /// LZ4 can't do better than this, so a larger claim is refused before memory is taken for it.
@@ -66,7 +68,7 @@ pub fn verify(magic: [u8; 3], frame: &[u8]) -> Decoded<&[u8]> {
     let (covered, checksum) = frame.split_at(frame.len() - CHECKSUM_BYTES);
     ensure(xxh3_64(covered).to_le_bytes() == checksum, "its checksum is wrong")?;
     ensure(covered[..3] == magic, "it is another kind of file")?;
-    ensure(covered[3] == VERSION, "a newer release of Leasehold wrote it")?;
+    ensure(covered[3] == VERSION, NEWER.0)?;
     Ok(&covered[HEADER_BYTES..])
 }
 

@@ -1,7 +1,7 @@
 //! A manifest says where the whole state of some shards is. It is an estate when shards change
 //! hands, the content of an adoption in the heir's log, and the heart of a checkpoint.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use leasehold_bucket::BucketUrl;
@@ -94,6 +94,12 @@ impl Framed for Manifest {
 }
 
 impl Manifest {
+    /// The shards that are lost whole, each with the cause.
+    pub fn lost_shards(&self) -> BTreeMap<ShardId, Arc<str>> {
+        let whole = self.losses.iter().filter(|loss| loss.object.is_none());
+        whole.map(|loss| (loss.shard, loss.cause.clone())).collect()
+    }
+
     /// The same state for other epochs, or fewer shards.
     pub fn narrowed(&self, epochs: Epochs) -> Self {
         let keep = |shard| epochs.contains_key(&shard);
@@ -101,6 +107,22 @@ impl Manifest {
         let losses = self.losses.iter().filter(|loss| keep(loss.shard)).cloned().collect();
         Self { epochs, layers, losses }
     }
+}
+
+/// Lies beside an estate whose settler found whole shards lost, and says where the log ended. Sealing
+/// again could give an earlier end, since a seal is put in the place of each missing segment.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LogEnd(pub Slot);
+
+impl LogEnd {
+    /// It follows the estate's two copies.
+    pub const PART: u64 = 2;
+}
+
+wire_struct!(LogEnd { 0 });
+
+impl Framed for LogEnd {
+    const MAGIC: [u8; 3] = *b"LHN";
 }
 
 /// An incarnation's state, but for its log from `replay_from` on.

@@ -61,6 +61,25 @@ impl Pack {
         self.spans.last().map_or(0, |span| span.bytes.end)
     }
 
+    /// The stretch around `offset` that may be read along with it. It has no byte of another
+    /// jurisdiction, where ordinary objects count as one. Jurisdictions' shards come last.
+    pub fn zone(&self, offset: u64) -> Range<u64> {
+        let jurisdiction = |shard: ShardId| shard.group().jurisdiction();
+        let (Some(first), Some(last)) = (self.spans.first(), self.spans.last()) else { return 0..0 };
+        if jurisdiction(first.first) == jurisdiction(last.last) {
+            return 0..self.total_bytes();
+        }
+        if let Some(span) = self.spans.iter().find(|span| span.bytes.contains(&offset)) {
+            return span.bytes.clone();
+        }
+        let at = self.entries.partition_point(|entry| entry.bytes.end <= offset);
+        let Some(entry) = self.entries.get(at) else { return offset..offset };
+        let is_alike = |other: &Entry| jurisdiction(other.place.0) == jurisdiction(entry.place.0);
+        let first = self.entries[..at].partition_point(|other| !is_alike(other));
+        let last = at + self.entries[at..].partition_point(is_alike) - 1;
+        self.entries[first].bytes.start..self.entries[last].bytes.end
+    }
+
     pub fn entries_of(&self, place: &Place) -> impl Iterator<Item = &Entry> {
         let first = self.entries.partition_point(|entry| entry.place < *place);
         self.entries[first..].iter().take_while(move |entry| entry.place == *place)

@@ -87,6 +87,21 @@ impl Patch {
         later.files.into_iter().for_each(|(suffix, file)| self.then_file(suffix, file));
     }
 
+    /// The one patch that does what these do in turn.
+    pub fn composed(patches: impl IntoIterator<Item = Self>) -> Self {
+        patches.into_iter().fold(Self::default(), |mut sum, later| {
+            sum.then(later);
+            sum
+        })
+    }
+
+    /// Every file's cut and length, with no pages.
+    pub fn outline(&self) -> Self {
+        let files =
+            self.files.iter().map(|(suffix, it)| (suffix.clone(), FilePatch::new(it.keep, it.length)));
+        Self { files: files.collect() }
+    }
+
     pub fn then_file(&mut self, suffix: Suffix, later: FilePatch) {
         match self.files.entry(suffix) {
             Entry::Occupied(mut file) => file.get_mut().then(later),

@@ -9,7 +9,7 @@ use super::wire_struct;
 pub struct Checksum(pub [u8; 8]);
 
 impl Checksum {
-    /// That of an object with no files.
+    /// The checksum of an object with no files.
     pub const NOTHING: Self = Self([0; 8]);
 }
 

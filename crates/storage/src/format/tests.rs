@@ -61,7 +61,7 @@ fn segment() -> Segment {
 }
 
 /// Compares decoded values, since a compressor is free to choose other bytes.
-fn matches_golden<T: Framed + PartialEq + Debug>(name: &str, value: T) {
+pub fn matches_golden<T: Framed + PartialEq + Debug>(name: &str, value: T) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("golden").join(name);
     assert_eq!(T::from_frame(&std::fs::read(path).unwrap()).as_ref(), Ok(&value));
     assert_eq!(T::from_frame(&value.to_frame()), Ok(value));
@@ -74,6 +74,24 @@ fn version_1_files_are_still_read() {
     matches_golden("estate.v1", manifest());
     matches_golden("checkpoint.v1", checkpoint());
     matches_golden("segment.v1", segment());
+    matches_golden("log-end.v1", LogEnd(Slot(900)));
+}
+
+#[test]
+fn the_files_of_scribes_are_still_read() {
+    use crate::node::scribes::format::*;
+
+    let (owner, frame) = (leasehold_model::Incarnation([7; 8]), bytes::Bytes::from("a batch"));
+    let [first, last, next_batch] = [3, 4, 9].map(leasehold_model::Slot);
+    let roster = Roster { next_batch, logs: vec![(SharedLogId { scribe: owner, number: 2 }, last)] };
+    let Segment { checkpoint, previous, .. } = segment();
+    matches_golden("bundle.v1", Bundle { checkpoint, previous, roster, batches: vec![frame.clone()] });
+    matches_golden("released.v1", Released(vec![(owner, next_batch)]));
+    let accounts = vec![Account { owner, logged: first, next_batch, slots: Some((first, last)) }];
+    matches_golden(
+        "shared.v1",
+        SharedSlot { accounts, batches: vec![SharedBatch { owner, number: last, frame }] },
+    );
 }
 
 #[test]

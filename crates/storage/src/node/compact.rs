@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{
-    Node,
+    StorageNode,
     policy::{self, Candidate},
 };
 use crate::{
@@ -57,7 +57,7 @@ struct View {
 }
 
 impl View {
-    fn of(node: &Node) -> Self {
+    fn of(node: &StorageNode) -> Self {
         let Compaction { busy, damaged, forgotten, .. } = &node.compaction;
         // Read before the layers, so that the inputs of a merge that ends in between aren't free.
         let mut unavailable = busy.lock().clone();
@@ -122,7 +122,7 @@ impl View {
 }
 
 /// Runs merges of up to `limit` bytes.
-pub async fn compact(node: Arc<Node>, limit: u64) {
+pub async fn compact(node: Arc<StorageNode>, limit: u64) {
     let mut folded = node.compaction.folded.subscribe();
     let (mut folds, mut erased_at) = (0, node.env.now());
     while folded.changed().await.is_ok() {
@@ -150,7 +150,7 @@ pub async fn compact(node: Arc<Node>, limit: u64) {
 
 /// Rewrites the packs that still hold some of a deleted namespace, however little that frees.
 /// `paid_through` is the time up to which the rate has been spent.
-async fn erase(node: &Node, paid_through: &mut Tick) {
+async fn erase(node: &StorageNode, paid_through: &mut Tick) {
     loop {
         let view = View::of(node);
         let limit = (node.env.now() - *paid_through).as_secs() * ERASE_BYTES_PER_SECOND;
@@ -166,7 +166,7 @@ async fn erase(node: &Node, paid_through: &mut Tick) {
 }
 
 /// Returns whether it is worth planning another.
-async fn merge(node: &Node, view: &View, window: Range<usize>) -> bool {
+async fn merge(node: &StorageNode, view: &View, window: Range<usize>) -> bool {
     let inputs = &view.layers[window.clone()];
     if !claim(node, inputs) {
         return true;
@@ -186,7 +186,7 @@ async fn merge(node: &Node, view: &View, window: Range<usize>) -> bool {
 }
 
 /// Fails if the other worker has taken or merged one of the inputs since they were picked.
-fn claim(node: &Node, inputs: &[Layer]) -> bool {
+fn claim(node: &StorageNode, inputs: &[Layer]) -> bool {
     let mut busy = node.compaction.busy.lock();
     let holdings = node.holdings.read();
     let free = inputs.iter().all(|input| {

@@ -9,28 +9,47 @@
 
 use std::{sync::Arc, time::Duration};
 
-use super::{Backlog, Node};
+use leasehold_model::flaw;
+use tokio::sync::oneshot;
+
+use super::{Backlog, StorageNode};
 use crate::{
     format::{Checkpoint, Framed, Manifest},
+    holdings::Frozen,
     packs::PackWriter,
 };
 
 /// Segments without records, as a lapsed lease makes, are trimmed once there are this many.
 const IDLE_SLOTS: u64 = 16;
+/// With scribes the log grows by a slot a second, and a fold's eight puts would be most of the node's.
+/// So it folds only once in this many intervals, unless its tail is large.
+const INTERVALS_WITH_SCRIBES: u32 = 3;
 const CACHE_GENERATION: Duration = Duration::from_secs(15);
 
-impl Node {
+impl StorageNode {
     pub(super) fn tail_is_long(&self) -> bool {
         let backlog = self.backlog.borrow();
         backlog.applied_bytes - backlog.folded_bytes >= self.options.fold_bytes
-            || backlog.applied_through.0 - backlog.folded_through.0 >= self.options.fold_slots
+            || backlog.applied_slots.0 - backlog.folded_slots.0 >= self.options.fold_slots
+    }
+
+    /// A replay starts at a slot, so a fold must end with the last batch of one.
+    async fn freeze(&self) -> (Frozen, Backlog) {
+        let (wanted, frozen) = oneshot::channel();
+        {
+            let mut holdings = self.holdings.write();
+            let at = *self.backlog.borrow();
+            if !at.is_mid_segment || flaw("fold-mid-segment") {
+                return (holdings.freeze(), at);
+            }
+            *self.freeze_wanted.lock() = Some(wanted);
+        }
+        self.outbox.fresh_segment();
+        frozen.await.expect("the node keeps the request until it is met")
     }
 
     async fn fold_tail(&self) -> Backlog {
-        let (frozen, at) = {
-            let mut holdings = self.holdings.write();
-            (holdings.freeze(), *self.backlog.borrow())
-        };
+        let (frozen, at) = self.freeze().await;
         let mut chains = frozen.chains().peekable();
         let mut layer = None;
         if chains.peek().is_some() {
@@ -41,6 +60,7 @@ impl Node {
         self.holdings.write().thaw(layer);
         self.backlog.send_modify(|backlog| {
             (backlog.folded_through, backlog.folded_bytes) = (at.applied_through, at.applied_bytes);
+            backlog.folded_slots = at.applied_slots;
         });
         self.compaction.consider();
         self.env.offload(move || drop(frozen)).await;
@@ -53,7 +73,7 @@ impl Node {
         let manifest = self.holdings.read().manifest.clone();
         let mut pins = self.pins.lock();
         let pinned = pins.pinned().into_iter().collect();
-        Checkpoint { manifest, replay_from: folded.applied_through, pinned, next_number: pins.next_number() }
+        Checkpoint { manifest, replay_from: folded.applied_slots, pinned, next_number: pins.next_number() }
     }
 }
 
@@ -64,16 +84,23 @@ struct Summary {
     pinned: Vec<crate::format::FileId>,
 }
 
-pub async fn fold(node: Arc<Node>) {
-    let Node { env, options, .. } = &*node;
+pub async fn fold(node: Arc<StorageNode>) {
+    let StorageNode { env, options, .. } = &*node;
     let mut last = Summary { manifest: Manifest::default().to_frame(), pinned: Vec::new() };
     let (mut replay_from, mut aged) = (leasehold_model::Slot(0), env.now());
+    let mut intervals = 0;
     loop {
-        drop(env.timeout(options.fold_interval, node.fold_now.notified()).await);
+        let is_asked = env.timeout(options.fold_interval, node.fold_now.notified()).await.is_ok();
         if env.now() - aged >= CACHE_GENERATION {
             node.files.age_cache();
             aged = env.now();
         }
+        intervals += 1;
+        if !is_asked && intervals < INTERVALS_WITH_SCRIBES && node.scribes.are_used() {
+            node.compaction.consider();
+            continue;
+        }
+        intervals = 0;
         let mut checkpoint = node.checkpoint(node.fold_tail().await);
         let summary;
         (summary, checkpoint) = env
@@ -90,10 +117,11 @@ pub async fn fold(node: Arc<Node>) {
         let id = node.pins.lock().new_file();
         let frame = env.offload(move || checkpoint.to_frame()).await;
         node.files.write_manifest(&node.bucket, &id, frame).await;
-        let slot = node.outbox.announce(id.number);
-        node.backlog_until(|backlog| backlog.applied_through > slot).await;
-        let witness = node.outbox.fresh_slot();
-        node.backlog_until(|backlog| backlog.applied_through > witness).await;
+        metrics::counter!("leasehold_storage_checkpoints_total").increment(1);
+        node.until_logged(node.outbox.announce(id.number)).await;
+        let witness = node.outbox.fresh_segment();
+        node.until_logged(witness).await;
+        node.backlog.send_modify(|backlog| backlog.checkpoint = Some(id.number));
         if let Err(cause) = node.writer.trim(replay_from).await {
             tracing::debug!(%cause, "could not trim the log; the next fold will");
         }

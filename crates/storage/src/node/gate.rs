@@ -8,43 +8,42 @@
 //! A slot sent *earlier* proves nothing. It may have landed just before the seal, with its answer
 //! delayed while an heir took newer writes.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use leasehold_model::{Slot, flaw};
 
-use super::{Node, Standing, grants::Grant};
+use super::{Standing, StorageNode, grants::Grant};
 use crate::{Deposed, OpenError};
+
+const SLOW_READ: Duration = Duration::from_millis(500);
 
 /// The gate of one object, or of the whole node.
 #[derive(Clone)]
 pub struct Gate {
-    pub(super) node: Arc<Node>,
+    pub(super) node: Arc<StorageNode>,
     pub(super) grant: Option<Arc<Grant>>,
 }
 
 impl Gate {
     /// Waits until output that was made before this *call* may leave the node.
     pub fn pass(&self) -> impl Future<Output = Result<(), Deposed>> + Send + use<> {
-        let (node, commit) = (self.node.clone(), self.last_commit());
-        async move {
-            let commit = commit?;
-            let mut standing = node.standing.subscribe();
-            let mut proof = None;
-            loop {
-                let now = *standing.borrow_and_update();
-                if now.deposed {
-                    return Err(Deposed);
-                }
-                if node.is_leased(&now) {
-                    if now.saved(commit) {
-                        return Ok(());
-                    }
-                } else if now.saved(Some(*proof.get_or_insert_with(|| node.proof_slot()))) {
-                    return Ok(());
-                }
-                drop(standing.changed().await);
-            }
-        }
+        self.node.clone().pass(self.last_commit())
+    }
+
+    /// A gate on the same node that so far waits for no commit.
+    pub fn joint(&self) -> JointGate {
+        JointGate { node: self.node.clone(), next_slot: Arc::default() }
+    }
+
+    /// Counts toward the shard's load the calls on this object whose output did not come this way.
+    pub fn count_calls(&self, calls: u32) {
+        self.grant.as_ref().inspect(|grant| _ = grant.shard_use.passes.fetch_add(calls, Ordering::Relaxed));
     }
 
     /// Whether output that was made before this call may leave at once.
@@ -64,11 +63,33 @@ impl Gate {
                 return Err(Deposed);
             }
             Some(grant) => {
-                grant.tenure.passes.fetch_add(1, Ordering::Relaxed);
+                grant.shard_use.passes.fetch_add(1, Ordering::Relaxed);
                 grant.last_commit()
             }
         };
         Ok(commit.filter(|_| !flaw("early-reply")))
+    }
+}
+
+/// The gate of several objects whose outputs can't be told apart.
+#[derive(Clone)]
+pub struct JointGate {
+    node: Arc<StorageNode>,
+    /// One more than the slot of their latest commit, or zero.
+    next_slot: Arc<AtomicU64>,
+}
+
+impl JointGate {
+    /// Makes later output wait for the commits that an object has made so far.
+    pub fn include(&self, object: &Gate) {
+        if let Some(slot) = object.grant.as_ref().and_then(|grant| grant.last_commit()) {
+            self.next_slot.fetch_max(slot.0 + 1, Ordering::SeqCst);
+        }
+    }
+
+    /// Waits until output that was made before this *call* may leave the node.
+    pub fn pass(&self) -> impl Future<Output = Result<(), Deposed>> + Send + use<> {
+        self.node.clone().pass(Ok(self.next_slot.load(Ordering::SeqCst).checked_sub(1).map(Slot)))
     }
 }
 
@@ -78,7 +99,27 @@ impl Standing {
     }
 }
 
-impl Node {
+impl StorageNode {
+    async fn pass(self: Arc<Self>, commit: Result<Option<Slot>, Deposed>) -> Result<(), Deposed> {
+        let commit = commit?;
+        let mut standing = self.standing.subscribe();
+        let mut proof = None;
+        loop {
+            let now = *standing.borrow_and_update();
+            if now.deposed {
+                return Err(Deposed);
+            }
+            if self.is_leased(&now) {
+                if now.saved(commit) {
+                    return Ok(());
+                }
+            } else if now.saved(Some(*proof.get_or_insert_with(|| self.proof_slot()))) {
+                return Ok(());
+            }
+            drop(standing.changed().await);
+        }
+    }
+
     /// A report of damage is output too. A node that was sealed unawares finds its files swept,
     /// while the objects are sound on their heirs.
     pub(super) async fn gate_damage<T>(
@@ -92,13 +133,29 @@ impl Node {
     }
 
     pub(super) fn is_leased(&self, standing: &Standing) -> bool {
-        self.env.now() < standing.lease_until || flaw("no-lease-check")
+        self.env.lease_now() < standing.lease_until || flaw("no-lease-check")
+    }
+
+    /// Writes to the log for as long as `work` is slow. The leader hears only of a log that stalls, so a node that had lost
+    /// its store before it had anything to save would keep shards that it can't read.
+    pub(super) async fn testing_the_log<T>(&self, work: impl Future<Output = T>) -> T {
+        let test = async {
+            loop {
+                self.env.sleep(SLOW_READ).await;
+                self.outbox.fresh_slot();
+            }
+        };
+        tokio::select! {
+            biased;
+            done = work => done,
+            never = test => never,
+        }
     }
 
     /// It follows every commit so far, so its being saved meets the first condition too.
     fn proof_slot(&self) -> Slot {
-        match self.writer.next_slot() {
-            next if flaw("earlier-put") && self.writer.in_flight() > 0 => Slot(next.0 - 1),
+        match flaw("earlier-put").then(|| self.outbox.next_batch()) {
+            Some(next) if self.saved.borrow().through < next => Slot(next.0 - 1),
             _ => self.outbox.fresh_slot(),
         }
     }

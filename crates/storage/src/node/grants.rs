@@ -15,7 +15,7 @@ use leasehold_model::{Epoch, ObjectKey, ShardId, Slot};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use super::Node;
+use super::{StorageNode, object::LargeRestores};
 use crate::{
     Fault, OpenError,
     format::{FileId, Place},
@@ -44,7 +44,7 @@ pub struct Shard {
 
 /// What a shard's holders share. A shard gets one when its first object is opened.
 #[derive(Default)]
-pub struct Tenure {
+pub struct ShardUse {
     pub ended: AtomicBool,
     pub commits: AtomicU32,
     pub passes: AtomicU32,
@@ -65,7 +65,7 @@ pub struct ShardLoad {
 pub struct Grant {
     pub place: Place,
     pub epoch: Epoch,
-    pub tenure: Arc<Tenure>,
+    pub shard_use: Arc<ShardUse>,
     /// One more than the slot of the latest commit, or zero.
     committed: AtomicU64,
     diverged: AtomicBool,
@@ -77,13 +77,17 @@ impl Grant {
         drop(self.wanted.subscribe().wait_for(|wanted| *wanted).await);
     }
 
+    pub fn ask_back(&self) {
+        self.wanted.send_replace(true);
+    }
+
     pub fn last_commit(&self) -> Option<Slot> {
         self.committed.load(Ordering::SeqCst).checked_sub(1).map(Slot)
     }
 
     pub fn committed(&self, slot: Slot) {
         self.committed.store(slot.0 + 1, Ordering::SeqCst);
-        self.tenure.commits.fetch_add(1, Ordering::Relaxed);
+        self.shard_use.commits.fetch_add(1, Ordering::Relaxed);
     }
 
     /// A commit was refused, so whatever the holder says from now on may rest on it.
@@ -92,14 +96,14 @@ impl Grant {
     }
 
     pub fn is_void(&self) -> bool {
-        self.diverged.load(Ordering::SeqCst) || self.tenure.ended.load(Ordering::SeqCst)
+        self.diverged.load(Ordering::SeqCst) || self.shard_use.ended.load(Ordering::SeqCst)
     }
 }
 
 #[derive(Default)]
-pub struct Book {
+pub struct GrantTable {
     pub shards: BTreeMap<ShardId, Shard>,
-    tenures: BTreeMap<ShardId, Arc<Tenure>>,
+    uses: BTreeMap<ShardId, Arc<ShardUse>>,
     granted: BTreeMap<ShardId, BTreeMap<ObjectKey, Arc<Grant>>>,
     /// Objects that go to a replacement before any other holder.
     reserved: BTreeSet<Place>,
@@ -108,7 +112,7 @@ pub struct Book {
     applied_through: Slot,
 }
 
-impl Book {
+impl GrantTable {
     pub fn phase(&mut self, shard: ShardId, epoch: Epoch) -> Option<&mut Phase> {
         let held = self.shards.get_mut(&shard).filter(|held| held.epoch == epoch)?;
         (!matches!(held.phase, Phase::Discarded)).then_some(&mut held.phase)
@@ -120,14 +124,14 @@ impl Book {
 
     pub fn ask_back(&self, shard: ShardId) {
         for grant in self.granted.get(&shard).into_iter().flat_map(BTreeMap::values) {
-            grant.wanted.send_replace(true);
+            grant.ask_back();
         }
     }
 
     /// Closes the gates of the shard's objects for good.
-    pub fn end_tenure(&mut self, shard: ShardId) {
-        if let Some(tenure) = self.tenures.remove(&shard) {
-            tenure.ended.store(true, Ordering::SeqCst);
+    pub fn end_shard_use(&mut self, shard: ShardId) {
+        if let Some(shard_use) = self.uses.remove(&shard) {
+            shard_use.ended.store(true, Ordering::SeqCst);
             self.ask_back(shard);
         }
     }
@@ -147,14 +151,14 @@ impl Book {
         let holders = self.granted.entry(shard).or_default();
         if let Some(holder) = holders.get(&key) {
             if insist {
-                holder.wanted.send_replace(true);
+                holder.ask_back();
             }
             return None;
         }
-        let tenure = self.tenures.entry(shard).or_default().clone();
-        tenure.opens.fetch_add(1, Ordering::Relaxed);
+        let shard_use = self.uses.entry(shard).or_default().clone();
+        shard_use.opens.fetch_add(1, Ordering::Relaxed);
         let (committed, diverged, wanted) = Default::default();
-        let grant = Arc::new(Grant { place, epoch, tenure, committed, diverged, wanted });
+        let grant = Arc::new(Grant { place, epoch, shard_use, committed, diverged, wanted });
         holders.insert(key, grant.clone());
         Some(Ok(grant))
     }
@@ -170,26 +174,27 @@ impl Book {
 
 #[derive(Default)]
 pub struct Grants {
-    book: Mutex<Book>,
+    grants: Mutex<GrantTable>,
     changed: Notify,
+    pub large: LargeRestores,
 }
 
 impl Grants {
-    pub fn read<T>(&self, read: impl FnOnce(&Book) -> T) -> T {
-        read(&self.book.lock())
+    pub fn read<T>(&self, read: impl FnOnce(&GrantTable) -> T) -> T {
+        read(&self.grants.lock())
     }
 
-    pub fn update<T>(&self, update: impl FnOnce(&mut Book) -> T) -> T {
-        let result = update(&mut self.book.lock());
+    pub fn update<T>(&self, update: impl FnOnce(&mut GrantTable) -> T) -> T {
+        let result = update(&mut self.grants.lock());
         self.changed.notify_waiters();
         result
     }
 
     /// Tries `attempt` again after every update until it has an answer.
-    pub async fn wait_for<T>(&self, mut attempt: impl FnMut(&mut Book) -> Option<T>) -> T {
+    pub async fn wait_for<T>(&self, mut attempt: impl FnMut(&mut GrantTable) -> Option<T>) -> T {
         loop {
             let changed = self.changed.notified();
-            if let Some(answer) = attempt(&mut self.book.lock()) {
+            if let Some(answer) = attempt(&mut self.grants.lock()) {
                 return answer;
             }
             changed.await;
@@ -197,40 +202,40 @@ impl Grants {
     }
 
     pub fn applied(&self, slot: Slot) {
-        let mut book = self.book.lock();
-        book.applied_through = slot.next();
-        if let Some(closed) = book.closing.remove(&slot) {
-            closed.iter().for_each(|grant| book.end_grant(grant));
-            drop(book);
+        let mut grants = self.grants.lock();
+        grants.applied_through = slot.next();
+        if let Some(closed) = grants.closing.remove(&slot) {
+            closed.iter().for_each(|grant| grants.end_grant(grant));
+            drop(grants);
             self.changed.notify_waiters();
         }
     }
 
     pub fn take_load(&self) -> Vec<(ShardId, ShardLoad)> {
         let take = |counter: &AtomicU32| counter.swap(0, Ordering::Relaxed);
-        let book = self.book.lock();
-        let load = |shard, tenure: &Tenure| ShardLoad {
-            commits: take(&tenure.commits),
-            passes: take(&tenure.passes),
-            opens: take(&tenure.opens),
-            open: book.granted.get(shard).map_or(0, |holders| holders.len() as u32),
+        let grants = self.grants.lock();
+        let load = |shard, shard_use: &ShardUse| ShardLoad {
+            commits: take(&shard_use.commits),
+            passes: take(&shard_use.passes),
+            opens: take(&shard_use.opens),
+            open: grants.granted.get(shard).map_or(0, |holders| holders.len() as u32),
         };
-        let loads = book.tenures.iter().map(|(shard, tenure)| (*shard, load(shard, tenure)));
+        let loads = grants.uses.iter().map(|(shard, shard_use)| (*shard, load(shard, shard_use)));
         loads.filter(|(_, load)| *load != ShardLoad::default()).collect()
     }
 }
 
 /// A grant in use. Dropping it gives the object back.
 pub struct Hold {
-    pub(super) node: Arc<Node>,
+    pub(super) node: Arc<StorageNode>,
     pub grant: Arc<Grant>,
 }
 
 impl Hold {
     /// With `insist`, the present holder is asked to let go, and nobody else gets in first.
-    pub(super) async fn take(node: &Arc<Node>, place: Place, insist: bool) -> Result<Self, OpenError> {
+    pub(super) async fn take(node: &Arc<StorageNode>, place: Place, insist: bool) -> Result<Self, OpenError> {
         let _reservation = insist.then(|| Reservation::new(&node.grants, place));
-        let grant = node.unless_deposed(node.grants.wait_for(|book| book.grant(place, insist))).await??;
+        let grant = node.unless_deposed(node.grants.wait_for(|grants| grants.grant(place, insist))).await??;
         Ok(Self { node: node.clone(), grant })
     }
 }
@@ -239,24 +244,24 @@ struct Reservation<'a>(&'a Grants, Place);
 
 impl<'a> Reservation<'a> {
     fn new(grants: &'a Grants, place: Place) -> Self {
-        grants.update(|book| book.reserved.insert(place));
+        grants.update(|grants| grants.reserved.insert(place));
         Self(grants, place)
     }
 }
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        self.0.update(|book| book.reserved.remove(&self.1));
+        self.0.update(|grants| grants.reserved.remove(&self.1));
     }
 }
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        self.node.grants.update(|book| match self.grant.last_commit() {
-            Some(slot) if slot >= book.applied_through => {
-                book.closing.entry(slot).or_default().push(self.grant.clone());
+        self.node.grants.update(|grants| match self.grant.last_commit() {
+            Some(slot) if slot >= grants.applied_through => {
+                grants.closing.entry(slot).or_default().push(self.grant.clone());
             }
-            _ => book.end_grant(&self.grant),
+            _ => grants.end_grant(&self.grant),
         });
     }
 }

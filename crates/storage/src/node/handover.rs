@@ -16,32 +16,33 @@ use std::{
 };
 
 use futures::future::join_all;
+use leasehold_bucket::Backoff;
 use leasehold_model::{Epoch, ShardId, flaw};
 
 use super::{
-    Node,
-    grants::{Book, Phase, Shard},
+    StorageNode,
+    grants::{GrantTable, Phase, Shard},
 };
 use crate::{
     Assignment, Estate, EstateId, Fault,
     format::{Epochs, Framed, Manifest, Record},
     packs::Walk,
-    recovery::inherit,
+    recovery::inherit_or_mend,
 };
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LONGEST_RETRY: Duration = Duration::from_secs(10);
 
-impl Node {
+impl StorageNode {
     pub(super) fn adopt(self: &Arc<Self>, assignments: Vec<Assignment>) {
         let mut by_source = BTreeMap::<Option<EstateId>, Epochs>::new();
         let mut replaced = Epochs::new();
-        self.grants.update(|book| {
+        self.grants.update(|grants| {
             for Assignment { shard, epoch, source } in assignments {
-                if book.shards.get(&shard).is_none_or(|held| held.epoch < epoch) {
-                    let old = book.shards.insert(shard, Shard { epoch, phase: Phase::Adopting });
+                if grants.shards.get(&shard).is_none_or(|held| held.epoch < epoch) {
+                    let old = grants.shards.insert(shard, Shard { epoch, phase: Phase::Adopting });
                     replaced.extend(old.map(|old| (shard, old.epoch)));
-                    book.end_tenure(shard);
+                    grants.end_shard_use(shard);
                     by_source.entry(source).or_default().insert(shard, epoch);
                 }
             }
@@ -54,22 +55,24 @@ impl Node {
 
     /// Keeps trying shards whose state can't be read, in case the store or the file comes back.
     async fn adopt_from(self: Arc<Self>, source: Option<EstateId>, mut shards: Epochs) {
-        let mut pause = FIRST_RETRY;
+        let mut backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY);
         while !shards.is_empty() {
-            let forgiven = self.grants.read(|book| {
+            let pause = backoff.next_pause();
+            let forgiven = self.grants.read(|grants| {
                 shards
                     .keys()
                     .copied()
-                    .filter(|shard| matches!(book.shards[shard].phase, Phase::Forgiven))
+                    .filter(|shard| matches!(grants.shards[shard].phase, Phase::Forgiven))
                     .collect()
             });
-            let (estate, faults) = inherit(&self.files, source.as_ref(), &shards, &forgiven).await;
+            let inheriting = inherit_or_mend(&self.files, source.as_ref(), &shards, &forgiven);
+            let (parts, faults) = self.testing_the_log(inheriting).await;
             if let (Some(cause), FIRST_RETRY) = (faults.values().next(), pause) {
                 tracing::error!(%cause, shards = faults.len(), "could not adopt some shards; still trying");
             }
-            let pending = self.grants.update(|book| {
+            let pending = self.grants.update(|grants| {
                 let mark = |(shard, fault): (ShardId, Arc<Fault>)| {
-                    let phase = book.phase(shard, shards[&shard]).filter(|phase| phase.is_pending())?;
+                    let phase = grants.phase(shard, shards[&shard]).filter(|phase| phase.is_pending())?;
                     if !matches!(phase, Phase::Forgiven) {
                         *phase = Phase::Unreadable(fault);
                     }
@@ -77,10 +80,11 @@ impl Node {
                 };
                 faults.into_iter().filter_map(mark).collect()
             });
-            self.take_in(estate).await;
+            for part in parts {
+                self.take_in(part).await;
+            }
             shards = pending;
             self.env.sleep(pause).await;
-            pause = (2 * pause).min(LONGEST_RETRY);
         }
     }
 
@@ -99,17 +103,18 @@ impl Node {
         };
         let (alarms, namespaces) = self.env.offload(survey).await;
         // Queued under the lock, so that it can't follow the shard's release or discard.
-        let queued = self.grants.update(|book| {
+        let queued = self.grants.update(|grants| {
             let mut shards = estate.epochs.clone();
-            shards.retain(|shard, epoch| book.phase(*shard, *epoch).is_some_and(|phase| phase.is_pending()));
+            shards
+                .retain(|shard, epoch| grants.phase(*shard, *epoch).is_some_and(|phase| phase.is_pending()));
             let record = Record::Adopt(estate.narrowed(shards.clone()));
             (!shards.is_empty()).then(|| (self.outbox.push(record, 0), shards))
         });
         let Some((slot, mut shards)) = queued else { return };
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
-        self.grants.update(|book| {
+        self.grants.update(|grants| {
             shards.retain(|shard, epoch| {
-                let pending = book.phase(*shard, *epoch).filter(|phase| phase.is_pending());
+                let pending = grants.phase(*shard, *epoch).filter(|phase| phase.is_pending());
                 pending.map(|phase| *phase = Phase::Serving).is_some()
             });
             for (place, at_ms) in alarms.into_iter().filter(|(place, _)| shards.contains_key(&place.0)) {
@@ -120,25 +125,27 @@ impl Node {
     }
 
     pub(super) async fn release(&self, shards: &[ShardId]) -> Estate {
-        let leaving: Epochs = self.grants.update(|book| {
+        let leaving: Epochs = self.grants.update(|grants| {
             let leave = |shard: &ShardId| {
-                let epoch = book.shards.get(shard)?.epoch;
-                let phase = book.phase(*shard, epoch)?;
+                let epoch = grants.shards.get(shard)?.epoch;
+                let phase = grants.phase(*shard, epoch)?;
                 if !matches!(phase, Phase::Released(_)) {
                     *phase = Phase::Leaving;
                 }
-                book.ask_back(*shard);
+                grants.ask_back(*shard);
                 Some((*shard, epoch))
             };
             shards.iter().filter_map(leave).collect()
         });
         let mut waiting = Vec::from_iter(leaving.clone());
-        let slot = self.grants.wait_for(|book| {
-            waiting.retain(|(shard, epoch)| book.phase(*shard, *epoch).is_some() && book.has_holders(*shard));
+        let slot = self.grants.wait_for(|grants| {
+            waiting.retain(|(shard, epoch)| {
+                grants.phase(*shard, *epoch).is_some() && grants.has_holders(*shard)
+            });
             (waiting.is_empty() || flaw("commit-after-release") || flaw("output-after-release")).then(|| {
                 for (shard, epoch) in &leaving {
-                    if book.phase(*shard, *epoch).is_some() {
-                        book.end_tenure(*shard);
+                    if grants.phase(*shard, *epoch).is_some() {
+                        grants.end_shard_use(*shard);
                     }
                 }
                 self.outbox.push(Record::Release(leaving.clone()), 0)
@@ -157,9 +164,9 @@ impl Node {
         self.files.write_manifest(&self.bucket, &id, manifest.to_frame()).await;
         let packs = manifest.layers.iter().map(|layer| layer.pack.id.clone());
         let pins: Arc<[_]> = packs.chain([id.clone()]).collect();
-        self.grants.update(|book| {
+        self.grants.update(|grants| {
             for (shard, epoch) in &leaving {
-                match book.phase(*shard, *epoch) {
+                match grants.phase(*shard, *epoch) {
                     // The coordinator may have either estate.
                     Some(Phase::Released(earlier)) => earlier.push(pins.clone()),
                     Some(phase) => *phase = Phase::Released(vec![pins.clone()]),
@@ -167,7 +174,7 @@ impl Node {
                 }
             }
             let left =
-                |shard| matches!(book.shards.get(&shard), Some(Shard { phase: Phase::Released(_), .. }));
+                |shard| matches!(grants.shards.get(&shard), Some(Shard { phase: Phase::Released(_), .. }));
             self.alarms.remove(|place| left(place.0));
         });
         if flaw("shared-pack-deleted") {
@@ -178,10 +185,10 @@ impl Node {
     }
 
     pub(super) fn discard(&self, shards: &[(ShardId, Epoch)]) {
-        let gone = self.grants.update(|book| {
+        let gone = self.grants.update(|grants| {
             let remove = |&(shard, epoch): &(ShardId, Epoch)| {
-                *book.phase(shard, epoch)? = Phase::Discarded;
-                book.end_tenure(shard);
+                *grants.phase(shard, epoch)? = Phase::Discarded;
+                grants.end_shard_use(shard);
                 Some((shard, epoch))
             };
             shards.iter().filter_map(remove).collect()
@@ -191,16 +198,17 @@ impl Node {
 
     /// Returns how many shards were hit.
     pub(super) async fn accept_losses(&self) -> usize {
-        let forgiven = self.grants.update(|book| {
+        let forgiven = self.grants.update(|grants| {
             let is_damaged = |phase: &Phase| matches!(phase, Phase::Unreadable(fault) if matches!(**fault, Fault::Damaged(_)));
-            let damaged = book.shards.iter_mut().filter(|(_, held)| is_damaged(&held.phase));
+            let damaged = grants.shards.iter_mut().filter(|(_, held)| is_damaged(&held.phase));
             Epochs::from_iter(damaged.map(|(shard, held)| {
                 held.phase = Phase::Forgiven;
                 (*shard, held.epoch)
             }))
         });
-        let adopted = |book: &mut Book| forgiven.keys().all(|shard| !book.shards[shard].phase.is_pending());
-        self.grants.wait_for(|book| adopted(book).then_some(())).await;
+        let adopted =
+            |grants: &mut GrantTable| forgiven.keys().all(|shard| !grants.shards[shard].phase.is_pending());
+        self.grants.wait_for(|grants| adopted(grants).then_some(())).await;
 
         let mut shards = forgiven;
         {

@@ -3,8 +3,9 @@
 //! | Module | What happens |
 //! | --- | --- |
 //! | `object` | A holder commits a change, which becomes a record |
-//! | `outbox` | Records of all objects are batched into segments and put on the log |
-//! | `gate` | Output is let go once its segment is saved |
+//! | `outbox` | Records of all objects are gathered into numbered batches |
+//! | `ship`, `scribes` | A batch is put on the node's own log, or in a large region first on two shared ones |
+//! | `gate` | Output is let go once its batch is saved |
 //! | `apply` | The saved records update the holdings and the alarm index |
 //! | `fold` | Every few seconds they become a pack, and the log is trimmed |
 //! | `compact` | Packs are merged |
@@ -20,6 +21,8 @@ mod object;
 mod outbox;
 mod pins;
 mod policy;
+pub(crate) mod scribes;
+mod ship;
 mod storage;
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc};
@@ -27,19 +30,23 @@ use std::{collections::BTreeSet, pin::pin, sync::Arc};
 use futures::future::{Either, select};
 use leasehold_bucket::Bucket;
 use leasehold_log::LogWriter;
-use leasehold_model::{Env, Kind, NamespaceId, Slot, Tick};
+use leasehold_model::{Env, Incarnation, Kind, NamespaceId, Slot, Tick};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 pub use alarms::DueAlarm;
-pub use gate::Gate;
+pub use gate::{Gate, JointGate};
 pub use grants::ShardLoad;
 pub use object::OpenObject;
 pub use storage::{Health, ObjectInfo, Options, Storage};
 
-use crate::{Deposed, holdings::Holdings, packs::Files};
+use crate::{
+    Deposed,
+    holdings::{Frozen, Holdings},
+    packs::Files,
+};
 
-/// What gates wait on.
+/// What gates wait on. Batches are numbered as slots are, and without scribes each takes one.
 #[derive(Clone, Copy, Default)]
 struct Standing {
     saved_through: Slot,
@@ -53,14 +60,25 @@ struct Standing {
 struct Backlog {
     applied_through: Slot,
     folded_through: Slot,
+    /// Whether the last batch that was applied is the last of a segment, so that a fold may end there.
+    is_mid_segment: bool,
+    /// These count the slots of the node's own log, where those above count batches.
+    applied_slots: Slot,
+    folded_slots: Slot,
+    /// Saved slots, but for those at the end that have neither records nor a new roster.
+    needed_slots: Slot,
+    /// The last checkpoint that a saved segment points to.
+    checkpoint: Option<u64>,
     /// Bytes of commits since the start, so that differences give each stage's backlog.
     applied_bytes: u64,
     folded_bytes: u64,
 }
 
-/// No two of these locks are held at once, except that `grants` may be held to take another.
-struct Node {
+/// No two of these locks are held at once, except that `grants` may be held to take another, and
+/// `holdings` to take `freeze_wanted`.
+struct StorageNode {
     env: Env,
+    incarnation: Incarnation,
     options: Options,
     files: Files,
     bucket: Bucket,
@@ -68,8 +86,15 @@ struct Node {
     standing: watch::Sender<Standing>,
     stopped: watch::Sender<bool>,
     backlog: watch::Sender<Backlog>,
+    /// When the oldest batch was sent that is not yet confirmed.
+    awaited_since: Mutex<Option<Tick>>,
     outbox: outbox::Outbox,
+    saved: watch::Sender<scribes::courier::Saved>,
+    scribes: scribes::roster::Scribes,
+    scribe: scribes::scribe::ScribeState,
     holdings: RwLock<Holdings>,
+    /// A fold that waits for the end of a segment.
+    freeze_wanted: Mutex<Option<oneshot::Sender<(Frozen, Backlog)>>>,
     grants: grants::Grants,
     alarms: alarms::Alarms,
     pins: Mutex<pins::Pins>,
@@ -79,7 +104,7 @@ struct Node {
     inherited: watch::Sender<BTreeSet<(Kind, NamespaceId)>>,
 }
 
-impl Node {
+impl StorageNode {
     fn stop(&self) {
         self.standing.send_modify(|standing| standing.deposed = true);
         self.stopped.send_replace(true);
@@ -104,6 +129,12 @@ impl Node {
     fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
         let node = self.clone();
         self.env.spawn(async move { node.unless_deposed(task).await.unwrap_or_default() });
+    }
+
+    /// Waits until a batch is applied, and is in the saved prefix of the node's own log.
+    async fn until_logged(&self, batch: Slot) {
+        drop(self.saved.subscribe().wait_for(|saved| saved.logged > batch).await);
+        self.backlog_until(|backlog| backlog.applied_through > batch).await;
     }
 
     async fn backlog_until(&self, reached: impl FnMut(&Backlog) -> bool) {

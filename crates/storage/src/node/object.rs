@@ -1,23 +1,35 @@
 //! An object in the hands of its one holder.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+mod arrival;
 
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    path::Path,
+    sync::{Arc, OnceLock},
+};
+
+use futures::future::OptionFuture;
 use leasehold_model::{Epoch, ObjectKey, ShardId, flaw};
 use parking_lot::Mutex;
 
-use super::{Gate, Node, grants::Hold};
+use self::arrival::Arriving;
+pub use self::arrival::LargeRestores;
+use super::{Gate, StorageNode, grants::Hold};
 use crate::{
-    Change, CommitError, Deposed, OpenError, Sighting,
+    Change, CommitError, Deposed, Fault, OpenError, Sighting,
     format::{Checksum, Commit, Fingerprint, Head, Patch, Record, Step},
     image::Image,
     packs::{Chain, Link},
-    restore::{Disk, Sink, restore},
+    restore::{Disk, Restored, Sink, restore, restore_large},
 };
 
 /// What a record costs in memory beyond its change.
 const RECORD_BYTES: u64 = 512;
 /// A holder whose last change was larger is the first to be held back.
 const BULK_BYTES: u64 = 64 << 10;
+/// An object with less than this, in its files and in its patches, is restored by reading those from end to end.
+const LARGE_BYTES: u64 = 8 << 20;
 
 struct State {
     head: Head,
@@ -32,7 +44,8 @@ struct State {
 /// Dropping it ends the grant. Commits already made are still saved; staged pieces never count.
 pub struct OpenObject {
     hold: Arc<Hold>,
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
+    arriving: OnceLock<Arriving>,
     is_new: bool,
 }
 
@@ -43,10 +56,15 @@ impl OpenObject {
         let links = if is_new { Ok(Vec::new()) } else { chain.to_restore() };
         let links = links.map_err(|fault| fault.opening(hold.grant.place.1))?;
         let state = State { head, image: is_new.then(Image::default), links, staged: false, bulk: false };
-        Ok(Self { hold: Arc::new(hold), state: Mutex::new(state), is_new })
+        Ok(Self {
+            hold: Arc::new(hold),
+            state: Arc::new(Mutex::new(state)),
+            arriving: OnceLock::new(),
+            is_new,
+        })
     }
 
-    fn node(&self) -> &Arc<Node> {
+    fn node(&self) -> &Arc<StorageNode> {
         &self.hold.node
     }
 
@@ -95,9 +113,61 @@ impl OpenObject {
     /// Writes its files as `dir/<id><suffix>` and verifies them. After an error none is left, and
     /// the call may be repeated. After a success it may not.
     pub async fn restore_into(&self, dir: &Path) -> Result<(), OpenError> {
-        let disk = Disk::new(dir.join(self.key().id.to_string()), self.hold.clone());
-        self.restore(disk).await?.keep();
+        self.restore(self.disk(dir)).await?.keep();
         Ok(())
+    }
+
+    /// Like [`restore_into`](Self::restore_into), but the largest file is left to arrive if it has
+    /// [`ON_DEMAND_BYTES`](crate::ON_DEMAND_BYTES). The holder must [`fetch`](Self::fetch) each page of that
+    /// before it reads, writes or cuts it. It may rename or remove the file at any time.
+    ///
+    /// If the file can't arrive, the object is [wanted back](Self::wanted_back), and its next restore is whole.
+    pub async fn restore_on_demand(&self, dir: &Path) -> Result<(), OpenError> {
+        let (links, size) = {
+            let state = self.state.lock();
+            (state.links.clone(), state.head.size)
+        };
+        if links.is_empty() || size.max(links.iter().map(Link::stored_bytes).sum()) < LARGE_BYTES {
+            return self.restore_into(dir).await;
+        }
+        let (node, place) = (self.node(), self.hold.grant.place);
+        let may_wait = !node.grants.large.failed.lock().contains(&place);
+        let restoring =
+            restore_large(&node.files, &links, &node.grants.large.opening_turns, self.disk(dir), may_wait);
+        let Restored { image, disk, awaited } = self.reading(Box::pin(restoring)).await?;
+        node.grants.large.failed.lock().remove(&place);
+        disk.keep();
+        let mut state = self.state.lock();
+        (state.image, state.links) = (Some(image), Vec::new());
+        awaited.map(|file| self.arriving.get_or_init(|| Arriving::start(&self.hold, &self.state, file)));
+        Ok(())
+    }
+
+    /// Whether its files have been restored, to the last page.
+    pub fn is_whole(&self) -> bool {
+        self.state.lock().image.as_ref().is_some_and(Image::is_whole)
+    }
+
+    /// The first of these pages that has yet to arrive.
+    pub fn first_missing(&self, suffix: &str, pages: Range<u32>) -> Option<u32> {
+        self.state.lock().image.as_ref()?.first_missing(suffix, pages)
+    }
+
+    /// Waits until these pages are in the file, and reads them ahead of the rest. It waits out an outage of the
+    /// store, unless the object is [wanted back](Self::wanted_back).
+    pub fn fetch(
+        &self,
+        suffix: &str,
+        pages: Range<u32>,
+    ) -> impl Future<Output = Result<(), OpenError>> + Send + use<> {
+        let state = self.state.lock();
+        let first = state.image.as_ref().and_then(|image| image.first_missing(suffix, pages.clone()));
+        let fetch = first.zip(self.arriving.get()).map(|(first, arriving)| arriving.fetch(first..pages.end));
+        async move { OptionFuture::from(fetch).await.unwrap_or(Ok(())) }
+    }
+
+    fn disk(&self, dir: &Path) -> Disk {
+        Disk::new(dir.join(self.key().id.to_string()), self.hold.clone())
     }
 
     /// Like [`restore_into`](Self::restore_into), but into memory, by suffix.
@@ -114,13 +184,18 @@ impl OpenObject {
                 (Some(_), _) => return Err(OpenError::Unavailable("it was restored already".into())),
             }
         };
-        let (node, started) = (self.node(), self.node().env.now());
-        let restored = node.unless_deposed(restore(&node.files, &links, sink)).await?;
-        let (image, sink) = node.gate_damage(restored.map_err(|fault| fault.opening(self.key()))).await?;
-        metrics::histogram!("leasehold_storage_restore_seconds").record(node.env.now() - started);
+        let (image, sink) = self.reading(restore(&self.node().files, &links, sink)).await?;
         let mut state = self.state.lock();
         (state.image, state.links) = (Some(image), Vec::new());
         Ok(sink)
+    }
+
+    async fn reading<T>(&self, restore: impl Future<Output = Result<T, Fault>>) -> Result<T, OpenError> {
+        let (node, started) = (self.node(), self.node().env.now());
+        let restored = node.unless_deposed(node.testing_the_log(restore)).await?;
+        let restored = node.gate_damage(restored.map_err(|fault| fault.opening(self.key()))).await?;
+        metrics::histogram!("leasehold_storage_restore_seconds").record(node.env.now() - started);
+        Ok(restored)
     }
 
     /// Queues a change, with any pieces staged before it, for the log. It counts once it is saved,
@@ -196,7 +271,7 @@ impl State {
     }
 }
 
-impl Node {
+impl StorageNode {
     pub(super) async fn room(self: Arc<Self>, bulk: bool) -> Result<(), Deposed> {
         let mut backlog = self.backlog.subscribe();
         while !self.has_room(bulk) {

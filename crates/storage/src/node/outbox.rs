@@ -1,82 +1,134 @@
-//! Batches the records of all objects into segments. A record learns its slot as it is queued.
-//!
-//! A batch is sent as soon as the log's window and the budget of puts allow, so a write on an idle
-//! node costs one round trip, and batches grow by themselves as the node gets busy.
+//! Gathers the records of all objects into batches. A record learns its batch's number as it is queued.
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem, sync::Arc};
 
-use leasehold_model::{Slot, Tick};
+use leasehold_model::Slot;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::Notify;
 
-use super::{Node, apply::Sent};
-use crate::format::{Framed, Record, Segment};
+use super::scribes::courier::ScribeLog;
+use crate::format::Record;
 
 /// A batch takes no more records once it is this large.
-const BATCH_BYTES: u64 = 2 << 20;
-/// A larger one is encoded away from other tasks.
-const INLINE_BYTES: u64 = 128 << 10;
-/// The least time from one segment to an empty one, whose only use is to prove that the log is open.
-const EMPTY_GAP: Duration = Duration::from_millis(20);
+pub const BATCH_BYTES: u64 = 2 << 20;
 
 #[derive(Default)]
-struct Batch {
-    records: Vec<Record>,
-    bytes: u64,
+pub struct Batch {
+    pub records: Vec<Record>,
+    pub bytes: u64,
+    /// It goes to the node's own log at once, even if there are scribes.
+    pub is_urgent: bool,
+    /// The scribes for the batches after this one.
+    pub roster: Option<Vec<Arc<ScribeLog>>>,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// Nothing has been sent for this slot, which the first batch will take.
-    next_slot: Slot,
+    /// Nothing has been sent of this batch, which is the first in the queue.
+    next: Slot,
     batches: VecDeque<Batch>,
     checkpoint: Option<u64>,
-    /// The slot of the latest commit.
+    /// The batch of the latest commit.
     last_commit: Option<Slot>,
     total_bytes: u64,
-}
-
-impl Queue {
-    fn open_batch(&mut self) -> (Slot, &mut Batch) {
-        if self.batches.back().is_none_or(|batch| batch.bytes >= BATCH_BYTES) {
-            self.batches.push_back(Batch::default());
-        }
-        let last = self.batches.len() - 1;
-        (Slot(self.next_slot.0 + last as u64), &mut self.batches[last])
-    }
+    /// The batches below this one have been sent to the node's own log.
+    cut_through: Slot,
+    /// The last batch that the scribes have been too slow with.
+    overdue: Option<Slot>,
 }
 
 #[derive(Default)]
 pub struct Outbox {
     queue: Mutex<Queue>,
-    filled: Notify,
+    pub filled: Notify,
 }
 
 impl Outbox {
-    pub fn push(&self, record: Record, bytes: u64) -> Slot {
-        let is_commit = matches!(record, Record::Commit(_));
+    /// Changes the batch that will be first sent after this call, and returns its number.
+    fn fill(&self, change: impl FnOnce(&mut Batch)) -> Slot {
+        self.fill_queue(|_, _| {}, change)
+    }
+
+    fn fill_queue(&self, note: impl FnOnce(&mut Queue, Slot), change: impl FnOnce(&mut Batch)) -> Slot {
         let mut queue = self.queue.lock();
-        let (slot, batch) = queue.open_batch();
-        batch.records.push(record);
-        batch.bytes += bytes;
-        queue.total_bytes += bytes;
-        queue.last_commit = queue.last_commit.max(is_commit.then_some(slot));
+        if queue.batches.back().is_none_or(|batch| batch.bytes >= BATCH_BYTES) {
+            queue.batches.push_back(Batch::default());
+        }
+        let last = queue.batches.len() - 1;
+        let number = Slot(queue.next.0 + last as u64);
+        change(&mut queue.batches[last]);
+        note(&mut queue, number);
         drop(queue);
         self.filled.notify_one();
-        slot
+        number
     }
 
-    /// A slot that will be first sent after this call.
+    pub fn push(&self, record: Record, bytes: u64) -> Slot {
+        let is_commit = matches!(record, Record::Commit(_));
+        let note = |queue: &mut Queue, number| {
+            queue.total_bytes += bytes;
+            queue.last_commit = queue.last_commit.max(is_commit.then_some(number));
+        };
+        self.fill_queue(note, |batch| {
+            batch.records.push(record);
+            batch.bytes += bytes;
+        })
+    }
+
+    /// A batch that will be first sent after this call.
     pub fn fresh_slot(&self) -> Slot {
-        let slot = self.queue.lock().open_batch().0;
-        self.filled.notify_one();
-        slot
+        self.fill(|_| {})
     }
 
-    /// Makes every later segment point to a checkpoint, and returns the slot of one that does.
+    /// The same, and it will be the last of a segment in the node's own log.
+    pub fn fresh_segment(&self) -> Slot {
+        self.fill(|batch| batch.is_urgent = true)
+    }
+
+    /// Makes every later segment point to a checkpoint, and returns a batch in one that does.
     pub fn announce(&self, checkpoint: u64) -> Slot {
         self.queue.lock().checkpoint = Some(checkpoint);
-        self.fresh_slot()
+        self.fresh_segment()
+    }
+
+    /// Returns the last batch of the segment that will name the roster.
+    pub fn change_roster(&self, logs: Vec<Arc<ScribeLog>>) -> Slot {
+        self.fill(|batch| batch.roster = Some(logs))
+    }
+
+    pub fn fall_back(&self, batch: Slot) {
+        self.queue.lock().overdue = Some(batch);
+        self.filled.notify_one();
+    }
+
+    /// Whether a batch that no scribe has answered for has yet to be sent to the node's own log.
+    pub fn is_falling_back(&self) -> bool {
+        let queue = self.queue.lock();
+        queue.overdue >= Some(queue.cut_through)
+    }
+
+    /// `None` if there is no batch.
+    pub fn first_is_empty(&self) -> Option<bool> {
+        self.queue.lock().batches.front().map(|batch| batch.records.is_empty() && batch.roster.is_none())
+    }
+
+    /// The next batch, which may be empty, with its number and the latest checkpoint.
+    pub fn take(&self) -> (Slot, Batch, Option<u64>) {
+        let mut queue = self.queue.lock();
+        let (batch, next) = (queue.batches.pop_front().unwrap_or_default(), queue.next.next());
+        (mem::replace(&mut queue.next, next), batch, queue.checkpoint)
+    }
+
+    pub fn note_cut(&self, through: Slot) {
+        self.queue.lock().cut_through = through;
+    }
+
+    pub fn cut_through(&self) -> Slot {
+        self.queue.lock().cut_through
+    }
+
+    pub fn next_batch(&self) -> Slot {
+        self.queue.lock().next
     }
 
     pub fn last_commit(&self) -> Option<Slot> {
@@ -85,61 +137,5 @@ impl Outbox {
 
     pub fn total_bytes(&self) -> u64 {
         self.queue.lock().total_bytes
-    }
-}
-
-/// A token bucket, kept as the time at which it is full again.
-struct Budget {
-    full_at: Tick,
-    cost: Duration,
-    burst: Duration,
-}
-
-impl Budget {
-    fn next_put(&self) -> Tick {
-        Tick(self.full_at.0.saturating_sub(self.burst))
-    }
-
-    fn spend(&mut self, now: Tick) {
-        self.full_at = self.full_at.max(now) + self.cost;
-    }
-}
-
-pub async fn ship(node: Arc<Node>, sent: mpsc::UnboundedSender<Sent>) {
-    let Node { env, outbox, writer, options, .. } = &*node;
-    let cost = Duration::from_secs(1) / options.puts_per_second.max(1);
-    let mut budget = Budget { full_at: Tick::default(), cost, burst: cost * options.put_burst };
-    let (mut previous, mut last_put) = (Vec::new(), Tick::default());
-    while writer.room().await.is_ok() {
-        let empty = outbox.queue.lock().batches.front().map(|batch| batch.records.is_empty());
-        let Some(empty) = empty else {
-            outbox.filled.notified().await;
-            continue;
-        };
-        let due = budget.next_put().max(if empty { last_put + EMPTY_GAP } else { Tick::default() });
-        if due > env.now() {
-            if empty {
-                // A commit that joins the batch need not wait.
-                drop(env.timeout(due - env.now(), outbox.filled.notified()).await);
-                continue;
-            }
-            env.sleep_until(due).await;
-        }
-        let (slot, batch, checkpoint) = {
-            let mut queue = outbox.queue.lock();
-            let (batch, next) = (queue.batches.pop_front().unwrap_or_default(), queue.next_slot.next());
-            (mem::replace(&mut queue.next_slot, next), batch, queue.checkpoint)
-        };
-        let segment = Segment { checkpoint, previous, records: batch.records };
-        let encode = move || (segment.to_frame(), segment.touched(), segment.records);
-        let (payload, touched, records) =
-            if batch.bytes > INLINE_BYTES { env.offload(encode).await } else { encode() };
-        metrics::counter!("leasehold_storage_segments_total").increment(1);
-        metrics::counter!("leasehold_storage_records_total").increment(records.len() as u64);
-        metrics::counter!("leasehold_storage_logged_bytes_total").increment(payload.len() as u64);
-        assert_eq!(writer.append(payload), slot, "the outbox is the log's only writer");
-        (previous, last_put) = (touched, env.now());
-        budget.spend(last_put);
-        drop(sent.send(Sent { slot, records, bytes: batch.bytes, at: last_put }));
     }
 }

@@ -4,15 +4,16 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{Stream, stream};
 use leasehold_bucket::{Bucket, Buckets};
-use leasehold_model::{Env, Epoch, Incarnation, Kind, NamespaceId, ObjectKey, ShardId, Tick};
+use leasehold_model::{Env, Epoch, GroupId, Incarnation, Kind, NamespaceId, ObjectKey, ShardId, Tick};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::{
-    DueAlarm, Gate, Node, OpenObject, ShardLoad, apply, compact, fold,
+    DueAlarm, Gate, OpenObject, ShardLoad, StorageNode, apply, compact, fold,
     grants::{Hold, Phase},
-    outbox,
     pins::Pins,
+    scribes::{courier, roster, scribe},
+    ship,
 };
 use crate::{
     Assignment, Deposed, Estate, OpenError,
@@ -35,6 +36,11 @@ pub struct Options {
     pub fold_interval: Duration,
     pub fold_slots: u64,
     pub fold_bytes: u64,
+    /// Scribes are used among this many nodes that share a region and a bucket. With `None` the node
+    /// knows nothing of them, like release 0.2.1, which keeps its whole cluster from starting to.
+    pub scribes_from: Option<usize>,
+    /// An owner with fewer batches a second than this keeps to its own log.
+    pub scribes_from_rate: u32,
 }
 
 impl Default for Options {
@@ -47,6 +53,8 @@ impl Default for Options {
             fold_interval: Duration::from_secs(4),
             fold_slots: 512,
             fold_bytes: 16 << 20,
+            scribes_from: Some(12),
+            scribes_from_rate: 10,
         }
     }
 }
@@ -83,11 +91,11 @@ impl ObjectInfo {
 /// One incarnation's durable state. It stops when it is deposed or its last clone is dropped.
 #[derive(Clone)]
 pub struct Storage {
-    pub(super) node: Arc<Node>,
+    pub(super) node: Arc<StorageNode>,
     _running: Arc<Running>,
 }
 
-struct Running(Arc<Node>);
+struct Running(Arc<StorageNode>);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -105,19 +113,25 @@ impl Storage {
         incarnation: Incarnation,
         options: Options,
     ) -> Self {
-        let home = Home::new(&Files::new(env.clone(), buckets), &bucket, incarnation);
-        let node = Arc::new(Node {
+        let home = Home::new(&Files::new(env.clone(), buckets).doubting_not_found(), &bucket, incarnation);
+        let node = Arc::new(StorageNode {
             writer: home.log.writer(options.window),
             pins: Mutex::new(Pins::new(home.file(0))),
             files: home.files,
             env,
+            incarnation,
             options,
             bucket,
             standing: Default::default(),
             stopped: Default::default(),
             backlog: Default::default(),
+            awaited_since: Default::default(),
             outbox: Default::default(),
+            saved: Default::default(),
+            scribes: Default::default(),
+            scribe: Default::default(),
             holdings: Default::default(),
+            freeze_wanted: Default::default(),
             grants: Default::default(),
             alarms: Default::default(),
             compaction: Default::default(),
@@ -125,7 +139,11 @@ impl Storage {
             inherited: Default::default(),
         });
         let (sent, to_apply) = mpsc::unbounded_channel();
-        node.spawn(outbox::ship(node.clone(), sent));
+        let (errands, to_carry) = mpsc::unbounded_channel();
+        node.spawn(ship::ship(node.clone(), sent, errands.clone()));
+        node.spawn(roster::keep(node.clone(), errands));
+        node.spawn(courier::carry(node.clone(), to_carry));
+        node.spawn(scribe::serve(node.clone()));
         node.spawn(apply::apply(node.clone(), to_apply));
         node.spawn(fold::fold(node.clone()));
         node.spawn(compact::compact(node.clone(), compact::SMALL_MERGE_BYTES));
@@ -133,21 +151,21 @@ impl Storage {
         Self { _running: Arc::new(Running(node.clone())), node }
     }
 
-    /// For tests of what runs on storage: it owns every shard, empty, on a lease without end.
+    /// For tests of what runs on storage: it owns the first groups, empty, on a lease without end.
     pub async fn standalone(env: Env, buckets: Buckets) -> Self {
         let (bucket, incarnation) = (buckets.control().clone(), Incarnation::random(&env));
         let storage = Self::start(env, buckets, bucket, incarnation, Options::default());
         storage.extend_lease(Tick(Duration::MAX));
         let assign = |shard| Assignment { shard: ShardId(shard), epoch: Epoch(1), source: None };
-        storage.adopt((0..ShardId::COUNT).map(assign).collect());
+        storage.adopt((0..u32::from(GroupId::FIRST) * GroupId::SHARDS).map(assign).collect());
         storage.node.backlog_until(|backlog| backlog.applied_through.0 > 0).await;
         storage
     }
 
-    /// Lets output go without a store request until then. A lease never gets shorter.
+    /// Lets output go without a store request until then, by [`Env::lease_now`]. A lease never gets shorter.
     pub fn extend_lease(&self, until: Tick) {
         self.node.standing.send_if_modified(|standing| {
-            let had_lapsed = standing.lease_until <= self.node.env.now();
+            let had_lapsed = standing.lease_until <= self.node.env.lease_now();
             if !standing.lease_ended {
                 standing.lease_until = standing.lease_until.max(until);
             }
@@ -184,15 +202,25 @@ impl Storage {
     pub fn health(&self) -> Health {
         let node = &self.node;
         let backlog = *node.backlog.borrow();
-        let failing_since = node.writer.progress().borrow().failing_since;
         let packs = node.holdings.read().manifest.layers.len();
         Health {
-            failing_for: failing_since.map(|since| node.env.now() - since),
+            failing_for: self.failing_for(),
             unsaved_bytes: node.outbox.total_bytes() - backlog.applied_bytes,
-            tail_slots: backlog.applied_through.0 - backlog.folded_through.0,
+            tail_slots: backlog.applied_slots.0 - backlog.folded_slots.0,
             tail_bytes: backlog.applied_bytes - backlog.folded_bytes,
             packs,
         }
+    }
+
+    /// For how long the log's puts have been failing. It reads only what the log's writer last noted.
+    fn failing_for(&self) -> Option<Duration> {
+        let since = self.node.writer.progress().borrow().failing_since?;
+        Some(self.node.env.now() - since)
+    }
+
+    /// For how long the oldest unconfirmed commits have been on their way.
+    pub fn lateness(&self) -> Duration {
+        self.node.awaited_since.lock().map_or(Duration::ZERO, |since| self.node.env.now() - since)
     }
 
     /// The shards that have open objects or were used since the last call.
@@ -241,7 +269,7 @@ impl Storage {
             };
             OpenObject::new(hold, &chain.map_err(|fault| fault.opening(key))?)
         };
-        self.node.gate_damage(open.await).await
+        self.node.gate_damage(self.node.testing_the_log(open).await).await
     }
 
     /// Takes the object from its holder and opens it as if it were new, even if it is damaged. Its
@@ -290,15 +318,20 @@ impl Storage {
 
     /// `None` unless the shard is served here.
     pub fn serving_epoch(&self, shard: ShardId) -> Option<Epoch> {
-        self.node.grants.read(|book| {
-            book.shards.get(&shard).filter(|held| matches!(held.phase, Phase::Serving)).map(|held| held.epoch)
+        self.node.grants.read(|grants| {
+            grants
+                .shards
+                .get(&shard)
+                .filter(|held| matches!(held.phase, Phase::Serving))
+                .map(|held| held.epoch)
         })
     }
 
     /// Whether a shard that was held here may have another owner by now, though this log is unsealed.
     pub fn has_released(&self, shard: ShardId) -> bool {
-        self.node.grants.read(|book| {
-            book.shards
+        self.node.grants.read(|grants| {
+            grants
+                .shards
                 .get(&shard)
                 .is_some_and(|held| matches!(held.phase, Phase::Released(_) | Phase::Discarded))
         })

@@ -3,42 +3,56 @@
 //! Neighbouring objects share a block, so a failover costs a request for each block and not for
 //! each object. Packs never change, so a block is never stale.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use leasehold_model::Lru;
 use tokio::sync::OnceCell;
 
 use crate::format::FileId;
 
 pub const BLOCK_BYTES: u64 = 128 << 10;
-/// Two generations of this many blocks make 64 MiB.
-const GENERATION_BLOCKS: usize = 256;
+const BUDGET_BYTES: usize = 64 << 20;
 
-type Generation = BTreeMap<(FileId, u64), Arc<OnceCell<Bytes>>>;
+/// Its start and end. It is aligned, but cut short where a pack ends or a jurisdiction does.
+pub type Block = (u64, u64);
 
-/// A block that is not used for a whole generation is dropped.
-#[derive(Default)]
-pub struct Cache(Mutex<(Generation, Generation)>);
+/// A block's bytes, and the period in which it was last used.
+type Entry = (Arc<OnceCell<Bytes>>, u64);
+
+pub struct Cache {
+    blocks: Lru<(FileId, Block), Entry>,
+    period: AtomicU64,
+}
+
+impl Default for Cache {
+    fn default() -> Self {
+        Self { blocks: Lru::new(BUDGET_BYTES), period: AtomicU64::new(0) }
+    }
+}
 
 impl Cache {
-    pub fn block(&self, file: &FileId, number: u64) -> Arc<OnceCell<Bytes>> {
-        let (young, old) = &mut *self.0.lock();
-        let key = (file.clone(), number);
-        let block = young.entry(key).or_insert_with_key(|key| old.remove(key).unwrap_or_default()).clone();
-        if young.len() >= GENERATION_BLOCKS {
-            *old = mem::take(young);
-        }
-        block
+    pub fn block(&self, file: &FileId, block: Block) -> Arc<OnceCell<Bytes>> {
+        let mut cell = Arc::default();
+        self.blocks.update((file.clone(), block), |old| {
+            if let Some(((known, _), _)) = old {
+                cell = known;
+            }
+            Some(((Arc::clone(&cell), self.period.load(Relaxed)), (block.1 - block.0) as usize))
+        });
+        cell
     }
 
+    /// Drops the blocks that have not been used since this was last called.
     pub fn age(&self) {
-        let (young, old) = &mut *self.0.lock();
-        *old = mem::take(young);
+        let ended = self.period.fetch_add(1, Relaxed);
+        self.blocks.retain(|_, (_, used)| *used >= ended);
     }
 
     pub fn evict(&self, file: &FileId) {
-        let (young, old) = &mut *self.0.lock();
-        [young, old].into_iter().for_each(|blocks| blocks.retain(|(id, _), _| id != file));
+        self.blocks.retain(|(id, _), _| id != file);
     }
 }

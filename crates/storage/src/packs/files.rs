@@ -1,18 +1,22 @@
 //! Reads and writes the files under `state/`. Writes wait out an outage; reads give up, because
 //! somebody is waiting for an answer.
 
-use std::{fmt, ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use leasehold_bucket::{Bucket, BucketError, Buckets, persist};
+use leasehold_bucket::{Bucket, BucketError, Buckets};
+use leasehold_log::hedged;
 use leasehold_model::Env;
 use tokio::sync::Semaphore;
 
-use super::cache::{BLOCK_BYTES, Cache};
+use super::{
+    cache::{BLOCK_BYTES, Block, Cache},
+    missing::Missing,
+};
 use crate::{
     Fault,
-    format::{FileId, Framed, IndexBlock, IndexSpan, Layer, PART_BYTES, Pack, ShardSet},
+    format::{FileId, Framed, IndexBlock, IndexSpan, Layer, Malformed, PART_BYTES, Pack, ShardSet},
 };
 
 const READS_IN_FLIGHT: usize = 128;
@@ -26,11 +30,25 @@ pub struct Files {
     pub buckets: Buckets,
     cache: Arc<Cache>,
     reads: Arc<Semaphore>,
+    missing: Option<Arc<Missing>>,
 }
 
 impl Files {
     pub fn new(env: Env, buckets: Buckets) -> Self {
-        Self { env, buckets, cache: Arc::default(), reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)) }
+        Self {
+            env,
+            buckets,
+            cache: Arc::default(),
+            reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
+            missing: None,
+        }
+    }
+
+    /// For a node, whose callers hear of damage at once. The settler and the archive repeat their
+    /// whole reading instead, and the sweep gives up its round.
+    #[must_use]
+    pub fn doubting_not_found(self) -> Self {
+        Self { missing: Some(Arc::default()), ..self }
     }
 
     /// Lets the cache empty itself while nothing is read.
@@ -43,24 +61,36 @@ impl Files {
         self.cache.evict(file);
     }
 
-    /// Reports bad bytes at `offset`, and forgets them in case the file is put right.
-    pub fn damaged(&self, file: &FileId, offset: u64, cause: impl fmt::Display) -> Fault {
+    /// Reports bad bytes at `offset`, and forgets them in case the file is put right. A newer format is no damage.
+    pub fn damaged(&self, file: &FileId, offset: u64, cause: Malformed) -> Fault {
         self.forget(file);
-        Fault::damaged(&file.key(offset / PART_BYTES), cause)
+        Fault::undecodable(&file.key(offset / PART_BYTES), cause)
     }
 
     async fn get(&self, file: &FileId, part: u64, range: Option<Range<u64>>) -> Result<Bytes, Fault> {
         let (bucket, key) = (self.buckets.named(file.bucket.as_ref())?, file.key(part));
+        let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
         let request = || async {
-            let _turn = self.reads.acquire().await;
             match range.clone() {
                 Some(range) => bucket.get_range(&key, range).await,
                 None => bucket.get(&key).await,
             }
         };
-        match self.env.timeout(READ_PATIENCE, persist(&self.env, request)).await {
-            Ok(answer) => answer.map_err(|error| Fault::damaged(&key, error)),
-            Err(_) => Err(Fault::Unavailable(format!("the store did not answer a read of {key}"))),
+        let read = || async {
+            let _turn = self.reads.acquire().await;
+            hedged(&self.env, bytes, request).await
+        };
+        let mut misses = 0;
+        loop {
+            let Ok(answer) = self.env.timeout(READ_PATIENCE, read()).await else {
+                return Err(Fault::Unavailable(format!("the store did not answer a read of {key}")));
+            };
+            misses += 1;
+            match (&answer, &self.missing) {
+                (Err(BucketError::NotFound), Some(missing))
+                    if missing.should_read_again(&self.env, &key, misses).await => {}
+                _ => return answer.map_err(|error| Fault::damaged(&key, error)),
+            }
         }
     }
 
@@ -69,7 +99,7 @@ impl Files {
         let (start, length) = (range.start % PART_BYTES, range.end - range.start);
         let bytes = self.get(file, range.start / PART_BYTES, Some(start..start + length)).await?;
         if bytes.len() as u64 != length {
-            return Err(self.damaged(file, range.start, "it ends early"));
+            return Err(self.damaged(file, range.start, Malformed("it ends early")));
         }
         Ok(bytes)
     }
@@ -77,10 +107,10 @@ impl Files {
     /// Reads a range of a pack through the cache.
     pub async fn read(&self, pack: &Pack, range: Range<u64>) -> Result<Bytes, Fault> {
         if range.end > pack.total_bytes() || range.end - range.start > PART_BYTES {
-            return Err(self.damaged(&pack.id, range.start, "a range is impossible"));
+            return Err(self.damaged(&pack.id, range.start, Malformed("a range is impossible")));
         }
-        let mut pieces = try_join_all(Self::blocks(&range).map(async |number| {
-            let (block, start) = (self.block(pack, number).await?, number * BLOCK_BYTES);
+        let mut pieces = try_join_all(Self::blocks(pack, &range).map(async |(start, end)| {
+            let block = self.block(&pack.id, (start, end)).await?;
             let within = |offset: u64| (offset.saturating_sub(start) as usize).min(block.len());
             Ok::<_, Fault>(block.slice(within(range.start)..within(range.end)))
         }))
@@ -88,22 +118,24 @@ impl Files {
         Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
     }
 
-    /// The numbers of the cache's blocks that hold a range.
-    pub fn blocks(range: &Range<u64>) -> Range<u64> {
-        range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES)
+    /// The cache's blocks that hold a range.
+    pub fn blocks(pack: &Pack, range: &Range<u64>) -> impl Iterator<Item = Block> + use<> {
+        let zone = pack.zone(range.start);
+        let (start, end) = (zone.start.min(range.start), zone.end.max(range.end));
+        (range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES))
+            .map(move |number| ((number * BLOCK_BYTES).max(start), ((number + 1) * BLOCK_BYTES).min(end)))
     }
 
-    pub async fn block(&self, pack: &Pack, number: u64) -> Result<Bytes, Fault> {
-        let start = number * BLOCK_BYTES;
-        let end = (start + BLOCK_BYTES).min(pack.total_bytes()).max(start);
-        let cell = self.cache.block(&pack.id, number);
-        cell.get_or_try_init(|| self.read_uncached(&pack.id, start..end)).await.cloned()
+    pub async fn block(&self, file: &FileId, (start, end): Block) -> Result<Bytes, Fault> {
+        let cell = self.cache.block(file, (start, end));
+        cell.get_or_try_init(|| self.read_uncached(file, start..end)).await.cloned()
     }
 
     /// Caches a pack that was just written whole, since its objects are the likeliest to be reopened.
     pub fn remember(&self, file: &FileId, pack: &[u8]) {
-        for (number, block) in (0..).zip(pack.chunks(BLOCK_BYTES as usize)) {
-            drop(self.cache.block(file, number).set(Bytes::copy_from_slice(block)));
+        for (start, block) in (0..).step_by(BLOCK_BYTES as usize).zip(pack.chunks(BLOCK_BYTES as usize)) {
+            let cell = self.cache.block(file, (start, start + block.len() as u64));
+            drop(cell.set(Bytes::copy_from_slice(block)));
         }
     }
 
@@ -148,7 +180,7 @@ impl Files {
 
     pub async fn read_copy<T: Framed>(&self, file: &FileId, copy: u64) -> Result<T, Fault> {
         let frame = self.get(file, copy, None).await?;
-        T::from_frame(&frame).map_err(|cause| Fault::damaged(&file.key(copy), cause))
+        T::from_frame(&frame).map_err(|cause| Fault::undecodable(&file.key(copy), cause))
     }
 
     pub async fn write_manifest(&self, bucket: &Bucket, file: &FileId, frame: Bytes) {
@@ -159,6 +191,6 @@ impl Files {
     pub async fn write(&self, bucket: &Bucket, key: String, content: Bytes) {
         let unanswered = |error: BucketError| BucketError::Unavailable(error.to_string());
         let put = || async { bucket.put(&key, content.clone()).await.map_err(unanswered) };
-        persist(&self.env, put).await.expect("every failure is retried");
+        hedged(&self.env, content.len() as u64, put).await.expect("every failure is retried");
     }
 }

@@ -138,9 +138,6 @@ impl Merge {
             Some(last) => self.0.iter_mut().map(|source| source.patch.take_through(&last)).collect(),
             None => self.0.drain(..).map(|source| source.patch).collect(),
         };
-        Ok(pieces.into_iter().reduce(|mut sum, later| {
-            sum.then(later);
-            sum
-        }))
+        Ok((!pieces.is_empty()).then(|| Patch::composed(pieces)))
     }
 }

@@ -1,7 +1,7 @@
 //! Writes a pack from chains that come in order, with only a few parts in memory.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeSet, VecDeque},
     sync::Arc,
     task::Poll,
 };
@@ -20,7 +20,8 @@ use crate::{
     format::{Entry, FileId, Framed, IndexBlock, IndexSpan, Layer, PART_BYTES, Pack, Patch, Place, frame},
 };
 
-const FRAME_BYTES: usize = 256 << 10;
+/// A search for a page relies on no stored frame being much longer, so raising this changes the format.
+pub const FRAME_BYTES: usize = 256 << 10;
 const INDEX_BLOCK_ENTRIES: usize = 512;
 const UPLOADS_IN_FLIGHT: usize = 2;
 /// Objects are taken in batches, whose blocks are read in one round trip.
@@ -143,7 +144,10 @@ impl PackWriter {
         let mut entries = std::mem::take(&mut self.entries);
         entries.shrink_to_fit();
         let mut spans = Vec::new();
-        for block in entries.chunks(INDEX_BLOCK_ENTRIES) {
+        // An index block holds objects' names, so it must not span jurisdictions.
+        let jurisdiction = |entry: &Entry| entry.place.0.group().jurisdiction();
+        let zones = entries.chunk_by(|a, b| jurisdiction(a) == jurisdiction(b));
+        for block in Vec::from_iter(zones.flat_map(|zone| zone.chunks(INDEX_BLOCK_ENTRIES))) {
             let (first, last, start) = (block.first()?.place.0, block.last()?.place.0, self.written);
             self.append(&IndexBlock(block.to_vec()).to_frame()).await;
             spans.push(IndexSpan { first, last, bytes: start..self.written });
@@ -167,19 +171,19 @@ pub async fn read_ahead(
     files: &Files,
     chains: &mut impl Iterator<Item = (Place, Chain)>,
 ) -> Vec<(Place, Chain)> {
-    let (mut batch, mut blocks) = (Vec::new(), BTreeMap::new());
+    let (mut batch, mut blocks) = (Vec::new(), BTreeSet::new());
     while blocks.len() < BATCH_BLOCKS
         && batch.len() < BATCH_OBJECTS
         && let Some((place, chain)) = chains.next()
     {
         for link in since_base(chain.finished()).iter().filter(|link| link.stored_bytes() <= SMALL_BYTES) {
             if let Body::Stored(pack, range) = &link.body {
-                blocks.extend(Files::blocks(range).map(|number| ((pack.id.clone(), number), pack.clone())));
+                blocks.extend(Files::blocks(pack, range).map(|block| (pack.id.clone(), block)));
             }
         }
         batch.push((place, chain));
     }
-    join_all(blocks.iter().map(|((_, number), pack)| files.block(pack, *number))).await;
+    join_all(blocks.iter().map(|(file, block)| files.block(file, *block))).await;
     batch
 }
 

@@ -3,16 +3,22 @@
 
 mod archive;
 mod estate;
+mod mend;
+mod portion;
 mod replay;
 mod settle;
 mod sweep;
 
+use std::collections::BTreeMap;
+
 use leasehold_bucket::{Bucket, BucketUrl};
 use leasehold_log::Log;
-use leasehold_model::Incarnation;
+use leasehold_model::{Incarnation, Slot};
 
-pub use archive::{Archive, Finding, Progress};
-pub use estate::{Assignment, Estate, EstateId, inherit};
+pub use archive::Archive;
+pub use estate::{Assignment, Estate, EstateId};
+pub use mend::inherit_or_mend;
+pub use portion::{Finding, Portion, Problems};
 pub use settle::{erase_log, settle};
 pub use sweep::{Roots, SweepError, Swept, sweep};
 
@@ -24,13 +30,15 @@ pub struct Home {
     pub log: Log,
     incarnation: Incarnation,
     bucket: Option<BucketUrl>,
+    /// By scribe and number. No shared log is taken to end before this.
+    shared_lengths: BTreeMap<Incarnation, BTreeMap<u64, Slot>>,
 }
 
 impl Home {
     pub fn new(files: &Files, bucket: &Bucket, incarnation: Incarnation) -> Self {
         let log = Log::new(files.env.clone(), bucket.clone(), &format!("logs/{incarnation}"));
         let bucket = (bucket.url() != files.buckets.control().url()).then(|| bucket.url().clone());
-        Self { files: files.clone(), log, incarnation, bucket }
+        Self { files: files.clone(), log, incarnation, bucket, shared_lengths: BTreeMap::new() }
     }
 
     pub fn file(&self, number: u64) -> FileId {

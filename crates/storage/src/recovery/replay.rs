@@ -1,19 +1,26 @@
-//! Works out an incarnation's holdings from its last checkpoint and the tail of its log.
+//! Works out an incarnation's holdings from its last checkpoint and the tail of its log, which goes on
+//! in the shared logs that its last segment names.
 //!
 //! A segment that can't be read is never skipped in silence. The segment after it names the
 //! objects that it touched, and those are marked as lost. With no such witness, all are.
 
+mod shared;
+
 use std::{collections::BTreeSet, sync::Arc};
 
+use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
-use leasehold_log::{Entry, ReadError};
-use leasehold_model::Slot;
+use leasehold_bucket::Bucket;
+use leasehold_log::{Entry, ReadError, SealedLog, hedged};
+use leasehold_model::{Slot, flaw};
 
+use self::shared::Kept;
 use super::Home;
 use crate::{
     Fault,
-    format::{Checkpoint, Epochs, Framed, Loss, Segment, Touched},
+    format::{Checkpoint, Epochs, FileId, Framed, Loss, STATE_PREFIX, Segment, Touched},
     holdings::Holdings,
+    node::scribes::format::{Bundle, Roster},
 };
 
 const READS_IN_FLIGHT: usize = 128;
@@ -21,35 +28,59 @@ const READS_IN_FLIGHT: usize = 128;
 const POINTER_SEARCH_SLOTS: usize = 8;
 
 impl Home {
-    pub async fn segment(&self, slot: Slot) -> Result<Segment, Arc<str>> {
-        let payload = self.log.payload(slot).await.map_err(|error| error.to_string())?;
-        Segment::from_frame(&payload).map_err(|cause| format!("{}: {cause}", self.log.key(slot)).into())
+    pub async fn segment(&self, slot: Slot) -> Result<Segment, Fault> {
+        self.decode(slot, self.log.payload(slot).await)
     }
 
-    /// The end of the saved prefix of a log that may be live, found without writing to it.
-    pub async fn current_end(&self) -> Slot {
-        let mut end = self.log.saved_at_least().await;
-        let listed = self.log.slots().await;
-        while listed.binary_search(&end).is_ok()
-            && matches!(self.log.read(end).await, Ok(Entry::Segment { .. }) | Err(ReadError::Damaged { .. }))
-        {
-            end = end.next();
+    fn decode(&self, slot: Slot, payload: Result<Bytes, ReadError>) -> Result<Segment, Fault> {
+        Ok(self.open(slot, payload)?.0)
+    }
+
+    fn open(
+        &self,
+        slot: Slot,
+        payload: Result<Bytes, ReadError>,
+    ) -> Result<(Segment, Option<Roster>), Fault> {
+        Bundle::open(&payload?).map_err(|cause| Fault::undecodable(&self.log.key(slot), cause))
+    }
+
+    /// The roster in the last segment below `end`.
+    async fn roster(&self, sealed: Option<&SealedLog>, end: Slot) -> Result<Option<Roster>, Fault> {
+        let Some(last) = end.0.checked_sub(1).map(Slot) else { return Ok(None) };
+        let payload = match sealed {
+            Some(sealed) => sealed.read(last).await,
+            None => self.log.payload(last).await,
+        };
+        Ok(self.open(last, payload)?.1)
+    }
+
+    /// With `sealed`, a segment is missing only once the store has proved that, which takes a write.
+    /// The inner error is damage.
+    async fn read(&self, sealed: Option<&SealedLog>, slot: Slot) -> Result<Result<Segment, Arc<str>>, Fault> {
+        let segment = match sealed {
+            Some(sealed) => self.decode(slot, sealed.read(slot).await),
+            None => self.segment(slot).await,
+        };
+        match segment {
+            Err(Fault::Damaged(cause)) => Ok(Err(cause)),
+            other => other.map(Ok),
         }
-        end
     }
 
     /// The checkpoint that a recent slot in the saved prefix points to. The log may be live, so this
-    /// takes only two round trips, and still fails if the slot is trimmed in between.
-    pub async fn recent_pointer(&self) -> Result<Option<u64>, ReadError> {
-        let mut saved = Slot(0);
-        for slots in self.log.slots().await.rchunks(POINTER_SEARCH_SLOTS) {
+    /// takes only two or three round trips, and still fails if the slot is trimmed in between. A listing that
+    /// leaves slots out gives an earlier checkpoint or none, for which a sweep keeps more.
+    pub async fn recent_pointer(&self) -> Result<Option<u64>, Fault> {
+        let (listed, mut saved) = (self.log.slots().await, Slot(0));
+        // With scribes a segment holds a second of commits, and was sent once all before it were saved.
+        let (earlier, last) = listed.split_at(listed.len().saturating_sub(1));
+        for slots in [last].into_iter().chain(earlier.rchunks(POINTER_SEARCH_SLOTS)) {
             let entries = join_all(slots.iter().map(|slot| self.log.read(*slot))).await;
             for (slot, entry) in slots.iter().zip(entries).rev() {
                 let Entry::Segment { saved_through, payload } = entry? else { continue };
                 saved = saved.max(saved_through);
                 if *slot <= saved {
-                    let damaged = |_| ReadError::Damaged { key: self.log.key(*slot) };
-                    return Ok(Segment::from_frame(&payload).map_err(damaged)?.checkpoint);
+                    return Ok(self.decode(*slot, Ok(payload))?.checkpoint);
                 }
             }
         }
@@ -58,9 +89,17 @@ impl Home {
 
     /// The last checkpoint that a segment below `end` points to, with its number.
     pub async fn checkpoint(&self, end: Slot) -> Result<(Option<u64>, Checkpoint), Fault> {
+        self.checkpoint_in(None, end).await
+    }
+
+    async fn checkpoint_in(
+        &self,
+        sealed: Option<&SealedLog>,
+        end: Slot,
+    ) -> Result<(Option<u64>, Checkpoint), Fault> {
         let mut first_failure = None;
         for slot in (0..end.0).rev().take(POINTER_SEARCH_SLOTS) {
-            match self.segment(Slot(slot)).await.map(|segment| segment.checkpoint) {
+            match self.read(sealed, Slot(slot)).await?.map(|segment| segment.checkpoint) {
                 Ok(Some(number)) => {
                     return Ok((Some(number), self.files.read_manifest(&self.file(number)).await?));
                 }
@@ -71,36 +110,147 @@ impl Home {
         first_failure.map_or(Ok((None, Checkpoint::default())), |cause| Err(Fault::Damaged(cause)))
     }
 
-    /// What the log below `end` holds of the `assigned` shards. Damage becomes losses in the
-    /// result, so the only error is an outage.
-    pub async fn replay(&self, end: Slot, assigned: &Epochs) -> Result<Holdings, Fault> {
-        let mut toll = Toll::default();
-        let checkpoint = match self.checkpoint(end).await {
+    /// What an incarnation, which may be live, has confirmed of the `assigned` shards. Damage becomes
+    /// losses in the result, so the only errors are an outage and a newer format.
+    pub async fn replay(&self, reported: Slot, assigned: &Epochs) -> Result<Holdings, Fault> {
+        let log = self.log.clone().reaching(reported);
+        let (mut end, mut kept) = (log.current_end().await, Ok(Kept::default()));
+        match self.roster(None, end).await {
+            // Scribes drop a batch once the owner's log has it, so that log must be read after theirs.
+            Ok(Some(roster)) if !roster.logs.is_empty() => {
+                kept = self.read_roster(&roster, false).await;
+                end = log.current_end().await;
+            }
+            other => kept = other.and(kept),
+        }
+        let tail = async { Ok((self.roster(None, end).await?, kept?)) };
+        Ok(self.replay_in(None, end, assigned, tail).await?.0)
+    }
+
+    /// The same for an incarnation whose settler found the log's `end` and wrote the `estate`.
+    pub(super) async fn replay_settled(
+        &self,
+        estate: &FileId,
+        end: Slot,
+        assigned: &Epochs,
+    ) -> Result<Holdings, Fault> {
+        let tail = async {
+            match self.roster(None, end).await? {
+                Some(roster) if !roster.logs.is_empty() => {
+                    Ok((Some(roster), self.files.read_copy(estate, Kept::PART).await?))
+                }
+                _ => Ok(Default::default()),
+            }
+        };
+        Ok(self.replay_in(None, end, assigned, tail).await?.0)
+    }
+
+    /// Scribes drop a settled owner's batches, so a loss can be mended only from a copy of those.
+    pub(super) async fn save_kept(&self, bucket: &Bucket, estate: &FileId, log: &SealedLog) {
+        if let Ok(Some(roster)) = self.roster(Some(log), log.end()).await
+            && let Ok(kept) = self.read_roster(&roster, true).await
+        {
+            self.files.write(bucket, estate.key(Kept::PART), kept.to_frame()).await;
+        }
+    }
+
+    /// The same for a settler, with the losses that this log has added.
+    pub(super) async fn replay_sealed(
+        &self,
+        log: &SealedLog,
+        assigned: &Epochs,
+    ) -> Result<(Holdings, Vec<Loss>), Fault> {
+        let tail = async {
+            let Some(mut roster) = self.roster(Some(log), log.end()).await? else {
+                return Ok(Default::default());
+            };
+            if flaw("roster-before-seal") {
+                let before = self.roster(None, Slot(log.end().0 - 1)).await.ok().flatten();
+                roster.logs = before.map_or(roster.logs, |before| before.logs);
+            }
+            let kept = self.read_roster(&roster, true).await?;
+            Ok((Some(roster), kept))
+        };
+        self.replay_in(Some(log), log.end(), assigned, tail).await
+    }
+
+    /// Release 0.2.1 trimmed without a trace and recorded no log's length, so a copy that missed its
+    /// live slots has only slot 0, as a new log has. A checkpoint of later slots tells the two apart.
+    async fn require_untrimmed(&self, end: Slot) -> Result<(), Fault> {
+        if end > Slot(1) {
+            return Ok(());
+        }
+        let bucket = self.files.buckets.named(self.bucket.as_ref())?;
+        let folder = format!("{STATE_PREFIX}{}/", self.incarnation);
+        let listed = hedged(&self.files.env, 0, || bucket.list(&folder)).await.unwrap_or_default();
+        let numbers = listed.iter().filter_map(|file| Some(FileId::parse_key(&file.key)?.1));
+        for number in BTreeSet::from_iter(numbers).into_iter().rev() {
+            match self.files.read_manifest::<Checkpoint>(&self.file(number)).await {
+                Ok(checkpoint) if checkpoint.replay_from > end => {
+                    return Err(Fault::damaged(&self.log.key(end), "the log is cut short here"));
+                }
+                Ok(_) | Err(Fault::Damaged(_)) => {}
+                Err(outage) => return Err(outage),
+            }
+        }
+        Ok(())
+    }
+
+    /// `tail` gives the roster at `end`, and what scribes have kept.
+    async fn replay_in(
+        &self,
+        sealed: Option<&SealedLog>,
+        end: Slot,
+        assigned: &Epochs,
+        tail: impl Future<Output = Result<(Option<Roster>, Kept), Fault>>,
+    ) -> Result<(Holdings, Vec<Loss>), Fault> {
+        let (own, tail) = futures::join!(self.replay_own(sealed, end), tail);
+        let (mut holdings, mut losses) = own?;
+        let (segments, damage) = match tail {
+            Ok((Some(roster), kept)) if losses.awaiting_witness.is_none() => kept.tail(roster.next_batch),
+            Ok(_) => (Vec::new(), None),
+            Err(fault) => (Vec::new(), Some(fault.damage()?)),
+        };
+        for segment in segments.into_iter().map(Ok) {
+            losses.count(&segment);
+            segment.into_iter().flat_map(|segment| segment.records).for_each(|record| holdings.apply(record));
+        }
+        losses.unwitnessed = losses.unwitnessed.or(damage);
+        let mut others = holdings.manifest.epochs.clone();
+        others.retain(|shard, epoch| assigned.get(shard) != Some(epoch));
+        holdings.remove(&others);
+        let losses = losses.charge(&mut holdings, assigned);
+        Ok((holdings, losses))
+    }
+
+    async fn replay_own(&self, sealed: Option<&SealedLog>, end: Slot) -> Result<(Holdings, Losses), Fault> {
+        let mut losses = Losses::default();
+        let found = async {
+            self.require_untrimmed(end).await?;
+            self.checkpoint_in(sealed, end).await
+        };
+        let checkpoint = match found.await {
             Ok((_, checkpoint)) => checkpoint,
             Err(Fault::Damaged(cause)) => {
-                toll.unwitnessed = Some(cause);
+                losses.unwitnessed = Some(cause);
                 Checkpoint { replay_from: end, ..Checkpoint::default() }
             }
             Err(outage) => return Err(outage),
         };
         let mut holdings = Holdings::new(checkpoint.manifest);
         let slots = stream::iter(checkpoint.replay_from.0..end.0);
-        let mut segments = slots.map(|slot| self.segment(Slot(slot))).buffered(READS_IN_FLIGHT);
-        while let Some(segment) = segments.next().await {
-            toll.count(&segment);
+        let mut segments = slots.map(|slot| self.read(sealed, Slot(slot))).buffered(READS_IN_FLIGHT);
+        while let Some(segment) = segments.next().await.transpose()? {
+            losses.count(&segment);
             segment.into_iter().flat_map(|segment| segment.records).for_each(|record| holdings.apply(record));
         }
-        let mut others = holdings.manifest.epochs.clone();
-        others.retain(|shard, epoch| assigned.get(shard) != Some(epoch));
-        holdings.remove(&others);
-        toll.charge(&mut holdings, assigned);
-        Ok(holdings)
+        Ok((holdings, losses))
     }
 }
 
 /// What unreadable segments took with them.
 #[derive(Default)]
-struct Toll {
+struct Losses {
     /// Why the latest segment could not be read.
     awaiting_witness: Option<Arc<str>>,
     unwitnessed: Option<Arc<str>>,
@@ -110,7 +260,7 @@ struct Toll {
     later: BTreeSet<Touched>,
 }
 
-impl Toll {
+impl Losses {
     fn count(&mut self, segment: &Result<Segment, Arc<str>>) {
         match (self.awaiting_witness.take(), segment) {
             (Some(cause), Ok(witness)) => {
@@ -126,7 +276,7 @@ impl Toll {
         }
     }
 
-    fn charge(self, holdings: &mut Holdings, assigned: &Epochs) {
+    fn charge(self, holdings: &mut Holdings, assigned: &Epochs) -> Vec<Loss> {
         let is_assigned = |touched: &Touched| assigned.get(&touched.shard) == Some(&touched.epoch);
         let mut whole = BTreeSet::new();
         let mut losses = Vec::new();
@@ -142,10 +292,8 @@ impl Toll {
         let manifest = &mut holdings.manifest;
         manifest.epochs.extend(whole.iter().map(|(shard, _)| (*shard, assigned[shard])));
         losses.extend(whole.into_iter().map(|(shard, cause)| Loss { shard, object: None, cause }));
-        if let Some(Loss { cause, .. }) = losses.first() {
-            tracing::error!(%cause, losses = losses.len(), "saved commits are lost; their objects will not be served");
-        }
-        manifest.losses.extend(losses);
+        manifest.losses.extend(losses.iter().cloned());
         manifest.losses.sort_by_key(|loss| loss.shard);
+        losses
     }
 }

@@ -1,55 +1,123 @@
 //! Ends an incarnation and turns what it leaves into an estate. The tail is folded once, here, so
 //! that each heir reads only its own ranges of packs and none reads the log.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use leasehold_bucket::{Backoff, Bucket, BucketError, Buckets};
-use leasehold_model::{Env, Epoch, Incarnation, ShardId};
+use leasehold_bucket::{Backoff, Bucket, Buckets, persist};
+use leasehold_log::SealedLog;
+use leasehold_model::{Env, Epoch, Incarnation, ShardId, Slot, flaw};
 
 use super::{Estate, Home};
 use crate::{
-    format::{Epochs, Framed},
+    format::{Epochs, FileId, Framed, LogEnd, Loss, Manifest},
+    holdings::Holdings,
     packs::{Files, PackWriter},
 };
 
 /// Settlers take random numbers from here up, so that they can't collide with the incarnation or
 /// with each other.
 const SETTLER_NUMBERS: u64 = 1 << 63;
+/// A recorded loss bars its objects until an operator acts, so damage must first be found by this
+/// many readings in a row. Sound objects wait meanwhile.
+const READINGS: u32 = 2;
+/// The same where every shard is lost, so that waiting costs nothing.
+const READINGS_OF_ALL_LOST: u32 = 60;
+const BETWEEN_READINGS: Duration = Duration::from_millis(500);
+const BETWEEN_LOOKS: Duration = Duration::from_secs(30);
 
 /// Seals the incarnation's log and writes its estate. `assigned` is what the map says it owns, and
 /// the estate names those of them that it had adopted. The others keep their earlier source.
+/// `reported` is the last [`Storage::needed_slots`](crate::Storage::needed_slots) that was heard from it
+/// or its scribes, and `shared_lengths` has each scribe's last [`Storage::shared_lengths`](crate::Storage::shared_lengths).
 ///
-/// It waits out an outage, and is safe to cancel, to repeat and to run twice at once.
+/// It waits out an outage and a newer format, and is safe to cancel, to repeat and to run twice at once.
 pub async fn settle(
     env: &Env,
     buckets: &Buckets,
     bucket: &Bucket,
     incarnation: Incarnation,
     assigned: &[(ShardId, Epoch)],
+    reported: Slot,
+    shared_lengths: BTreeMap<Incarnation, BTreeMap<u64, Slot>>,
 ) -> Estate {
-    let home = Home::new(&Files::new(env.clone(), buckets.clone()), bucket, incarnation);
+    let files = Files::new(env.clone(), buckets.clone());
+    let home = Home { shared_lengths, ..Home::new(&files, bucket, incarnation) };
     let assigned = Epochs::from_iter(assigned.iter().copied());
-    let end = home.log.seal().await.end();
-    let mut backoff = Backoff::default();
-    let mut holdings = loop {
-        match home.replay(end, &assigned).await {
-            Ok(holdings) => break holdings,
-            Err(cause) => tracing::warn!(%incarnation, %cause, "could not read a checkpoint; still trying"),
+    let log = home.log.clone().reaching(reported).seal().await;
+    let manifest = home.fold(bucket, replay_until_sure(&home, &log, &assigned).await).await;
+    let id = home.new_file();
+    if !manifest.lost_shards().is_empty() {
+        home.files.write(bucket, id.key(LogEnd::PART), LogEnd(log.end()).to_frame()).await;
+        home.save_kept(bucket, &id, &log).await;
+    }
+    home.files.write_manifest(bucket, &id, manifest.to_frame()).await;
+    Estate::new(&id, &manifest)
+}
+
+impl Home {
+    fn new_file(&self) -> FileId {
+        self.file(SETTLER_NUMBERS | self.files.env.random())
+    }
+
+    /// Writes a replayed tail as a pack.
+    pub(super) async fn fold(&self, bucket: &Bucket, mut holdings: Holdings) -> Manifest {
+        let writer = PackWriter::new(&self.files, bucket, Arc::new(self.new_file()));
+        let folded = writer.write(holdings.freeze().chains()).await;
+        holdings.thaw(folded.expect("a fold reads only memory"));
+        holdings.manifest
+    }
+}
+
+async fn replay_until_sure(home: &Home, log: &SealedLog, assigned: &Epochs) -> Holdings {
+    if assigned.is_empty() {
+        return Holdings::default();
+    }
+    let incarnation = home.incarnation;
+    let (mut suspected, mut readings) = (Vec::new(), 0);
+    loop {
+        let (holdings, losses) = replay_when_readable(home, log, assigned).await;
+        let Some(Loss { cause, .. }) = losses.first() else { return holdings };
+        readings = if losses == suspected { readings + 1 } else { 1 };
+        let are_all_lost = losses.iter().filter(|loss| loss.object.is_none()).count() == assigned.len();
+        if readings >= if are_all_lost { READINGS_OF_ALL_LOST } else { READINGS } || flaw("trusts-404") {
+            tracing::error!(%cause, losses = losses.len(), "saved commits are lost; their objects will not be served");
+            return holdings;
         }
-        backoff.wait(env).await;
-    };
-    let new_file = || home.file(SETTLER_NUMBERS | env.random());
-    let writer = PackWriter::new(&home.files, bucket, Arc::new(new_file()));
-    let folded = writer.write(holdings.freeze().chains()).await;
-    holdings.thaw(folded.expect("a fold reads only memory"));
-    let id = new_file();
-    home.files.write_manifest(bucket, &id, holdings.manifest.to_frame()).await;
-    Estate::new(&id, &holdings.manifest)
+        if readings == 1 {
+            tracing::warn!(%incarnation, %cause, "a dead node's files look damaged; reading them again");
+        }
+        suspected = losses;
+        home.files.env.sleep(BETWEEN_READINGS).await;
+    }
+}
+
+async fn replay_when_readable(home: &Home, log: &SealedLog, assigned: &Epochs) -> (Holdings, Vec<Loss>) {
+    let (mut backoff, mut last) = (Backoff::default(), None);
+    loop {
+        match home.replay_sealed(log, assigned).await {
+            Ok(replayed) => return replayed,
+            Err(cause) if last.as_ref() == Some(&cause) => {}
+            Err(cause) => {
+                tracing::warn!(incarnation = %home.incarnation, %cause, "can't read a dead node's files; still trying");
+                last = Some(cause);
+            }
+        }
+        backoff.wait(&home.files.env).await;
+    }
 }
 
 /// Deletes an incarnation's log, seals and all. Only the process that was that incarnation may, once
 /// it has stopped its storage and the settlement is saved.
-pub async fn erase_log(env: &Env, bucket: &Bucket, incarnation: Incarnation) -> Result<(), BucketError> {
+///
+/// If it `held_shards` to the end, its segments may be what a loss is mended from. They are left to the
+/// sweep, which reads the saved records, and the seals wait for that.
+pub async fn erase_log(env: &Env, bucket: &Bucket, incarnation: Incarnation, held_shards: bool) {
     let files = Files::new(env.clone(), Buckets::new(bucket.clone()));
-    Home::new(&files, bucket, incarnation).log.erase().await
+    let log = Home::new(&files, bucket, incarnation).log;
+    if !held_shards {
+        return drop(persist(env, || log.erase()).await);
+    }
+    while matches!(persist(env, || log.erase_if_emptied()).await, Ok(false)) {
+        env.sleep(BETWEEN_LOOKS).await;
+    }
 }

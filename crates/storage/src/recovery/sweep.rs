@@ -8,12 +8,18 @@
 //! 4. Read the map. For each shard that its owner's checkpoint didn't hold, keep its source.
 //!
 //! With 4 before 3, a shard could leave its owner in between, and be in neither.
+//!
+//! A shard that is lost whole may be missing the very record that named its packs, and those can be
+//! anybody's. So nothing at all is deleted until an operator has accepted that loss.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed};
-use leasehold_model::{Env, Incarnation, ShardId};
+use leasehold_model::{Env, Incarnation, ShardId, Slot};
 
 use super::{Assignment, EstateId, Home};
 use crate::{
@@ -35,6 +41,11 @@ pub struct Roots {
     pub buckets: Vec<BucketUrl>,
     /// Every shard that has an owner or a source.
     pub shards: Vec<(Option<Incarnation>, Assignment)>,
+    /// The last [`Storage::needed_slots`](crate::Storage::needed_slots) that each incarnation reported.
+    pub needed_slots: BTreeMap<Incarnation, Slot>,
+    /// The incarnations whose logs a sweep may not read, each with the last checkpoint that it has
+    /// reported. With none, all its files are kept.
+    pub unread_logs: BTreeMap<Incarnation, Option<u64>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,6 +61,8 @@ pub struct Swept {
 pub enum SweepError {
     #[error("this coordinator is no longer the leader")]
     NotLeader,
+    #[error("shard {0} is lost, so every file is kept until `leasehold accept-loss` is run: {1}")]
+    LossPending(ShardId, Arc<str>),
     #[error(transparent)]
     Unreadable(#[from] Fault),
     #[error(transparent)]
@@ -71,13 +84,15 @@ pub async fn sweep<F: Future<Output = Option<Roots>>>(
         listings.push((bucket.list(STATE_PREFIX).await?, bucket));
     }
 
-    let live = roots().await.ok_or(SweepError::NotLeader)?.incarnations;
-    let reads =
-        Vec::from_iter(live.into_iter().map(|(incarnation, url)| last_checkpoint(&files, incarnation, url)));
+    let Roots { incarnations: live, unread_logs, .. } = roots().await.ok_or(SweepError::NotLeader)?;
+    let reads = Vec::from_iter(live.into_iter().map(|(incarnation, url)| {
+        last_checkpoint(&files, incarnation, url, unread_logs.get(&incarnation).copied())
+    }));
     let checkpoints: BTreeMap<_, _> = stream::iter(reads).buffered(READS_IN_FLIGHT).try_collect().await?;
     let mut needed = BTreeSet::new();
     let name = |id: &FileId| (id.incarnation, id.number);
     for checkpoint in checkpoints.values() {
+        require_no_lost_shard(&checkpoint.manifest, |_| true)?;
         needed.extend(checkpoint.manifest.layers.iter().map(|layer| name(&layer.pack.id)));
         needed.extend(checkpoint.pinned.iter().map(name));
     }
@@ -118,23 +133,37 @@ async fn last_checkpoint(
     files: &Files,
     incarnation: Incarnation,
     url: BucketUrl,
+    reported: Option<Option<u64>>,
 ) -> Result<(Incarnation, Checkpoint), Fault> {
     let home = Home::new(files, &files.buckets.open(&url)?, incarnation);
-    let mut pointer = home.recent_pointer().await;
+    let mut pointer = match reported {
+        Some(number) => Ok(number),
+        None => home.recent_pointer().await,
+    };
     for _ in 1..POINTER_ATTEMPTS {
         if pointer.is_err() {
             pointer = home.recent_pointer().await;
         }
     }
     // Its own number is not below its `next_number`, so it keeps itself.
-    match pointer.map_err(|error| Fault::Damaged(error.to_string().into()))? {
+    match pointer? {
         Some(number) => Ok((incarnation, files.read_manifest(&home.file(number)).await?)),
         None => Ok((incarnation, Checkpoint::default())),
     }
 }
 
-async fn files_of_estate(files: &Files, id: EstateId, shards: Vec<ShardId>) -> Result<Vec<FileId>, Fault> {
+fn require_no_lost_shard(manifest: &Manifest, counts: impl Fn(&ShardId) -> bool) -> Result<(), SweepError> {
+    let lost = manifest.losses.iter().find(|loss| loss.object.is_none() && counts(&loss.shard));
+    lost.map_or(Ok(()), |loss| Err(SweepError::LossPending(loss.shard, loss.cause.clone())))
+}
+
+async fn files_of_estate(
+    files: &Files,
+    id: EstateId,
+    shards: Vec<ShardId>,
+) -> Result<Vec<FileId>, SweepError> {
     let estate: Manifest = files.read_manifest(&id.0).await?;
+    require_no_lost_shard(&estate, |shard| shards.contains(shard))?;
     let layers =
         estate.layers.iter().filter(|layer| shards.iter().any(|shard| layer.shards.contains(*shard)));
     Ok(layers.map(|layer| FileId::clone(&layer.pack.id)).chain([id.0]).collect())

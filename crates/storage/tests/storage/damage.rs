@@ -4,7 +4,7 @@ use tokio::time::sleep;
 
 use crate::world::*;
 
-async fn flip(world: &World, key: &str, at: impl Fn(usize) -> usize) -> bytes::Bytes {
+pub async fn flip(world: &World, key: &str, at: impl Fn(usize) -> usize) -> bytes::Bytes {
     let sound = world.store.files.get(key, None).await.unwrap();
     let mut bytes = sound.to_vec();
     bytes[at(sound.len())] ^= 1;
@@ -12,14 +12,14 @@ async fn flip(world: &World, key: &str, at: impl Fn(usize) -> usize) -> bytes::B
     sound
 }
 
-async fn assert_damaged(node: &Node, place: Place, file: &str) {
+pub async fn assert_damaged(node: &TestNode, place: Place, file: &str) {
     let Err(error @ OpenError::Corrupt(_)) = node.try_read(place).await else { panic!("it was served") };
     let message = error.to_string();
     assert!(message.contains(&place.1.to_string()) && message.contains(file), "{message}");
 }
 
 /// Six objects in three shards, each with an old value in a pack and half with a new one in the tail.
-async fn populate(world: &World) -> (Node, Vec<(Place, Vec<u8>)>) {
+pub async fn populate(world: &World) -> (TestNode, Vec<(Place, Vec<u8>)>) {
     let node = world.owner_of(4);
     let mut objects = Vec::from_iter((0..6).map(|number| (place(number % 3, number), world.noise(300))));
     for (place, content) in &objects {
@@ -41,8 +41,6 @@ async fn no_damage_to_any_one_file_gives_an_old_or_empty_object() {
         let (node, objects) = populate(&world).await;
         node.storage.stop();
         let mut keys = world.keys("").await;
-        // Nothing names the last segment of a log, so nothing can tell that it is missing.
-        let last_segment = world.keys("logs/").await.pop().unwrap();
         let settled_first = world.roll(2) == 0;
         if settled_first {
             world.bury(&node).await;
@@ -50,7 +48,7 @@ async fn no_damage_to_any_one_file_gives_an_old_or_empty_object() {
         }
         let key = keys.swap_remove(world.roll(keys.len()));
         match world.roll(3) {
-            0 if key != last_segment => world.store.files.delete(vec![key.clone()]).await.unwrap(),
+            0 => world.store.files.delete(vec![key.clone()]).await.unwrap(),
             1 => world.store.files.put(&key, "short".into()).await.unwrap(),
             _ => drop(flip(&world, &key, |length| world.roll(length)).await),
         }

@@ -119,3 +119,30 @@ async fn a_change_against_the_wrong_page_closes_the_gate_and_saves_nothing() {
     }
     assert_eq!(node.read(place(0, 0)).await, b"stored");
 }
+
+/// The leader moves shards only from a node whose log stalls, and this one has had nothing to save.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_cannot_read_its_objects_shows_that_its_log_fails() {
+    for needs_the_store in ["nothing", "an adoption", "an opening"] {
+        let world = World::new();
+        let (first, heir) = (world.owner_of(1), world.join());
+        first.write(place(0, 0), b"sold").await;
+        first.storage.stop();
+        let shards = world.bury(&first).await;
+        if needs_the_store != "an adoption" {
+            world.assign(&heir, &shards);
+            sleep(seconds(120)).await;
+        }
+        world.store.down.store(true, Relaxed);
+        match needs_the_store {
+            "an adoption" => world.assign(&heir, &shards),
+            "an opening" => assert!(timeout(seconds(1), heir.try_read(place(0, 0))).await.is_err()),
+            _ => {}
+        }
+        sleep(seconds(2)).await;
+        let is_failing = heir.storage.health().failing_for.is_some();
+        assert_eq!(is_failing, needs_the_store != "nothing", "{needs_the_store}");
+        world.store.down.store(false, Relaxed);
+        assert_eq!(heir.read(place(0, 0)).await, b"sold");
+    }
+}

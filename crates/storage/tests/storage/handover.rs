@@ -128,9 +128,8 @@ async fn an_archive_follows_shards_that_have_moved_since_it_was_opened() {
     world.hand_over(&first, &second, &shards(0..1)).await;
     world.bury(&first).await;
     first.storage.stop();
-    leasehold_storage::erase_log(&world.env, world.buckets.control(), first.id).await.unwrap();
+    leasehold_storage::erase_log(&world.env, world.buckets.control(), first.id, false).await;
     let roots = world.roots();
     let archive = archive.following(move || std::future::ready(Ok(roots.clone())));
-    let progress = archive.verify(|finding| panic!("{finding}"), drop).await.unwrap();
-    assert_eq!(progress.objects, 1);
+    assert_eq!(crate::archive::contents(archive).await, [(place(0, 1).1, b"saved".into())].into());
 }

@@ -80,7 +80,7 @@ async fn patiently<T>(world: &World, work: impl Future<Output = T>) -> Option<T>
 }
 
 /// Returns `None` for a state that the node could not vouch for.
-async fn observe(node: &Node, (shard, key): Place) -> Option<(OpenObject, State)> {
+async fn observe(node: &TestNode, (shard, key): Place) -> Option<(OpenObject, State)> {
     let read = async {
         let object = node.storage.open(shard, key).await?;
         let state = State { files: object.read_files().await?, alarm: object.alarm() };

@@ -136,14 +136,10 @@ async fn the_archive_exports_from_a_log_and_from_an_estate() {
     node.write(place(0, 0), b"folded").await;
     sleep(seconds(5)).await;
     node.write(place(1, 0), b"in the tail").await;
-    let export = async || {
-        let (dir, mut contents) = (tempfile::tempdir().unwrap(), Vec::new());
-        let read = |done: Result<(_, Vec<_>), _>| contents.push(std::fs::read(&done.unwrap().1[0]).unwrap());
-        world.archive().export(|_| true, |_| true, dir.path(), read).await.unwrap();
-        contents
-    };
-    assert_eq!(export().await, [&b"folded"[..], b"in the tail"]);
+    let export = async || crate::archive::contents(world.archive()).await;
+    let expected = [(place(0, 0).1, b"folded".into()), (place(1, 0).1, b"in the tail".into())].into();
+    assert_eq!(export().await, expected);
     node.storage.stop();
     world.bury(&node).await;
-    assert_eq!(export().await, [&b"folded"[..], b"in the tail"]);
+    assert_eq!(export().await, expected);
 }

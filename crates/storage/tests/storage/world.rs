@@ -1,7 +1,7 @@
 //! A store with latency and faults, and just enough of a coordinator to move shards about.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::{
         Arc,
@@ -14,8 +14,8 @@ use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Store};
 use leasehold_model::{Env, Epoch, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick};
 use leasehold_storage::{
-    Archive, Assignment, Change, Estate, Finding, OpenError, OpenObject, Options, Roots, Storage, SweepError,
-    Swept, settle, sweep,
+    Archive, Assignment, Change, Estate, Finding, OpenError, OpenObject, Options, Portion, Roots, Storage,
+    SweepError, Swept, settle, sweep,
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -41,6 +41,14 @@ pub struct Weather {
     pub slow_answers_ms: AtomicU64,
     /// A node whose segments, but not whose seals, fail to reach the store.
     pub cut_off: Mutex<Option<Incarnation>>,
+    /// Every listing is empty.
+    pub blank: AtomicBool,
+    /// Reads of keys that start with this are answered "not found".
+    pub hidden: Mutex<Option<&'static str>>,
+    /// Creates replace what is there.
+    pub unconditional: AtomicBool,
+    /// While this is set, it collects all that is read.
+    pub tap: Mutex<Option<Vec<Bytes>>>,
     pub gets: AtomicU64,
     pub writes: AtomicU64,
     pub written_bytes: AtomicU64,
@@ -73,7 +81,12 @@ impl Weather {
 impl Store for Weather {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         self.gets.fetch_add(1, Relaxed);
-        self.pass(self.files.get(key, range)).await
+        if self.hidden.lock().is_some_and(|prefix| key.starts_with(prefix)) {
+            return self.pass(async { Err(BucketError::NotFound) }).await;
+        }
+        let bytes = self.pass(self.files.get(key, range)).await?;
+        self.tap.lock().iter_mut().for_each(|tap| tap.push(bytes.clone()));
+        Ok(bytes)
     }
 
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
@@ -88,6 +101,9 @@ impl Store for Weather {
         {
             return Err(BucketError::Unavailable("cut off".into()));
         }
+        if self.unconditional.load(Relaxed) {
+            return self.pass(self.files.put(key, content)).await;
+        }
         let delay = Duration::from_millis(self.slow_answers_ms.load(Relaxed));
         let answer = self.pass(self.files.create(key, content)).await;
         if !delay.is_zero() {
@@ -97,7 +113,8 @@ impl Store for Weather {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
-        self.pass(self.files.list(prefix)).await
+        let listed = self.pass(self.files.list(prefix)).await?;
+        Ok(if self.blank.load(Relaxed) { Vec::new() } else { listed })
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
@@ -106,14 +123,14 @@ impl Store for Weather {
 }
 
 #[derive(Clone)]
-pub struct Node {
+pub struct TestNode {
     pub id: Incarnation,
     pub storage: Storage,
 }
 
 #[derive(Default)]
 struct Map {
-    live: Vec<Node>,
+    live: Vec<TestNode>,
     shards: BTreeMap<ShardId, (Option<Incarnation>, Assignment)>,
 }
 
@@ -140,6 +157,10 @@ impl World {
             stormy,
             slow_answers_ms,
             cut_off,
+            blank: false.into(),
+            hidden: None.into(),
+            unconditional: false.into(),
+            tap: Mutex::default(),
             gets,
             writes,
             written_bytes,
@@ -156,44 +177,44 @@ impl World {
         std::iter::repeat_with(|| self.env.random().to_le_bytes()).flatten().take(length).collect()
     }
 
-    pub fn join_unleased(&self) -> Node {
+    pub fn join_unleased(&self) -> TestNode {
         let (id, bucket) = (Incarnation::random(&self.env), self.buckets.control().clone());
         let storage =
             Storage::start(self.env.clone(), self.buckets.clone(), bucket, id, self.options.clone());
-        self.map.lock().live.push(Node { id, storage: storage.clone() });
-        Node { id, storage }
+        self.map.lock().live.push(TestNode { id, storage: storage.clone() });
+        TestNode { id, storage }
     }
 
-    pub fn join(&self) -> Node {
+    pub fn join(&self) -> TestNode {
         let node = self.join_unleased();
         node.storage.extend_lease(Tick(Duration::MAX));
         node
     }
 
     /// A node that owns shards `0..count`.
-    pub fn owner_of(&self, count: u32) -> Node {
+    pub fn owner_of(&self, count: u32) -> TestNode {
         let node = self.join();
         self.assign(&node, &shards(0..count));
         node
     }
 
-    pub fn live(&self) -> Vec<Node> {
+    pub fn live(&self) -> Vec<TestNode> {
         self.map.lock().live.clone()
     }
 
-    pub fn owner(&self, shard: ShardId) -> Option<Node> {
+    pub fn owner(&self, shard: ShardId) -> Option<TestNode> {
         let map = self.map.lock();
         let owner = map.shards.get(&shard)?.0?;
         map.live.iter().find(|node| node.id == owner).cloned()
     }
 
-    pub fn owned_by(&self, node: &Node) -> Vec<(ShardId, Epoch)> {
+    pub fn owned_by(&self, node: &TestNode) -> Vec<(ShardId, Epoch)> {
         let map = self.map.lock();
         let owned = map.shards.values().filter(|(owner, _)| *owner == Some(node.id));
         owned.map(|(_, assignment)| (assignment.shard, assignment.epoch)).collect()
     }
 
-    pub fn assign(&self, node: &Node, shards: &[ShardId]) {
+    pub fn assign(&self, node: &TestNode, shards: &[ShardId]) {
         let mut map = self.map.lock();
         let assign = |&shard: &ShardId| {
             let empty = (None, Assignment { shard, epoch: Epoch(0), source: None });
@@ -213,7 +234,7 @@ impl World {
         }
     }
 
-    pub async fn hand_over(&self, from: &Node, to: &Node, shards: &[ShardId]) {
+    pub async fn hand_over(&self, from: &TestNode, to: &TestNode, shards: &[ShardId]) {
         let mut old = self.owned_by(from);
         old.retain(|(shard, _)| shards.contains(shard));
         self.record(&from.storage.release(shards).await.unwrap());
@@ -222,9 +243,20 @@ impl World {
     }
 
     /// Settles a node, which may still be running, and returns the shards that it owned.
-    pub async fn bury(&self, node: &Node) -> Vec<ShardId> {
+    pub async fn bury(&self, node: &TestNode) -> Vec<ShardId> {
         let owned = self.owned_by(node);
-        self.record(&settle(&self.env, &self.buckets, self.buckets.control(), node.id, &owned).await);
+        self.record(
+            &settle(
+                &self.env,
+                &self.buckets,
+                self.buckets.control(),
+                node.id,
+                &owned,
+                node.storage.needed_slots(),
+                BTreeMap::new(),
+            )
+            .await,
+        );
         let mut map = self.map.lock();
         map.live.retain(|other| other.id != node.id);
         owned.iter().for_each(|(shard, _)| map.shards.get_mut(shard).unwrap().0 = None);
@@ -232,7 +264,7 @@ impl World {
     }
 
     /// Kills a node and gives all its shards to a new one.
-    pub async fn fail_over(&self, node: &Node) -> Node {
+    pub async fn fail_over(&self, node: &TestNode) -> TestNode {
         node.storage.stop();
         let (shards, heir) = (self.bury(node).await, self.join());
         self.assign(&heir, &shards);
@@ -243,7 +275,13 @@ impl World {
         let map = self.map.lock();
         let incarnations =
             map.live.iter().map(|node| (node.id, self.buckets.control().url().clone())).collect();
-        Roots { incarnations, buckets: Vec::new(), shards: map.shards.values().cloned().collect() }
+        let needed_slots = map.live.iter().map(|node| (node.id, node.storage.needed_slots())).collect();
+        Roots {
+            incarnations,
+            shards: map.shards.values().cloned().collect(),
+            needed_slots,
+            ..Roots::default()
+        }
     }
 
     pub async fn sweep(&self) -> Result<Swept, SweepError> {
@@ -255,9 +293,18 @@ impl World {
     }
 
     pub async fn findings(&self) -> Vec<Finding> {
-        let mut findings = Vec::new();
-        let progress = self.archive().verify(|finding| findings.push(finding), drop).await.unwrap();
-        assert_eq!(progress.shards, progress.total_shards);
+        let visited = Mutex::new(BTreeSet::new());
+        let visit = async |portion: Portion| {
+            visited.lock().extend(portion.shards());
+            portion.rebuild(|_| true, |_| None, async |_, _| Ok(())).await
+        };
+        let findings = self.archive().checking_copies().read_confirmed(|_| true, visit).await.unwrap();
+        let visited = visited.into_inner();
+        for (owner, Assignment { shard, source, .. }) in self.roots().shards {
+            // A shard with no source has nothing to read until an owner's log has adopted it.
+            let may_be_empty = source.is_none() && owner.is_none();
+            assert!(visited.contains(&shard) || may_be_empty, "shard {shard} was not read");
+        }
         findings
     }
 
@@ -287,7 +334,7 @@ pub fn put(content: &[u8]) -> Change {
     change
 }
 
-impl Node {
+impl TestNode {
     pub async fn restored(&self, (shard, key): Place) -> OpenObject {
         let object = self.storage.open(shard, key).await.unwrap();
         object.read_files().await.unwrap();

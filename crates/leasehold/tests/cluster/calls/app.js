@@ -9,6 +9,14 @@ export class Room extends DurableObject {
   life = crypto.randomUUID();
 
   fetch(request) {
+    const [, number, encoding] = request.url.match(/^http:\/\/room\/(\d+)\/(.*)/) ?? [];
+    if (number) return Response.json(this.next(Number(number)), { headers: encoding ? { "content-encoding": encoding } : {} });
+    if (request.url === "http://room/sink") return request.text().then((text) => new Response(text));
+    if (request.url === "http://room/source") {
+      const { readable, writable } = new IdentityTransformStream();
+      void scheduler.wait(100).then(() => new Response("piped").body.pipeTo(writable));
+      return new Response(readable);
+    }
     if (!request.headers.has("upgrade")) return new Response("here");
     const [client, server] = Object.values(new WebSocketPair());
     this.ctx.acceptWebSocket(server);
@@ -33,8 +41,17 @@ export class Room extends DurableObject {
     for (let i = 0; i < count; i++) {
       await this.env.ROOMS.getByName(`visited ${i % 3}`).about();
       await (await this.env.ROOMS.getByName(`visited ${i % 3}`).fetch("http://room/")).text();
+      // One with a signal can't take the lasting connection.
+      await (await this.env.ROOMS.getByName(`visited ${i % 3}`).fetch("http://room/", { signal: new AbortController().signal })).text();
     }
     return count;
+  }
+
+  async visitWithTimeouts(count) {
+    for (let i = 0; i < count; i++) {
+      this.ctx.setHibernatableWebSocketEventTimeout([5000, 5000, 0, 604_000_000][i % 4]);
+      await this.visit(1);
+    }
   }
 
   keep(stubs) {
@@ -82,6 +99,15 @@ const scripts = {
     for (const all = [], block = Array.from({ length: 1e5 }, () => 0.5); ; ) all.push(block.slice());
   },
   burst: (room, after) => Promise.all(times(40, (i) => room.next(after + 1 + i))).then((all) => all.pop()),
+  // RPCs, fetches whose responses are packed, and fetches whose responses must be collected.
+  mixedBurst(room, after) {
+    const call = (n) => (n % 3 ? room.fetch(`http://room/${n}/${n % 3 > 1 ? "gzip" : ""}`).then((it) => it.json()) : room.next(n));
+    return Promise.all(times(40, (i) => call(after + 1 + i))).then((all) => all.pop());
+  },
+  async pipe(room) {
+    const { body } = await room.fetch("http://room/source");
+    return (await room.fetch("http://room/sink", { method: "POST", body })).text();
+  },
   inEurope: (room, _, env) => env.ROOMS.jurisdiction("eu").getByName(room.name).about(),
 };
 

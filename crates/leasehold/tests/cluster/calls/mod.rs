@@ -1,6 +1,7 @@
 //! The call path where stock workerd can't be the oracle: moves, failures, scale and tenants.
 
 mod sockets;
+mod workerd;
 
 use std::{cell::Cell, time::Duration};
 
@@ -19,14 +20,21 @@ async fn start(nodes: usize) -> (Cluster, App) {
     (cluster, app)
 }
 
+/// Every call goes through the node, and handlers have processes of their own.
+async fn start_apart() -> (Cluster, App) {
+    let cluster = leasehold_testbed::Dev::nodes(1).env("LEASEHOLD_TOGETHER_PERCENT", "0").start().await;
+    let app = cluster.deploy(rooms("rooms")).await;
+    (cluster, app)
+}
+
 #[tokio::test]
 async fn calls_on_one_stub_keep_their_order_while_their_object_moves() {
     let (cluster, app) = start(3).await;
     let moved = Cell::new(false);
-    let callers = join_all((0..12).map(async |room| {
-        let mut last = 0;
+    let callers = join_all((0..16).map(async |room| {
+        let (mut last, burst) = (0, if room < 12 { "burst" } else { "mixedBurst" });
         while !moved.get() {
-            assert_eq!(app.get(&format!("/{room}/burst/{last}")).await.ok().json(), last + 40);
+            assert_eq!(app.get(&format!("/{room}/{burst}/{last}")).await.ok().json(), last + 40);
             last += 40;
         }
     }));
@@ -42,7 +50,7 @@ async fn calls_on_one_stub_keep_their_order_while_their_object_moves() {
 
 #[tokio::test]
 async fn stubs_that_were_passed_on_work_after_their_sender_has_gone() {
-    let (cluster, app) = start(1).await;
+    let (cluster, app) = start_apart().await;
     app.get("/a/callNothing").await.ok();
     let senders = cluster.node(0).process.runtimes();
     app.get("/a/give").await.ok();
@@ -84,16 +92,39 @@ async fn calls_that_could_not_be_sent_to_a_paused_owner_are_held_for_its_heir() 
 
 #[tokio::test]
 async fn stubs_that_an_object_makes_and_drops_leave_no_connections() {
-    let (cluster, app) = start(1).await;
+    let (cluster, app) = start_apart().await;
     let descriptors = || cluster.node(0).process.family().iter().map(|it| it.descriptors()).sum::<usize>();
-    let visit = |count| {
+    let visit = |method, count| {
         let app = &app;
-        join_all((0..4).map(move |room| async move { app.get(&format!("/{room}/visit/{count}")).await.ok() }))
+        join_all(
+            (0..4).map(move |room| async move { app.get(&format!("/{room}/{method}/{count}")).await.ok() }),
+        )
     };
-    visit(10).await;
+    visit("visit", 10).await;
     let before = descriptors();
-    visit(1500).await;
+    visit("visit", 1500).await;
+    visit("visitWithTimeouts", 400).await;
     assert!(descriptors() < before + 30, "from {before} descriptors to {}", descriptors());
+}
+
+#[tokio::test]
+async fn plain_fetches_take_the_lasting_connection() {
+    let node = leasehold_testbed::Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", 0);
+    let fleet = leasehold_testbed::Fleet::start_with(1, vec![node]).await;
+    let app = fleet.deploy(rooms("rooms")).await;
+    app.get_when_served("/a/visit/1").await;
+    let packed = async || fleet.metric(&fleet.nodes[0], "leasehold_packed_fetches_total").await;
+    let before = packed().await;
+    app.get("/a/visit/50").await.ok();
+    assert_eq!((packed().await - before) as u64, 50);
+}
+
+#[tokio::test]
+async fn a_response_can_be_piped_into_another_request() {
+    let (_cluster, app) = start_apart().await;
+    for _ in 0..2 {
+        assert_eq!(app.get("/a/pipe").await.ok().json(), "piped");
+    }
 }
 
 #[tokio::test]
@@ -176,21 +207,57 @@ async fn a_service_binding_reaches_its_targets_assets_and_then_its_code() {
 }
 
 #[tokio::test]
+async fn a_function_with_assets_gets_its_props_and_throws_to_its_caller() {
+    let cluster = Cluster::start(1).await;
+    let assets = json!({ "directory": "public", "not_found_handling": "single-page-application" });
+    let config =
+        json!({ "name": "site", "main": "index.js", "compatibility_date": "2026-04-01", "assets": assets });
+    let code = "export default { fetch({ url, cf }, env, { props }) {
+        if (url.endsWith('/throw')) throw new Error('on purpose');
+        return Response.json([props, cf.httpProtocol]);
+    } }";
+    let files =
+        [("wrangler.json", &*config.to_string()), ("index.js", code), ("public/index.html", "a page")];
+    cluster.deploy_project(Scratch::with_files(&files).path()).await;
+    let code = "export default { fetch: (request, env) =>
+        env.BACK.fetch(request).catch(({ message }) => new Response(message)) }";
+    let binding =
+        json!({ "type": "service", "name": "BACK", "service": "site", "props": { "who": "front" } });
+    let app = cluster.deploy(Script::new("front", code).binding(binding)).await;
+
+    let expected = json!([{ "who": "front" }, "HTTP/1.1"]);
+    assert_eq!(app.get("/api?a=b").await.ok().json(), expected);
+    assert_eq!(app.post("/api", "sent").await.ok().json(), expected);
+    assert_eq!(app.get("/throw").await.ok().text(), "on purpose");
+    assert_eq!(app.get("/").await.ok().text(), "a page");
+    let navigation = app.request(Method::GET, "/api").header("Sec-Fetch-Mode", "navigate");
+    assert_eq!(leasehold_testbed::Reply::to(navigation).await.ok().text(), "a page");
+}
+
+#[tokio::test]
 async fn a_function_that_calls_itself_without_end_is_stopped() {
     let (cluster, rooms) = start(1).await;
     let code = "export default {
         deeper: (depth, env) => env.SELF.deeper(depth + 1).catch((error) => [depth, error.overloaded, error.message]),
-        fetch: async (_, env) => Response.json(await env.SELF.deeper(1)),
+        hold: () => scheduler.wait(20_000),
+        async fetch(request, env) {
+            if (!request.url.endsWith('wide')) return Response.json(await env.SELF.deeper(1));
+            const calls = Array.from({ length: 2049 }, () => env.SELF.hold(0));
+            return Response.json(await Promise.all(calls).catch((error) => [error.overloaded, error.message]));
+        },
     }";
     let own = json!({ "type": "service", "name": "SELF", "service": "loop" });
     cluster.deploy(Script::new("loop", code)).await;
     let app = cluster.deploy(Script::new("loop", code).binding(own)).await;
-    for _ in 0..2 {
-        assert_eq!(
-            app.get("/").await.ok().json(),
-            json!([2048, true, "Too many calls or too much data are queued."])
-        );
+    // The first 16 calls are not counted.
+    for depth in [48 - 1, 32 - 1] {
+        let message = "Subrequest depth limit exceeded. Workers are calling each other in a loop.";
+        assert_eq!(app.get("/").await.ok().json(), json!([depth, null, message]));
     }
+    assert_eq!(
+        app.get("/wide").await.ok().json(),
+        json!([true, "Too many calls or too much data are queued."])
+    );
 
     // A response's body is piped through every level, and the process may run out of memory first.
     cluster.deploy(Script::new("front", "export default { fetch: () => new Response() }")).await;

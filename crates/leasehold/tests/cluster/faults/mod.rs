@@ -1,10 +1,15 @@
 //! The promises in docs/promises.md, each under a fault and under load, with the whole history checked.
 //!
+//! Trials run as a cluster does by default: whole groups, whose functions run together with their objects.
+//! `layouts` repeats the main faults in the other ways to run.
+//!
 //! The limits are the promised ones. When one is missed, fix the system.
 
+mod audit;
 mod coordinators;
 mod cuts;
 mod damage;
+mod layouts;
 mod local;
 mod moves;
 mod nodes;
@@ -12,9 +17,11 @@ mod overload;
 mod regions;
 mod restarts;
 mod saturation;
+mod scribes;
 mod services;
 mod stale;
 mod store;
+mod upgrade;
 
 use std::net::SocketAddr;
 

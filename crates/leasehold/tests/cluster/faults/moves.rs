@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use leasehold_testbed::{Cut, Fleet, Launch, Member, Minio, STORE, Signal, Treatment, Trial, tools};
 
-/// How many redirects a node has met, and how many calls met more than one. 0.1.0 doesn't count those.
+/// How many redirects a node has met, and how many calls met more than one.
 async fn redirects(fleet: &Fleet, node: &Member) -> [f64; 2] {
     let all = fleet.metric(node, "leasehold_calls_redirected_total").await;
     [all, fleet.metric(node, "leasehold_calls_redirected_twice_total").await]

@@ -9,7 +9,10 @@ use super::{OUTAGE_SECONDS, welcome_back};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_owner_is_killed_with_its_disk() {
-    let trial = Trial::start(3).await;
+    kill_an_owner(Trial::start(3).await).await;
+}
+
+pub async fn kill_an_owner(trial: Trial) {
     let victim = trial.busiest();
     let owned = trial.registers_in(victim.process);
     trial.note("the owner is killed");
@@ -22,7 +25,10 @@ async fn an_owner_is_killed_with_its_disk() {
 
 /// The store is slow and the owner dies, so there are always commits that the bucket never gets.
 async fn lose_unsaved_commits(launch: Launch) -> leasehold_testbed::Verdict {
-    let trial = Trial::on(Fleet::steady(1, vec![launch; 3]).await, 400.0).await;
+    die_with_unsaved_commits(Trial::on(Fleet::steady(1, vec![launch; 3]).await, 400.0).await).await
+}
+
+pub async fn die_with_unsaved_commits(trial: Trial) -> leasehold_testbed::Verdict {
     trial.fleet.store.treat(|_| Treatment::Delay(Duration::from_millis(100)));
     trial.run_for(1.0).await;
     let (victim, ip) = (trial.busiest(), trial.busiest().ip);
@@ -53,8 +59,7 @@ async fn without_the_gate_the_checker_finds_lost_writes() {
     );
 }
 
-async fn pause_an_owner(pause: impl FnOnce(Process)) {
-    let trial = Trial::start(3).await;
+pub async fn pause_an_owner(trial: Trial, pause: impl FnOnce(Process)) {
     let victim = trial.busiest();
     trial.shun(victim.address).await;
     let owned = trial.registers_in(victim.process);
@@ -68,17 +73,17 @@ async fn pause_an_owner(pause: impl FnOnce(Process)) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_owner_is_paused_with_its_sockets_open() {
-    pause_an_owner(Process::pause).await;
+    pause_an_owner(Trial::start(3).await, Process::pause).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_owner_is_paused_while_its_runtimes_run_on() {
-    pause_an_owner(|node| node.signal(Signal::STOP)).await;
+    pause_an_owner(Trial::start(3).await, |node| node.signal(Signal::STOP)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_owners_runtimes_are_paused_while_it_runs_on() {
-    pause_an_owner(|node| node.runtimes().into_iter().for_each(Process::pause)).await;
+    pause_an_owner(Trial::start(3).await, |node| node.runtimes().into_iter().for_each(Process::pause)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

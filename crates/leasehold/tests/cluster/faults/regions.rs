@@ -8,7 +8,7 @@ use std::{
 };
 
 use leasehold_check::{Load, Options, Pace, Summary, apps, workload::OnSale};
-use leasehold_testbed::{App, Cut, Fleet, Launch, Minio, STORE, client, eventually};
+use leasehold_testbed::{App, Cut, EVERY_NODE, Fleet, Launch, Minio, STORE, client, eventually};
 
 /// The last has more nodes than can fail together by coincidence.
 const REGIONS: [(&str, usize); 3] = [("east", 2), ("north", 2), ("west", 4)];
@@ -39,7 +39,8 @@ struct World {
 
 impl World {
     async fn start() -> Self {
-        let (mut fleet, mut regions) = (Fleet::empty(Minio::steady().await), Vec::<Region>::new());
+        let (mut fleet, mut regions) =
+            (Fleet::empty(Minio::steady().await).with_group_width(EVERY_NODE), Vec::<Region>::new());
         for (name, size) in REGIONS {
             let launch = Launch::default().env("LEASEHOLD_REGION", name);
             let coordinator = fleet.add_coordinator(launch.clone()).await.ip;

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use leasehold_testbed::{App, Fleet, Launch, Treatment, eventually};
+use leasehold_testbed::{App, EVERY_NODE, Fleet, Launch, Minio, Treatment, eventually};
 use serde_json::json;
 use tokio::{task::JoinSet, time::sleep};
 
@@ -60,7 +60,9 @@ async fn write(record: Arc<Mutex<Record>>, service: &'static str, writer: usize)
 
 impl Run {
     async fn start(launch: Launch) -> Self {
-        let shop = Shop::on(Fleet::steady(3, vec![launch; NODES]).await).await;
+        // Each node in turn is struck, so each must be an owner.
+        let fleet = Fleet::empty(Minio::steady().await).with_group_width(EVERY_NODE);
+        let shop = Shop::on(fleet.started(3, vec![launch; NODES]).await).await;
         // With no retries, a message that a fault cost an attempt would be lost.
         shop.add_consumer(json!({"max_wait_time_ms": 100, "max_retries": 0})).await;
         shop.run(0, "sql", json!(["CREATE TABLE items (id)"])).await;

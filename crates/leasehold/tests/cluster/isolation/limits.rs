@@ -6,7 +6,7 @@ use super::*;
 async fn loops_and_hogs_cost_only_their_own_function_and_no_saved_write() {
     let cluster = Cluster::start(1).await;
     let (bad, good) = (cluster.deploy(unruly("bad")).await, cluster.deploy(unruly("good")).await);
-    let isolate = good.get("/isolate").await.ok().text();
+    let isolate = stateless_isolate(&good).await;
     for (path, count) in ["/loop", "/hog", "/spin", "/spinAndYield"].into_iter().zip(1..) {
         assert_eq!(bad.get_when_served("/add").await.json(), count);
         assert!(bad.get(path).await.status.is_server_error());
@@ -43,7 +43,7 @@ async fn an_object_may_compute_without_end_for_alarms_and_for_socket_messages() 
 async fn a_paused_machine_is_no_loop_and_processes_die_with_their_node() {
     let cluster = Cluster::start(1).await;
     let (app, node) = (cluster.deploy(unruly("app")).await, cluster.node(0));
-    let isolate = app.get("/isolate").await.ok().text();
+    let isolate = stateless_isolate(&app).await;
     node.pause();
     tokio::time::sleep(Duration::from_secs(4)).await;
     node.resume();

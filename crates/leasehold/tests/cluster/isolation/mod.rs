@@ -69,6 +69,12 @@ const UNRULY: &str = r#"
       return Response.json(await env.COUNTERS.getByName("one")[action](...rest));
     } }"#;
 
+/// The isolate that answers requests which call no object. The first of those runs beside the objects.
+async fn stateless_isolate(app: &App) -> String {
+    app.get("/isolate").await.ok();
+    app.get("/isolate").await.ok().text()
+}
+
 fn unruly(name: &str) -> Script {
     Script::new(name, UNRULY).object("COUNTERS", "Counter").set("limits", json!({ "cpu_ms": 1000 }))
 }

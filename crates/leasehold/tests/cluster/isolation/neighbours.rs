@@ -45,7 +45,7 @@ async fn a_tenant_that_fills_the_memory_budget_keeps_no_other_from_starting_or_s
     for number in 0..4 {
         greedy.upload(&client(), &Script::new(&format!("f{number}"), hoard)).await.unwrap();
     }
-    let (isolate, mut open) = (warm.get("/isolate").await.ok().text(), Vec::new());
+    let (isolate, mut open) = (stateless_isolate(&warm).await, Vec::new());
     for number in 0..4 {
         let request = cluster.host(&format!("f{number}.greedy.localhost")).request(Method::GET, "/");
         open.push(request.send().await.unwrap().error_for_status().unwrap());

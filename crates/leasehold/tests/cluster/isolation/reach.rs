@@ -63,7 +63,9 @@ async fn the_sandbox_needs_no_privilege() {
     let launch = Launch::inside(&["unshare", "--map-user=1000", "--map-group=1000"]);
     let fleet = Fleet::start_with(1, vec![launch]).await;
     assert_eq!(fleet.nodes[0].status_number("CapEff:"), 0);
-    assert_eq!(fleet.deploy(unruly("app")).await.get_when_served("/add").await.json(), 1);
+    let app = fleet.deploy(unruly("app")).await;
+    assert_eq!(app.get_when_served("/add").await.json(), 1);
+    stateless_isolate(&app).await;
     let runtimes = fleet.nodes[0].runtimes();
     assert!(runtimes.len() >= 2 && runtimes.iter().all(|it| it.status_number("NoNewPrivs:") == 1));
 }
@@ -81,7 +83,7 @@ async fn a_strict_umask_keeps_no_object_from_its_restored_files() {
 async fn a_node_and_a_coordinator_answer_only_those_who_hold_the_secret() {
     let direct = Launch::direct();
     let fleet = Fleet::start_with(1, vec![direct]).await;
-    let stranger = Peers::new(&Secret::generate().parse().unwrap(), None);
+    let stranger = Peers::new(Secret::generate().parse::<Secret>().unwrap(), None);
     for member in [&fleet.nodes[0], &fleet.coordinators[0]] {
         let announced = std::fs::read(member.log.with_extension("json")).unwrap();
         let announced: serde_json::Value = serde_json::from_slice(&announced).unwrap();

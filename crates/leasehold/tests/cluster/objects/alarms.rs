@@ -89,11 +89,42 @@ async fn one_that_keeps_failing_is_given_up_after_six_retries() {
 }
 
 #[tokio::test]
-async fn one_that_ends_its_process_uses_no_retry_and_runs_once_the_code_is_mended() {
+async fn one_that_ends_its_process_is_given_up_after_six_retries_and_its_neighbours_are_not() {
+    let (cluster, app) = start(1, computing(0)).await;
+    // These are still running when the process ends, and would be each time.
+    for object in 0..20 {
+        call(&app, format!("/{object}/arm/1/0/20000")).await;
+    }
+    call(&app, "/looping/arm/1500").await;
+    call(&app, "/hoarding/arm/1500").await;
+    assert_eq!(names(&at_least(&cluster, 20, "done").await).len(), 20);
+
+    tokio::time::sleep(Duration::from_secs(120)).await;
+    for name in ["looping", "hoarding"] {
+        let is_cleared = async || app.get(&format!("/{name}/alarmTime")).await.text() == "null";
+        let counts = async || {
+            let mut alarms = events_of(&cluster, "alarm").await;
+            alarms.retain(|alarm| alarm["name"] == name && alarm["retryCount"] != 0);
+            Vec::from_iter(alarms.iter().map(|alarm| alarm["retryCount"].clone()))
+        };
+        // A call would open the object, and cut its pause short.
+        eventually("it has had its last retry", async || (counts().await.len() >= 6).then_some(())).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        eventually("the alarm is cleared", async || is_cleared().await.then_some(())).await;
+        assert_eq!(counts().await, [1, 2, 3, 4, 5, 6], "{name}");
+    }
+    let alarms = events_of(&cluster, "alarm").await;
+    let mut innocent =
+        alarms.iter().filter(|alarm| alarm["name"] != "looping" && alarm["name"] != "hoarding");
+    assert!(innocent.all(|alarm| alarm["retryCount"] == 0), "{alarms:?}");
+}
+
+#[tokio::test]
+async fn one_that_ends_its_process_uses_a_retry_and_runs_once_the_code_is_mended() {
     let (cluster, app) = start(1, computing(600_000)).await;
     call(&app, "/endless/arm/500").await;
     let alarms = at_least(&cluster, 2, "alarm").await;
-    assert_eq!(alarms[1]["retryCount"], 0);
+    assert_eq!(alarms[1]["retryCount"], 1);
 
     cluster.deploy(things(2).again()).await;
     assert_eq!(at_least(&cluster, 1, "done").await[0]["version"], 2);

@@ -4,6 +4,7 @@
 import { DurableObject } from "cloudflare:workers";
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+let isolate;
 
 export class Facet extends DurableObject {
   add() {
@@ -39,9 +40,17 @@ export class Thing extends Facet {
     return { life: this.life, version: this.env.VERSION, count: this.kv.get("count") ?? 0, name: this.ctx.id.name };
   }
 
+  isolate() {
+    return (isolate ??= crypto.randomUUID());
+  }
+
   async slowly(ms) {
     await sleep(ms);
     return this.add();
+  }
+
+  linger(ms) {
+    void sleep(ms);
   }
 
   async through(other) {
@@ -96,6 +105,8 @@ export class Thing extends Facet {
     for (const end = Date.now() + (this.env.ALARMS_COMPUTE_MS ?? 0); Date.now() < end; await sleep(0)) {
       for (let step = 0; step < 5e6; step++) this.sum = step;
     }
+    if (this.ctx.id.name === "looping") for (;;);
+    if (this.ctx.id.name === "hoarding") this.exhaustHeap();
     if (retryCount < failures && this.env.ALARMS_ABORT) this.ctx.abort();
     if (retryCount < failures) throw new Error("not yet");
     await sleep(takesMs);
@@ -116,6 +127,18 @@ export class Thing extends Facet {
     const { sql } = this.ctx.storage;
     sql.exec("CREATE TABLE IF NOT EXISTS blobs (bytes)");
     for (let row = 0; row < megabytes; row++) sql.exec("INSERT INTO blobs VALUES (randomblob(1 << 20))");
+  }
+
+  growAndWait(megabytes, ms) {
+    this.grow(megabytes);
+    return this.slowly(ms);
+  }
+
+  // Commits a row, and then never lets its process do anything else.
+  async growForEver() {
+    this.grow(1);
+    await this.tell({ event: "growing" });
+    for (;;) this.ctx.storage.sql.exec("UPDATE blobs SET bytes = randomblob(1 << 20) WHERE rowid = 1");
   }
 
   samples() {

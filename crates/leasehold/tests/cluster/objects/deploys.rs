@@ -38,7 +38,7 @@ async fn a_deploy_resets_its_own_objects_and_no_later_call_reaches_old_code() {
 /// Deploys go through the last.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_call_after_a_deploy_reaches_old_code_on_an_owner_that_is_cut_off_with_its_bucket() {
-    let mut fleet = Fleet::empty(Minio::start().await);
+    let mut fleet = Fleet::empty(Minio::start().await).with_group_width(leasehold_testbed::EVERY_NODE);
     let bucket = fleet.store.place("far");
     let far =
         fleet.add_node(Launch::default().env("LEASEHOLD_LOG_BUCKET", fleet.minio.add_bucket("far"))).await.ip;

@@ -2,9 +2,14 @@
 
 mod alarms;
 mod deploys;
+mod gate;
+mod large;
 mod measure;
 mod moves;
+mod overload;
 mod residence;
+mod sizes;
+mod together;
 
 use std::path::{Path, PathBuf};
 

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use leasehold_testbed::{Process, eventually};
+use leasehold_testbed::{Cluster, Process, Script, eventually};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -90,4 +90,35 @@ async fn a_killed_process_loses_no_row_and_fails_only_the_query_that_it_had() {
     };
     tokio::join!(shop.run(0, "d1Write", json!([3])), end);
     assert_eq!(shop.run(0, "d1Audit", json!([])).await, json!([1, 2, 3]));
+}
+
+#[tokio::test]
+async fn a_rollback_that_an_earlier_release_stored_fails_only_its_own_query() {
+    let mut script = Script::new("old", include_str!("d1_old.js")).object("OLD", "Old");
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../services/glue")).unwrap() {
+        let file = file.unwrap();
+        script =
+            script.module(file.file_name().to_str().unwrap(), &std::fs::read_to_string(file.path()).unwrap());
+    }
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(script).await;
+    let sql = async |text: &'static str| app.post("/", text).await.ok().json();
+    for (statement, error) in [
+        ("INSERT INTO seats (name) VALUES ('a')", "UNIQUE constraint failed: seats.name"),
+        ("INSERT INTO holds VALUES (1, NULL)", "NOT NULL constraint failed"),
+        ("INSERT INTO holds VALUES (1, 'bot')", "no bots"),
+        ("INSERT INTO codes VALUES ('x')", "UNIQUE constraint failed: codes.code"),
+    ] {
+        assert!(sql(statement).await.as_str().unwrap().starts_with(error), "{statement}");
+    }
+    assert_eq!(sql("INSERT INTO seats (name) VALUES ('d') RETURNING id").await, json!([[4]]));
+    assert_eq!(
+        sql("SELECT rowid, * FROM holds INDEXED BY by_buyer").await,
+        json!([[7, 1, "ann"], [9, 2, "bob"]])
+    );
+    sql("DELETE FROM seats WHERE id = 1").await;
+    assert_eq!(
+        sql("SELECT buyer, loud FROM holds, names ORDER BY 2").await,
+        json!([["bob", "B"], ["bob", "D"]])
+    );
 }

@@ -3,7 +3,10 @@
 
 mod cron;
 mod d1;
+mod d1_files;
 mod kv;
+mod queue_backlog;
+mod queue_losses;
 mod queues;
 mod r2;
 mod r2_deletion;

@@ -61,6 +61,8 @@ async fn r2_objects_and_bulk(project: Project) {
     let film: Vec<u8> = (0..20_000_000u32).map(|n| (n % 251) as u8).collect();
     project.folder.write("film.bin", &film);
     project.run("r2 object put files/films/é.bin --file film.bin --content-type video/mp4 --remote").await;
+    let info = project.json("r2 bucket info files --json").await;
+    assert!(info["object_count"] == "1" && info["bucket_size"] != "0 B", "{info}");
     project.run("r2 object get files/films/é.bin --file copy.bin --remote").await;
     assert!(std::fs::read(project.folder.join("copy.bin")).unwrap() == film);
     project.folder.write("note.txt", "note");

@@ -51,6 +51,8 @@ impl Project {
         let wrangler = Tools::new(Tools::default_cache()).wrangler_at(release).await.unwrap();
         let cluster = Cluster::start(2).await;
         let account = create_tenant(&cluster, "acme").await;
+        let grant = cluster.run(&["tenant", "domain", "grant", "acme", "*example.com", "*example.org"]).await;
+        leasehold_testbed::succeeds(grant, "");
         Self { cluster, account, folder: Scratch::default(), node, wrangler }
     }
 

@@ -11,7 +11,8 @@ on_both_releases!(
     versions_and_rollback,
     secrets,
     refusals_change_nothing,
-    deletion
+    deletion,
+    every_kind_of_upload_names_what_has_no_effect
 );
 
 async fn environments_and_modules(project: Project) {
@@ -97,7 +98,6 @@ async fn refusals_change_nothing(project: Project) {
     project.refused("deploy", "reading 'seats'").await;
     project.answer("'bad'");
     for (config, why) in [
-        (json!({ "ai": { "binding": "BRAIN" } }), "\"BRAIN\", of type \"ai\""),
         (json!({ "kv_namespaces": [{ "binding": "CACHE", "id": "feed" }] }), "no KV namespace \"feed\""),
         (json!({ "compatibility_flags": ["no_such_flag"] }), "no_such_flag"),
         (json!({ "migrations": [{ "tag": "v1", "new_sqlite_classes": ["Cart"] }] }), "class \"Cart\""),
@@ -108,6 +108,22 @@ async fn refusals_change_nothing(project: Project) {
     }
     assert_eq!(project.served("shop").await, "good");
     assert_eq!(project.json("versions list --json").await.as_array().unwrap().len(), 1);
+
+    // What we lack is deployed all the same, and every Wrangler says so.
+    let workflow = json!({ "name": "flow", "binding": "FLOW", "class_name": "Flow" });
+    project.configure(
+        "clever",
+        json!({ "ai": { "binding": "BRAIN" }, "workflows": [workflow], "logpush": true }),
+    );
+    let flow = "import { WorkflowEntrypoint } from 'cloudflare:workers'; export class Flow extends WorkflowEntrypoint {}";
+    project.folder.write("index.js", format!("{flow} {}", super::answering("'clever'")));
+    let (succeeded, stdout, stderr) = project.attempt("deploy", "").await;
+    assert!(succeeded, "{stdout}{stderr}");
+    assert!(
+        stdout.contains("logpush.") && stdout.contains("BRAIN (ai), FLOW (workflow)."),
+        "{stdout}{stderr}"
+    );
+    assert_eq!(project.served("clever").await, "clever");
 }
 
 async fn deletion(project: Project) {
@@ -125,4 +141,34 @@ async fn deletion(project: Project) {
         assert_eq!(project.app(function).get("/").await.status, 404);
     }
     project.refused("versions list", "does not exist").await;
+}
+
+async fn every_kind_of_upload_names_what_has_no_effect(project: Project) {
+    let config = json!({
+        "limits": { "subrequests": 5 },
+        "cache": { "enabled": true },
+        "logpush": true,
+        "observability": { "enabled": true },
+        "images": { "binding": "IMAGES" },
+        // Wrangler looks for these before it uploads.
+        "dispatch_namespaces": [{ "binding": "USERS", "namespace": "users" }],
+        "ai_search_namespaces": [{ "binding": "SEARCH", "namespace": "default" }],
+        "agent_memory": [{ "binding": "AGENTS", "namespace": "agents" }],
+    });
+    project.configure("shop", config);
+    project.answer("'open'");
+    // The first deploy of a function is another request than the later ones.
+    for command in ["deploy", "deploy", "versions upload"] {
+        let printed = project.run(command).await;
+        assert!(printed.contains("Leasehold: cache, limits.subrequests"), "{printed}");
+        assert!(
+            printed.contains("IMAGES (images), SEARCH (ai_search_namespace), USERS (dispatch_namespace)"),
+            "{printed}"
+        );
+        // These two are no part of a version.
+        let names_the_rest = printed.contains(", logpush.") && printed.contains("collector: observability");
+        assert_eq!(names_the_rest, command == "deploy", "{printed}");
+    }
+    project.configure("shop", json!({}));
+    assert!(!project.run("deploy").await.contains("WARNING"));
 }

@@ -120,4 +120,5 @@ async fn a_config_from_elsewhere(project: Project) {
         "ticket"
     );
     assert!(project.run("queues list").await.contains("lost"));
+    assert_eq!(project.json("d1 list --json").await[0]["name"], "orders");
 }

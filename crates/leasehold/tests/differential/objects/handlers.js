@@ -68,11 +68,17 @@ export class FrozenField extends frozen(Field) {}
 
 export class FrozenGetter extends frozen(Getter) {}
 
+export const Hidden = new Proxy(Baseless, { get: () => undefined, construct: (target, args) => new target(...args) });
+
+export const Bound = Baseless.bind(null);
+
 const described = (className) => async ({ ctx, name }) => (await ctx.exports[className].getByName(name).fetch("https://shape.example/")).json();
 
 export default {
   handlersAsMethods: described("Methods"),
   handlersWithNoBaseClass: described("Baseless"),
+  classBehindAProxy: described("Hidden"),
+  boundClass: described("Bound"),
   alarmAsAField: described("Field"),
   alarmAsAGetter: described("Getter"),
   frozenInstance: described("Frozen"),

@@ -4,14 +4,16 @@ import handlers from "./handlers.js";
 import ids from "./ids.js";
 import lifecycle from "./lifecycle.js";
 import order from "./order.js";
+import packed from "./packed.js";
 import passing from "./passing.js";
+import pipes from "./pipes.js";
 import rpc from "./rpc.js";
 import sockets from "./sockets.js";
 import streams from "./streams.js";
 import stubs from "./stubs.js";
 
 export { Broken, Facet, Greeter, Mute, OldStore, Plain, Probe, Unbound } from "./classes.js";
-export { Baseless, Field, Frozen, FrozenField, FrozenGetter, Getter, Methods } from "./handlers.js";
+export { Baseless, Bound, Field, Frozen, FrozenField, FrozenGetter, Getter, Hidden, Methods } from "./handlers.js";
 export { Sockets } from "./sockets.js";
 
-export default suite({ ...fetches, ...handlers, ...ids, ...lifecycle, ...order, ...passing, ...rpc, ...sockets, ...streams, ...stubs });
+export default suite({ ...fetches, ...handlers, ...ids, ...lifecycle, ...order, ...packed, ...passing, ...pipes, ...rpc, ...sockets, ...streams, ...stubs });

@@ -107,6 +107,16 @@ export default {
   }),
   facetName: remote(({ ctx }) => ctx.facets.get("a", () => ({ class: ctx.exports.Facet })).whoami()),
   facetWithItsParentsId: remote(({ ctx }) => ctx.facets.get("a", async () => ({ class: ctx.exports.Facet, id: ctx.id })).whoami()),
+  facetWithAnIdOfItsOwnClass: remote(
+    ({ ctx, env }, key) => {
+      if (!key) return [ctx.id.name, ctx.props];
+      const named = env.PROBES.idFromName("never opened");
+      const { Probe } = ctx.exports;
+      const starts = [[Probe, named], [Probe, env.PROBES.newUniqueId()], [Probe({ props: { a: 1 } }), named], [Probe]];
+      return Promise.all(starts.map(([kind, id], index) => ctx.facets.get(`own ${index}`, () => ({ class: kind, id })).act(key)));
+    },
+    ({ act, key }) => act(key),
+  ),
   callOfAFacetsAlarm: remote(({ ctx }) => outcome(() => ctx.facets.get("a", () => ({ class: ctx.exports.Unbound })).alarm())),
   facetWithNoClass: remote(({ ctx }) => outcome(() => ctx.facets.get("a", () => ({})).whoami())),
   facetOfAClassWithANamespace: remote(({ ctx }) => ctx.facets.get("a", () => ({ class: ctx.exports.Unbound })).echo(1)),

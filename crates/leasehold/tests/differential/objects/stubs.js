@@ -29,6 +29,15 @@ export default {
     }
     return [statuses, self.ctx.getHibernatableWebSocketEventTimeout()];
   }),
+  eventTimeouts: remote(async ({ ctx, env }) => {
+    const seen = [];
+    for (const timeout of [5000, 604_000_000, 604_800_000, 0, undefined]) {
+      ctx.setHibernatableWebSocketEventTimeout(timeout);
+      const { status } = await env.PLAIN.getByName("fetched").fetch("https://plain.example/");
+      seen.push(status, ctx.getHibernatableWebSocketEventTimeout());
+    }
+    return seen;
+  }),
   objectKeepsAStub: remote((self) => (self.friend ??= friend(self)).whoami(), async ({ act }) => [await act(), await act()]),
   chainOfObjects: remote(
     async (self, key, left) => {

@@ -58,6 +58,18 @@ export default {
     await caches.default.put(key, new Response("body", { headers }));
     return (await caches.default.match(key))?.headers.has("set-cookie");
   }),
+  cacheHeedsHeadersForCdns: differs([false, false, true, true], async ({ name }) => [
+    await isKept(name, { ...FRESH, "cdn-cache-control": "no-store" }),
+    await isKept(name, { "cdn-cache-control": "max-age=600", "cloudflare-cdn-cache-control": "no-store" }),
+    await isKept(name, { "cache-control": "no-store", "cdn-cache-control": "max-age=600" }),
+    await isKept(name, { "cdn-cache-control": "no-store", "cloudflare-cdn-cache-control": "max-age=600" }),
+  ]),
+  cacheDropsWhatARefusedPutReplaces: differs("miss", async ({ name }) => {
+    const key = url(name);
+    await caches.default.put(key, new Response("old", { headers: FRESH }));
+    await caches.default.put(key, new Response("new", { headers: { "cache-control": "no-store" } }));
+    return (await (await caches.default.match(key))?.text()) ?? "miss";
+  }),
   async cacheEntriesExpire({ name }) {
     const key = url(name);
     await caches.default.put(key, new Response("body", { headers: { "cache-control": "max-age=1" } }));

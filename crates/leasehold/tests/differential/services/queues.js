@@ -1,5 +1,5 @@
 import { DurableObject } from "cloudflare:workers";
-import { outcome } from "../runner.js";
+import { differs, outcome } from "../runner.js";
 
 /** Carries what consumers saw back to the case that is waiting for it. */
 export class Inbox extends DurableObject {
@@ -62,12 +62,17 @@ export default {
       (inbox) => env.JOBS.send({ inbox, when: new Date(5), text: "é" }),
       (inbox) => env.JOBS.send({ inbox, when: new Date(5), map: new Map([[1n, NaN]]) }, { contentType: "v8" }),
       (inbox) => env.JOBS.send(`${inbox}☃`, { contentType: "text" }),
-      (inbox) => env.JOBS.send(new TextEncoder().encode(`${inbox}\0\u00ff`), { contentType: "bytes" }),
       (inbox) => env.JOBS.sendBatch([{ body: { inbox, set: new Set([1]) }, contentType: "v8" }]),
       (inbox) => env.JOBS.sendBatch([{ body: `${inbox}!`, contentType: "text" }]),
     ];
     return Promise.all(kinds.map(async (send) => (await deliveries(env, 1, send)).map(withoutInbox)));
   },
+  // workerd decodes these into a Uint8Array. Miniflare's queue goes around that, and hands over an ArrayBuffer.
+  queueBytes: differs(["Uint8Array", [0, 195, 191]], async ({ env }) => {
+    const send = (inbox) => env.JOBS.send(new TextEncoder().encode(`${inbox}\0\u00ff`), { contentType: "bytes" });
+    const [{ body }] = await deliveries(env, 1, send);
+    return [body.constructor.name, [...new Uint8Array(body).slice(36)]];
+  }),
   async queueMessageFields({ env }) {
     const [{ id, timestamp, attempts, queue }] = await deliveries(env, 1, (inbox) => env.JOBS.send({ inbox }));
     return [/^[0-9a-f]{32}$/.test(id), Math.abs(Date.now() - timestamp) < 60_000, attempts, queue];

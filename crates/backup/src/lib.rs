@@ -1,0 +1,54 @@
+//! Checks, backs up and restores everything that a cluster keeps in its buckets.
+//!
+//! What is needed is found by following saved records, never by listing, and the cluster may be
+//! running. A backup is one such walk that also copies what it meets.
+//!
+//! No process starts on a bucket whose `identity` file isn't the check of its secret. Other text in
+//! that file keeps clusters off repositories and off unfinished restores.
+//!
+//! | Module | Holds |
+//! | --- | --- |
+//! | `source` | A cluster's buckets or a backup, opened for reading |
+//! | `walk`, `code` | The walk over objects and their bodies, and over functions and their assets |
+//! | `repository`, `backup_files` | Where backups are kept, and one backup's files |
+//! | `take`, `restore` | The way there, and the way back |
+
+mod backup_files;
+mod code;
+#[cfg(test)]
+mod format_tests;
+#[doc(hidden)]
+pub mod fuzz;
+mod repository;
+mod restore;
+mod source;
+mod take;
+mod walk;
+
+use std::time::Duration;
+
+use leasehold_bucket::{BucketError, identity::SECRET_CHECK, persist};
+use leasehold_model::Env;
+
+pub use crate::{
+    repository::{Backup, Repository},
+    restore::restore,
+    source::{Source, Wanted},
+    take::{Options, Taken, take},
+    walk::{Problem, Progress, Tally, verify},
+};
+
+const FILES_AT_ONCE: usize = 16;
+const STORE_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Rides out a brief fault of the store. A longer one is reported with its last cause.
+async fn patiently<T, F>(mut request: impl FnMut() -> F) -> Result<T, BucketError>
+where
+    F: Future<Output = Result<T, BucketError>>,
+{
+    let env = Env::system();
+    match env.timeout(STORE_PATIENCE, persist(&env, &mut request)).await {
+        Ok(answer) => answer,
+        Err(_) => request().await,
+    }
+}

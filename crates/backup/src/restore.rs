@@ -1,0 +1,63 @@
+//! Makes a new cluster's bucket of a backup.
+//!
+//! The bucket names no node, coordinator or log bucket of the original, and has no identity until
+//! its first process starts. So the two clusters can run side by side.
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use leasehold_bucket::{Bucket, BucketError, Buckets};
+use leasehold_model::Env;
+
+use crate::{
+    Backup, FILES_AT_ONCE, Problem, Progress, Repository, SECRET_CHECK, backup_files::BackupFiles, patiently,
+};
+
+/// The target must be empty, or hold an unfinished restore of the same backup. Returns the files that
+/// are damaged in the backup. If there are any, it stays unfinished unless `accept_damage` is set.
+pub async fn restore(
+    repository: &Repository,
+    backup: Backup,
+    target: Bucket,
+    accept_damage: bool,
+    progress: &Progress,
+) -> Result<Vec<Problem>> {
+    let Backup { number, started_ms, seed, files, .. } = backup;
+    let url = target.url();
+    let mark =
+        Bytes::from(format!("The restore of backup {number}, taken at {started_ms}, is unfinished.\n"));
+    let present = target.list("").await.with_context(|| format!("cannot list {url}"))?;
+    if present.is_empty() {
+        // A listing may be wrongly blank, but a cluster's own file refuses this.
+        match target.create(SECRET_CHECK, mark.clone()).await {
+            Ok(()) | Err(BucketError::Exists) => {}
+            Err(error) => return Err(error).with_context(|| format!("cannot write to {url}")),
+        }
+    }
+    let found = patiently(|| target.get(SECRET_CHECK)).await;
+    ensure!(found == Ok(mark), "{url} is not empty; a restore needs a folder or prefix of its own");
+
+    let is_there = |key: &String, size| {
+        present.binary_search_by(|file| file.key.cmp(key)).is_ok_and(|at| present[at].size == size)
+    };
+    let due = files.iter().filter(|(key, file)| *key != SECRET_CHECK && !is_there(key, file.size));
+    let due = Vec::from_iter(due.map(|(key, _)| key.clone()));
+    let backup_files = BackupFiles::to_read(repository, files);
+    let copy = async |key: &str| {
+        let (content, problem) = backup_files.read(key).await.context("cannot read the backup")?;
+        if let Some(content) = content.filter(|_| problem.is_none() || accept_damage) {
+            let written = patiently(|| target.put(key, content.clone())).await;
+            written.with_context(|| format!("cannot write to {url}"))?;
+            progress.update(|tally| tally.copied_bytes += content.len() as u64);
+        }
+        anyhow::Ok(problem)
+    };
+    let copies = stream::iter(&due).map(|key| copy(key)).buffered(FILES_AT_ONCE);
+    let mut problems = Vec::from_iter(copies.try_collect::<Vec<_>>().await?.into_iter().flatten());
+    if problems.is_empty() || accept_damage {
+        let planted = seed.plant(&Env::system(), &Buckets::new(target.clone())).await;
+        planted.with_context(|| format!("a cluster has written to {url} meanwhile"))?;
+        problems.extend(copy(SECRET_CHECK).await?);
+    }
+    Ok(problems)
+}

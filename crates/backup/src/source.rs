@@ -1,0 +1,194 @@
+//! A cluster's buckets or one of its backups, opened for reading.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Instant,
+};
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use leasehold_bucket::{Bucket, BucketError, Buckets};
+use leasehold_coordinator::{Saved, Seed, Unread, read_saved};
+use leasehold_model::{
+    Env, Epoch, GroupId, Jurisdiction, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, catalog::Catalog,
+};
+use leasehold_services::StoredKey;
+use leasehold_storage::{Archive, Assignment, Fault, Finding, ObjectInfo, Portion, Problems, Roots};
+use parking_lot::Mutex;
+
+use crate::{Backup, Repository, backup_files::BackupFiles, patiently};
+
+pub struct Source {
+    pub(crate) archive: Archive,
+    pub(crate) control: Bucket,
+    pub(crate) newest: Arc<Mutex<Newest>>,
+    /// Only if this is a backup.
+    pub(crate) backup_files: Option<Arc<BackupFiles>>,
+}
+
+/// The objects of one namespace, or one of them.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub namespace: NamespaceId,
+    pub kind: Kind,
+    /// Its tenant's.
+    pub group: GroupId,
+    pub only: Option<ObjectId>,
+}
+
+impl Wanted {
+    fn has_shard(&self, shard: ShardId) -> bool {
+        match self.only {
+            Some(id) => {
+                shard == ObjectKey { kind: self.kind, namespace: self.namespace, id }.shard(self.group)
+            }
+            None => {
+                shard.group() == self.group
+                    || Jurisdiction::ALL.map(Jurisdiction::group).contains(&shard.group())
+            }
+        }
+    }
+
+    fn has(&self, key: &ObjectKey) -> bool {
+        (key.namespace, key.kind) == (self.namespace, self.kind)
+            && self.only.is_none_or(|only| only == key.id)
+    }
+}
+
+/// The catalog and groups, from the read that began last. Reads overlap, and may end in any order.
+#[derive(Default)]
+pub(crate) struct Newest {
+    pub seed: Seed,
+    began: Option<Instant>,
+}
+
+/// Reads the cluster's state again, and keeps its catalog.
+async fn reread(control: Bucket, newest: Arc<Mutex<Newest>>) -> Result<Roots, Fault> {
+    let began = Some(Instant::now());
+    match read_saved(&Env::system(), &control).await {
+        Ok(Some(Saved { catalog, homes, roots, .. })) => {
+            let mut newest = newest.lock();
+            if newest.began <= began {
+                *newest = Newest { seed: Seed { catalog, homes, ..Seed::default() }, began };
+            }
+            Ok(roots)
+        }
+        Ok(None) => Err(Fault::Damaged("the cluster's state is gone".into())),
+        Err(changing @ Unread::Changing) => Err(Fault::Unavailable(changing.to_string())),
+        Err(damage) => Err(Fault::Damaged(damage.to_string().into())),
+    }
+}
+
+pub(crate) async fn read_file(bucket: &Bucket, key: &str) -> Result<Bytes, Fault> {
+    patiently(|| bucket.get(key)).await.map_err(|error| match error {
+        BucketError::Unavailable(_) => Fault::Unavailable(format!("{key}: {error}")),
+        _ => damaged(key, error),
+    })
+}
+
+pub(crate) fn damaged(key: &str, cause: impl std::fmt::Display) -> Fault {
+    Fault::Damaged(format!("{key}: {cause}").into())
+}
+
+impl Source {
+    /// The cluster may be running.
+    pub async fn cluster(control: Bucket) -> anyhow::Result<Self> {
+        let (env, url) = (Env::system(), control.url());
+        // Reads wait out an outage, which is no way to report a mistyped bucket.
+        control.list("probes/").await.with_context(|| format!("cannot read {url}"))?;
+        let is_repository = Repository::open(control.clone()).await.is_ok();
+        anyhow::ensure!(!is_repository, "{url} holds backups, and is not a cluster's bucket");
+        let saved = read_saved(&env, &control).await?;
+        let Saved { catalog, homes, roots, .. } =
+            saved.with_context(|| format!("no cluster has used {url}"))?;
+        let newest =
+            Arc::new(Mutex::new(Newest { seed: Seed { catalog, homes, ..Seed::default() }, began: None }));
+        let latest = {
+            let (control, newest) = (control.clone(), newest.clone());
+            move || reread(control.clone(), newest.clone())
+        };
+        let archive = Archive::new(env, Buckets::new(control.clone()), roots).following(latest);
+        Ok(Self { archive, control, newest, backup_files: None })
+    }
+
+    pub fn backup(repository: &Repository, Backup { seed, files, .. }: Backup) -> Self {
+        let backup_files = BackupFiles::to_read(repository, files);
+        let shards = seed.sources.iter().flat_map(|(span, source)| {
+            let vacant = |shard| Assignment { shard, epoch: Epoch::default(), source: Some(source.clone()) };
+            span.shards().map(move |shard| (None, vacant(shard)))
+        });
+        let roots = Roots { shards: shards.collect(), ..Roots::default() };
+        let archive = Archive::new(Env::system(), Buckets::new(backup_files.bucket()), roots);
+        Self {
+            archive,
+            control: backup_files.bucket(),
+            newest: Arc::new(Mutex::new(Newest { seed, began: None })),
+            backup_files: Some(backup_files),
+        }
+    }
+
+    pub fn catalog(&self) -> Catalog {
+        self.newest.lock().seed.catalog.clone()
+    }
+
+    pub(crate) async fn refresh_catalog(&self) -> Result<(), Fault> {
+        if self.backup_files.is_none() {
+            reread(self.control.clone(), self.newest.clone()).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes each wanted object as `folder/<id><suffix>`, verified, and then calls `each`. An object
+    /// for which that reports damage is read again, in case the cluster has replaced what it needs.
+    pub async fn write_objects(
+        &self,
+        wanted: Wanted,
+        folder: &Path,
+        each: impl AsyncFn(&ObjectInfo, &[PathBuf]) -> Result<(), Fault>,
+    ) -> Result<(BTreeMap<ObjectId, (ObjectInfo, Vec<PathBuf>)>, Vec<Finding>), Fault> {
+        let written = Mutex::new(BTreeMap::new());
+        let is_due = |key: &ObjectKey| wanted.has(key) && !written.lock().contains_key(&key.id);
+        let note = async |object: ObjectInfo, paths: Vec<PathBuf>| {
+            let outcome = each(&object, &paths).await;
+            outcome.inspect_err(|_| paths.iter().for_each(|path| drop(std::fs::remove_file(path))))?;
+            written.lock().insert(object.key.id, (object, paths));
+            Ok(())
+        };
+        let stem = |key: &ObjectKey| Some(folder.join(key.id.to_string()));
+        let visit = async |portion: Portion| portion.rebuild(is_due, stem, &note).await;
+        let mut findings = self.archive.read_confirmed(|shard| wanted.has_shard(shard), visit).await?;
+        let written = written.into_inner();
+        if wanted.only.is_some() && !written.is_empty() {
+            findings.clear();
+        }
+        Ok((written, findings))
+    }
+
+    /// The ids of the wanted objects that have or had state, damaged or not.
+    pub async fn object_ids(&self, wanted: Wanted) -> anyhow::Result<BTreeSet<ObjectId>> {
+        let ids = Mutex::new(BTreeSet::new());
+        let visit = async |portion: Portion| -> Result<Problems, Fault> {
+            ids.lock().extend(portion.keys().iter().filter(|key| wanted.has(key)).map(|key| key.id));
+            portion.rebuild(|_| false, |_| None, async |_, _| Ok(())).await
+        };
+        let findings = self.archive.read_confirmed(|shard| wanted.has_shard(shard), visit).await?;
+        findings.first().map_or(Ok(ids.into_inner()), |finding| Err(anyhow::anyhow!("{finding}")))
+    }
+
+    /// A KV value or an R2 body, checked as it is read.
+    pub fn value(&self, key: StoredKey) -> impl Stream<Item = Result<Bytes, Fault>> + Send + use<> {
+        let control = self.control.clone();
+        let files = stream::iter(key.files).map(move |file| {
+            let control = control.clone();
+            async move {
+                let pieces = file.decode(read_file(&control, &file.key).await?);
+                let pieces = pieces.ok_or_else(|| damaged(&file.key, "it is damaged"))?;
+                Ok::<_, Fault>(stream::iter(pieces).map(Ok))
+            }
+        });
+        stream::iter([Ok(key.inline)]).chain(files.buffered(2).try_flatten())
+    }
+}

@@ -1,0 +1,84 @@
+//! Takes a backup of a cluster that may be running. It only reads the cluster's buckets.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use leasehold_bucket::{Bucket, Store};
+use leasehold_model::Env;
+use leasehold_peer::Secret;
+
+use crate::{
+    Backup, Progress, Repository, SECRET_CHECK, Source, backup_files::BackupFiles, repository::Run,
+    source::read_file, walk::Walk,
+};
+
+const NOTE_EVERY: Duration = Duration::from_secs(30);
+
+pub struct Options {
+    /// Lets code be checked before it is copied.
+    pub secret: Option<Secret>,
+    /// Share no file with earlier backups.
+    pub full: bool,
+    /// How many backups to keep, if not all.
+    pub keep: Option<u64>,
+}
+
+pub struct Taken {
+    pub backup: Backup,
+    /// How many older backups were deleted.
+    pub pruned: usize,
+}
+
+/// What is damaged in the cluster is listed in the backup, which has all the rest. Nothing is then pruned.
+pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &Progress) -> Result<Taken> {
+    let started_ms = Env::system().wall_ms();
+    let source = Source::cluster(control).await?;
+    let secret_check = read_file(&source.control, SECRET_CHECK).await?;
+    let is_right = options.secret.as_ref().is_none_or(|it| it.open(SECRET_CHECK, &secret_check).is_ok());
+    ensure!(is_right, "{} belongs to a cluster with another secret", source.control.url());
+
+    let repository = Repository::create(place).await?;
+    repository.admit(&secret_check).await?;
+    let Run { number, earlier, salvaged: mut shareable } = repository.begin().await?;
+    // Its damage may lie in its own files.
+    shareable.extend(earlier.filter(|it| it.problems.is_empty()).into_iter().flat_map(|it| it.files));
+    let sizes = repository.sizes().await?;
+    shareable.retain(|key, file| !options.full && sizes.get(&file.key(key)) == Some(&file.size));
+    let backup_files = BackupFiles::to_fill(&repository, number, shareable, progress.clone());
+    backup_files.put(SECRET_CHECK, secret_check).await?;
+
+    let walk = Walk::new(&source, options.secret.as_ref(), Some(&backup_files), progress);
+    let note = async || {
+        let files = backup_files.files.lock().clone();
+        repository.note(number, files).await;
+    };
+    let keep_noting = async {
+        loop {
+            tokio::time::sleep(NOTE_EVERY).await;
+            note().await;
+        }
+    };
+    let walked = tokio::select! {
+        biased;
+        failure = backup_files.failure.wait() => Err(anyhow!("cannot write to {}: {failure}", repository.bucket.url())),
+        problems = walk.run() => problems,
+        never = keep_noting => never,
+    };
+    if walked.is_err() {
+        note().await;
+    }
+    let problems = walked?;
+    let mut seed = source.newest.lock().seed.clone();
+    seed.set_sources(walk.sources.into_inner());
+    let (problems, files) =
+        (problems.iter().map(ToString::to_string).collect(), backup_files.files.lock().clone());
+    let backup = Backup { number, started_ms, problems, seed, files };
+    repository.finish(&backup).await?;
+
+    let pruned = match options.keep.filter(|_| backup.problems.is_empty()) {
+        Some(keep) => (repository.prune(number, keep).await)
+            .with_context(|| format!("backup {number} is complete, but older ones could not be pruned"))?,
+        None => 0,
+    };
+    Ok(Taken { backup, pruned })
+}

@@ -1,0 +1,233 @@
+//! Follows saved records to everything that a cluster needs, checks it, and for a backup copies it.
+//!
+//! The catalog that counts is the one read last. One from before the objects could name a namespace
+//! whose objects have since been deleted, and a restore would serve that as empty.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    fmt,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use leasehold_bucket::Store;
+use leasehold_model::{Kind, ObjectKey, ShardId};
+use leasehold_peer::Secret;
+use leasehold_services::StoredPartition;
+use leasehold_storage::{EstateId, Fault, Finding, ObjectInfo, Portion};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::{
+    FILES_AT_ONCE, Source,
+    backup_files::BackupFiles,
+    source::{damaged, read_file},
+};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    pub objects: u64,
+    pub object_bytes: u64,
+    /// How many files of code, assets, KV values and R2 bodies.
+    pub files: u64,
+    pub shards: usize,
+    pub total_shards: usize,
+    pub copied_bytes: u64,
+}
+
+/// A tally that its caller can read while the work goes on.
+#[derive(Clone, Default)]
+pub struct Progress(Arc<Mutex<Tally>>);
+
+impl Progress {
+    pub fn tally(&self) -> Tally {
+        *self.0.lock()
+    }
+
+    pub(crate) fn update(&self, change: impl FnOnce(&mut Tally)) {
+        change(&mut self.0.lock());
+    }
+}
+
+/// Something that is missing or damaged, with whom it harms.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Problem(pub(crate) String);
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+pub(crate) struct Walk<'a> {
+    pub source: &'a Source,
+    pub secret: Option<&'a Secret>,
+    target: Option<&'a Arc<BackupFiles>>,
+    progress: &'a Progress,
+    /// Bounds the files in memory, and keeps each request short on a slow link.
+    turns: Semaphore,
+    /// The files that were found sound, so that a second look costs only what has changed.
+    sound: Mutex<HashSet<String>>,
+    /// Each shard's objects and their bytes, as last seen.
+    counts: Mutex<BTreeMap<ShardId, (u64, u64)>>,
+    /// Where each shard's state is in the target.
+    pub sources: Mutex<BTreeMap<ShardId, EstateId>>,
+}
+
+/// Checks everything. Without the secret, a cluster's code is only checked to be there.
+pub async fn verify(
+    mut source: Source,
+    secret: Option<&Secret>,
+    progress: &Progress,
+) -> anyhow::Result<Vec<Problem>> {
+    source.archive = source.archive.checking_copies();
+    let mut problems = Walk::new(&source, secret, None, progress).run().await?;
+    if let Some(backup_files) = &source.backup_files {
+        // A restore needs whole files, even the bytes that no object uses.
+        let keys = Vec::from_iter(backup_files.files.lock().keys().cloned());
+        let reads =
+            stream::iter(&keys).map(async |key| backup_files.read(key).await.map(|(_, problem)| problem));
+        problems.extend(reads.buffered(FILES_AT_ONCE).try_collect::<Vec<_>>().await?.into_iter().flatten());
+    }
+    Ok(problems)
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(
+        source: &'a Source,
+        secret: Option<&'a Secret>,
+        target: Option<&'a Arc<BackupFiles>>,
+        progress: &'a Progress,
+    ) -> Self {
+        let (sound, counts, sources) = Default::default();
+        Self {
+            source,
+            secret,
+            target,
+            progress,
+            turns: Semaphore::new(FILES_AT_ONCE),
+            sound,
+            counts,
+            sources,
+        }
+    }
+
+    pub async fn run(&self) -> anyhow::Result<Vec<Problem>> {
+        let findings = self.objects().await?;
+        let mut problems = self.code().await?;
+        let catalog = self.source.catalog();
+        problems.extend(findings.iter().map(|finding| {
+            let namespace = match finding {
+                Finding::Object(damage) => catalog.namespace(damage.object.namespace),
+                _ => None,
+            };
+            Problem(match namespace.and_then(|it| Some((catalog.tenant(it.tenant)?, it))) {
+                Some((tenant, namespace)) => {
+                    format!("{finding} (tenant {}, {:?})", tenant.name, namespace.name)
+                }
+                None => finding.to_string(),
+            })
+        }));
+        Ok(problems)
+    }
+
+    async fn objects(&self) -> anyhow::Result<Vec<Finding>> {
+        let scratch = tempfile::tempdir()?;
+        let stem = |key: &ObjectKey| {
+            matches!(key.kind, Kind::Kv | Kind::R2)
+                .then(|| scratch.path().join(format!("{}-{}", key.namespace, key.id)))
+        };
+        self.progress.update(|tally| tally.total_shards = self.source.archive.shard_count());
+        let visit = async |mut portion: Portion| {
+            if let Some(backup_files) = self.target {
+                let estate;
+                (estate, portion) =
+                    portion.copy_to(&backup_files.bucket(), |key| backup_files.has(key)).await?;
+                self.sources
+                    .lock()
+                    .extend(estate.shards.iter().map(|(shard, _)| (*shard, estate.id.clone())));
+            }
+            portion.shards().for_each(|shard| self.count(shard, |_| (0, 0)));
+            let problems =
+                portion.rebuild(|_| true, stem, async |object, paths| self.object(object, paths).await);
+            let problems = problems.await;
+            let done = portion.shards().count();
+            self.progress.update(|tally| tally.shards = tally.total_shards.min(tally.shards + done));
+            problems
+        };
+        Ok(self.source.archive.read_confirmed(|_| true, visit).await?)
+    }
+
+    fn count(&self, shard: ShardId, change: impl FnOnce((u64, u64)) -> (u64, u64)) {
+        let mut counts = self.counts.lock();
+        let count = counts.entry(shard).or_default();
+        let old = std::mem::replace(count, change(*count));
+        self.progress.update(|tally| {
+            tally.objects = tally.objects + count.0 - old.0;
+            tally.object_bytes = tally.object_bytes + count.1 - old.1;
+        });
+    }
+
+    /// `paths` has the database of a KV namespace's or R2 bucket's partition.
+    async fn object(&self, object: ObjectInfo, paths: Vec<PathBuf>) -> Result<(), Fault> {
+        let namespace = object.key.namespace;
+        for path in paths {
+            let bodies = StoredPartition::open(&path, namespace).and_then(|partition| partition.body_files());
+            drop(std::fs::remove_file(path));
+            let bodies = bodies.map_err(|error| damaged("its keys", error))?;
+            // The catalog is newer than the object, so a namespace that it lacks has been deleted.
+            if self.source.catalog().namespace(namespace).is_none() {
+                continue;
+            }
+            let checks = stream::iter(&bodies)
+                .map(|body| self.file(&body.key, |content| body.decode(content.clone()).is_some()));
+            // Every file is tried, so that one bad body doesn't keep the others out of a backup.
+            let outcomes =
+                checks.buffered(FILES_AT_ONCE).map(|outcome| outcome.err().map(Fault::damage).transpose());
+            let causes = Vec::from_iter(outcomes.try_collect::<Vec<_>>().await?.into_iter().flatten());
+            if !causes.is_empty() {
+                let more = if causes.len() > 1 {
+                    format!(", and {} more files", causes.len() - 1)
+                } else {
+                    String::new()
+                };
+                return Err(Fault::Damaged(format!("{}{more}", causes[0]).into()));
+            }
+        }
+        self.count(object.shard, |(objects, bytes)| (objects + 1, bytes + object.size));
+        Ok(())
+    }
+
+    /// Checks a file of the control bucket, unless an earlier look or an earlier backup has.
+    pub async fn file(&self, key: &str, is_sound: impl FnOnce(&Bytes) -> bool) -> Result<(), Fault> {
+        if self.sound.lock().contains(key) || self.target.is_some_and(|backup_files| backup_files.has(key)) {
+            self.note_sound(key);
+            return Ok(());
+        }
+        self.read(key, |content| is_sound(content).then_some(()).ok_or("it is damaged")).await
+    }
+
+    /// Decodes a file of the control bucket, and copies it if it is sound.
+    pub async fn read<T, E: fmt::Display>(
+        &self,
+        key: &str,
+        decode: impl FnOnce(&Bytes) -> Result<T, E>,
+    ) -> Result<T, Fault> {
+        let _turn = self.turns.acquire().await;
+        let content = read_file(&self.source.control, key).await?;
+        let value = decode(&content).map_err(|cause| damaged(key, cause))?;
+        if let Some(backup_files) = self.target.filter(|backup_files| !backup_files.has(key)) {
+            backup_files.put(key, content).await.map_err(|error| Fault::Unavailable(error.to_string()))?;
+        }
+        self.note_sound(key);
+        Ok(value)
+    }
+
+    fn note_sound(&self, key: &str) {
+        if self.sound.lock().insert(key.to_owned()) {
+            self.progress.update(|tally| tally.files += 1);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! A log bucket belongs to one cluster, and is the same store to all who read it.
+//!
+//! A leader seals the logs in a log bucket, and deletes the files that its own records don't lead
+//! to. So a second cluster there, or a copy of the first, would destroy it. And a reader who took the
+//! bucket's name to another store would find empty logs.
+
+use leasehold_model::{Env, record::Record};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    CLUSTER, IdentityError, IdentityError::Refused, LOG_BUCKETS, Mark, OWNER, SECRET_CHECK, decode, find,
+    first_writer_wins, read,
+};
+use crate::{Bucket, BucketError, BucketUrl};
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct ClusterId([u8; 16]);
+
+impl Record for ClusterId {
+    const MAGIC: [u8; 4] = *b"LHic";
+}
+
+#[derive(Serialize, Deserialize)]
+struct Owner {
+    cluster: ClusterId,
+    /// With its store written out.
+    control: BucketUrl,
+    /// The control bucket is on this bucket's store, by whatever address a reader reaches that.
+    shares_store: bool,
+}
+
+impl Record for Owner {
+    const MAGIC: [u8; 4] = *b"LHio";
+}
+
+/// The control bucket has this file once the log bucket has an owner. What the URL doesn't say about
+/// its store is then as for the control bucket. A log bucket that only 0.2.1 has used has neither.
+fn entry_key(url: &BucketUrl) -> String {
+    format!("{LOG_BUCKETS}{:016x}", xxh3_64(url.to_string().as_bytes()))
+}
+
+fn open(url: &BucketUrl) -> Result<Bucket, IdentityError> {
+    url.open().map_err(|error| Refused(error.to_string()))
+}
+
+pub async fn is_log_bucket(bucket: &Bucket) -> Result<bool, BucketError> {
+    Ok(find(bucket, OWNER).await?.is_some())
+}
+
+/// Makes a bucket this cluster's, unless it is another's. It returns the URL that records must name
+/// it by, or `None` if it is the control bucket under another address. It is safe to repeat.
+///
+/// `named` gives the log buckets that the cluster's state names. It is asked only about a bucket
+/// that has files and no owner, as 0.2.1 leaves them.
+pub async fn claim(
+    env: &Env,
+    control: &Bucket,
+    mark: Mark,
+    given: &BucketUrl,
+    named: impl AsyncFnOnce() -> Result<Vec<BucketUrl>, IdentityError>,
+) -> Result<Option<BucketUrl>, IdentityError> {
+    let url = given.apart_from(control.url());
+    let bucket = open(&url)?;
+    if mark.is_in(&bucket).await? {
+        return Ok(None);
+    }
+    if find(&bucket, SECRET_CHECK).await?.is_some() {
+        return Err(Refused(format!("the log bucket {url} is another cluster's control bucket")));
+    }
+    if find(control, &entry_key(&url)).await?.is_none() && !is_log_bucket(&bucket).await? {
+        let is_new = bucket.list("logs/").await?.is_empty() && bucket.list("state/").await?.is_empty();
+        if is_new || named().await?.iter().any(|named| [given, &url].contains(&named)) {
+            offer_owner(env, control, &bucket).await?;
+        } else if !is_log_bucket(&bucket).await? {
+            return Err(Refused(format!("the log bucket {url} holds another cluster's files; name another")));
+        }
+    }
+    check_owner(control, Some(mark), &url, &bucket, true).await?;
+    first_writer_wins(control, &entry_key(&url), format!("{url}\n").into()).await?;
+    Ok(Some(url))
+}
+
+async fn offer_owner(env: &Env, control: &Bucket, bucket: &Bucket) -> Result<(), IdentityError> {
+    let id = first_writer_wins(control, CLUSTER, ClusterId(env.random_bytes()).encode()).await?;
+    let owner = Owner {
+        cluster: decode(control, CLUSTER, &id)?,
+        control: control.url().on_store_of(control.url()),
+        shares_store: control.url().shares_store_with(bucket.url()),
+    };
+    first_writer_wins(bucket, OWNER, owner.encode()).await?;
+    Ok(())
+}
+
+/// The bucket that records name by `url`, if it is this cluster's. A process
+/// that may write there gives its mark.
+pub(super) async fn locate(
+    control: &Bucket,
+    mark: Option<Mark>,
+    url: &BucketUrl,
+) -> Result<Bucket, IdentityError> {
+    let has_owner = find(control, &entry_key(url)).await?.is_some();
+    let bucket = open(&if has_owner { url.on_store_of(control.url()) } else { url.clone() })?;
+    check_owner(control, mark, url, &bucket, has_owner).await?;
+    Ok(bucket)
+}
+
+async fn check_owner(
+    control: &Bucket,
+    mark: Option<Mark>,
+    url: &BucketUrl,
+    bucket: &Bucket,
+    has_owner: bool,
+) -> Result<(), IdentityError> {
+    let (owner, cluster) = futures::try_join!(read::<Owner>(bucket, OWNER), read(control, CLUSTER))?;
+    let Some(owner) = owner else {
+        return (!has_owner).then_some(()).ok_or_else(|| {
+            Refused(format!(
+                "the log bucket {url} has no file `{OWNER}` at {}: that is another store than its nodes \
+                 write to, or the file was deleted",
+                bucket.url()
+            ))
+        });
+    };
+    if Some(&owner.cluster) != cluster.as_ref() {
+        return Err(Refused(format!("the log bucket {url} belongs to the cluster of {}", owner.control)));
+    }
+    let home = if owner.shares_store { owner.control.moved_to_store_of(bucket.url()) } else { owner.control };
+    let Some(mark) = mark.filter(|_| !home.is_same_as(control.url())) else { return Ok(()) };
+    let advice = format!(
+        "the log bucket {url} belongs to the control bucket {home}, and {} is a copy of that. Use `leasehold \
+         restore` to run a copy. If the original is gone for good, delete `{OWNER}` in the log bucket and \
+         `{}` in the copy",
+        control.url(),
+        entry_key(url)
+    );
+    match mark.is_in(&open(&home).map_err(|_| Refused(advice.clone()))?).await {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(Refused(advice)),
+        Err(cause) => Err(BucketError::Unavailable(format!("{cause}; perhaps {advice}")).into()),
+    }
+}

@@ -1,0 +1,35 @@
+// Among 60 tenants, `zulu` has a function that fails and one that computes. `dev` has one that writes three times.
+
+import assert from "node:assert/strict";
+import { inConsole } from "./open.js";
+
+await inConsole(async ({ page, see, shoot, signIn, settings: { token } }) => {
+  await signIn(token);
+  await see("#health.bad", /\d+% of requests fail/);
+  await see("#tenants tbody tr:first-child:has(.bad)", "zulu");
+  await see("#functions tbody tr:first-child:has(.bad)", "zulu / broken");
+  await page.getByLabel("Order of functions").selectOption("By CPU");
+  await see("#functions tbody tr:first-child", "zulu / busy");
+
+  // Each of the three puts takes 200 ms.
+  const writes = page.locator(".plot", { hasText: "Write request" }).locator(".now");
+  await writes.filter({ hasText: /\d m?s p50.*\d ms a put/ }).waitFor();
+  await writes.filter({ hasText: /([6-9]\d\d ms|\d s) p50[12]\d\d ms a put/ }).waitFor();
+
+  const rows = page.locator("#tenants tbody tr");
+  assert.equal(await rows.count(), 50);
+  await page.getByRole("button", { name: "These are 50 of 60. Show all" }).click();
+  assert.equal(await rows.count(), 60);
+
+  // Each press outlasts several redraws, during which the tenants' figures change.
+  for (const name of ["dev", "tenant-57", "zulu"]) {
+    await page.locator("#tenants").getByRole("button", { name, exact: true }).click({ delay: 2500 });
+    assert.equal(await page.locator("#deployment-summary").textContent(), `of ${name}`);
+  }
+  await page.locator("#deployments").getByRole("button", { name: "broken" }).click({ delay: 2500 });
+  await see("#history tbody tr:first-child", "current");
+  const versions = await page.locator("#history code").allTextContents();
+  assert.equal(new Set(versions).size, 3);
+  await see('#deployments tr[data-name="zulu/broken"]', versions[0]);
+  await shoot("failing-tenant");
+});

@@ -1,0 +1,34 @@
+//! The job of sealing and folding a dead node's log, which the leader does or hands to a node.
+
+use std::collections::BTreeMap;
+
+use leasehold_bucket::{BucketUrl, Buckets, OpenError};
+use leasehold_model::{Env, Epoch, Incarnation, Slot};
+use leasehold_storage::settle;
+use serde::{Deserialize, Serialize};
+
+use crate::{Span, wire::Handover};
+
+/// How far each scribe has said that its shared logs are saved, by their numbers.
+pub type SharedLengths = BTreeMap<Incarnation, BTreeMap<u64, Slot>>;
+
+/// It is made only once the node's expiry is saved, and is safe to carry out any number of times.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settlement {
+    pub node: Incarnation,
+    pub bucket: Option<BucketUrl>,
+    pub held: Vec<(Span, Epoch)>,
+    pub needed_slots: Slot,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shared_lengths: SharedLengths,
+}
+
+impl Settlement {
+    pub async fn carry_out(&self, env: &Env, buckets: &Buckets) -> Result<Handover, OpenError> {
+        let bucket = buckets.named(self.bucket.as_ref())?;
+        let held = self.held.iter().flat_map(|(span, epoch)| span.shards().map(|shard| (shard, *epoch)));
+        let held = Vec::from_iter(held);
+        let (own, shared) = (self.needed_slots, self.shared_lengths.clone());
+        Ok(Handover::new(&held, &settle(env, buckets, &bucket, self.node, &held, own, shared).await))
+    }
+}

@@ -1,0 +1,100 @@
+//! Answers nodes. Each answer waits for a slot that was first sent after its request arrived, so a
+//! whole fleet's renewals share a few puts a second, and a sealed leader can grant nothing.
+
+use futures::FutureExt;
+use leasehold_control::{
+    state::StateVersion,
+    timing::LONG_POLL,
+    watch::until,
+    wire::{Reply, Request},
+};
+use leasehold_model::{Tick, flaw};
+
+use super::leadership::Leadership;
+use crate::leader::Leader;
+
+/// While the log is this far behind, transactions are turned away.
+const MAX_UNLOGGED: usize = 4096;
+
+impl Leadership {
+    pub async fn answer(&self, request: Request) -> Reply {
+        match request {
+            Request::Renew(renewal) => {
+                self.core.lock().lengths.hear(&renewal);
+                let (reply, slot) = self.decide(|leader, now| leader.renew(now, renewal));
+                if flaw("early-grant") || self.saved(slot).await.is_ok() { reply } else { Reply::Interrupted }
+            }
+            Request::Hello => Reply::Done,
+            // This address was a node's once.
+            Request::Leads(_) | Request::Settle(_) => Reply::NotLeader,
+            Request::Join(term, node) => self.promptly(|leader, now| leader.join(now, term, node)).await,
+            Request::Released(node, handover) => {
+                self.promptly(|leader, now| {
+                    leader.released(now, node, &handover);
+                    Reply::Done
+                })
+                .await
+            }
+            Request::Commit(id, transaction) => {
+                self.promptly(|leader, now| {
+                    if leader.unlogged() >= MAX_UNLOGGED {
+                        return Reply::NotLeader;
+                    }
+                    let (version, outcome) = leader.commit(now, id, transaction);
+                    Reply::Committed(version, outcome)
+                })
+                .await
+            }
+            Request::ChooseGroup(home) => {
+                self.promptly(|leader, now| Reply::Group(leader.choose_group(now, home))).await
+            }
+            Request::Open(group) => {
+                self.promptly(|leader, now| {
+                    leader.open(now, group);
+                    Reply::Done
+                })
+                .await
+            }
+            Request::Follow { node, have } => {
+                if let Some((node, have)) = node.zip(have) {
+                    self.core.lock().leader.applied(node, have);
+                }
+                let news = until(&self.feed, |feed| Some(feed.version) > have);
+                self.long_poll(news.map(|()| self.feed.borrow().since(have))).await
+            }
+            Request::Everywhere(version) => self.long_poll(self.applied_by_all(version)).await,
+            // Operators want this most when the log is stuck, so it doesn't wait.
+            Request::Status => Reply::Status(
+                self.decide(|leader, now| leader.status(now, self.claim.address.clone())).0.into(),
+            ),
+            Request::Ping => self.promptly(|_, _| Reply::Done).await,
+        }
+    }
+
+    /// Decides, and answers after a slot that is sent without waiting for the next heartbeat.
+    async fn promptly(&self, decision: impl FnOnce(&mut Leader, Tick) -> Reply) -> Reply {
+        let (reply, slot) = self.decide(decision);
+        self.wanted.notify_one();
+        self.saved(slot).await.map_or(Reply::Interrupted, |()| reply)
+    }
+
+    async fn applied_by_all(&self, version: StateVersion) -> Reply {
+        self.note_applied();
+        until(&self.everywhere, |applied| *applied >= version).await;
+        // To a deposed leader, every node looks as if its lease had run out.
+        self.promptly(|leader, _| match leader.groups_behind(version) {
+            groups if groups.is_empty() || flaw("deploy-skips-silent") => Reply::Done,
+            groups => Reply::DoneExcept(groups),
+        })
+        .await
+    }
+
+    async fn long_poll(&self, reply: impl Future<Output = Reply>) -> Reply {
+        tokio::select! {
+            biased;
+            reply = reply => reply,
+            () = until(&self.is_over, |over| *over) => Reply::NotLeader,
+            () = self.env.sleep(LONG_POLL) => Reply::NotYet,
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! What a leader does unasked: makes itself known, carries out the core's effects, keeps its own log
+//! short, and sweeps.
+
+mod scribes;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use leasehold_bucket::{BucketError, BucketUrl};
+use leasehold_control::{
+    test_write,
+    timing::{LEASE, LONG_POLL},
+    wire::Request,
+};
+use leasehold_log::{Deposed, SealedLog};
+use leasehold_model::{Slot, Transport, record::Record};
+use leasehold_storage::sweep;
+use tokio::sync::Semaphore;
+
+use super::{
+    Shared,
+    leadership::{Leadership, save_snapshot},
+    pinger::{Pinger, Reading},
+    recover::roots,
+    settling::settle_node,
+    stored::{Base, SNAPSHOTS, snapshot_keys},
+};
+use crate::leader::Effect;
+
+const TICK: Duration = Duration::from_millis(50);
+/// A settling holds a log's tail in memory. The limit is for each bucket, so that one which is down
+/// doesn't hold up the others.
+const SETTLINGS_AT_ONCE: usize = 32;
+
+/// A leader that none of so many nodes answers is cut off.
+const WITNESSES: usize = 8;
+
+/// A sweep reads from every node's log, so a larger fleet is swept less often, at the same cost.
+const SWEEP_TIME_PER_NODE: Duration = Duration::from_millis(300);
+
+/// Returns when the leader should resign.
+pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: Vec<SealedLog>) {
+    let config = &shared.config;
+    let _announcer = leadership.env.task(announce(leadership.clone(), shared.transport.clone()));
+    let _hand_over_watcher =
+        leadership.env.task(watch_hand_overs(leadership.clone(), shared.transport.clone()));
+    let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, sealed));
+    let _sweeper =
+        leadership.env.task(sweep_forever(leadership.clone(), shared.transport.clone(), config.sweep_every));
+    let _allower =
+        leadership.env.task(scribes::allow_when_ready(leadership.clone(), shared.transport.clone()));
+    let mut settlings = std::collections::BTreeMap::new();
+    let mut running = FuturesUnordered::new();
+    loop {
+        let (effects, slot) = leadership.decide(|leader, now| {
+            leader.tick(now);
+            leader.take_effects()
+        });
+        leadership.note_applied();
+        for effect in effects {
+            running.push(match effect {
+                Effect::Resign => return,
+                Effect::Probe(bucket) => leadership.env.task(probe(leadership.clone(), bucket)),
+                Effect::Settle { node, bucket, held } => {
+                    let turns = settlings.entry(bucket.clone());
+                    let turns = turns.or_insert_with(|| Arc::new(Semaphore::new(SETTLINGS_AT_ONCE))).clone();
+                    let (leadership, transport) = (leadership.clone(), shared.transport.clone());
+                    leadership.env.clone().task(async move {
+                        if leadership.saved(slot).await.is_ok() {
+                            settle_node(&leadership, &*transport, &turns, node, bucket, &held).await;
+                        }
+                    })
+                }
+            });
+        }
+        let reap = async {
+            while running.next().await.is_some() {}
+            std::future::pending::<()>().await;
+        };
+        let _ = leadership.env.timeout(TICK, reap).await;
+    }
+}
+
+/// Nodes also look in the bucket, but a whole fleet doing so is what a slow store can least bear.
+async fn announce(leadership: Arc<Leadership>, transport: Arc<dyn Transport>) {
+    let message = Request::Leads(leadership.claim.clone()).encode();
+    loop {
+        let unheard = leadership.core.lock().leader.unheard();
+        if unheard.is_empty() {
+            return;
+        }
+        let calls =
+            unheard.iter().map(|node| leadership.env.timeout(LEASE, transport.call(node, message.clone())));
+        join_all(calls).await;
+        leadership.env.sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// Released shards wait for the leader to hear of them. So while shards move, one that has lost the
+/// nodes can't wait for their renewals to go missing.
+async fn watch_hand_overs(leadership: Arc<Leadership>, transport: Arc<dyn Transport>) {
+    let mut pinger: Option<Pinger> = None;
+    loop {
+        leadership.env.sleep(TICK).await;
+        let mut core = leadership.core.lock();
+        let Some(patience) = core.leader.short_patience() else {
+            (pinger, core.wants_successor) = (None, false);
+            continue;
+        };
+        let witnesses = core.leader.state().map.live_nodes().take(WITNESSES).map(|node| node.address.clone());
+        let kept = Pinger::keep(pinger.take(), &leadership.env, &transport, witnesses.collect());
+        // The first answer may have to wait for a connection to another region.
+        let Reading { silence, has_answered } = pinger.insert(kept).read();
+        core.wants_successor = has_answered && silence >= patience;
+        if core.wants_successor {
+            leadership.wanted.notify_one();
+        }
+    }
+}
+
+/// A node that starts finds the leader only by its claim.
+async fn mend_claim(leadership: &Leadership) -> Result<(), BucketError> {
+    let (bucket, key, bytes) =
+        (leadership.buckets.control(), leadership.claim.term.claim_key(), leadership.claim.encode());
+    match bucket.get(&key).await {
+        Ok(stored) if stored == bytes => Ok(()),
+        Ok(_) | Err(BucketError::NotFound) => {
+            tracing::error!(key, "a control file is damaged or missing; writing it again");
+            bucket.put(&key, bytes).await
+        }
+        Err(outage) => Err(outage),
+    }
+}
+
+async fn probe(leadership: Arc<Leadership>, url: Option<BucketUrl>) {
+    let write =
+        async { test_write(&leadership.env, &leadership.buckets.named(url.as_ref()).ok()?).await.ok() };
+    let took_the_write = matches!(leadership.env.timeout(LONG_POLL, write).await, Ok(Some(())));
+    leadership.decide(|leader, now| leader.probed(now, &url, took_the_write));
+}
+
+/// Moves the base up, and deletes what lies below it once two entries that say so are saved, so that
+/// either may be lost.
+async fn compact(
+    leadership: Arc<Leadership>,
+    every_slots: u64,
+    mut earlier_terms: Vec<SealedLog>,
+) -> Result<(), Deposed> {
+    let (mut base, mut announced) = {
+        let core = leadership.core.lock();
+        (core.base, core.base.slot)
+    };
+    loop {
+        leadership.saved(announced.next()).await?;
+        let deleting =
+            leadership.env.timeout(4 * LONG_POLL, delete_below(&leadership, base, &mut earlier_terms));
+        if let Ok(Err(cause)) = deleting.await {
+            tracing::warn!(%cause, "can't trim the coordinator's log yet");
+        }
+        leadership.saved(Slot(base.slot.0 + every_slots)).await?;
+        let (state, slot) = leadership.core.lock().logged.clone();
+        if state.version != base.version {
+            let snapshot =
+                save_snapshot(&leadership.env, &leadership.buckets, leadership.claim.term, &state).await;
+            leadership.saved(slot).await?;
+            leadership.publish_below(slot);
+            leadership.feed.send_if_modified(|feed| (feed.set_snapshot(state.version, snapshot), false).1);
+        }
+        base = Base { version: state.version, slot };
+        let mut core = leadership.core.lock();
+        (core.base, announced) = (base, leadership.writer.next_slot());
+    }
+}
+
+async fn delete_below(
+    leadership: &Leadership,
+    base: Base,
+    earlier_terms: &mut Vec<SealedLog>,
+) -> Result<(), BucketError> {
+    let (bucket, [current, _]) =
+        (leadership.buckets.control(), snapshot_keys(leadership.claim.term, base.version));
+    mend_claim(leadership).await?;
+    leadership.writer.trim(base.slot).await?;
+    let snapshots = bucket.list(SNAPSHOTS).await?.into_iter().map(|file| file.key);
+    bucket.delete(snapshots.filter(|key| *key < current).collect()).await?;
+    while let Some(log) = earlier_terms.last() {
+        log.discard().await?;
+        earlier_terms.pop();
+    }
+    Ok(())
+}
+
+async fn sweep_forever(leadership: Arc<Leadership>, transport: Arc<dyn Transport>, every: Duration) {
+    loop {
+        let nodes = leadership.core.lock().leader.state().map.nodes.len() as u32;
+        leadership.env.sleep(every.max(SWEEP_TIME_PER_NODE * nodes)).await;
+        // The map is both saved and current once a slot that follows the reading of it is saved.
+        let fresh_roots = || {
+            let leadership = leadership.clone();
+            async move {
+                let (map, slot) = leadership.decide(|leader, _| leader.state().map.clone());
+                let lengths = leadership.core.lock().lengths.clone();
+                leadership.saved(slot).await.ok().map(|()| roots(&map, lengths, leadership.buckets.control()))
+            }
+        };
+        match sweep(&leadership.env, &leadership.buckets, fresh_roots).await {
+            Err(cause) => tracing::warn!(%cause, "the sweep stopped short; it will run again"),
+            // While a loss waits for an operator, shared logs are kept like everything else.
+            Ok(_) => {
+                if let Err(cause) = scribes::sweep_shared(&leadership, &*transport).await {
+                    tracing::warn!(%cause, "the sweep of shared logs stopped short; it will run again");
+                }
+            }
+        }
+    }
+}

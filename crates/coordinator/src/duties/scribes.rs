@@ -1,0 +1,102 @@
+//! The leader's part in shared logs: it allows them once every node can read them, and deletes those
+//! of scribes that are gone.
+
+use std::{error::Error, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use leasehold_control::{
+    LEASE,
+    state::{Map, StateVersion},
+    timing::RENEW_EVERY,
+    wire::{Inquiry, ScribeReport},
+};
+use leasehold_log::Deposed;
+use leasehold_model::{Transport, flaw, record::Record};
+use leasehold_storage::Storage;
+
+use crate::leadership::Leadership;
+
+/// Standbys of 0.2.1 leave no trace, and can't lead once scribes are allowed. So a leader that takes
+/// over a cluster leaves this long for the rest of them to be upgraded.
+const UPGRADE_TIME: Duration = Duration::from_secs(600);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+/// `None` stands for a node that doesn't answer.
+async fn ask_every_node(
+    leadership: &Leadership,
+    transport: &dyn Transport,
+    map: &Map,
+) -> Vec<Option<ScribeReport>> {
+    let message = Inquiry.encode();
+    join_all(map.nodes.values().map(|node| async {
+        let answer = leadership.env.timeout(LEASE, transport.call(&node.address, message.clone())).await;
+        let report = ScribeReport::decode(&answer.ok()?.ok()?).ok()?;
+        (report.node == node.incarnation).then_some(report)
+    }))
+    .await
+}
+
+/// Any answer shows that a node can read shared logs, whichever map it goes by. Among hundreds of busy
+/// nodes, one is always a change behind.
+pub(super) async fn allow_when_ready(leadership: Arc<Leadership>, transport: Arc<dyn Transport>) {
+    if leadership.core.lock().base.version != StateVersion::default() {
+        leadership.env.sleep(UPGRADE_TIME).await;
+    }
+    let (mut asked, mut pause) = (Vec::new(), RENEW_EVERY);
+    loop {
+        leadership.env.sleep(pause).await;
+        let map = leadership.core.lock().leader.state().map.clone();
+        let nodes = Vec::from_iter(map.nodes.keys().copied());
+        if map.allows_scribes {
+            return;
+        } else if nodes == asked {
+            continue;
+        }
+        let reports = ask_every_node(&leadership, &*transport, &map).await;
+        if reports.iter().any(Option::is_none) && !flaw("early-scribes") {
+            pause = (pause * 5 / 4).min(LONGEST_PAUSE);
+        } else if reports.iter().flatten().any(|report| report.wants_scribes) {
+            leadership.decide(|leader, _| leader.allow_scribes(&nodes));
+        } else if reports.iter().flatten().all(|report| report.version >= map.version) {
+            (asked, pause) = (nodes, RENEW_EVERY);
+        }
+    }
+}
+
+async fn saved_map(leadership: &Leadership) -> Result<Map, Deposed> {
+    let (map, slot) = leadership.decide(|leader, _| leader.state().map.clone());
+    leadership.saved(slot).await.map(|()| map)
+}
+
+/// A node whose map lacks a scribe can never come to rely on it again. So a settled scribe's logs go
+/// once every unsettled node has said, from such a map, that it doesn't have that scribe in use.
+pub(super) async fn sweep_shared(
+    leadership: &Leadership,
+    transport: &dyn Transport,
+) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let known = leadership.core.lock().leader.state().map.clone();
+    if !known.allows_scribes {
+        return Ok(());
+    }
+    let mut listed = Vec::new();
+    for url in known.log_buckets.iter().cloned().map(Some).chain([None]).collect::<Vec<_>>() {
+        let bucket = leadership.buckets.named(url.as_ref())?;
+        listed.extend(Storage::list_shared(&bucket).await?.into_iter().map(|files| (bucket.clone(), files)));
+    }
+    let map = saved_map(leadership).await?;
+    listed.retain(|(_, (scribe, _))| !map.nodes.contains_key(scribe));
+    if listed.is_empty() {
+        return Ok(());
+    }
+    // Time for that map to reach the nodes.
+    leadership.env.sleep(RENEW_EVERY).await;
+    let mut reports = ask_every_node(leadership, transport, &map).await;
+    reports.retain(|_| !flaw("sweep-asks-nobody"));
+    for (bucket, (scribe, keys)) in listed {
+        let is_done = |it: &ScribeReport| it.version >= map.version && !it.in_use.contains(&scribe);
+        if reports.iter().all(|report| report.as_ref().is_some_and(is_done)) {
+            bucket.delete(keys).await?;
+        }
+    }
+    Ok(())
+}

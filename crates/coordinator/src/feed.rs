@@ -1,0 +1,50 @@
+//! The saved changes that nodes follow. Each is encoded once, however many nodes ask for it.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use leasehold_control::{state::StateVersion, wire::Reply};
+
+/// Batches from before the snapshot are kept up to this size, to spare a lagging node the snapshot.
+const HISTORY_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Feed {
+    pub version: StateVersion,
+    snapshot: (StateVersion, Bytes),
+    /// Each with the version that it follows. They have no gaps, and reach back to the snapshot.
+    batches: VecDeque<(StateVersion, Bytes)>,
+    bytes: usize,
+}
+
+impl Feed {
+    pub fn push(&mut self, after: StateVersion, version: StateVersion, batch: Bytes) {
+        self.bytes += batch.len();
+        self.batches.push_back((after, batch));
+        self.version = version;
+    }
+
+    /// `version` is saved.
+    pub fn set_snapshot(&mut self, version: StateVersion, snapshot: Bytes) {
+        self.snapshot = (version, snapshot);
+        self.version = self.version.max(version);
+        while let Some((_, batch)) =
+            self.batches.pop_front_if(|old| old.0 < version && self.bytes > HISTORY_BYTES)
+        {
+            self.bytes -= batch.len();
+        }
+    }
+
+    /// What brings a node from `have` up to date.
+    pub fn since(&self, have: Option<StateVersion>) -> Reply {
+        let position = |version| self.batches.binary_search_by_key(&version, |(after, _)| *after);
+        let (snapshot, first) = match have.map(position) {
+            Some(Ok(first)) => (None, first),
+            _ => (Some(self.snapshot.1.clone()), position(self.snapshot.0).unwrap_or(self.batches.len())),
+        };
+        Reply::Changes {
+            snapshot,
+            batches: self.batches.range(first..).map(|(_, batch)| batch.clone()).collect(),
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Tells a node's fault from its bucket's, by writing to the bucket while the node is in trouble.
+//!
+//! Expiring a node whose bucket is down gains nothing, since its log can't be sealed, and turns an
+//! outage of the store into a failover of the whole fleet.
+
+use std::time::Duration;
+
+use leasehold_bucket::BucketUrl;
+use leasehold_control::{
+    EXPIRY,
+    state::Change,
+    timing::{HEARTBEAT, RENEW_EVERY},
+};
+use leasehold_model::{Address, Incarnation, Tick};
+
+use super::{Effect, Leader};
+
+/// How long a probe's answer is believed.
+const FRESH: Duration = RENEW_EVERY.saturating_mul(2);
+/// A probe that takes longer shows that the bucket may be to blame for a slow log.
+const BRISK: Duration = RENEW_EVERY;
+/// How long a bucket must be brisk before a node is blamed for a stalled log.
+const BRISK_FOR: Duration = FRESH;
+/// After an outage, the time that writers get to give up on dead connections.
+const RECONNECTING: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(super) struct BucketWatch {
+    probing_since: Option<Tick>,
+    next_probe: Tick,
+    up_until: Tick,
+    /// The start of an unbroken run of brisk probes.
+    brisk_since: Tick,
+    reconnecting_until: Tick,
+    /// When the first of the probes was sent that have failed since one last worked.
+    failing_since: Option<Tick>,
+    /// When its last outage ended.
+    back_at: Tick,
+}
+
+impl Leader {
+    /// The sound nodes that write to a dead node's log bucket from its region. With one region, or for the control
+    /// bucket, the leader is as near as they are.
+    pub fn neighbours_of(&self, now: Tick, dead: Incarnation) -> Vec<Address> {
+        let map = &self.state.map;
+        let Some(dead) = map.nodes.get(&dead) else { return Vec::new() };
+        if dead.log_bucket.is_none() || map.nodes.values().all(|node| node.region == dead.region) {
+            return Vec::new();
+        }
+        let near = map
+            .serving_nodes()
+            .filter(|node| node.region == dead.region && node.log_bucket == dead.log_bucket);
+        // A node of 0.2.1 can't do the job.
+        let able = near.filter(|node| node.knows_scribes && self.leases[&node.incarnation].is_sound(now));
+        able.map(|node| node.address.clone()).collect()
+    }
+
+    /// Lets nodes write shared logs to their buckets, if `able` are all the nodes that there are.
+    pub fn allow_scribes(&mut self, able: &[Incarnation]) {
+        if !self.state.map.allows_scribes && self.state.map.nodes.keys().all(|node| able.contains(node)) {
+            tracing::info!("allowing scribes; release 0.2.1 can't use this bucket from now on");
+            self.record(Change::AllowScribes);
+        }
+    }
+
+    pub fn probed(&mut self, now: Tick, bucket: &Option<BucketUrl>, took_the_write: bool) {
+        let Some(watch) = self.buckets.get_mut(bucket) else { return };
+        let Some(sent) = watch.probing_since.take() else { return };
+        if !took_the_write || now - sent > BRISK {
+            watch.reconnecting_until = now + RECONNECTING;
+        }
+        let tried_since = watch.failing_since.take().unwrap_or(sent);
+        if !took_the_write {
+            watch.failing_since = Some(tried_since);
+        } else if now - tried_since >= EXPIRY {
+            watch.back_at = now;
+        }
+        if sent > watch.up_until {
+            watch.brisk_since = sent;
+        }
+        watch.up_until = if took_the_write { now + FRESH } else { Tick::default() };
+        watch.next_probe = now + HEARTBEAT;
+    }
+
+    pub(super) fn probe_troubled_buckets(&mut self, now: Tick) {
+        let troubled =
+            self.leases.iter().filter(|(_, lease)| lease.is_suspect(now) || !lease.health.log_lag.is_zero());
+        for (node, _) in troubled {
+            let bucket = &self.state.map.nodes[node].log_bucket;
+            let watch = self.buckets.entry(bucket.clone()).or_default();
+            if watch.probing_since.is_none() && now >= watch.next_probe {
+                // A failure from before a time with no probes says nothing about that time.
+                watch.failing_since.take_if(|_| now - watch.next_probe > FRESH);
+                watch.probing_since = Some(now);
+                self.effects.push(Effect::Probe(bucket.clone()));
+            }
+        }
+    }
+
+    /// When the node's bucket came back from its last outage, if it takes writes now.
+    pub(super) fn bucket_up_since(&self, now: Tick, node: Incarnation) -> Option<Tick> {
+        self.watch_of(node).filter(|watch| now < watch.up_until).map(|watch| watch.back_at)
+    }
+
+    /// Whether the node's bucket can't be to blame for its stalled log.
+    pub(super) fn bucket_is_well(&self, now: Tick, node: Incarnation) -> bool {
+        let is_well = |watch: &BucketWatch| {
+            now < watch.up_until
+                && now - watch.brisk_since >= BRISK_FOR
+                && now >= watch.reconnecting_until
+                && watch.probing_since.is_none_or(|sent| now - sent < BRISK)
+        };
+        // A leader that took over as an outage ended never saw it.
+        let term = now - self.started;
+        let may_have_missed_an_outage =
+            self.leases[&node].health.log_lag > term + EXPIRY && term < RECONNECTING;
+        self.watch_of(node).is_some_and(is_well) && !may_have_missed_an_outage
+    }
+
+    fn watch_of(&self, node: Incarnation) -> Option<&BucketWatch> {
+        self.buckets.get(&self.state.map.nodes[&node].log_bucket)
+    }
+}

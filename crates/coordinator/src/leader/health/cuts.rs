@@ -1,0 +1,118 @@
+//! Finds the nodes to drain when some can't reach each other, though all reach the leader.
+//!
+//! A request may enter at any node and call any owner, so it is enough for one link to be down. One end of
+//! each such link loses: it is drained, and tells load balancers that it is not ready. The rest can all
+//! reach each other.
+//!
+//! Nodes watch only a few peers, so the first reports show only a part of a cut. The nodes at their ends
+//! are asked to try every peer, and the verdict waits for that.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use leasehold_control::{
+    EXPIRY, Standing,
+    timing::{HEARTBEAT, RENEW_EVERY},
+};
+use leasehold_model::{Incarnation, Tick};
+
+use crate::leader::Leader;
+
+/// How long a cut must last if it is plainly round one node. A report may be a renewal out of date.
+const ROUND_ONE_NODE: Duration = RENEW_EVERY.saturating_add(HEARTBEAT);
+/// How long any other must last, which gives the nodes at its ends time to try every peer.
+const BETWEEN_NODES: Duration = EXPIRY;
+
+#[derive(Default)]
+pub(in crate::leader) struct Cuts {
+    next_look: Tick,
+    losers: BTreeSet<Incarnation>,
+    /// The nodes that lost a cut which has lasted.
+    drained: BTreeSet<Incarnation>,
+    /// The nodes at the ends of the links that no drain has dealt with yet.
+    ends: BTreeSet<Incarnation>,
+}
+
+impl Cuts {
+    pub fn is_losing(&self, node: Incarnation) -> bool {
+        self.losers.contains(&node)
+    }
+
+    pub fn must_drain(&self, node: Incarnation) -> bool {
+        self.drained.contains(&node)
+    }
+
+    pub fn must_try_every_peer(&self, node: Incarnation) -> bool {
+        self.ends.contains(&node)
+    }
+}
+
+impl Leader {
+    pub(super) fn judge_cuts(&mut self, now: Tick) {
+        if now < self.cuts.next_look {
+            return;
+        }
+        self.cuts = Cuts { next_look: now + HEARTBEAT, ..Cuts::default() };
+        // A node with another symptom is dealt with for that, and must not win against a sound one.
+        let standings = self.leases.iter().filter(|(_, lease)| lease.is_sound(now));
+        let standings = standings.map(|(node, _)| (*node, self.state.map.nodes[node].standing));
+        let (nodes, is_drained): (Vec<_>, Vec<_>) = standings
+            .filter(|(_, standing)| *standing != Standing::Draining)
+            .map(|(node, standing)| (node, standing == Standing::Sidelined))
+            .unzip();
+
+        let (mut links, mut oldest) = (vec![Vec::new(); nodes.len()], Duration::ZERO);
+        for (node, lease) in &mut self.leases {
+            for (peer, since) in &mut lease.health.cannot_reach {
+                let (Ok(one), Ok(other)) = (nodes.binary_search(node), nodes.binary_search(peer)) else {
+                    *since = now;
+                    continue;
+                };
+                if !is_drained[one] && !is_drained[other] {
+                    let Some(age) = (now - *since).checked_sub(self.patience.extend(Duration::ZERO)) else {
+                        continue;
+                    };
+                    oldest = oldest.max(age);
+                    self.cuts.ends.extend([*node, *peer]);
+                }
+                links[one].push(other);
+                links[other].push(one);
+            }
+        }
+        for peers in &mut links {
+            peers.sort_unstable();
+            peers.dedup();
+        }
+
+        let losers = losers(&links, &is_drained);
+        // The rest would have no room for the load.
+        if 3 * losers.len() > 2 * nodes.len() {
+            self.cuts.ends.clear();
+            return;
+        }
+        let is_plain = match Vec::from_iter(losers.iter().filter(|loser| !is_drained[**loser]))[..] {
+            [only] => links[*only].len() > 1,
+            _ => false,
+        };
+        let has_lasted = oldest >= if is_plain { ROUND_ONE_NODE } else { BETWEEN_NODES };
+        for loser in losers {
+            self.cuts.losers.insert(nodes[loser]);
+            self.cuts.drained.extend((has_lasted || is_drained[loser]).then_some(nodes[loser]));
+        }
+    }
+}
+
+/// Takes the node with the most links down, again and again until none is left. Of two sides, that takes
+/// the smaller. Of two equals it takes one that is drained already, so that a verdict stands.
+fn losers(links: &[Vec<usize>], is_drained: &[bool]) -> Vec<usize> {
+    let mut counts = Vec::from_iter(links.iter().map(Vec::len));
+    let mut losers = Vec::new();
+    while let Some(worst) = (0..links.len())
+        .filter(|node| counts[*node] > 0)
+        .max_by_key(|node| (counts[*node], is_drained[*node]))
+    {
+        counts[worst] = 0;
+        links[worst].iter().for_each(|peer| counts[*peer] = counts[*peer].saturating_sub(1));
+        losers.push(worst);
+    }
+    losers
+}

@@ -1,0 +1,196 @@
+//! The one judgement of each node's health.
+//!
+//! | Symptom | Avoid | Drain | Seal |
+//! | --- | --- | --- | --- |
+//! | It is silent | At once | | Once its lease has run out |
+//! | It keeps pausing | At once | | Once it is away more than it is there |
+//! | Its log stalls, though its bucket is well | At once | | If that lasts |
+//! | Its disk is full or hung | | At once | If it can't let its shards go |
+//! | It is on the losing side of a [cut](cuts) | At once | If that lasts | If it can't let its shards go |
+//!
+//! Every wait grows by one [`Patience`] while many nodes are in trouble, and every way back is through
+//! one [hold-off](HoldOffs). Safety needs none of this: it rests on the lease and the seal alone.
+
+mod cuts;
+mod hold_off;
+mod patience;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use leasehold_control::{
+    EXPIRY, Standing,
+    state::Change,
+    timing::{RENEW_EVERY, SUSPICION},
+};
+use leasehold_model::{Incarnation, Tick, flaw};
+
+pub(super) use self::{
+    cuts::Cuts,
+    hold_off::HoldOffs,
+    patience::{Patience, few},
+};
+use super::Leader;
+
+/// The longest that a failed node's objects may stall.
+const LONGEST_STALL: Duration = Duration::from_secs(15);
+/// How long a log may stall.
+const LONGEST_LAG: Duration = RENEW_EVERY.saturating_mul(4);
+/// How long a drain may take. A release waits for files to close, which on a hung disk they never do.
+const LONGEST_DRAIN: Duration = RENEW_EVERY.saturating_mul(3);
+/// By how much a node's silences may exceed the time between them. No one silence counts for this much.
+const MOST_ABSENCE: Duration = LONGEST_STALL.checked_div(3).unwrap();
+
+/// The steps of the ladder, from the mildest.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub(super) enum Verdict {
+    Well,
+    /// It keeps its shards, and gets more only if no other node may take them.
+    Avoid,
+    /// It hands its shards over, and keeps its lease.
+    Drain(Symptom),
+    /// Its lease ends, and its log is sealed.
+    Seal(Symptom),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub(super) enum Symptom {
+    Silent,
+    KeepsPausing,
+    StalledLog,
+    BadDisk,
+    CutFromPeers,
+}
+
+/// What is known of one node, beside when it was last heard.
+#[derive(Default)]
+pub(super) struct Health {
+    pub log_lag: Duration,
+    pub bad_disk_since: Option<Tick>,
+    /// The peers that it says it can't reach, and since when.
+    cannot_reach: BTreeMap<Incarnation, Tick>,
+    /// By how much its recent silences exceed the time between them.
+    absence: Duration,
+    /// When it last came back from a silence.
+    came_back: Option<Tick>,
+    /// Since when it has had shards to hand over for a fault.
+    draining_since: Option<Tick>,
+    /// When it last had a fault that calls for a drain, or may have had.
+    faulty_at: Option<Tick>,
+}
+
+impl Health {
+    /// Takes what a renewal says, and the time since the one before.
+    pub fn note(
+        &mut self,
+        now: Tick,
+        gap: Duration,
+        log_lag: Duration,
+        bad_disk: bool,
+        peers: &[Incarnation],
+    ) {
+        let more = (self.absence + gap.min(EXPIRY)).min(MOST_ABSENCE);
+        self.absence = if gap > SUSPICION { more } else { self.absence.saturating_sub(gap) };
+        self.log_lag = log_lag;
+        self.bad_disk_since = bad_disk.then(|| self.bad_disk_since.unwrap_or(now));
+        let since = |peer| self.cannot_reach.get(peer).copied().unwrap_or(now);
+        self.cannot_reach = peers.iter().map(|peer| (*peer, since(peer))).collect();
+    }
+}
+
+impl Leader {
+    pub(super) fn verdict(&self, now: Tick, node: Incarnation) -> Verdict {
+        let (lease, patience) = (&self.leases[&node], &self.patience);
+        let (health, is_held_off) = (&lease.health, self.is_held_off(now, node));
+        let has_lasted =
+            |since: Option<Tick>, usual| since.is_some_and(|at| now - at >= patience.extend(usual));
+        // In a slow fleet many have been absent, and the rest could not take their share.
+        let absence = if patience.is_extended() { Duration::ZERO } else { health.absence };
+        let fault = if self.has_better_owner && has_lasted(health.bad_disk_since, Duration::ZERO) {
+            Some(Symptom::BadDisk)
+        } else {
+            self.cuts.must_drain(node).then_some(Symptom::CutFromPeers)
+        };
+        if self.is_gone(now, node) {
+            Verdict::Seal(Symptom::Silent)
+        } else if absence >= MOST_ABSENCE && !is_held_off {
+            Verdict::Seal(Symptom::KeepsPausing)
+        } else if self.has_better_owner
+            && health.log_lag >= patience.extend(LONGEST_LAG)
+            && self.bucket_is_well(now, node)
+        {
+            Verdict::Seal(Symptom::StalledLog)
+        } else if let Some(fault) = fault {
+            if has_lasted(health.draining_since, LONGEST_DRAIN) {
+                Verdict::Seal(fault)
+            } else {
+                Verdict::Drain(fault)
+            }
+        } else if is_held_off || !absence.is_zero() || !lease.is_sound(now) || self.cuts.is_losing(node) {
+            Verdict::Avoid
+        } else {
+            Verdict::Well
+        }
+    }
+
+    /// Whether its lease has run out, and it has been waited for long enough.
+    fn is_gone(&self, now: Tick, node: Incarnation) -> bool {
+        let least = if flaw("early-expiry") { SUSPICION } else { EXPIRY };
+        let head_start = self.head_start(node);
+        let is_overdue =
+            |silence| silence + head_start >= self.patience.extend(least) || self.has_restarted(now, node);
+        now - self.leases[&node].heard + head_start >= least
+            && self.unexcused_silence(now, node).is_some_and(is_overdue)
+    }
+
+    /// Whether the node will probably be sealed in about the time that its heirs need to start processes.
+    pub(super) fn is_failing(&self, now: Tick, node: Incarnation) -> bool {
+        let (lease, wait) = (&self.leases[&node], self.patience.extend(EXPIRY) - (EXPIRY - SUSPICION));
+        lease.dismissed || now - lease.heard + self.head_start(node) > wait || lease.health.log_lag >= wait
+    }
+
+    /// Acts on every node's verdict, but for the seal of one that still renews: that is told to give its
+    /// lease up, which is quicker than waiting it out.
+    pub(super) fn judge_health(&mut self, now: Tick) {
+        let is_sound = |node: &Incarnation| self.leases[node].is_sound(now);
+        self.has_better_owner = !self.patience.is_overloaded
+            && self.state.map.serving_nodes().any(|node| is_sound(&node.incarnation));
+        self.judge_cuts(now);
+        for node in Vec::from_iter(self.leases.keys().copied()) {
+            let (standing, verdict) = (self.state.map.standing(node), self.verdict(now, node));
+            self.prolong_hold_off(now, node);
+            let is_suspect = self.leases[&node].is_suspect(now);
+            match (standing, verdict) {
+                (_, Verdict::Seal(Symptom::Silent)) => self.expire(now, node, "its lease ran out"),
+                (Some(Standing::Serving), Verdict::Drain(symptom)) if !is_suspect => {
+                    tracing::info!(name = self.state.map.nodes[&node].name, ?symptom, "draining a node");
+                    self.hold_off(now, node);
+                    self.stand(node, Standing::Sidelined);
+                }
+                (Some(Standing::Sidelined | Standing::Draining), _) => {
+                    self.follow_drain(now, node, is_suspect || verdict > Verdict::Avoid);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn follow_drain(&mut self, now: Tick, node: Incarnation, is_faulty: bool) {
+        let map = &self.state.map;
+        let health = &mut self.leases.get_mut(&node).expect("only a live node is judged").health;
+        let is_holding_on = is_faulty && map.runs_of(node).any(|(_, holding)| holding.leaving);
+        health.draining_since = is_holding_on.then(|| health.draining_since.unwrap_or(now));
+        health.faulty_at.take_if(|_| is_faulty);
+        // A new leader needs this long to hear of the fault from every node.
+        let is_over = now - *health.faulty_at.get_or_insert(now) >= EXPIRY;
+        if is_over && map.standing(node) == Some(Standing::Sidelined) {
+            health.faulty_at = None;
+            tracing::info!(name = map.nodes[&node].name, "a drained node's fault has passed");
+            self.stand(node, Standing::Serving);
+        }
+    }
+
+    pub(super) fn stand(&mut self, node: Incarnation, standing: Standing) {
+        self.record(Change::Stand(node, standing));
+        self.schedule.hurry();
+    }
+}

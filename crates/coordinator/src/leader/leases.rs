@@ -1,0 +1,185 @@
+//! Grants leases, and ends them.
+//!
+//! A node is expired only once it can't be answering reads on its lease: [`EXPIRY`] after its last
+//! renewal arrived, as long after the last leader could have taken one, or when it says that it has stopped.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use leasehold_control::{
+    EXPIRY, Node, Standing,
+    state::{Change, StateVersion},
+    term::Term,
+    timing::SUSPICION,
+    wire::{Grant, Intent, Renewal, Reply},
+};
+use leasehold_model::{Address, GroupId, Incarnation, Tick};
+
+use super::{
+    Leader,
+    health::{Health, Verdict, few},
+};
+
+#[derive(Default)]
+pub(super) struct Lease {
+    /// No lease that the node holds was asked for after this.
+    pub heard: Tick,
+    /// False until the node is heard in this term.
+    pub has_spoken: bool,
+    /// Until then, for how long earlier leaders had not heard it. That shortens the leader's patience
+    /// with it, and never the wait for its lease.
+    pub earlier_silence: Duration,
+    pub applied: StateVersion,
+    pub health: Health,
+    /// It is granted nothing more.
+    pub dismissed: bool,
+    /// Since when it has been draining with no shards left.
+    pub empty_since: Option<Tick>,
+    pub has_reported_load: bool,
+    pub inheriting: Vec<GroupId>,
+}
+
+impl Lease {
+    pub fn inherited(now: Tick) -> Self {
+        Self { heard: now, ..Self::default() }
+    }
+
+    pub fn is_suspect(&self, now: Tick) -> bool {
+        now - self.heard > SUSPICION
+    }
+
+    /// Whether the node would take shards that it was given.
+    pub fn is_responsive(&self, now: Tick) -> bool {
+        self.has_spoken && !self.dismissed && !self.is_suspect(now) && self.health.log_lag < SUSPICION
+    }
+
+    /// Whether it could also serve them, by its own account.
+    pub fn is_sound(&self, now: Tick) -> bool {
+        self.is_responsive(now) && self.health.bad_disk_since.is_none()
+    }
+}
+
+impl Leader {
+    pub fn join(&mut self, now: Tick, term: Term, node: Node) -> Reply {
+        let incarnation = node.incarnation;
+        if self.leases.contains_key(&incarnation) {
+            return Reply::Done;
+        }
+        if term != self.term || self.expired.contains(&incarnation) {
+            return Reply::Expired;
+        }
+        if self.state.map.allows_scribes && !node.knows_scribes {
+            return Reply::Unreadable(
+                "this cluster uses scribes, so the node must be upgraded to join it".into(),
+            );
+        }
+        let is_restart =
+            !self.state.map.homes.is_empty() && !self.leases.values().any(|lease| lease.is_responsive(now));
+        self.schedule.joined(now, is_restart);
+        self.resume_hold_off(now, &node.name);
+        self.leases.insert(incarnation, Lease { has_spoken: true, ..Lease::inherited(now) });
+        self.record(Change::Join(Node { standing: Standing::Serving, ..node }));
+        Reply::Done
+    }
+
+    pub fn renew(&mut self, now: Tick, renewal: Renewal) -> Reply {
+        let Renewal { node, intent, applied, log_lag_ms, unreachable, bad_disk, load, .. } = renewal;
+        let Some(lease) = self.leases.get_mut(&node) else { return Reply::Expired };
+        if intent == Intent::Surrender {
+            self.expire(now, node, "it gave its lease up");
+            return Reply::Expired;
+        }
+        if lease.dismissed {
+            return Reply::GiveUp;
+        }
+        let gap = now - std::mem::replace(&mut lease.heard, now);
+        // If a node finds a new leader at once, its silence was the last leader's fault.
+        let earlier = std::mem::take(&mut lease.earlier_silence);
+        let silence = if gap > SUSPICION { gap + earlier } else { gap };
+        lease.has_spoken = true;
+        lease.applied = lease.applied.max(applied);
+        lease.health.note(now, gap, Duration::from_millis(log_lag_ms), bad_disk, &unreachable);
+        let grant = Grant {
+            inheriting: lease.inheriting.clone(),
+            catalog: self.state.catalog_version,
+            try_every_peer: self.cuts.must_try_every_peer(node),
+        };
+        if let Some(load) = load {
+            let is_first = !std::mem::replace(&mut lease.has_reported_load, true);
+            self.weights.report(&self.state.map, node, &load, is_first);
+            self.usages.report(now, node, &load);
+        }
+        if intent == Intent::Drain && self.state.map.standing(node) != Some(Standing::Draining) {
+            self.stand(node, Standing::Draining);
+        }
+        self.note_silence(now, node, silence);
+        if let Verdict::Seal(symptom) = self.verdict(now, node) {
+            tracing::info!(name = self.state.map.nodes[&node].name, ?symptom, "ending a node's lease");
+        } else if !self.has_drained(now, node) {
+            return Reply::Granted(grant);
+        }
+        self.leases.entry(node).and_modify(|lease| lease.dismissed = true);
+        Reply::GiveUp
+    }
+
+    pub fn applied(&mut self, node: Incarnation, version: StateVersion) {
+        self.leases.entry(node).and_modify(|lease| lease.applied = lease.applied.max(version));
+    }
+
+    /// The newest version that every node has applied, leaving out those whose lease has run out.
+    pub fn applied_everywhere(&self, now: Tick) -> StateVersion {
+        let leases = self.leases.values().filter(|lease| now - lease.heard < EXPIRY);
+        leases.map(|lease| lease.applied).min().unwrap_or(self.state.version)
+    }
+
+    /// The groups with an owner that may not have applied `version`. A node serves its objects without
+    /// a lease, and even once it is expired, until its log is sealed.
+    pub fn groups_behind(&self, version: StateVersion) -> BTreeSet<GroupId> {
+        let is_behind =
+            |node: &&Incarnation| self.leases.get(node).is_none_or(|lease| lease.applied < version);
+        let nodes: BTreeSet<_> = self.state.map.nodes.keys().filter(is_behind).collect();
+        if nodes.is_empty() {
+            return BTreeSet::new();
+        }
+        let runs = self.state.map.runs();
+        let held = runs.filter(|(_, holding)| holding.owner.is_some_and(|owner| nodes.contains(&owner)));
+        held.map(|(span, _)| span.group()).collect()
+    }
+
+    /// The nodes that may not know of this term yet.
+    pub fn unheard(&self) -> Vec<Address> {
+        let unheard = self.state.map.live_nodes().filter(|node| !self.leases[&node.incarnation].has_spoken);
+        unheard.map(|node| node.address.clone()).collect()
+    }
+
+    /// How much of its lease a node had used up by the start of this term, if it is one of a few that have not been heard
+    /// since. While many have not, they are more likely still looking for the leader.
+    pub(super) fn head_start(&self, node: Incarnation) -> Duration {
+        let mut unheard = self.leases.values().filter(|lease| !lease.has_spoken);
+        let is_straggler = !self.leases[&node].has_spoken && unheard.nth(few(self.leases.len())).is_none();
+        if is_straggler { self.interregnum } else { Duration::ZERO }
+    }
+
+    /// What a successor should know of the nodes that are late.
+    pub fn silences(&self, now: Tick) -> Vec<(Incarnation, Duration)> {
+        let late = self.leases.iter().filter(|(_, lease)| lease.is_suspect(now));
+        late.filter_map(|(node, _)| Some((*node, self.unexcused_silence(now, *node)?))).collect()
+    }
+
+    /// `None` unless the node's bucket takes writes.
+    pub(super) fn unexcused_silence(&self, now: Tick, node: Incarnation) -> Option<Duration> {
+        // When a cut heals, the first node or bucket to be heard says nothing about the rest.
+        let (lease, excused) = (&self.leases[&node], self.alone_at.max(self.bucket_up_since(now, node)?));
+        Some(if excused > lease.heard { now - excused } else { now - lease.heard + lease.earlier_silence })
+    }
+
+    pub(super) fn expire(&mut self, now: Tick, node: Incarnation, reason: &str) {
+        tracing::info!(name = self.state.map.nodes[&node].name, incarnation = %node, reason, "expiring a node");
+        self.hold_off_on_return(now, node);
+        self.leases.remove(&node);
+        self.usages.forget(node);
+        self.weights.forget(node);
+        self.expired.insert(node);
+        self.record(Change::Stand(node, Standing::Expired));
+        self.settle(node);
+    }
+}

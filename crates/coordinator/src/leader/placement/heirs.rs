@@ -1,0 +1,157 @@
+//! Finds heirs for shards that must go somewhere: those of a new group, of a dead node, or of a
+//! node that can't keep them. A group's go to one heir, unless they are too much for one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leasehold_control::{Span, Standing};
+use leasehold_model::{GroupId, Incarnation, ShardId};
+
+use super::{FULL, Fleet, HOT, Move, RESTORE_SECONDS, Reason, START_SECONDS, shards_of};
+
+/// A dead node's open objects go to as many as this many others, which restore them side by side.
+const HEIRS: usize = 8;
+/// How many an heir restores in about a second.
+const OBJECTS_AT_ONCE: f32 = 800.0;
+/// The time in which an heir should have taken up what it is given.
+const TAKE_UP_SECONDS: f32 = 2.0;
+/// A node with this many times its share of the shards is not preferred for having been told to expect a group.
+/// Otherwise the first nodes back from an outage would keep every group.
+const MOST_SHARE_IF_WARM: f32 = 1.5;
+/// A drain that hands over less load than this at once, in cores, takes needlessly long.
+const SMALLEST_BATCH: f32 = 0.1;
+
+type Plan = Vec<(Span, Incarnation)>;
+
+impl Fleet<'_> {
+    /// `is_warm` says whether a node has been told to expect a group.
+    pub fn place_vacant(&mut self, is_warm: impl Fn(Incarnation, GroupId) -> bool) -> Plan {
+        let vacant = self.map.runs().filter(|(_, holding)| holding.owner.is_none());
+        self.inherit(vacant.map(|run| run.0).collect(), is_warm)
+    }
+
+    /// What [`Self::place_vacant`] would say if these nodes' shards were vacant.
+    pub fn heirs_of(&mut self, lost: &[Incarnation], is_warm: impl Fn(Incarnation, GroupId) -> bool) -> Plan {
+        let lost: BTreeSet<_> = lost.iter().collect();
+        self.holders.values_mut().for_each(|holders| holders.retain(|node| !lost.contains(node)));
+        let theirs =
+            self.map.runs().filter(|(_, holding)| holding.owner.is_some_and(|node| lost.contains(&node)));
+        self.inherit(theirs.map(|run| run.0).collect(), is_warm)
+    }
+
+    /// Calls are waiting for these shards, so a group is scattered if that has it answer sooner.
+    fn inherit(&mut self, spans: Vec<Span>, is_warm: impl Fn(Incarnation, GroupId) -> bool) -> Plan {
+        let weights = self.weights;
+        let open = |spans: &[Span]| spans.iter().map(|span| weights.open_in(*span)).sum::<f32>();
+        let cpu = |spans: &[Span]| spans.iter().map(|span| weights.cpu_of(*span)).sum::<f32>();
+        let all_open = open(&spans);
+        let mut groups = BTreeMap::<GroupId, Vec<Span>>::new();
+        spans.into_iter().for_each(|span| groups.entry(span.group()).or_default().push(span));
+        let mut groups = Vec::from_iter(groups);
+        groups.sort_by(|a, b| cpu(&b.1).total_cmp(&cpu(&a.1)));
+        let mut plan = Vec::new();
+        for (group, spans) in groups {
+            let pool = self.pool(group);
+            let each = OBJECTS_AT_ONCE.max(all_open / pool.len().clamp(1, HEIRS) as f32);
+            let parts = (open(&spans) / each).round() as usize;
+            plan.extend(self.choose_heirs(group, &spans, pool, parts, |node| is_warm(node, group)));
+        }
+        plan
+    }
+
+    /// The next batch from each node that is draining, is sidelined, or holds a group outside its
+    /// home region. A shard with no heir is released all the same, if its owner is about to stop.
+    pub fn evacuate(&mut self) {
+        for node in self.map.live_nodes() {
+            let (donor, is_sidelined) = (node.incarnation, node.standing == Standing::Sidelined);
+            let tally = &self.tallies[&donor];
+            if tally.is_releasing && !is_sidelined {
+                continue;
+            }
+            let must_go = |group: &GroupId| {
+                let belongs = self.belongs(*group);
+                node.standing != Standing::Serving
+                    || (!belongs(node) && self.fit.iter().any(|other| belongs(other)))
+            };
+            let mut groups = Vec::from_iter(tally.groups.keys().copied().filter(must_go));
+            groups.sort_by(|a, b| tally.groups[b].cpu.total_cmp(&tally.groups[a].cpu));
+            // A batch is small enough that held calls wait briefly, and that no heir has much to start.
+            let mut budget = (tally.cpu / 4.0).max(SMALLEST_BATCH);
+            for group in groups {
+                let (spans, cpu) = (self.share(donor, group).movable.clone(), self.share(donor, group).cpu);
+                let mut moves = BTreeMap::<_, Vec<Span>>::new();
+                let pool = self.pool(group);
+                if spans.is_empty() || (pool.is_empty() && node.standing != Standing::Draining) {
+                    continue;
+                }
+                self.debit(donor, group, &spans);
+                if pool.is_empty() {
+                    moves.insert(None, spans);
+                } else {
+                    let plan = self.choose_heirs(group, &spans, pool, 1, |_| false);
+                    plan.into_iter().for_each(|(span, heir)| moves.entry(Some(heir)).or_default().push(span));
+                }
+                let is_occupied = |heir: &Incarnation| self.tallies[heir].arriving > TAKE_UP_SECONDS / 2.0;
+                budget = if moves.keys().flatten().any(is_occupied) { 0.0 } else { budget - cpu };
+                self.tally(donor).is_releasing = true;
+                let to_move = |(heir, spans)| Move { reason: Reason::Evacuate, group, donor, heir, spans };
+                self.moves.extend(moves.into_iter().map(to_move));
+                if budget <= 0.0 && !is_sidelined {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Deals shards of one group, which are on no tally, to at least `parts` nodes of the pool.
+    fn choose_heirs(
+        &mut self,
+        group: GroupId,
+        spans: &[Span],
+        mut pool: Vec<Incarnation>,
+        parts: usize,
+        is_warm: impl Fn(Incarnation) -> bool,
+    ) -> Plan {
+        let shards: Vec<ShardId> = shards_of(spans).collect();
+        let cpu: f32 = spans.iter().map(|span| self.weights.cpu_of(*span)).sum();
+        let Some(most_cores) = pool.iter().map(|node| self.tallies[node].cores).reduce(f32::max) else {
+            return Plan::new();
+        };
+        let holders = self.holders(group).to_vec();
+        let width = self.group_width.min(pool.len());
+        let missing = width.saturating_sub(holders.iter().filter(|node| pool.contains(node)).count());
+        let sharers = if self.group_width > 1 && missing == 0 { width } else { missing };
+        let for_cpu = (cpu / (FULL * most_cores)).ceil() as usize;
+        let parts = parts.max(sharers).max(for_cpu).clamp(1, pool.len().min(shards.len()));
+
+        let share =
+            (self.map.homes.len() as u32 * GroupId::SHARDS) as f32 / self.fit.len().max(pool.len()) as f32;
+        let is_warm = |node| is_warm(node) && self.tallies[&node].shards as f32 <= MOST_SHARE_IF_WARM * share;
+        let rank = |node: &Incarnation| {
+            let (tally, cpu) = (&self.tallies[node], cpu / parts as f32);
+            let is_holder = holders.contains(node);
+            // A group that is too narrow needs new nodes, and any other is best kept to those that it has.
+            let is_unwanted = if missing > 0 { is_holder } else { !is_holder };
+            let needs = (missing > 0 && is_holder, self.usages.is_cramped(*node), tally.busy_with(cpu) > HOT);
+            let wait = tally.arriving / tally.cores / TAKE_UP_SECONDS;
+            let crowding = tally.crowding(cpu, (shards.len() / parts) as u32) + wait;
+            // With no room, a warm node or a holder is no better than any other.
+            (needs, !needs.2 && is_unwanted, !is_warm(*node), (crowding * 1e4) as u64)
+        };
+        pool.sort_by_cached_key(rank);
+
+        let mut plan = Plan::new();
+        for (part, heir) in pool.into_iter().take(parts).enumerate() {
+            let starts = if holders.contains(&heir) { 0 } else { self.weights.processes(group) };
+            let mut work = starts as f32 * START_SECONDS;
+            let piece = &shards[shards.len() * part / parts..shards.len() * (part + 1) / parts];
+            for span in Span::gather(piece.iter().copied()) {
+                work += self.weights.open_in(span) * RESTORE_SECONDS;
+                self.credit(heir, span);
+                plan.push((span, heir));
+            }
+            self.tally(heir).arriving += work;
+            self.tally(heir).is_receiving = true;
+        }
+        plan
+    }
+}

@@ -1,0 +1,337 @@
+//! Says which node should own which shards. It only proposes: every plan is safe to ignore.
+//!
+//! A group that is whole on one node runs each function in one process, at about half the CPU of a
+//! split one. So the unit that moves is all that a node has of a group, and a group is split only
+//! while it is too much for one node.
+
+mod balance;
+mod fill;
+mod gather;
+mod heirs;
+mod relief;
+mod split;
+mod usage;
+mod weights;
+
+use std::collections::BTreeMap;
+
+use leasehold_control::{Node, Span, Standing, state::Map};
+use leasehold_model::{GroupId, Incarnation, Jurisdiction, ShardId, Tick};
+
+pub(super) use self::{balance::Balancer, usage::Usages, weights::Weights};
+
+// Shares of the cores that the kernel and other programs leave a node.
+/// Under this a node is at ease, however little its neighbours do. A move cuts WebSockets and
+/// starts processes, so it needs a better reason than symmetry.
+const BUSY: f32 = 0.5;
+/// Over this its slowest requests suffer.
+const HOT: f32 = 0.7;
+/// No move for balance takes a node past this.
+const FULL: f32 = 0.85;
+/// The least by which a move must lighten the busier of its two nodes.
+const GAIN: f32 = 0.03;
+
+/// What a move costs the heir in CPU seconds, for each process and each open object.
+const START_SECONDS: f32 = 0.04;
+const RESTORE_SECONDS: f32 = 0.005;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reason {
+    /// The owner is leaving, is in trouble, or is outside the group's home region.
+    Evacuate,
+    Relieve,
+    Shed,
+    Split,
+    Fill,
+    Gather,
+}
+
+pub(super) struct Move {
+    pub reason: Reason,
+    pub group: GroupId,
+    pub donor: Incarnation,
+    /// `None` if the owner is about to stop, and no node may take them.
+    pub heir: Option<Incarnation>,
+    pub spans: Vec<Span>,
+}
+
+/// What a node will own once the moves that are under way are done.
+#[derive(Default)]
+struct Tally {
+    cores: f32,
+    /// The cores that it would keep busy with no shards.
+    base: f32,
+    /// The cores that its shards keep busy.
+    cpu: f32,
+    shards: u32,
+    groups: BTreeMap<GroupId, Share>,
+    /// Shards are leaving it. A node hands over one batch at a time.
+    is_releasing: bool,
+    is_receiving: bool,
+    /// The CPU seconds that it needs to take up what this plan gives it.
+    arriving: f32,
+}
+
+/// A node's part of one group.
+#[derive(Default)]
+struct Share {
+    cpu: f32,
+    shards: u32,
+    /// Those that it owns now, and that are not recalled.
+    movable: Vec<Span>,
+}
+
+impl Tally {
+    fn busy(&self) -> f32 {
+        self.busy_with(0.0)
+    }
+
+    /// The share of its cores that it would use with this many more kept busy.
+    fn busy_with(&self, cpu: f32) -> f32 {
+        (self.base + self.cpu + cpu) / self.cores
+    }
+
+    /// Ranks nodes for a group that must go somewhere. While they are at ease it goes mostly by the
+    /// count of groups, since a quiet group needs memory now and may need CPU later.
+    fn crowding(&self, cpu: f32, shards: u32) -> f32 {
+        const IDLE_GROUP: f32 = 0.03;
+        let groups = (self.shards + shards) as f32 / GroupId::SHARDS as f32;
+        (self.cpu + cpu) / self.cores + IDLE_GROUP * groups + (self.busy_with(cpu) - BUSY).max(0.0)
+    }
+}
+
+/// What the leader knows of load, and how it was told to place.
+#[derive(Clone, Copy)]
+pub(super) struct Facts<'a> {
+    pub now: Tick,
+    pub map: &'a Map,
+    pub weights: &'a Weights,
+    pub usages: &'a Usages,
+    /// The fewest nodes that each group is kept on.
+    pub group_width: usize,
+}
+
+/// A working copy of who owns what, which each proposal updates.
+pub(super) struct Fleet<'a> {
+    now: Tick,
+    map: &'a Map,
+    weights: &'a Weights,
+    usages: &'a Usages,
+    group_width: usize,
+    tallies: BTreeMap<Incarnation, Tally>,
+    /// The nodes that have a share of each group.
+    holders: BTreeMap<GroupId, Vec<Incarnation>>,
+    /// The nodes that may be given shards.
+    fit: Vec<&'a Node>,
+    /// Those that are given shards only if no other may take them.
+    last_resorts: Vec<&'a Node>,
+    /// For each jurisdiction, the node that is to hold no other objects.
+    kept_clear: [Option<Incarnation>; Jurisdiction::ALL.len()],
+    pub moves: Vec<Move>,
+}
+
+impl<'a> Fleet<'a> {
+    pub fn new(
+        Facts { now, map, weights, usages, group_width }: Facts<'a>,
+        is_fit: impl Fn(Incarnation) -> bool,
+        is_last_resort: impl Fn(Incarnation) -> bool,
+    ) -> Self {
+        let fit = map.nodes.values().map(|node| &**node);
+        let fit = fit.filter(|node| node.standing == Standing::Serving && is_fit(node.incarnation));
+        let (last_resorts, fit) = fit.partition(|node| is_last_resort(node.incarnation));
+        let usual_cores = usages.usual_cores();
+        let tally = |node: &Incarnation| {
+            let cores = usages.cores(*node).unwrap_or(usual_cores);
+            (*node, Tally { cores, base: weights.base(*node), ..Tally::default() })
+        };
+        let (tallies, holders, moves) = (map.nodes.keys().map(tally).collect(), BTreeMap::new(), Vec::new());
+        let kept_clear = Jurisdiction::ALL.map(|jurisdiction| kept_clear_for(map, jurisdiction));
+        let mut fleet = Self {
+            now,
+            map,
+            weights,
+            usages,
+            group_width,
+            tallies,
+            holders,
+            fit,
+            last_resorts,
+            kept_clear,
+            moves,
+        };
+        for (span, holding) in map.runs() {
+            let Some(owner) = holding.owner else { continue };
+            if holding.leaving {
+                fleet.tally(owner).is_releasing = true;
+                if let Some(heir) = holding.heir.filter(|heir| map.is_live(*heir)) {
+                    fleet.credit(heir, span);
+                    fleet.tally(heir).is_receiving = true;
+                }
+            } else {
+                fleet.credit(owner, span).movable.push(span);
+            }
+        }
+        fleet
+    }
+
+    fn tally(&mut self, node: Incarnation) -> &mut Tally {
+        self.tallies.get_mut(&node).expect("a node that owns shards is in the map")
+    }
+
+    fn share(&self, node: Incarnation, group: GroupId) -> &Share {
+        const NONE: &Share = &Share { cpu: 0.0, shards: 0, movable: Vec::new() };
+        self.tallies[&node].groups.get(&group).unwrap_or(NONE)
+    }
+
+    fn holders(&self, group: GroupId) -> &[Incarnation] {
+        self.holders.get(&group).map_or(&[], Vec::as_slice)
+    }
+
+    fn credit(&mut self, node: Incarnation, span: Span) -> &mut Share {
+        if !self.runs_group(node, span.group()) {
+            self.holders.entry(span.group()).or_default().push(node);
+        }
+        let cpu = self.weights.cpu_of(span);
+        let tally = self.tally(node);
+        tally.cpu += cpu;
+        tally.shards += span.count();
+        let share = tally.groups.entry(span.group()).or_default();
+        share.cpu += cpu;
+        share.shards += span.count();
+        share
+    }
+
+    /// Takes some of a node's movable shards of one group off its tally.
+    fn debit(&mut self, node: Incarnation, group: GroupId, spans: &[Span]) {
+        let cpu: f32 = spans.iter().map(|span| self.weights.cpu_of(*span)).sum();
+        let going = std::collections::BTreeSet::from_iter(shards_of(spans));
+        let tally = self.tally(node);
+        let share = tally.groups.get_mut(&group).expect("the node has these shards");
+        share.movable = Span::gather(shards_of(&share.movable).filter(|shard| !going.contains(shard)));
+        (share.cpu, share.shards) = (share.cpu - cpu, share.shards - going.len() as u32);
+        (tally.cpu, tally.shards) = (tally.cpu - cpu, tally.shards - going.len() as u32);
+        if share.shards == 0 {
+            tally.groups.remove(&group);
+            self.holders.entry(group).or_default().retain(|holder| *holder != node);
+        }
+    }
+
+    /// Proposes that some shards of one group move.
+    fn give(&mut self, reason: Reason, donor: Incarnation, heir: Incarnation, mut shards: Vec<ShardId>) {
+        let Some(group) = shards.first().map(|shard| shard.group()) else { return };
+        shards.sort();
+        let work = self.work(donor, group, shards.len(), heir);
+        let spans = Span::gather(shards);
+        self.debit(donor, group, &spans);
+        spans.iter().for_each(|span| _ = self.credit(heir, *span));
+        self.tally(heir).arriving += work;
+        self.tally(heir).is_receiving = true;
+        self.tally(donor).is_releasing = true;
+        self.moves.push(Move { reason, group, donor, heir: Some(heir), spans });
+    }
+
+    fn give_share(&mut self, reason: Reason, donor: Incarnation, heir: Incarnation, group: GroupId) {
+        self.give(reason, donor, heir, shards_of(&self.share(donor, group).movable).collect());
+    }
+
+    /// The CPU seconds that an heir needs to take up this many of a donor's shards of a group.
+    fn work(&self, donor: Incarnation, group: GroupId, shards: usize, heir: Incarnation) -> f32 {
+        let starts = if self.runs_group(heir, group) { 0 } else { self.weights.processes(group) };
+        let part = shards as f32 / self.share(donor, group).shards.max(1) as f32;
+        let open = self.share(donor, group).movable.iter().map(|span| self.weights.open_in(*span));
+        starts as f32 * START_SECONDS + part * open.sum::<f32>() * RESTORE_SECONDS
+    }
+
+    /// Whether no move involves the node, and its reports show what the last one did.
+    fn is_still(&self, node: Incarnation) -> bool {
+        let tally = &self.tallies[&node];
+        !tally.is_releasing && !tally.is_receiving && !self.usages.is_resting(self.now, node)
+    }
+
+    /// The nodes that a group's shards may go to now, when they don't have to go anywhere.
+    fn takers(&self, group: GroupId) -> Vec<Incarnation> {
+        let mut takers = self.allowed(group, &self.fit, false);
+        takers.retain(|node| self.is_still(*node) && !self.usages.is_cramped(*node));
+        takers
+    }
+
+    /// The share of its cores that each fit node of a region would use, were all equal.
+    fn level(&self, region: &str) -> f32 {
+        let nodes = self.fit.iter().filter(|node| node.region == region);
+        let tallies = nodes.map(|node| &self.tallies[&node.incarnation]);
+        let (used, cores) = tallies.fold((0.0, 0.0), |sum, it| (sum.0 + it.base + it.cpu, sum.1 + it.cores));
+        used / f32::max(cores, 1.0)
+    }
+
+    /// A node's movable shards of a group, from those with the fewest sockets. It goes by order of
+    /// magnitude, so that neighbours still move together.
+    fn easiest_first(&self, node: Incarnation, group: GroupId) -> Vec<ShardId> {
+        let mut shards = Vec::from_iter(shards_of(&self.share(node, group).movable));
+        shards.sort_by_key(|shard| self.usages.sockets(node, *shard).count.checked_ilog10());
+        shards
+    }
+
+    /// The same, less those that hold a crowd.
+    fn uncrowded(&self, node: Incarnation, group: GroupId) -> Vec<ShardId> {
+        let limit = self.usages.socket_limit(node, self.tallies[&node].shards);
+        let mut shards = self.easiest_first(node, group);
+        shards.retain(|shard| self.usages.sockets(node, *shard).count <= limit);
+        shards
+    }
+
+    fn has_crowd(&self, node: Incarnation, group: GroupId) -> bool {
+        let limit = self.usages.socket_limit(node, self.tallies[&node].shards);
+        self.usages.sockets_in(node, group).any(|sockets| sockets.count > limit)
+    }
+
+    fn runs_group(&self, node: Incarnation, group: GroupId) -> bool {
+        self.share(node, group).shards > 0
+    }
+
+    /// The nodes that a group's shards may go to. A home region gives way when it has no fit
+    /// node. A jurisdiction never does.
+    fn pool(&self, group: GroupId) -> Vec<Incarnation> {
+        let may_leave = group.jurisdiction().is_none();
+        let choices = [
+            (&self.fit, false),
+            (&self.fit, may_leave),
+            (&self.last_resorts, false),
+            (&self.last_resorts, may_leave),
+        ];
+        let mut pools = choices.into_iter().map(|(nodes, anywhere)| self.allowed(group, nodes, anywhere));
+        pools.find(|pool| !pool.is_empty()).unwrap_or_default()
+    }
+
+    fn allowed(&self, group: GroupId, nodes: &[&Node], anywhere: bool) -> Vec<Incarnation> {
+        let belongs = self.belongs(group);
+        nodes.iter().filter(|node| anywhere || belongs(node)).map(|node| node.incarnation).collect()
+    }
+
+    fn belongs(&self, group: GroupId) -> impl Fn(&Node) -> bool + use<'a> {
+        let (home, kept_clear) = (self.map.homes.get(&group), self.kept_clear);
+        move |node| match group.jurisdiction() {
+            Some(jurisdiction) => node.jurisdictions.contains(&jurisdiction),
+            None => home == Some(&node.region) && !kept_clear.contains(&Some(node.incarnation)),
+        }
+    }
+}
+
+/// The last node of a jurisdiction that is in use, if its region has another. Nobody may read its log
+/// when it dies, so no other objects should wait for that.
+fn kept_clear_for(map: &Map, jurisdiction: Jurisdiction) -> Option<Incarnation> {
+    map.homes.get(&jurisdiction.group())?;
+    let mut within = map.live_nodes().filter(|node| node.jurisdictions.contains(&jurisdiction));
+    let (Some(last), None) = (within.next(), within.next()) else { return None };
+    let mut others = map.serving_nodes().filter(|node| node.jurisdictions.is_empty());
+    others.any(|node| node.region == last.region).then_some(last.incarnation)
+}
+
+fn shards_of(spans: &[Span]) -> impl Iterator<Item = ShardId> {
+    spans.iter().flat_map(|span| span.shards())
+}
+
+/// The item with the lowest score.
+fn least<T>(items: impl IntoIterator<Item = T>, score: impl Fn(&T) -> f32) -> Option<T> {
+    let scored = items.into_iter().map(|item| (score(&item), item));
+    scored.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, item)| item)
+}

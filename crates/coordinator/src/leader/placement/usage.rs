@@ -1,0 +1,174 @@
+//! What nodes report beside their groups' load: their size, memory, which calls for moves, and sockets, which moves cut.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use leasehold_control::{Measured, Span, wire::Load};
+use leasehold_model::{GroupId, Incarnation, ShardId, Tick};
+
+use super::{BUSY, HOT};
+
+/// How long a move takes to show in the CPU that its nodes report, and its own work to end.
+const REST: Duration = Duration::from_secs(4);
+/// How long a node's reports must show it hot, before that is taken for more than a blip.
+const HOT_FOR: Duration = Duration::from_millis(900);
+/// A node that was busy has few groups for a reason, and its load may only have paused.
+const BUSY_REMEMBERED: Duration = Duration::from_secs(300);
+/// What a node is taken to have while none has said.
+const USUAL_CORES: f32 = 4.0;
+const USUAL_BUDGET_MB: f32 = 8192.0;
+/// A node's figure for memory is of the last 30 s, so it takes this long to show a move.
+const MEMORY_LAG: Duration = Duration::from_secs(36);
+/// How long a node must be short of memory before it is relieved.
+const LASTING: Duration = Duration::from_secs(5);
+/// A node that was relieved looks light. Filling it again soon would undo that.
+const CRAMPED_FOR: Duration = Duration::from_secs(1800);
+/// A node whose functions need more of its memory is given nothing for the sake of balance.
+const NEARLY_FULL: f32 = 0.75;
+/// A shard with more sockets than this, and that many times its node's median, holds a crowd.
+const FEW_SOCKETS: u32 = 32;
+const CROWD: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Usages(BTreeMap<Incarnation, Reported>);
+
+#[derive(Default)]
+struct Reported {
+    at: Tick,
+    measured: Option<Measured>,
+    hot_since: Option<Tick>,
+    was_busy_until: Tick,
+    rests_until: Tick,
+    memory: f32,
+    short_since: Option<Tick>,
+    cramped_until: Tick,
+    /// Until when its figure doesn't show the last move that was made for memory.
+    stale_until: Tick,
+    sockets: BTreeMap<ShardId, Sockets>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sockets {
+    pub count: u32,
+    /// More than a few, and more than at the report before.
+    pub are_joining: bool,
+}
+
+impl Usages {
+    pub fn report(&mut self, now: Tick, node: Incarnation, load: &Load) {
+        let (reported, usage) = (self.0.entry(node).or_default(), &load.usage);
+        reported.measured = usage.measured.clone();
+        let is_hot = load.busy().is_some_and(|busy| busy > HOT);
+        reported.hot_since = is_hot.then(|| reported.hot_since.unwrap_or(now));
+        if load.busy().is_some_and(|busy| busy > BUSY) {
+            reported.was_busy_until = now + BUSY_REMEMBERED;
+        }
+        let sockets = |&(shard, count): &(ShardId, u32)| {
+            let before = reported.sockets.get(&shard).map_or(0, |sockets| sockets.count);
+            (
+                shard,
+                Sockets { count, are_joining: count > FEW_SOCKETS.max(before.saturating_add(before / 50)) },
+            )
+        };
+        reported.sockets = usage.sockets.iter().map(sockets).collect();
+        (reported.at, reported.memory) = (now, usage.memory);
+        reported.short_since = (usage.memory > 1.0).then(|| reported.short_since.unwrap_or(now));
+        if reported.is_short() {
+            reported.cramped_until = now + CRAMPED_FOR;
+        }
+    }
+
+    pub fn forget(&mut self, node: Incarnation) {
+        self.0.remove(&node);
+    }
+
+    /// Notes that shards with load have just left or reached the node.
+    pub fn rest(&mut self, now: Tick, node: Incarnation) {
+        self.0.entry(node).or_default().rests_until = now + REST;
+    }
+
+    pub(super) fn is_resting(&self, now: Tick, node: Incarnation) -> bool {
+        self.0.get(&node).is_some_and(|reported| now < reported.rests_until)
+    }
+
+    pub(super) fn was_busy(&self, node: Incarnation) -> bool {
+        self.0.get(&node).is_some_and(|it| it.at < it.was_busy_until)
+    }
+
+    pub(super) fn is_hot(&self, node: Incarnation) -> bool {
+        self.0.get(&node).is_some_and(|it| it.hot_since.is_some_and(|since| it.at - since >= HOT_FOR))
+    }
+
+    fn measured(&self, node: Incarnation) -> Option<&Measured> {
+        self.0.get(&node)?.measured.as_ref()
+    }
+
+    pub fn cores(&self, node: Incarnation) -> Option<f32> {
+        self.measured(node).map(|measured| measured.cores)
+    }
+
+    /// For a node that has not said how many it has.
+    pub(super) fn usual_cores(&self) -> f32 {
+        let known = Vec::from_iter(self.0.keys().filter_map(|node| self.cores(*node)));
+        if known.is_empty() { USUAL_CORES } else { known.iter().sum::<f32>() / known.len() as f32 }
+    }
+
+    pub(super) fn budget_mb(&self, node: Incarnation) -> f32 {
+        self.measured(node).map_or(USUAL_BUDGET_MB, |measured| measured.memory_budget_mb)
+    }
+
+    /// A group's part of the memory that the node's processes hold, if the node says.
+    pub(super) fn part_of_memory(&self, node: Incarnation, group: GroupId) -> Option<f32> {
+        let groups = &self.measured(node)?.groups;
+        let all: f32 = groups.values().map(|group| group.memory_mb).sum();
+        Some(groups.get(&group).map_or(0.0, |group| group.memory_mb) / all.max(1.0))
+    }
+
+    /// Notes that shards are leaving or reaching the node for the sake of memory.
+    pub fn outdate(&mut self, now: Tick, node: Incarnation) {
+        self.0.entry(node).or_default().stale_until = now + MEMORY_LAG;
+    }
+
+    /// The share of its memory that the node's functions need, if its last report still tells.
+    pub(super) fn memory(&self, node: Incarnation) -> Option<f32> {
+        self.0
+            .get(&node)
+            .filter(|reported| reported.at >= reported.stale_until)
+            .map(|reported| reported.memory)
+    }
+
+    pub(super) fn is_short(&self, node: Incarnation) -> bool {
+        self.0.get(&node).is_some_and(Reported::is_short)
+    }
+
+    /// Whether the node has little memory to spare, or lately had none.
+    pub(super) fn is_cramped(&self, node: Incarnation) -> bool {
+        self.0
+            .get(&node)
+            .is_some_and(|it| it.memory > NEARLY_FULL || it.at < it.cramped_until.max(it.stale_until))
+    }
+
+    pub(super) fn sockets(&self, node: Incarnation, shard: ShardId) -> Sockets {
+        self.0.get(&node).and_then(|reported| reported.sockets.get(&shard)).copied().unwrap_or_default()
+    }
+
+    pub(super) fn sockets_in(&self, node: Incarnation, group: GroupId) -> impl Iterator<Item = Sockets> {
+        let first = Span::of_group(group).first();
+        let all = self.0.get(&node).into_iter().flat_map(move |reported| reported.sockets.range(first..));
+        all.take_while(move |(shard, _)| shard.group() == group).map(|(_, sockets)| *sockets)
+    }
+
+    /// The most sockets that a shard may have and still be moved for balance, off a node with this
+    /// many shards. It is relative, so that a cluster whose every shard has many still balances.
+    pub(super) fn socket_limit(&self, node: Incarnation, shards: u32) -> u32 {
+        let sockets = self.0.get(&node).into_iter().flat_map(|reported| reported.sockets.values());
+        let mut counts = Vec::from_iter(sockets.map(|sockets| sockets.count));
+        counts.sort_by(|a, b| b.cmp(a));
+        counts.get(shards as usize / 2).map_or(0, |median| median.saturating_mul(CROWD)).max(FEW_SOCKETS)
+    }
+}
+
+impl Reported {
+    fn is_short(&self) -> bool {
+        self.short_since.is_some_and(|since| self.at - since >= LASTING)
+    }
+}

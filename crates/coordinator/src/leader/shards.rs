@@ -1,0 +1,247 @@
+//! Takes shards from one owner to the next.
+//!
+//! This is the fence: a shard is vacated only by its owner's saved release or by the settling of
+//! that owner's sealed log, and only a vacant shard is assigned. `placement` says to whom.
+
+use std::time::Duration;
+
+use leasehold_control::{EXPIRY, Span, Standing, state::Change, timing::SUSPICION, wire::Handover};
+use leasehold_model::{Epoch, Incarnation, Tick};
+
+use super::{
+    Effect, Leader,
+    health::Verdict,
+    placement::{Facts, Fleet, Move, Reason},
+};
+
+const ROUND: Duration = Duration::from_millis(500);
+/// When a whole cluster starts, its shards wait this long for each further node, within a limit.
+const GATHER: Duration = Duration::from_millis(300);
+/// Nodes and tenants come in bursts. Balancing waits this long for each further one, within a limit.
+const SETTLE: Duration = Duration::from_secs(1);
+const BURST_LIMIT: u32 = 10;
+/// How long a drained node stays, so that its last answers arrive before it is seen to be gone.
+const LINGER: Duration = Duration::from_millis(400);
+/// A move of shards that keep fewer cores busy doesn't show in any report.
+const SLIGHT: f32 = 0.005;
+
+/// When placement may run.
+pub(super) struct Schedule {
+    next_round: Tick,
+    gathering: Burst,
+    settling: Burst,
+    /// A new leader knows no loads until every node has reported.
+    loads_known: Tick,
+    pub is_stopping: bool,
+}
+
+#[derive(Default)]
+struct Burst {
+    began: Tick,
+    until: Tick,
+}
+
+impl Burst {
+    fn extend(&mut self, now: Tick, by: Duration) {
+        // The gap after a burst that hit its limit lets the waiting work run.
+        if now >= self.until + ROUND {
+            self.began = now;
+        }
+        self.until = (now + by).min(self.began + by * BURST_LIMIT);
+    }
+}
+
+impl Schedule {
+    pub fn new(now: Tick) -> Self {
+        let (gathering, settling) = Default::default();
+        Self { next_round: now, gathering, settling, loads_known: now + EXPIRY, is_stopping: false }
+    }
+
+    pub fn hurry(&mut self) {
+        self.next_round = Tick::default();
+    }
+
+    pub fn joined(&mut self, now: Tick, is_restart: bool) {
+        if is_restart || now < self.gathering.until {
+            self.gathering.extend(now, GATHER);
+            self.next_round = self.gathering.until;
+        }
+        self.settling.extend(now, SETTLE);
+    }
+
+    pub fn opened(&mut self, now: Tick) {
+        self.settling.extend(now, SETTLE);
+    }
+}
+
+impl Leader {
+    /// An expired node's releases are left to its settling, which finds them in its log.
+    pub fn released(&mut self, now: Tick, node: Incarnation, handover: &Handover) {
+        if self.leases.contains_key(&node) {
+            self.vacate(now, node, handover);
+            if self.state.map.standing(node) != Some(Standing::Serving) {
+                self.schedule.hurry();
+            }
+        }
+    }
+
+    pub(super) fn settle(&mut self, node: Incarnation) {
+        let runs = self.state.map.runs_of(node);
+        let held = runs.flat_map(|(span, holding)| span.shards().map(move |shard| (shard, holding.epoch)));
+        let bucket = self.state.map.nodes[&node].log_bucket.clone();
+        self.effects.push(Effect::Settle { node, bucket, held: held.collect() });
+    }
+
+    pub fn settled(&mut self, now: Tick, node: Incarnation, handover: &Handover) {
+        assert_eq!(self.state.map.standing(node), Some(Standing::Expired));
+        self.shards_failed_over += handover.0.iter().map(|(span, ..)| u64::from(span.count())).sum::<u64>();
+        self.vacate(now, node, handover);
+        assert!(self.state.map.runs_of(node).next().is_none(), "a settling covers all that the node held");
+        self.record(Change::Depart(node));
+        // Moves would compete with the heirs' restores.
+        self.schedule.settling.extend(now, 2 * SETTLE);
+        self.assign_vacant(now);
+    }
+
+    /// Matching the epoch makes a repeated or late report harmless.
+    fn vacate(&mut self, now: Tick, node: Incarnation, handover: &Handover) {
+        for (span, epoch, estate) in &handover.0 {
+            let runs = self.state.map.holdings.runs(*span);
+            let held: Vec<_> =
+                runs.filter(|(_, held)| held.owner == Some(node) && held.epoch == *epoch).collect();
+            for (span, holding) in held {
+                self.record(Change::Vacate(span, estate.clone()));
+                self.rest(now, node, span);
+                let can_inherit = |heir: &Incarnation| {
+                    self.state.map.standing(*heir) == Some(Standing::Serving)
+                        && !self.leases[heir].is_suspect(now)
+                };
+                match holding.heir.filter(can_inherit) {
+                    Some(heir) => self.assign(now, span, heir),
+                    None => self.schedule.hurry(),
+                }
+            }
+        }
+    }
+
+    /// A span gets one epoch, past the highest in it, so that runs merge again as they move.
+    fn assign(&mut self, now: Tick, span: Span, heir: Incarnation) {
+        let mut epoch = Epoch::default();
+        for (_, holding) in self.state.map.holdings.runs(span) {
+            assert!(holding.owner.is_none(), "only a vacant shard is assigned");
+            epoch = epoch.max(holding.epoch.next());
+        }
+        self.end_hold_offs(now, heir, span.group());
+        self.rest(now, heir, span);
+        self.record(Change::Assign(span, heir, epoch));
+    }
+
+    fn rest(&mut self, now: Tick, node: Incarnation, moved: Span) {
+        if self.leases.contains_key(&node) && self.weights.cpu_of(moved) > SLIGHT {
+            self.usages.rest(now, node);
+        }
+    }
+
+    fn fleet(&self, now: Tick) -> Fleet<'_> {
+        let is_fit = |node| self.leases[&node].is_responsive(now);
+        let is_last_resort = |node| self.verdict(now, node) != Verdict::Well;
+        let (map, weights, usages, group_width) =
+            (&self.state.map, &self.weights, &self.usages, self.group_width);
+        Fleet::new(Facts { now, map, weights, usages, group_width }, is_fit, is_last_resort)
+    }
+
+    /// Whether some nodes are likely to turn up in a moment.
+    fn is_gathering(&self, now: Tick) -> bool {
+        now < self.schedule.gathering.until
+            || (now - self.started < SUSPICION && self.leases.values().any(|lease| !lease.has_spoken))
+    }
+
+    pub(super) fn assign_vacant(&mut self, now: Tick) {
+        if self.state.map.runs().all(|(_, holding)| holding.owner.is_some()) {
+            return;
+        }
+        if self.is_gathering(now) {
+            return self.schedule.hurry();
+        }
+        self.end_shared_hold_offs(now);
+        let is_warm = |node: Incarnation, group| self.leases[&node].inheriting.contains(&group);
+        for (span, heir) in self.fleet(now).place_vacant(is_warm) {
+            self.assign(now, span, heir);
+        }
+    }
+
+    pub(super) fn place(&mut self, now: Tick) {
+        if now < self.schedule.next_round {
+            return;
+        }
+        self.schedule.next_round = now + ROUND;
+        if now < self.schedule.loads_known {
+            self.weights.presume_unreported(&self.state.map);
+        }
+        self.assign_vacant(now);
+        if now < self.schedule.gathering.until || self.schedule.is_stopping {
+            return;
+        }
+        if now - self.started >= ROUND {
+            self.warn_heirs(now);
+        }
+        if self.is_gathering(now) {
+            return;
+        }
+        let mut balancer = std::mem::take(&mut self.balancer);
+        let mut fleet = self.fleet(now);
+        fleet.evacuate();
+        if now >= self.schedule.settling.until.max(self.schedule.loads_known) {
+            balancer.plan(&mut fleet);
+        }
+        let moves = fleet.moves;
+        self.balancer = balancer;
+        moves.into_iter().for_each(|planned| self.recall(now, planned));
+    }
+
+    fn recall(&mut self, now: Tick, Move { reason, group, donor, heir, spans }: Move) {
+        let name = |node: Incarnation| self.state.map.nodes[&node].name.as_str();
+        let shards: u32 = spans.iter().map(|span| span.count()).sum();
+        tracing::info!(
+            ?reason,
+            group = group.0,
+            shards,
+            from = name(donor),
+            to = heir.map(name),
+            "moving shards"
+        );
+        if reason == Reason::Relieve {
+            tracing::info!(name = name(donor), "relieving a node that is short of memory");
+            heir.into_iter().chain([donor]).for_each(|node| self.usages.outdate(now, node));
+        }
+        self.shards_moved += u64::from(shards);
+        spans.into_iter().for_each(|span| self.record(Change::Recall(span, heir)));
+    }
+
+    /// Works out who would inherit from the suspects, and tells them with their next grant.
+    fn warn_heirs(&mut self, now: Tick) {
+        let is_lost = |node: Incarnation| !self.leases.contains_key(&node) || self.is_failing(now, node);
+        let lost: Vec<_> = self.state.map.nodes.keys().copied().filter(|node| is_lost(*node)).collect();
+        if !lost.is_empty() {
+            self.end_shared_hold_offs(now);
+        }
+        let is_warm = |node: Incarnation, group| self.leases[&node].inheriting.contains(&group);
+        let heirs = if lost.is_empty() { Vec::new() } else { self.fleet(now).heirs_of(&lost, is_warm) };
+        self.leases.values_mut().for_each(|lease| lease.inheriting.clear());
+        for (span, heir) in heirs {
+            let groups = &mut self.leases.get_mut(&heir).expect("an heir is live").inheriting;
+            if !groups.contains(&span.group()) {
+                groups.push(span.group());
+            }
+        }
+    }
+
+    pub(super) fn has_drained(&mut self, now: Tick, node: Incarnation) -> bool {
+        let map = &self.state.map;
+        if map.standing(node) != Some(Standing::Draining) || map.runs_of(node).next().is_some() {
+            return false;
+        }
+        let lease = self.leases.get_mut(&node).expect("a draining node is live");
+        now - *lease.empty_since.get_or_insert(now) >= LINGER || map.serving_nodes().next().is_none()
+    }
+}

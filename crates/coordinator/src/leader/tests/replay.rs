@@ -1,0 +1,234 @@
+//! The shapes that users have, against a model of what requests cost nodes. `--nocapture` prints the figures.
+
+use std::collections::BTreeSet;
+
+use leasehold_control::{GroupUse, Measured};
+
+use super::*;
+
+/// CPU seconds a request: at the node that it enters, in the owner's own process, in the objects'
+/// process together and apart, and in a stateless process.
+const ENTRY: f32 = 0.000_4;
+const OWNER: f32 = 0.000_8;
+const TOGETHER: f32 = 0.001_6;
+const APART: f32 = 0.002_2;
+const STATELESS: f32 = 0.001_5;
+/// A function with more requests a second runs apart, even in a whole group.
+const MOST_TOGETHER: f32 = 1000.0;
+
+pub(super) struct Traffic {
+    cores: f32,
+    /// Each function's requests a second.
+    rates: BTreeMap<GroupId, Vec<f32>>,
+    /// Scales every cost.
+    relative_cost: f32,
+    dice: u64,
+    roughness: Option<Roughness>,
+}
+
+/// What real machines add to the reports.
+#[derive(Default)]
+struct Roughness {
+    /// For how many seconds each node has run each group. New processes are dearer until their code is compiled.
+    ages: BTreeMap<(Incarnation, GroupId), f32>,
+    /// By how much each node's cores are slower than usual. It wanders over some seconds.
+    slowness: BTreeMap<Incarnation, f32>,
+}
+
+impl Roughness {
+    /// For a second's report. The roll is from 0 up to 1.
+    fn apply(&mut self, node: Incarnation, measured: &mut Measured, roll: f32) {
+        self.ages.retain(|(other, group), _| *other != node || measured.groups.contains_key(group));
+        for (group, used) in &mut measured.groups {
+            let age = self.ages.entry((node, *group)).or_default();
+            used.cpu *= 1.0 + (-*age / 10.0).exp();
+            *age += 1.0;
+        }
+        let slowness = self.slowness.entry(node).or_default();
+        *slowness = 0.85 * *slowness + 0.12 * (roll - 0.5);
+        measured.cores /= 1.0 + *slowness;
+    }
+}
+
+impl Traffic {
+    /// A hundred functions a node under Zipf 0.99, dealt to the groups at random.
+    fn zipf(map: &Map, rate_per_node: f32, seed: u64) -> Self {
+        let mut traffic =
+            Self { cores: 4.0, rates: BTreeMap::new(), relative_cost: 1.0, dice: seed, roughness: None };
+        let (groups, functions) = (Vec::from_iter(map.homes.keys().copied()), 100 * map.nodes.len());
+        let weight = |rank: usize| (rank as f32).powf(-0.99);
+        let scale = rate_per_node * map.nodes.len() as f32 / (1..=functions).map(weight).sum::<f32>();
+        for rank in 1..=functions {
+            let group = groups[(traffic.roll() * groups.len() as f32) as usize];
+            traffic.rates.entry(group).or_default().push(scale * weight(rank));
+        }
+        traffic
+    }
+
+    /// From 0 up to 1.
+    fn roll(&mut self) -> f32 {
+        self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (self.dice >> 40) as f32 / (1 << 24) as f32
+    }
+
+    /// What each node would use, if it had the cores.
+    fn demands(&self, map: &Map) -> BTreeMap<Incarnation, Load> {
+        let mut measures = BTreeMap::<Incarnation, (Load, Measured)>::new();
+        let (mut entry, mut stateless) = (0.0, 0.0);
+        for group in map.homes.keys() {
+            let runs = Vec::from_iter(map.holdings.runs(Span::of_group(*group)));
+            let is_whole = BTreeSet::from_iter(runs.iter().map(|run| run.1.owner)).len() == 1;
+            let rates = self.rates.get(group).map_or(&[][..], Vec::as_slice);
+            let all = rates.iter().sum::<f32>() * self.relative_cost;
+            let apart = rates.iter().filter(|rate| !is_whole || **rate > MOST_TOGETHER).sum::<f32>()
+                * self.relative_cost;
+            (entry, stateless) = (entry + all * ENTRY, stateless + apart * STATELESS);
+            for (span, holding) in runs {
+                let Some(owner) = holding.owner else { continue };
+                let ((load, measured), part) =
+                    (measures.entry(owner).or_default(), span.count() as f32 / 256.0);
+                *load.groups.entry(*group).or_default() += all * part;
+                measured.own_cpu += all * part * OWNER;
+                let used: &mut GroupUse = measured.groups.entry(*group).or_default();
+                used.cpu += part * ((all - apart) * TOGETHER + apart * APART);
+                used.processes = rates.len() as u32;
+            }
+        }
+        let nodes = map.live_nodes().count() as f32;
+        let demand = |node: Incarnation| {
+            let (mut load, mut measured) = measures.remove(&node).unwrap_or_default();
+            (measured.cores, measured.memory_budget_mb) = (self.cores, 8192.0);
+            (measured.own_cpu, measured.stateless_cpu) =
+                (measured.own_cpu + entry / nodes, stateless / nodes);
+            load.usage.measured = Some(measured);
+            (node, load)
+        };
+        map.live_nodes().map(|node| node.incarnation).map(demand).collect()
+    }
+
+    /// Each is up to a tenth off, and none shows more than the node's cores.
+    pub fn reports(&mut self, map: &Map) -> BTreeMap<Option<Incarnation>, Load> {
+        let mut reports = BTreeMap::new();
+        for (node, mut load) in self.demands(map) {
+            if let Some(mut roughness) = self.roughness.take() {
+                roughness.apply(node, load.usage.measured.as_mut().unwrap(), self.roll());
+                self.roughness = Some(roughness);
+            }
+            let busy = load.busy().unwrap();
+            let scale = (0.9 + 0.2 * self.roll()).min(0.97 / busy);
+            let measured = load.usage.measured.as_mut().unwrap();
+            let groups = measured.groups.values_mut().map(|group| &mut group.cpu);
+            groups.chain([&mut measured.own_cpu, &mut measured.stateless_cpu]).for_each(|cpu| *cpu *= scale);
+            reports.insert(Some(node), load);
+        }
+        reports
+    }
+}
+
+impl World {
+    /// The least, the mean and the most that a node is asked for, as shares of its cores.
+    fn asked(&self) -> [f32; 3] {
+        let demands = self.traffic.as_ref().unwrap().demands(self.map());
+        let busy = || demands.values().map(|load| load.busy().unwrap());
+        [busy().fold(9.0, f32::min), busy().sum::<f32>() / demands.len() as f32, busy().fold(0.0, f32::max)]
+    }
+}
+
+#[test]
+fn a_cold_cluster_under_zipf_is_balanced_within_a_minute_and_then_left_alone() {
+    for (nodes, groups, rates) in [(3, 18, [500, 900]), (30, 180, [500, 700]), (300, 480, [500, 600])] {
+        for (rate, seed) in rates.into_iter().flat_map(|rate| (1..=3).map(move |seed| (rate, seed))) {
+            let mut world = World::with_tenants(nodes, groups);
+            world.traffic = Some(Traffic::zipf(world.map(), rate as f32, seed));
+            let mut most = vec![world.asked()[2]];
+            for seconds in [10.0, 20.0, 30.0] {
+                world.run(seconds);
+                most.push(world.asked()[2]);
+            }
+            let ([least, mean, _], moved) = (world.asked(), world.leader.shards_moved as f32 / 256.0);
+            world.run(60.0);
+            let later = world.leader.shards_moved as f32 / 256.0 - moved;
+            let widest = world.map().homes.keys().map(|group| world.owners(*group).len()).max().unwrap();
+            println!(
+                "{nodes} nodes at {rate}/s: busiest {most:.2?} after 0, 10, 30 and 60 s, mean {mean:.2}, least \
+                 {least:.2}; {moved:.0} groups' worth moved, and {later:.1} in the next minute; {} split, over up to {widest}",
+                world.split_groups()
+            );
+            assert!(most[3] < f32::max(0.76, mean + 0.1) && later <= 1.0 + nodes as f32 / 10.0);
+        }
+    }
+}
+
+#[test]
+fn an_on_sale_spreads_within_seconds_over_the_nodes_that_it_needs() {
+    for (nodes, cores, rate, widths, seconds) in
+        [(3, 2.0, 2500.0, 3..=3, 3.5), (30, 4.0, 10_000.0, 4..=12, 10.0)]
+    {
+        let mut world = World::with_tenants(nodes, 1);
+        // One hot function's requests are cheap.
+        world.traffic =
+            Some(Traffic { cores, rates: BTreeMap::new(), relative_cost: 0.36, dice: 1, roughness: None });
+        world.run(10.0);
+        world.traffic.as_mut().unwrap().rates.insert(GroupId(0), vec![rate]);
+        world.run(seconds);
+        println!("{nodes} nodes: {:.2?} over {}", world.asked(), world.owners(GroupId(0)).len());
+        assert!(world.asked()[2] < 0.85, "{:?}", world.asked());
+        world.settle(30.0);
+        assert!(widths.contains(&world.owners(GroupId(0)).len()), "{}", world.owners(GroupId(0)).len());
+    }
+}
+
+#[test]
+fn nothing_moves_when_every_node_is_full_and_a_new_node_is_then_used() {
+    for (nodes, groups) in [(3, 18), (30, 180)] {
+        let mut world = World::with_tenants(nodes, groups);
+        world.traffic = Some(Traffic::zipf(world.map(), 500.0, 1));
+        world.run(60.0);
+        world.traffic.as_mut().unwrap().relative_cost = 6.0;
+        world.run(2.0);
+        assert!(world.asked()[0] > 0.9, "{:?}", world.asked());
+        assert_eq!(world.settle(60.0), 0);
+        let new = world.join("a", 1)[0];
+        world.run(30.0);
+        assert!(world.shards_of(new) > 0);
+    }
+}
+
+#[test]
+fn a_busy_fleet_of_uneven_machines_comes_to_rest() {
+    for (nodes, tenants) in [(15, 24), (30, 180), (100, 160), (100, 600)] {
+        for seed in 1..=3 {
+            let mut world = World::new(nodes);
+            world.leader.allow_scribes(&Vec::from_iter(world.actors.keys().copied()));
+            (0..tenants).for_each(|_| _ = world.add_tenant(None));
+            world.run(10.0);
+            let traffic = Traffic::zipf(world.map(), 750.0, seed);
+            world.traffic = Some(Traffic { roughness: Some(Roughness::default()), ..traffic });
+            world.run(60.0);
+            let ([_, _, early], before) = (world.asked(), world.leader.shards_moved);
+            world.run(240.0);
+            let [_, mean, most] = world.asked();
+            let moved = (world.leader.shards_moved - before) as f32 / 256.0 / 4.0;
+            println!(
+                "{nodes} nodes, {tenants} tenants: mean {mean:.2}, busiest {early:.2} after one minute and {most:.2} \
+                 after five; {moved:.1} groups' worth moved a minute; {} split",
+                world.split_groups()
+            );
+            assert!(early.max(most) < 1.0 && moved < nodes as f32 / 4.0);
+        }
+    }
+}
+
+#[test]
+fn a_large_cluster_gives_each_tenant_a_group_once_older_releases_are_shut_out() {
+    let mut world = World::new(100);
+    let groups = |world: &mut World| BTreeSet::from_iter((0..600).map(|_| world.add_tenant(None)));
+    let first = groups(&mut world);
+    assert!(first.len() == 480 && first.iter().all(|group| group.0 < GroupId::FIRST));
+    world.leader.allow_scribes(&Vec::from_iter(world.actors.keys().copied()));
+    let later = groups(&mut world);
+    assert_eq!(first.union(&later).count(), 800);
+    assert!(later.iter().all(|group| group.jurisdiction().is_none()));
+    world.run(10.0);
+    assert!(world.actors.keys().all(|node| world.shards_of(*node) >= 6 * GroupId::SHARDS));
+}

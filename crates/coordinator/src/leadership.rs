@@ -1,0 +1,259 @@
+//! One term as leader: puts the core's changes into the term's log, and publishes them once saved.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use leasehold_bucket::{Buckets, persist};
+use leasehold_control::{
+    state::{State, StateVersion},
+    term::{Claim, Term},
+    timing::{HEARTBEAT, QUICK_HEARTBEAT},
+    watch::{until, update},
+};
+use leasehold_log::{Deposed, LogWriter, hedged};
+use leasehold_model::{Env, Slot, Tick, flaw, record::Record};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use super::{
+    Shared, duties,
+    election::Sighting,
+    feed::Feed,
+    lengths::Lengths,
+    recover::{self, Recovered},
+    stored::{Base, Entry, log_of, snapshot_keys},
+};
+use crate::leader::{LONGEST_MOVE, Leader};
+
+/// Slots in flight. A slow store then delays each answer, but not the heartbeats.
+const WINDOW: usize = 32;
+
+pub(super) struct Leadership {
+    pub env: Env,
+    pub buckets: Buckets,
+    pub claim: Claim,
+    pub writer: LogWriter,
+    pub core: Mutex<Core>,
+    pub feed: watch::Sender<Feed>,
+    /// The newest version that every node has applied.
+    pub everywhere: watch::Sender<StateVersion>,
+    pub is_over: watch::Sender<bool>,
+    /// Asks for a slot sooner than the next heartbeat.
+    pub wanted: Notify,
+}
+
+/// Slots are appended under the same lock as decisions are made, so that a decision is always in
+/// the slot that was next when it was made.
+pub(super) struct Core {
+    pub leader: Leader,
+    pub base: Base,
+    pub lengths: Lengths,
+    /// Asks the standbys to take over. With none, this leader goes on.
+    pub wants_successor: bool,
+    /// Batches that are sent and not yet saved: their echo's slot, the versions round them, their bytes.
+    unsaved: VecDeque<(Slot, StateVersion, StateVersion, Bytes)>,
+    /// The state as of the last slot sent, and the slot after.
+    pub logged: (State, Slot),
+}
+
+/// Leads a term that was won, until it is sealed or the leader resigns.
+pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighting>) {
+    let (env, bucket, term) = (&shared.env, shared.buckets.control(), claim.term);
+    // With this flaw, a standby that lost the claim leads too, from a log of its own.
+    let log_term = if flaw("two-leaders") && !is_winner(shared, claim).await { Term(claim.id) } else { term };
+    let writer = log_of(env, bucket, log_term).writer(WINDOW);
+    let Recovered { state, resignations, silences, lengths, feed, sealed } = tokio::select! {
+        biased;
+        Deposed = show_life(env, &writer) => return,
+        () = until(&shared.stopping, |stopping| *stopping) => return,
+        recovered = prepare(shared, term) => match recovered {
+            Some(recovered) => recovered,
+            None => return,
+        },
+    };
+    tracing::info!(term = term.0, version = state.version.0, nodes = state.map.nodes.len(), "leading");
+    let base = Base { version: state.version, slot: writer.next_slot() };
+    // A term that doesn't count may not have sealed the one before it, whose leader could then go on granting.
+    let last_entry = sighting.filter(|seen| matches!(&sealed[..], [log] if log.end() <= seen.slot.next()));
+    let leader = Leader::new(env.now(), term, state.clone(), resignations, &silences)
+        .with_no_renewal_since(last_entry.map(|seen| seen.at))
+        .with_group_width(shared.config.group_width);
+    let leadership = Arc::new(Leadership {
+        env: env.clone(),
+        buckets: shared.buckets.clone(),
+        claim: claim.clone(),
+        writer,
+        core: Mutex::new(Core {
+            leader,
+            base,
+            lengths,
+            wants_successor: false,
+            unsaved: VecDeque::new(),
+            logged: (state, base.slot),
+        }),
+        feed: watch::Sender::new(feed),
+        everywhere: watch::Sender::default(),
+        is_over: watch::Sender::default(),
+        wanted: Notify::new(),
+    });
+    shared.leadership.send_replace(Some(leadership.clone()));
+    metrics::gauge!("leasehold_coordinator_leading").set(1);
+    let resigns = tokio::select! {
+        biased;
+        Deposed = leadership.publish_saved() => false,
+        Deposed = leadership.write_slots() => false,
+        () = leadership.wind_down(shared) => true,
+        () = duties::run(&leadership, shared, sealed) => true,
+    };
+    shared.leadership.send_replace(None);
+    metrics::gauge!("leasehold_coordinator_leading").set(0);
+    tracing::info!(term = term.0, resigns, "no longer leading");
+    let last_slot = resigns.then(|| leadership.append(true).0);
+    if let Some(slot) = last_slot {
+        let _ = env.timeout(Duration::from_secs(1), leadership.writer.saved(slot)).await;
+    }
+    leadership.is_over.send_replace(true);
+}
+
+/// An unreadable state keeps the term for a while, in case the file is put back. Giving it up at
+/// once would have the coordinators use up a term a second.
+async fn prepare(shared: &Shared, term: Term) -> Option<Recovered> {
+    let Shared { env, buckets, .. } = shared;
+    for attempt in 0..120 {
+        match recover::take_over(env, buckets.control(), term).await {
+            Ok(mut recovered) => {
+                let snapshot = save_snapshot(env, buckets, term, &recovered.state).await;
+                recovered.feed.set_snapshot(recovered.state.version, snapshot);
+                return Some(recovered);
+            }
+            Err(error) if attempt % 10 == 0 => tracing::error!(term = term.0, %error, "can't lead"),
+            Err(_) => {}
+        }
+        env.sleep(Duration::from_millis(500)).await;
+    }
+    None
+}
+
+async fn is_winner(shared: &Shared, claim: &Claim) -> bool {
+    let key = claim.term.claim_key();
+    persist(&shared.env, || shared.buckets.control().get(&key)).await.is_ok_and(|won| won == claim.encode())
+}
+
+/// Keeps standbys from taking over while the state is being recovered.
+async fn show_life(env: &Env, writer: &LogWriter) -> Deposed {
+    while writer.room().await.is_ok() {
+        writer.append(Entry { version: Some(StateVersion::default()), ..Entry::default() }.encode());
+        env.sleep(HEARTBEAT).await;
+    }
+    Deposed
+}
+
+pub(super) async fn save_snapshot(env: &Env, buckets: &Buckets, term: Term, state: &State) -> Bytes {
+    let (keys, state) = (snapshot_keys(term, state.version), state.clone());
+    let bytes = env.offload(move || state.encode()).await;
+    join_all(
+        keys.iter().map(|key| hedged(env, bytes.len() as u64, || buckets.control().put(key, bytes.clone()))),
+    )
+    .await;
+    bytes
+}
+
+impl Leadership {
+    /// Runs a decision, and returns the slot that must be saved before its outcome is acted on.
+    pub fn decide<T>(&self, decision: impl FnOnce(&mut Leader, Tick) -> T) -> (T, Slot) {
+        let mut core = self.core.lock();
+        let outcome = decision(&mut core.leader, self.env.now());
+        if core.leader.unlogged() == 0 {
+            return (outcome, self.writer.next_slot());
+        }
+        self.wanted.notify_one();
+        let echo = self.writer.next_slot().next();
+        (outcome, echo)
+    }
+
+    pub async fn saved(&self, slot: Slot) -> Result<(), Deposed> {
+        tokio::select! {
+            biased;
+            saved = self.writer.saved(slot) => saved,
+            () = until(&self.is_over, |over| *over) => Err(Deposed),
+        }
+    }
+
+    /// Once the coordinator is told to stop, lets the moves that are under way end. There may be no
+    /// standby, and shards that were released would have no owner until this process is back.
+    async fn wind_down(&self, shared: &Shared) {
+        until(&shared.stopping, |stopping| *stopping).await;
+        self.core.lock().leader.stop_moving();
+        let moved = async {
+            while self.core.lock().leader.is_moving(self.env.now()) {
+                self.env.sleep(QUICK_HEARTBEAT / 4).await;
+            }
+        };
+        let _ = self.env.timeout(LONGEST_MOVE, moved).await;
+    }
+
+    pub fn note_applied(&self) {
+        let version = self.core.lock().leader.applied_everywhere(self.env.now());
+        update(&self.everywhere, version);
+    }
+
+    async fn write_slots(&self) -> Deposed {
+        while self.writer.room().await.is_ok() {
+            let (_, is_moving) = self.append(false);
+            // Every batch goes to every node, so a larger fleet gets fewer and larger ones.
+            let nodes = self.core.lock().leader.state().map.nodes.len() as u32;
+            let gap = (Duration::from_micros(200) * nodes).clamp(Duration::from_millis(5), HEARTBEAT / 2);
+            self.env.sleep(gap).await;
+            let heartbeat = if is_moving { QUICK_HEARTBEAT } else { HEARTBEAT };
+            let _ = self.env.timeout(heartbeat.saturating_sub(gap), self.wanted.notified()).await;
+        }
+        Deposed
+    }
+
+    /// Returns the last slot sent, and whether shards are moving.
+    fn append(&self, resigned: bool) -> (Slot, bool) {
+        let mut core = self.core.lock();
+        let (version, patience) = (core.leader.state().version, core.leader.short_patience());
+        let (base, resignations) = (Some(core.base), core.leader.resignations());
+        let silences = core.leader.silences(self.env.now());
+        let Core { leader, lengths, .. } = &mut *core;
+        let own_lengths = lengths.for_entry(self.writer.next_slot(), &leader.state().map);
+        let mut entry = Entry {
+            base,
+            resignations,
+            version: Some(version),
+            patience,
+            silences,
+            lengths: own_lengths,
+            shared_lengths: lengths.shared.clone(),
+            ..Entry::default()
+        };
+        if let Some(batch) = core.leader.take_batch() {
+            let bytes = batch.encode();
+            let slot = self.writer.append(Entry { batch: Some(bytes.clone()), ..entry.clone() }.encode());
+            entry.echo = Some(bytes.clone());
+            core.unsaved.push_back((slot.next(), batch.after, version, bytes));
+        }
+        let slot = self.writer.append(Entry { resigned: resigned || core.wants_successor, ..entry }.encode());
+        core.logged = (core.leader.state().clone(), slot.next());
+        (slot, patience.is_some())
+    }
+
+    async fn publish_saved(&self) -> Deposed {
+        let mut next = Slot(0);
+        while self.writer.saved(next).await.is_ok() {
+            next = next.next();
+            self.publish_below(next);
+        }
+        Deposed
+    }
+
+    /// Every slot below `end` is saved.
+    pub fn publish_below(&self, end: Slot) {
+        let mut core = self.core.lock();
+        while let Some((_, after, version, batch)) = core.unsaved.pop_front_if(|(slot, ..)| *slot < end) {
+            self.feed.send_modify(|feed| feed.push(after, version, batch));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Has a dead node's log sealed and folded. That takes some 25 round trips to its bucket, so a cluster with several
+//! regions leaves it to a neighbour of the dead node. The leader does it if there is none, or that one is slow.
+//!
+//! A log that may hold a jurisdiction's objects is read only by a node in that jurisdiction. If none is left it waits for one, and so do
+//! the other objects in it. It is the node's own jurisdictions that count, whatever it held: shared logs
+//! have its neighbours' commits too, and its own may have those of shards that it has just released.
+
+use std::{pin::pin, time::Duration};
+
+use leasehold_bucket::{Backoff, BucketUrl};
+use leasehold_control::{
+    Span,
+    settlement::Settlement,
+    wire::{Handover, Reply, Request},
+};
+use leasehold_log::first_answer;
+use leasehold_model::{Address, Epoch, Incarnation, Jurisdiction, ShardId, Transport, record::Record};
+use tokio::sync::Semaphore;
+
+use super::leadership::Leadership;
+
+/// How long a neighbour has the job to itself.
+const HEAD_START: Duration = Duration::from_millis(600);
+
+/// `turns` bounds the logs that the leader itself holds in memory.
+pub(super) async fn settle_node(
+    leadership: &Leadership,
+    transport: &dyn Transport,
+    turns: &Semaphore,
+    node: Incarnation,
+    bucket: Option<BucketUrl>,
+    held: &[(ShardId, Epoch)],
+) {
+    let (began, lengths) = (leadership.env.now(), leadership.core.lock().lengths.clone());
+    let settlement = Settlement {
+        node,
+        bucket,
+        held: Span::gather_by(held.iter().copied()),
+        needed_slots: lengths.of(node),
+        shared_lengths: lengths.shared,
+    };
+    let handover = match in_jurisdiction(leadership, transport, &settlement).await {
+        Some(handover) => handover,
+        None => {
+            let here = async {
+                let _turn = turns.acquire().await;
+                settlement.carry_out(&leadership.env, &leadership.buckets).await
+            };
+            let mut nearby = pin!(by_neighbour(leadership, transport, &settlement));
+            let outcome = match leadership.env.timeout(HEAD_START, &mut nearby).await {
+                Ok(Some(handover)) => Ok(handover),
+                Ok(None) => here.await,
+                Err(_) => tokio::select! {
+                    biased;
+                    Some(handover) = nearby => Ok(handover),
+                    outcome = here => outcome,
+                },
+            };
+            match outcome {
+                Ok(handover) => handover,
+                Err(cause) => {
+                    return tracing::error!(incarnation = %node, %cause, "can't open a dead node's log bucket");
+                }
+            }
+        }
+    };
+    leadership.decide(|leader, now| leader.settled(now, node, &handover));
+    let took = leadership.env.now() - began;
+    tracing::info!(incarnation = %node, shards = held.len(), ?took, "sealed a node's log");
+    metrics::histogram!("leasehold_settle_seconds").record(took);
+}
+
+async fn by_neighbour(
+    leadership: &Leadership,
+    transport: &dyn Transport,
+    settlement: &Settlement,
+) -> Option<Handover> {
+    let env = &leadership.env;
+    let neighbours = leadership.core.lock().leader.neighbours_of(env.now(), settlement.node);
+    if neighbours.is_empty() || settlement.held.is_empty() {
+        return None;
+    }
+    let neighbour = &neighbours[env.random() as usize % neighbours.len()];
+    let answer = transport.call(neighbour, Request::Settle(settlement.clone()).encode()).await.ok()?;
+    if let Ok(Reply::Settled(handover)) = Reply::decode(&answer) { Some(handover) } else { None }
+}
+
+/// `None` leaves the job to the leader.
+async fn in_jurisdiction(
+    leadership: &Leadership,
+    transport: &dyn Transport,
+    settlement: &Settlement,
+) -> Option<Handover> {
+    let (env, incarnation) = (&leadership.env, settlement.node);
+    let map = leadership.core.lock().leader.state().map.clone();
+    let node = map.nodes.get(&incarnation).filter(|_| !settlement.held.is_empty())?;
+    let declared = &node.jurisdictions;
+    // One that has never had an object has no data to keep in.
+    let jurisdictions =
+        Vec::from_iter(declared.iter().copied().filter(|it| map.homes.contains_key(&it.group())));
+    if declared.is_empty() {
+        return None;
+    }
+    let find_helpers = || match nodes_within(leadership, declared) {
+        none if none.is_empty() && !jurisdictions.is_empty() => nodes_within(leadership, &jurisdictions),
+        helpers => helpers,
+    };
+    let (message, mut backoff) = (Request::Settle(settlement.clone()).encode(), Backoff::default());
+    let mut has_warned = false;
+    loop {
+        let helpers = find_helpers();
+        if helpers.is_empty() && jurisdictions.is_empty() {
+            return None;
+        }
+        if !helpers.is_empty() {
+            let ask = || transport.call(&helpers[env.random() as usize % helpers.len()], message.clone());
+            let answer = tokio::select! {
+                biased;
+                answer = first_answer(env, 0, ask) => answer.ok(),
+                () = until_changed(leadership, find_helpers, &helpers) => None,
+            };
+            if let Some(Ok(Reply::Settled(handover))) = answer.map(|bytes| Reply::decode(&bytes)) {
+                return Some(handover);
+            }
+        }
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(%incarnation, ?jurisdictions, "a dead node's log waits for a node in its jurisdiction");
+        }
+        backoff.wait(env).await;
+    }
+}
+
+fn nodes_within(leadership: &Leadership, jurisdictions: &[Jurisdiction]) -> Vec<Address> {
+    let core = leadership.core.lock();
+    let nodes = core.leader.state().map.live_nodes();
+    let within = nodes.filter(|node| jurisdictions.iter().all(|needed| node.jurisdictions.contains(needed)));
+    within.map(|node| node.address.clone()).collect()
+}
+
+/// A node that was asked may have died too, and will never answer.
+async fn until_changed(leadership: &Leadership, find: impl Fn() -> Vec<Address>, asked: &[Address]) {
+    let mut backoff = Backoff::default();
+    while find() == asked {
+        backoff.wait(&leadership.env).await;
+    }
+}

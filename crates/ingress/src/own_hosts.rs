@@ -1,0 +1,71 @@
+//! A function's `fetch` within its own zone. As on Cloudflare it goes past the zone's routes, to the
+//! custom domain or the origin behind them. Through DNS it would come back to the same function.
+
+use axum::response::IntoResponse;
+use leasehold_model::{
+    catalog::{Catalog, Hosts, MAX_HOST_BYTES},
+    version::Version,
+};
+use leasehold_runtime::{Hop, MOST_FUNCTIONS, Request, Requester, Way, count_hop, hops_left, mark_depth};
+
+use crate::{
+    Ingress,
+    refusal::Refusal,
+    resolve::{Destination, Target, host_of, origin_of, resolve},
+};
+
+impl Ingress {
+    /// Where a function's outbound request goes.
+    pub async fn way(&self, sender: &Requester, mut request: Request) -> Way {
+        let catalog = self.member.catalog();
+        let depth = |target: &Target| self.runtimes.depth_of(sender, target.function, Hop::Fetch);
+        let mut target = match behind_routes(&catalog, &sender.version, &request) {
+            None => {
+                // Only DNS can tell whether it comes back, so it goes out with its depth.
+                let found =
+                    resolve(&catalog, &self.base_domain, self.is_dev, request.uri(), request.headers());
+                if let Ok(Destination::Function(target)) = found {
+                    mark_depth(request.headers_mut(), target.function, depth(&target));
+                }
+                return Way::Network(request);
+            }
+            Some(Ok(Destination::Origin(_, origin))) => return Way::Origin(origin, request),
+            Some(Ok(Destination::Function(target))) => target,
+            Some(Err(refusal)) => return Way::Answered(refusal.into_response()),
+        };
+        count_hop(request.headers_mut());
+        target.depth = depth(&target);
+        if hops_left(request.headers()) == Some(0) || target.depth >= MOST_FUNCTIONS {
+            return Way::Answered(Refusal::Loop.into_response());
+        }
+        Way::Answered(self.run_apart_here(&target, request).await.into_response())
+    }
+}
+
+fn behind_routes(
+    catalog: &Catalog,
+    sender: &Version,
+    request: &Request,
+) -> Option<Result<Destination, Refusal>> {
+    let host = host_of(request.uri());
+    if host.len() > MAX_HOST_BYTES
+        || sender.compatibility_flags.iter().any(|it| it == "global_fetch_strictly_public")
+    {
+        return None;
+    }
+    let function = catalog.custom_domain(&host).filter(|function| function.tenant == sender.tenant);
+    let tenant = catalog.tenant(sender.tenant)?;
+    let origin = origin_of(tenant, &host);
+    if function.is_none() && origin.is_none() {
+        return None;
+    }
+    let zone = format!("*{}", psl::domain_str(&host)?);
+    catalog.routes_of(sender.function).find(|route| Hosts(&zone).covers(route.hosts().domain()))?;
+    // A custom domain's own function can mean only what lies behind it.
+    match (function.filter(|function| function.id != sender.function), origin) {
+        (Some(function), _) => {
+            Some(Target::of(catalog, function, request.headers()).map(Destination::Function))
+        }
+        (None, origin) => Some(Ok(Destination::Origin(sender.tenant, origin?))),
+    }
+}

@@ -1,0 +1,102 @@
+//! `leasehold backup`, `backups` and `restore`.
+
+use leasehold_backup::{Options, Progress, Taken};
+use leasehold_bucket::BucketUrl;
+
+use super::{
+    meter::{checked, megabytes, shown, walked},
+    place::{OptionalSecret, Place},
+    time,
+};
+
+#[derive(clap::Args)]
+pub struct Take {
+    /// Where backups are kept: a folder, or s3://BUCKET/PREFIX
+    to: Place,
+    /// The control bucket: s3://BUCKET/PREFIX, with keys from the AWS_* variables, or file:///FOLDER
+    #[arg(long, env = "LEASEHOLD_BUCKET", value_name = "URL")]
+    bucket: BucketUrl,
+    /// Afterwards, delete all but this many of the newest backups
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..))]
+    keep: Option<u64>,
+    /// Copy everything again, and share no file with earlier backups
+    #[arg(long)]
+    full: bool,
+    #[command(flatten)]
+    secret: OptionalSecret,
+}
+
+pub async fn take(Take { to, bucket, keep, full, secret }: Take) -> anyhow::Result<()> {
+    let (options, progress) = (Options { secret: secret.parse()?, full, keep }, Progress::default());
+    let copied = || megabytes(progress.tally().copied_bytes);
+    let work = leasehold_backup::take(bucket.open()?, to.create()?, options, &progress);
+    let Taken { backup, pruned } =
+        shown(work, || format!("{}; {} copied", walked(progress.tally()), copied())).await?;
+    backup.problems.iter().for_each(|problem| println!("{problem}"));
+    println!(
+        "Backup {}: {}. Copied {} of {}.",
+        backup.number,
+        checked(progress.tally()),
+        copied(),
+        megabytes(backup.size())
+    );
+    if pruned > 0 {
+        println!("Older backups deleted: {pruned}.");
+    }
+    anyhow::ensure!(
+        backup.problems.is_empty(),
+        "the backup has all but what is damaged, which is listed above"
+    );
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct List {
+    /// The folder or s3:// URL that `leasehold backup` wrote to
+    place: Place,
+}
+
+pub async fn list(List { place }: List) -> anyhow::Result<()> {
+    let repository = place.repository().await?;
+    println!("{:>6}  {:<20}  {:>12}  PROBLEMS", "NUMBER", "STARTED", "SIZE");
+    for number in repository.numbers().await? {
+        match repository.backup(Some(number)).await {
+            Ok(it) => {
+                let (started, size) = (time(it.started_ms / 1000 * 1000), megabytes(it.size()));
+                println!("{number:>6}  {started:<20}  {size:>12}  {}", it.problems.len());
+            }
+            Err(error) => println!("{number:>6}  {error:#}"),
+        }
+    }
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The folder or s3:// URL that `leasehold backup` wrote to
+    from: Place,
+    /// The new cluster's bucket, which must be empty: a folder, or s3://BUCKET/PREFIX
+    to: Place,
+    /// Which backup [default: the newest]
+    #[arg(long)]
+    number: Option<u64>,
+    /// Finish even if files of the backup are damaged. What needs them then gives errors
+    #[arg(long)]
+    accept_damage: bool,
+}
+
+pub async fn restore(Restore { from, to, number, accept_damage }: Restore) -> anyhow::Result<()> {
+    let ((repository, backup), progress) = (from.backup(number).await?, Progress::default());
+    backup.problems.iter().for_each(|problem| println!("Damaged before this backup was taken: {problem}"));
+    let (number, size) = (backup.number, megabytes(backup.size()));
+    let work = leasehold_backup::restore(&repository, backup, to.create()?, accept_damage, &progress);
+    let problems =
+        shown(work, || format!("{} of {size} copied", megabytes(progress.tally().copied_bytes))).await?;
+    problems.iter().for_each(|problem| println!("{problem}"));
+    anyhow::ensure!(
+        problems.is_empty() || accept_damage,
+        "the restore is unfinished. Put those files right and run it again, or add --accept-damage"
+    );
+    println!("Restored backup {number}, {size}. Start a cluster on {} with the original's secret.", to.0);
+    Ok(())
+}

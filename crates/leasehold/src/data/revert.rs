@@ -1,0 +1,215 @@
+//! `leasehold revert`: puts one object or namespace of a running cluster back as a backup has it.
+//!
+//! All that it will write is read and checked first, so a damaged backup changes nothing. Each
+//! object or key then changes atomically, and running it again finishes a run that was cut short.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeSet, HashSet},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use axum::http::Method;
+use futures::{StreamExt, TryStreamExt, stream};
+use leasehold_api::{Client, PutBack};
+use leasehold_backup::Source;
+use leasehold_bucket::BucketUrl;
+use leasehold_model::{Jurisdiction, Kind, ObjectKey};
+use leasehold_services::StoredKey;
+use leasehold_storage::{Fault, Finding, ObjectInfo};
+use serde_json::json;
+
+use super::{
+    Resolved, Selection,
+    ids::Which,
+    import::{OBJECTS_AT_ONCE, upload},
+    meter::shown,
+    owner::Upload,
+    place::Place,
+    suffix_of,
+    values::for_each_key,
+};
+use crate::cluster_file::Target;
+
+/// Keeps a request within the API's limit, whatever its keys hold.
+const REMOVALS_AT_ONCE: usize = 250;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The folder or s3:// URL that `leasehold backup` wrote to
+    from: Place,
+    /// Which backup, as `leasehold backups` lists them
+    #[arg(long)]
+    number: u64,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    selection: Selection,
+    #[command(flatten)]
+    which: Which,
+    /// For KV or R2: only this key
+    #[arg(long, conflicts_with_all = ["name", "id"])]
+    key: Option<String>,
+    /// For a whole class: the cluster's control bucket, which shows the objects made since the backup
+    #[arg(long, env = "LEASEHOLD_BUCKET", value_name = "URL")]
+    bucket: Option<BucketUrl>,
+}
+
+struct Revert {
+    backup: Source,
+    client: Client,
+    /// The namespace in the backup, and in the cluster. They differ if it was deleted and made again.
+    old: Resolved,
+    live: Resolved,
+    scratch: tempfile::TempDir,
+    put_back: Cell<u64>,
+    removed: Cell<u64>,
+}
+
+pub async fn run(Arguments { from, number, target, selection, which, key, bucket }: Arguments) -> Result<()> {
+    let (backup, client) = (from.source(Some(number)).await?, target.read()?.client()?);
+    let old = selection.resolve(&backup.catalog()).context("in the backup")?;
+    let live = client.call(Method::POST, &["data", "resolve"], json!(selection)).await;
+    let live: Resolved =
+        live.context("in the cluster, where a deleted namespace must first be made again")?;
+    ensure!(old.kind == live.kind, "that name belongs to another kind of namespace in the backup");
+    let (put_back, removed) = Default::default();
+    let revert = Revert { backup, client, old, live, scratch: tempfile::tempdir()?, put_back, removed };
+
+    let has_keys = matches!(live.kind, Kind::Kv | Kind::R2);
+    let things = if has_keys { "Keys" } else { "Objects" };
+    let work = async {
+        match (live.kind, which.resolve(&old)?, &key) {
+            (Kind::Durable, _, None) | (Kind::D1, None, None) => revert.objects(&which, bucket).await,
+            (Kind::Kv | Kind::R2, None, _) => revert.keys(key.as_deref()).await,
+            (Kind::Queue, ..) => {
+                anyhow::bail!("a queue can't be reverted, since its messages would be delivered again")
+            }
+            _ => anyhow::bail!("--name and --id are for a class, and --key is for KV or R2"),
+        }
+    };
+    let done = || {
+        format!("{things} put back: {}. Removed as newer: {}.", revert.put_back.get(), revert.removed.get())
+    };
+    let outcome = shown(work, done).await;
+    println!("{}", done());
+    outcome
+}
+
+fn ensure_sound(findings: &[Finding]) -> Result<()> {
+    findings.iter().for_each(|finding| eprintln!("{finding}"));
+    ensure!(findings.is_empty(), "the backup is damaged, so nothing was changed");
+    Ok(())
+}
+
+const UNFINISHED: &str = "the revert is unfinished; run it again";
+
+impl Revert {
+    async fn objects(&self, which: &Which, bucket: Option<BucketUrl>) -> Result<()> {
+        let only = which.resolve(&self.old)?;
+        let read = self.backup.write_objects(self.old.wanted(only), self.scratch.path(), async |_, _| Ok(()));
+        let (objects, findings) = read.await?;
+        ensure_sound(&findings)?;
+        ensure!(only.is_none() || !objects.is_empty(), "the backup has no such object");
+        let mut newer = match self.live.kind {
+            Kind::D1 => BTreeSet::from([self.live.signer().sign(leasehold_model::ObjectId([0; 32]))]),
+            _ if only.is_some() => BTreeSet::new(),
+            _ => {
+                let bucket =
+                    bucket.context("name the cluster's bucket with --bucket, to revert a whole class")?;
+                let cluster = Source::cluster(bucket.open()?).await?;
+                ensure!(cluster.catalog().namespace(self.live.id).is_some(), "{bucket} is another cluster's");
+                cluster.object_ids(self.live.wanted(None)).await?
+            }
+        };
+
+        let (theirs, ours) = (self.old.signer(), self.live.signer());
+        let key = |id| ObjectKey { kind: self.live.kind, namespace: self.live.id, id };
+        let mut jobs = Vec::new();
+        for (old, (ObjectInfo { name, alarm_ms, .. }, paths)) in objects {
+            let name = which.name.clone().or(name.map(|name| name.to_string()));
+            let name = name.filter(|name| theirs.is_name_of(name, &old));
+            let id = name.as_ref().map_or(ours.sign(old), |name| ours.named(name, Jurisdiction::of(&old)));
+            if name.is_none() && id != old && self.live.kind == Kind::Durable {
+                println!("{old} becomes {id}");
+            }
+            newer.remove(&id);
+            let files = Vec::from_iter(paths.into_iter().map(|path| (suffix_of(&path).to_owned(), path)));
+            jobs.push((
+                Upload { key: key(id), name, alarm_ms, replace: true, files: Vec::new() },
+                files,
+                &self.put_back,
+            ));
+        }
+        let empty =
+            |id| Upload { key: key(id), name: None, alarm_ms: None, replace: true, files: Vec::new() };
+        jobs.extend(newer.into_iter().map(|id| (empty(id), Vec::new(), &self.removed)));
+        let sends = stream::iter(jobs).map(async |(object, files, count)| {
+            let id = object.key.id;
+            upload(&self.client, object, files, Default::default())
+                .await
+                .with_context(|| format!("object {id}"))?;
+            count.update(|count| count + 1);
+            anyhow::Ok(())
+        });
+        sends.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await.context(UNFINISHED)
+    }
+
+    async fn keys(&self, only: Option<&str>) -> Result<()> {
+        let (old, kept) = (self.old.id, RefCell::new(HashSet::new()));
+        let is_wanted = |stored: &StoredKey| only.is_none_or(|only| only == stored.key);
+        let check = async |stored: StoredKey| {
+            if is_wanted(&stored) {
+                kept.borrow_mut().insert(stored.key.clone());
+                self.backup.value(stored).try_for_each(async |_| Ok(())).await?;
+            }
+            Ok(())
+        };
+        let check_all = async |_: &ObjectInfo, paths: &[PathBuf]| match paths {
+            [partition] => for_each_key(partition, old, &check).await,
+            _ => Ok(()),
+        };
+        let (partitions, findings) =
+            self.backup.write_objects(self.old.wanted(None), self.scratch.path(), check_all).await?;
+        ensure_sound(&findings)?;
+        let kept = kept.take();
+        ensure!(only.is_none() || !kept.is_empty(), "the backup has no such key");
+
+        let put = async |stored: StoredKey| if is_wanted(&stored) { self.put(stored).await } else { Ok(()) };
+        let paths = partitions.values().flat_map(|(_, paths)| paths);
+        let puts = stream::iter(paths).map(|partition| for_each_key(partition, old, &put));
+        puts.buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await.context(UNFINISHED)?;
+        if only.is_none() {
+            self.remove_all_but(&kept).await.context(UNFINISHED)?;
+        }
+        Ok(())
+    }
+
+    async fn put(&self, stored: StoredKey) -> Result<(), Fault> {
+        let (key, expires_ms) = (stored.key.clone(), stored.expires_ms);
+        let put = PutBack { key, head: hex::encode(&stored.head), expires_ms, size: stored.size() };
+        let body = reqwest::Body::wrap_stream(self.backup.value(stored));
+        let (path, query) =
+            (["data", "keys", &self.live.id.to_string(), "put"], [("put", json!(put).to_string())]);
+        let sent = self.client.upload(&path, &query, body).await;
+        sent.map_err(|error| Fault::Unavailable(format!("key {:?}: {error}", put.key)))?;
+        self.put_back.update(|count| count + 1);
+        Ok(())
+    }
+
+    async fn remove_all_but(&self, kept: &HashSet<String>) -> Result<()> {
+        let (live, mut after) = (self.live.id.to_string(), Vec::new());
+        loop {
+            let path = |action| ["data", "keys", &live, action];
+            let mut keys: Vec<String> = self.client.call(Method::POST, &path("list"), json!(after)).await?;
+            let Some(last) = keys.last() else { return Ok(()) };
+            after = vec![last.clone()];
+            keys.retain(|key| !kept.contains(key));
+            for keys in keys.chunks(REMOVALS_AT_ONCE) {
+                self.client.call::<()>(Method::POST, &path("remove"), json!(keys)).await?;
+                self.removed.update(|count| count + keys.len() as u64);
+            }
+        }
+    }
+}

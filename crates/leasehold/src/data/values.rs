@@ -1,0 +1,133 @@
+//! The keys and values in an export of a KV namespace or R2 bucket.
+//!
+//! `keys.jsonl` has a line for each key. Its value is the file `values/<SHA-256 of the key>`, since
+//! a key may be anything.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, HashMap, HashSet},
+    fs::{self, File},
+    io::{self, BufWriter, Write},
+    path::Path,
+    pin::pin,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use leasehold_backup::Source;
+use leasehold_model::{Kind, NamespaceId, ObjectId};
+use leasehold_services::{StoredKey, StoredPartition};
+use leasehold_storage::Fault;
+use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
+use sha2::{Digest, Sha256};
+
+use super::Resolved;
+
+const PAGE_KEYS: u32 = 256;
+const KEYS_AT_ONCE: usize = 4;
+
+/// Calls `each` for the keys of a partition's database, a few at a time.
+pub async fn for_each_key(
+    partition: &Path,
+    namespace: NamespaceId,
+    each: impl AsyncFn(StoredKey) -> Result<(), Fault>,
+) -> Result<(), Fault> {
+    let unreadable = |error| Fault::Damaged(format!("its keys: {error}").into());
+    let (partition, mut after) = (StoredPartition::open(partition, namespace).map_err(unreadable)?, None);
+    loop {
+        let keys = partition.keys(after.as_deref(), PAGE_KEYS).map_err(unreadable)?;
+        let Some(last) = keys.last() else { return Ok(()) };
+        after = Some(last.key.clone());
+        stream::iter(keys).map(|key| each(key)).buffer_unordered(KEYS_AT_ONCE).try_collect::<()>().await?;
+    }
+}
+
+#[derive(Serialize)]
+struct Line {
+    key: String,
+    file: String,
+    expires_ms: Option<u64>,
+    metadata: Option<Box<RawValue>>,
+}
+
+pub struct Values<'a> {
+    source: &'a Source,
+    namespace: Resolved,
+    folder: &'a Path,
+    /// By partition.
+    lines: RefCell<BTreeMap<ObjectId, Vec<Line>>>,
+    /// Every file that was begun, with the stored body that it is a whole copy of, if any.
+    files: RefCell<HashMap<String, Option<String>>>,
+    bytes: Cell<u64>,
+}
+
+fn unwritten(error: io::Error) -> Fault {
+    Fault::Unavailable(format!("cannot write a value: {error}"))
+}
+
+impl<'a> Values<'a> {
+    pub(super) fn new(source: &'a Source, namespace: Resolved, folder: &'a Path) -> Self {
+        let (lines, files, bytes) = Default::default();
+        Self { source, namespace, folder, lines, files, bytes }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes.get()
+    }
+
+    /// Writes a partition's values. Repeated for a later state of it, it reads only the new bodies.
+    pub async fn write(&self, id: ObjectId, partition: &Path) -> Result<(), Fault> {
+        fs::create_dir_all(self.folder.join("values")).map_err(unwritten)?;
+        let lines = RefCell::new(Vec::new());
+        let each = async |stored: StoredKey| {
+            let file = format!("values/{}", leasehold_model::Digest(Sha256::digest(&stored.key).into()));
+            let (key, expires_ms, metadata) =
+                (stored.key.clone(), stored.expires_ms, self.metadata(&stored.head));
+            self.write_value(&file, stored).await?;
+            lines.borrow_mut().push(Line { key, file, expires_ms, metadata });
+            Ok(())
+        };
+        for_each_key(partition, self.namespace.id, each).await?;
+        self.lines.borrow_mut().insert(id, lines.take());
+        Ok(())
+    }
+
+    fn metadata(&self, head: &[u8]) -> Option<Box<RawValue>> {
+        if self.namespace.kind == Kind::R2 {
+            return to_raw_value(&ciborium::from_reader::<serde_json::Value, _>(head).ok()?).ok();
+        }
+        // JSON can have a line break only as white space.
+        RawValue::from_string(str::from_utf8(head).ok()?.replace(['\r', '\n'], " ")).ok()
+    }
+
+    async fn write_value(&self, name: &str, stored: StoredKey) -> Result<(), Fault> {
+        let body = stored.files.first().map(|file| file.key.clone());
+        let earlier = self.files.borrow_mut().insert(name.to_owned(), None).flatten();
+        if body.is_none() || earlier != body {
+            let mut file = File::create(self.folder.join(name)).map_err(unwritten)?;
+            let mut pieces = pin!(self.source.value(stored));
+            while let Some(piece) = pieces.try_next().await? {
+                file.write_all(&piece).map_err(unwritten)?;
+                self.bytes.update(|bytes| bytes + piece.len() as u64);
+            }
+        }
+        self.files.borrow_mut().insert(name.to_owned(), body);
+        Ok(())
+    }
+
+    /// Writes the list, and returns how many keys it has.
+    pub fn finish(&self) -> anyhow::Result<usize> {
+        let mut lines = Vec::from_iter(self.lines.take().into_values().flatten());
+        lines.sort_by(|a, b| a.key.cmp(&b.key));
+        let listed = HashSet::<&String>::from_iter(lines.iter().map(|line| &line.file));
+        for unlisted in self.files.borrow().keys().filter(|file| !listed.contains(file)) {
+            fs::remove_file(self.folder.join(unlisted))?;
+        }
+        let mut list = BufWriter::new(File::create(self.folder.join("keys.jsonl"))?);
+        for line in &lines {
+            writeln!(list, "{}", serde_json::to_string(line)?)?;
+        }
+        list.flush()?;
+        Ok(lines.len())
+    }
+}

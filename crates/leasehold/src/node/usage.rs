@@ -1,0 +1,72 @@
+//! Measures what this node's groups cost, so that the leader can place them.
+
+use std::{
+    num::NonZero,
+    thread::available_parallelism,
+    time::{Duration, Instant},
+};
+
+use leasehold_control::Measured;
+use leasehold_ingress::Processors;
+use leasehold_model::catalog::Catalog;
+use leasehold_runtime::{Meter, Runtimes};
+use rustix::time::{ClockId, clock_gettime};
+
+const MEGABYTE: f32 = (1 << 20) as f32;
+/// The most of a node's cores that count as taken by others. Past that, moving its groups would not help for long.
+const MOST_TAKEN: f32 = 0.35;
+/// How much one reading of those counts.
+const SMOOTHING: f32 = 0.3;
+
+pub struct Gauge {
+    cores: f32,
+    /// By the kernel's networking, other programs and the machine's host.
+    taken: f32,
+    processors: Processors,
+    meter: Meter,
+    at: Instant,
+    own: Duration,
+}
+
+impl Gauge {
+    pub fn new(runtimes: Runtimes) -> Self {
+        Self {
+            cores: available_parallelism().map_or(1, NonZero::get) as f32,
+            taken: 0.0,
+            processors: Processors::now(),
+            meter: Meter::new(runtimes),
+            at: Instant::now(),
+            own: own_cpu(),
+        }
+    }
+
+    pub fn read(&mut self, catalog: &Catalog) -> Measured {
+        let period = std::mem::replace(&mut self.at, Instant::now()).elapsed();
+        let own_before = std::mem::replace(&mut self.own, own_cpu());
+        let mut measured = Measured {
+            own_cpu: self.own.saturating_sub(own_before).div_duration_f32(period),
+            memory_budget_mb: self.meter.memory_budget_bytes() as f32 / MEGABYTE,
+            ..Measured::default()
+        };
+        for process in self.meter.read() {
+            let Some(tenant) = catalog.tenant(process.tenant) else { continue };
+            let (group, cpu) =
+                (measured.groups.entry(tenant.group).or_default(), process.cpu.div_duration_f32(period));
+            group.memory_mb += process.memory_bytes as f32 / MEGABYTE;
+            if process.hosts_objects {
+                group.cpu += cpu;
+                group.processes += 1;
+            } else {
+                measured.stateless_cpu += cpu;
+            }
+        }
+        let before = std::mem::replace(&mut self.processors, Processors::now());
+        let others = self.processors.busy_since(&before) as f32 - measured.used();
+        self.taken += SMOOTHING * (others.clamp(0.0, MOST_TAKEN * self.cores) - self.taken);
+        Measured { cores: self.cores - self.taken, ..measured }
+    }
+}
+
+fn own_cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}

@@ -1,0 +1,48 @@
+//! The node's objects and processes, as its member sees them.
+
+use std::sync::{Arc, Mutex};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join},
+};
+use leasehold_control::Usage;
+use leasehold_member::{Heirs, Member, Workload};
+use leasehold_model::{ShardId, catalog::Catalog};
+use leasehold_objects::Objects;
+use leasehold_peer::Peers;
+use leasehold_runtime::Runtimes;
+use tokio::sync::watch;
+
+use super::{heirs::until_warm, usage::Gauge};
+
+pub struct NodeWorkload {
+    peers: Peers,
+    runtimes: Runtimes,
+    objects: Objects,
+    catalog: watch::Receiver<Arc<Catalog>>,
+    gauge: Mutex<Gauge>,
+}
+
+impl NodeWorkload {
+    pub fn new(member: &Member, peers: Peers, runtimes: Runtimes, objects: Objects) -> Self {
+        let gauge = Gauge::new(runtimes.clone()).into();
+        Self { peers, runtimes, objects, catalog: member.watch_catalog(), gauge }
+    }
+}
+
+impl Workload for NodeWorkload {
+    fn usage(&self) -> Usage {
+        let catalog = self.catalog.borrow().clone();
+        let measured = self.gauge.lock().ok().map(|mut gauge| gauge.read(&catalog));
+        Usage { memory: self.runtimes.memory_pressure(), sockets: self.objects.sockets_by_shard(), measured }
+    }
+
+    fn on_recall(&self, shards: Vec<ShardId>, heirs: Heirs) -> BoxFuture<'_, ()> {
+        join(self.objects.thin_out(shards), until_warm(heirs, &self.peers)).map(drop).boxed()
+    }
+
+    fn before_release(&self, shards: Vec<ShardId>) -> BoxFuture<'_, Box<dyn Send>> {
+        self.objects.hold_calls(shards).map(|held| Box::new(held) as _).boxed()
+    }
+}

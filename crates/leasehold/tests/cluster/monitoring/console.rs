@@ -1,0 +1,114 @@
+//! The console in Chromium, under real faults. The scripts are in `crates/console/tests`, and leave
+//! screenshots in `target/tmp/console`.
+
+use std::{path::Path, process::Stdio, time::Duration};
+
+use leasehold_testbed::{App, Cut, Fleet, Member, STORE, Script, Treatment, client, reqwest::Method, tools};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    process::Command,
+};
+
+use super::chat;
+
+/// Runs a script against `watcher`'s console, and calls `cause` with each fault that it asks for.
+pub async fn browse(
+    script: &str,
+    fleet: &Fleet,
+    watcher: &Member,
+    mut settings: Value,
+    cause: impl AsyncFn(&str),
+) {
+    let chromium = tools::chromium().expect("this test needs Chromium on PATH, or CHROMIUM set to its path");
+    settings["executablePath"] = json!(chromium);
+    settings["url"] = json!(format!("http://{}", watcher.admin));
+    settings["token"] = json!(fleet.operator().api_token);
+    settings["screenshots"] = json!(Path::new(env!("CARGO_TARGET_TMPDIR")).join("console"));
+    let mut command = Command::new(tools::node24());
+    command.arg(tools::repository("crates/console/tests").join(script)).arg(settings.to_string());
+    let mut browser =
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut faults = BufReader::new(browser.stdout.take().unwrap()).lines();
+    while let Some(fault) = faults.next_line().await.unwrap() {
+        println!("{fault}");
+        cause(&fault).await;
+        browser.stdin.as_mut().unwrap().write_all(b"\n").await.unwrap();
+    }
+    assert!(browser.wait().await.unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_badge_and_the_processes_follow_every_fault() {
+    let fleet = Fleet::start(3, 4).await;
+    let app = fleet.deploy(chat()).await;
+    app.post("/", "lobby").await.ok();
+    let (nodes, coordinators) = (&fleet.nodes, &fleet.coordinators);
+    let everyone = Vec::from_iter(nodes.iter().chain(coordinators).map(|member| member.ip));
+    let cause = async |fault: &str| match fault {
+        "hang the bucket" => fleet.network.cut(STORE, Cut::Both, &everyone),
+        "write" => drop(tokio::spawn(app.request(Method::POST, "/").body("lobby").send())),
+        "heal" => fleet.network.heal(),
+        "stop node3" => nodes[3].terminate().await,
+        "kill a standby" => {
+            let leader = fleet.leader().await.ip;
+            coordinators.iter().find(|coordinator| coordinator.ip != leader).unwrap().kill();
+        }
+        "kill node0" => nodes[0].kill(),
+        "pause node1" => nodes[1].pause(),
+        "resume node1" => nodes[1].resume(),
+        "kill the coordinators and node1" => {
+            coordinators.iter().chain([&nodes[1]]).for_each(|member| member.kill());
+        }
+        "pause node2" => nodes[2].pause(),
+        _ => panic!("there is no fault {fault:?}"),
+    };
+    browse("faults.js", &fleet, &nodes[2], json!({}), cause).await;
+}
+
+const THREE_WRITES: &str = "
+import { DurableObject } from 'cloudflare:workers';
+export class Step extends DurableObject {
+  take() { return this.ctx.storage.put('at', Math.random()); }
+}
+export default { async fetch(request, env) {
+  for (const name of ['a', 'b', 'c']) await env.STEPS.getByName(name).take();
+  return new Response();
+} };";
+
+const BUSY: &str = "export default { fetch() {
+  let x = 1;
+  for (let i = 0; i < 1e8; i++) x = Math.imul(x, 31) + 7 | 0;
+  return new Response(x);
+} }";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_names_who_fails_and_who_computes_among_many_tenants() {
+    let fleet = Fleet::start(1, 2).await;
+    let (operator, http) = (fleet.operator(), client());
+    let steps = fleet.deploy(Script::new("steps", THREE_WRITES).object("STEPS", "Step")).await;
+    for number in 0..58 {
+        operator.tenant(&http, &format!("tenant-{number}"), None).await.unwrap();
+    }
+    let zulu = operator.tenant(&http, "zulu", None).await.unwrap();
+    zulu.upload(&http, &Script::new("busy", BUSY)).await.unwrap();
+    for version in 0..3 {
+        let code = format!("export default {{ fetch() {{ throw new Error('{version}'); }} }}");
+        zulu.upload(&http, &Script::new("broken", &code)).await.unwrap();
+    }
+    fleet.store.treat(|_| Treatment::Delay(Duration::from_millis(200)));
+
+    let call = async |app: App, method: Method| {
+        loop {
+            app.request(method.clone(), "/").send().await.unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let of_zulu = |function| App::new(&format!("{function}.zulu.localhost"), fleet.addresses());
+    tokio::select! {
+        () = browse("tenants.js", &fleet, &fleet.nodes[0], json!({}), async |_| {}) => {}
+        () = call(steps, Method::POST) => {}
+        () = call(of_zulu("busy"), Method::GET) => {}
+        () = call(of_zulu("broken"), Method::GET) => {}
+    }
+}

@@ -1,0 +1,47 @@
+// /METHOD/FIRST/COUNT/ARGUMENT calls a method on each of COUNT numbered objects.
+
+import { DurableObject } from "cloudflare:workers";
+
+const ROWS = "WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < ?) SELECT count(*) FROM c";
+
+export class Cart extends DurableObject {
+  kv = this.ctx.storage.kv;
+
+  add() {
+    this.kv.put("count", this.count() + 1);
+    return this.count();
+  }
+
+  count() {
+    return this.kv.get("count") ?? 0;
+  }
+
+  arm(at) {
+    return this.ctx.storage.setAlarm(at);
+  }
+
+  async alarm() {
+    await this.env.CARTS.getByName("-1").add();
+  }
+
+  compute(rows) {
+    this.ctx.storage.sql.exec(ROWS, rows).one();
+    return this.add();
+  }
+
+  fetch(request) {
+    return Response.json(this.compute(Number(new URL(request.url).searchParams.get("rows"))));
+  }
+}
+
+export default {
+  async fetch(request, env) {
+    const [, method, ...numbers] = new URL(request.url).pathname.split("/");
+    const [first, count, argument] = numbers.map(Number);
+    const call = async (_, i) => {
+      const stub = env.CARTS.getByName(`${first + i}`);
+      return method === "fetch" ? (await stub.fetch(`http://cart/?rows=${argument}`)).json() : stub[method](argument);
+    };
+    return Response.json(await Promise.all(Array.from({ length: count || 0 }, call)));
+  },
+};

@@ -1,0 +1,192 @@
+//! D1's imports, exports and migrations, through the API as Wrangler uses it.
+
+use std::time::Duration;
+
+use leasehold_testbed::{
+    api_result, client,
+    reqwest::{Client, Method},
+};
+use serde_json::{Value, json};
+
+use super::Shop;
+
+struct Database<'a> {
+    shop: &'a Shop,
+    path: String,
+}
+
+impl<'a> Database<'a> {
+    async fn new(shop: &'a Shop, name: &str) -> Self {
+        shop.api(Method::POST, "/d1/database", json!({"name": name})).await;
+        Self { shop, path: format!("/d1/database/{name}") }
+    }
+
+    async fn post(&self, action: &str, body: Value) -> Result<Value, String> {
+        // It waits for an answer as long as Wrangler does.
+        let patient = Client::builder().no_proxy().tls_certs_only([]).timeout(Duration::from_secs(300));
+        let path = format!("{}/{action}", self.path);
+        let request = self.shop.account.request(&patient.build().unwrap(), Method::POST, &path).json(&body);
+        let result = api_result(request).await.map_err(|error| format!("{error:?}"))?;
+        result["error"].as_str().map_or(Ok(result.clone()), |error| Err(error.to_owned()))
+    }
+
+    /// The last statement's rows.
+    async fn script(&self, sql: &str) -> Result<Value, String> {
+        let results = self.post("raw", json!({"sql": sql})).await?;
+        Ok(results.as_array().unwrap().last().unwrap()["results"]["rows"].clone())
+    }
+
+    async fn rows(&self, sql: &str) -> Value {
+        self.script(sql).await.unwrap()
+    }
+
+    async fn import(&self, file: &str) -> Result<Value, String> {
+        let upload = self.post("import", json!({"action": "init"})).await?;
+        let put = client().put(upload["upload_url"].as_str().unwrap()).body(file.to_owned());
+        put.send().await.unwrap().error_for_status().unwrap();
+        self.post("import", json!({"action": "ingest", "filename": upload["filename"]})).await
+    }
+
+    async fn export(&self, options: Value) -> Result<String, String> {
+        let done = self.post("export", json!({"dump_options": options})).await?;
+        let file = client().get(done["result"]["signed_url"].as_str().unwrap()).send().await.unwrap();
+        Ok(String::from_utf8(file.bytes().await.unwrap().into()).unwrap())
+    }
+}
+
+const FAMILY: &str = "CREATE TABLE shows (id INTEGER PRIMARY KEY);
+    CREATE TABLE tickets (show REFERENCES shows ON DELETE CASCADE);
+    INSERT INTO shows VALUES (1), (2); INSERT INTO tickets VALUES (1), (2);";
+const REBUILD: &str = "PRAGMA foreign_keys=OFF; CREATE TABLE next (id INTEGER PRIMARY KEY);
+    INSERT INTO next SELECT id FROM shows; DROP TABLE shows; ALTER TABLE next RENAME TO shows; PRAGMA foreign_keys=ON;";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_turns_foreign_keys_off_cascades_nothing_and_leaves_them_on() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows(FAMILY).await;
+    db.import(REBUILD).await.unwrap();
+    db.script(&format!("INSERT INTO shows VALUES (3); {REBUILD} INSERT INTO tickets VALUES (3)"))
+        .await
+        .unwrap();
+    for with_keys_on in ["DELETE FROM shows WHERE id = 1", "INSERT INTO tickets VALUES (9)"] {
+        let error = db.import(&format!("{REBUILD} {with_keys_on}")).await.unwrap_err();
+        assert!(error.contains("a file of its own"), "{error}");
+    }
+    assert_eq!(db.rows("SELECT * FROM tickets").await, json!([[1], [2], [3]]));
+    assert_eq!(db.rows("DELETE FROM shows WHERE id > 1; SELECT * FROM tickets").await, json!([[1]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_was_cut_short_changes_nothing() {
+    let shop = Shop::start(1).await;
+    let (db, copy) = (Database::new(&shop, "db").await, Database::new(&shop, "copy").await);
+    db.rows(FAMILY).await;
+    let export = db.export(json!({})).await.unwrap();
+    // The last is long enough to be stored before it runs.
+    let long = format!("BEGIN; {FAMILY} {}", "INSERT INTO tickets VALUES (1);".repeat(200_000));
+    for cut in [&export[..export.rfind("INSERT").unwrap()], &format!("BEGIN TRANSACTION; {FAMILY}"), &long] {
+        assert!(copy.import(cut).await.unwrap_err().contains("cut short"));
+        assert_eq!(copy.rows("SELECT name FROM sqlite_schema WHERE name != '_cf_KV'").await, json!([]));
+    }
+    let done = copy.import(&format!("{long} COMMIT;")).await.unwrap();
+    assert_eq!(done["result"]["meta"]["changes"], 200_004);
+    assert_eq!(copy.rows("SELECT count(*) FROM tickets").await, json!([[200_002]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_loads_again_byte_for_byte() {
+    let shop = Shop::start(1).await;
+    let (db, copy) = (Database::new(&shop, "db").await, Database::new(&shop, "copy").await);
+    let wide =
+        (0..100).map(|n| format!("c{n} DEFAULT (hex(randomblob(2000)))")).collect::<Vec<_>>().join(",");
+    db.rows(&format!(
+        "\u{feff}-- As Windows saves it.
+        CREATE TABLE Users (id INTEGER PRIMARY KEY AUTOINCREMENT, email UNIQUE ON CONFLICT ROLLBACK, code, twice AS (id * 2));
+        \u{feff}CREATE TRIGGER keep BEFORE DELETE ON users BEGIN SELECT RAISE(ROLLBACK, 'they stay'); END;
+        CREATE UNIQUE INDEX by_code ON Users (code);
+        CREATE TABLE vals (v, code REFERENCES Users (code), n CHECK (n > 0));
+        CREATE TABLE wide ({wide}); INSERT INTO wide DEFAULT VALUES;
+        INSERT INTO Users (email, code) VALUES ('a', 'x');
+        INSERT INTO vals (v) VALUES (9223372036854775807), (0.1 + 0.2), (-9e999), (NULL), (''), (X''), ('it''s; -- é\r\n'),
+            (CAST(X'61ff62' AS TEXT)), (CAST(X'610062' AS TEXT)), (CAST(X'efbbbf61' AS TEXT)), (randomblob(2000000)),
+            (replace(hex(randomblob(900000)), 'A', '''')), (CAST(randomblob(1500000) AS TEXT));
+        PRAGMA foreign_keys=OFF; PRAGMA ignore_check_constraints=ON;
+        INSERT INTO vals VALUES (1, 'x', 1), (2, 'no such user', -1); PRAGMA ignore_check_constraints=OFF"
+    ))
+    .await;
+    let export = db.export(json!({})).await.unwrap();
+    copy.import(&export).await.unwrap();
+    let values = "SELECT typeof(v), iif(typeof(v) = 'real', quote(v), hex(substr(CAST(v AS BLOB), -99))), octet_length(v), code, n FROM vals";
+    for sql in [values, "SELECT * FROM wide", "SELECT * FROM Users", "SELECT * FROM sqlite_sequence"] {
+        assert_eq!(copy.rows(sql).await, db.rows(sql).await);
+    }
+    assert!(copy.export(json!({})).await.unwrap() == export);
+    assert!(copy.script("INSERT INTO vals (n) VALUES (-1)").await.unwrap_err().contains("CHECK"));
+
+    for table in ["Users", "users"] {
+        let part = db.export(json!({"tables": [table]})).await.unwrap();
+        assert!(part.contains("RAISE(ROLLBACK, 'they stay')") && !part.contains("vals"), "{part}");
+    }
+    let child = db.export(json!({"tables": ["vals"]})).await.unwrap();
+    Database::new(&shop, "child").await.import(&child).await.unwrap();
+    assert!(db.export(json!({"tables": ["nothing"]})).await.unwrap_err().contains("no such table"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_broken_constraint_is_named_and_fails_only_its_own_request() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows(&format!("{FAMILY} CREATE TABLE log (n); CREATE TABLE once (n UNIQUE ON CONFLICT ROLLBACK)"))
+        .await;
+    let deferrable = "CREATE TABLE late (show REFERENCES shows DEFERRABLE INITIALLY DEFERRED)";
+    let cases = [
+        (
+            "SELECT 1",
+            "PRAGMA defer_foreign_keys = ON; INSERT INTO tickets VALUES (9)",
+            "FOREIGN KEY constraint failed",
+        ),
+        ("SELECT 1", "INSERT OR ROLLBACK INTO shows VALUES (1)", "UNIQUE constraint failed"),
+        ("SELECT 1", "INSERT INTO once VALUES (1), (1)", "UNIQUE constraint failed"),
+        (deferrable, "INSERT INTO late VALUES (9)", "FOREIGN KEY constraint failed"),
+    ];
+    for (setup, sql, cause) in cases {
+        db.rows(setup).await;
+        let (others, sql) =
+            ((0..10).map(|_| db.rows("INSERT INTO log VALUES (1)")), format!("DELETE FROM log; {sql}"));
+        let (_, error) = tokio::join!(futures::future::join_all(others), db.script(&sql));
+        assert!(error.as_ref().unwrap_err().contains(cause), "{error:?}");
+        assert!(db.import(&sql).await.unwrap_err().contains(cause));
+    }
+    db.rows("INSERT INTO late VALUES (9); INSERT INTO shows VALUES (9)").await;
+    assert_eq!(db.rows("SELECT count(*) FROM log").await, json!([[40]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes minutes"]
+async fn a_dump_of_over_300_megabytes_goes_out_and_in() {
+    let shop = Shop::start(1).await;
+    let (db, copy) = (Database::new(&shop, "db").await, Database::new(&shop, "copy").await);
+    db.rows("CREATE TABLE events (id INTEGER PRIMARY KEY, user, kind, amount)").await;
+    for _ in 0..8 {
+        db.rows(
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 450000)
+             INSERT INTO events SELECT NULL, i % 1000, hex(randomblob(4)), i / 4.0 FROM n",
+        )
+        .await;
+    }
+    let start = std::time::Instant::now();
+    let export = db.export(json!({})).await.unwrap();
+    println!("{} bytes exported in {:?}", export.len(), start.elapsed());
+    assert!(export.len() > 300_000_000);
+    let start = std::time::Instant::now();
+    copy.import(&export).await.unwrap();
+    println!("imported in {:?}", start.elapsed());
+    let error =
+        copy.import(&export.replace("events", "other").replace("-- End", "BAD;\n-- End")).await.unwrap_err();
+    assert!(error.contains("syntax error"), "{error}");
+    assert!(copy.script("SELECT * FROM other").await.unwrap_err().contains("no such table"));
+    assert_eq!(copy.rows("PRAGMA foreign_keys").await, json!([[1]]));
+    let sums = "SELECT count(*), sum(id * user), sum(amount), max(kind) FROM events";
+    assert_eq!(copy.rows(sums).await, db.rows(sums).await);
+}

@@ -1,0 +1,84 @@
+//! What a writer has learnt about its store: when a put is late, and how far apart puts should be.
+//!
+//! One slow put holds up every slot after it, so a late one is sent again beside itself. That adds
+//! load just when the store may have too much, so such copies are rationed. A store that is slow, or
+//! refuses puts, gets fewer and larger ones.
+
+use std::{collections::VecDeque, time::Duration};
+
+use leasehold_model::Tick;
+
+const SAMPLES: usize = 64;
+/// With fewer timed puts than this, none counts as late.
+const FEWEST_SAMPLES: usize = 10;
+/// Timers and schedulers are no more exact than this.
+const SOONEST_COPY: Duration = Duration::from_millis(5);
+/// Each put earns one credit, and an early copy costs this many.
+const COPY_COST: u32 = 10;
+const MOST_CREDIT: u32 = 8 * COPY_COST;
+/// Kept for puts that are very late. A tenth of all puts pass the p90, and would use up everything.
+const RESERVE: u32 = 3 * COPY_COST;
+const FIRST_GAP: Duration = Duration::from_millis(10);
+const LONGEST_GAP: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// How long the latest puts took, oldest first.
+    samples: VecDeque<Duration>,
+    median: Duration,
+    p90: Duration,
+    credit: u32,
+    /// No put is late before this, if it is longer than [`SOONEST_COPY`].
+    pub harmless_delay: Duration,
+    /// The gap that refusals have forced, and when it last grew.
+    forced_gap: Duration,
+    grown_at: Tick,
+}
+
+impl Pace {
+    pub fn answered(&mut self, took: Duration) {
+        if self.samples.len() == SAMPLES {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(took);
+        let mut sorted = Vec::from_iter(self.samples.iter().copied());
+        sorted.sort_unstable();
+        (self.median, self.p90) = (sorted[sorted.len() / 2], sorted[sorted.len() * 9 / 10]);
+    }
+
+    pub fn saved(&mut self) {
+        self.credit = (self.credit + 1).min(MOST_CREDIT);
+        self.forced_gap =
+            if self.forced_gap > FIRST_GAP / 2 { self.forced_gap * 24 / 25 } else { Duration::ZERO };
+    }
+
+    /// Only a slot that was first sent at the present pace counts against it, so an outage counts once.
+    pub fn refused(&mut self, first_sent: Tick, now: Tick) {
+        if first_sent > self.grown_at {
+            (self.forced_gap, self.grown_at) = ((self.forced_gap * 3 / 2).clamp(FIRST_GAP, LONGEST_GAP), now);
+        }
+    }
+
+    pub fn median(&self) -> Duration {
+        self.median
+    }
+
+    /// A quarter of a put's time adds little to it. One quick put shows that a slow spell is over.
+    pub fn gap(&self) -> Duration {
+        let put = self.median.min(self.samples.back().copied().unwrap_or_default());
+        self.forced_gap.max(put / 4).min(LONGEST_GAP)
+    }
+
+    pub fn late_after(&self) -> Option<Duration> {
+        let soonest = SOONEST_COPY.max(self.harmless_delay);
+        (self.samples.len() >= FEWEST_SAMPLES).then(|| self.p90.max(self.median * 5 / 4).max(soonest))
+    }
+
+    /// Whether an early copy may be sent, in which case it is paid for.
+    pub fn allows_copy(&mut self, is_very_late: bool) -> bool {
+        let allows =
+            self.forced_gap <= FIRST_GAP && self.credit >= COPY_COST + if is_very_late { 0 } else { RESERVE };
+        self.credit -= if allows { COPY_COST } else { 0 };
+        allows
+    }
+}

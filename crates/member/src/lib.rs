@@ -1,0 +1,326 @@
+//! A node's side of the control plane.
+//!
+//! A member joins, holds the node's lease, follows the map and the catalog, and keeps its
+//! [`Storage`] in step with the map. When it is deposed it joins again as a new incarnation. Losing
+//! the coordinator changes nothing but the lease: the last map and catalog keep serving.
+
+mod catch_up;
+mod follow;
+mod life;
+mod link;
+mod peers;
+mod ready;
+mod renew;
+mod requests;
+mod route;
+mod scribes;
+mod shards;
+mod workload;
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use leasehold_bucket::{BucketUrl, Buckets};
+use leasehold_control::{
+    Node, Span, Standing,
+    state::{Map, StateVersion},
+    timing::SUSPICION,
+    watch::{until, update},
+    wire::{Intent, Reply, Request, ScribeReport},
+};
+use leasehold_model::{Address, Env, GroupId, Incarnation, Jurisdiction, Task, Transport, catalog::Catalog};
+use leasehold_storage::Storage;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use self::{catch_up::Awaited, link::Link, peers::Peers, shards::Holder, workload::StorageOnly};
+pub use self::{
+    requests::{CommitError, Unavailable},
+    route::{Miss, NotHere, Owner, RouteError},
+    workload::{Heirs, Workload},
+};
+use leasehold_model::record::Record;
+
+#[derive(Clone)]
+pub struct NodeConfig {
+    /// The same across restarts, and unlike any other node's.
+    pub name: String,
+    /// Where peers reach this node.
+    pub address: Address,
+    pub region: String,
+    /// The legal areas that this node is in.
+    pub jurisdictions: Vec<Jurisdiction>,
+    /// `None` is the control bucket.
+    pub log_bucket: Option<BucketUrl>,
+    pub storage: leasehold_storage::Options,
+}
+
+impl NodeConfig {
+    pub const DEFAULT_REGION: &str = "default";
+
+    pub fn new(name: &str, address: Address) -> Self {
+        Self {
+            name: name.to_owned(),
+            address,
+            region: Self::DEFAULT_REGION.to_owned(),
+            jurisdictions: Vec::new(),
+            log_bucket: None,
+            storage: leasehold_storage::Options::default(),
+        }
+    }
+}
+
+/// The map as this node routes by it. Its storage has adopted every shard that the map gives it.
+struct View {
+    map: Map,
+    local: Option<(Incarnation, Storage)>,
+    group_nodes: [OnceLock<Vec<Arc<Node>>>; GroupId::COUNT as usize],
+    sole_owners: [OnceLock<Option<Arc<Node>>>; GroupId::COUNT as usize],
+}
+
+impl View {
+    fn new(map: Map, local: Option<(Incarnation, Storage)>) -> Arc<Self> {
+        let group_nodes = std::array::from_fn(|_| OnceLock::new());
+        Arc::new(Self { map, local, group_nodes, sole_owners: std::array::from_fn(|_| OnceLock::new()) })
+    }
+}
+
+struct Shared {
+    env: Env,
+    buckets: Buckets,
+    config: NodeConfig,
+    transport: Arc<dyn Transport>,
+    link: Link,
+    /// Locked while a view is made, so that views are published in order.
+    holder: Mutex<Option<Holder>>,
+    view: watch::Sender<Arc<View>>,
+    catalog: watch::Sender<Arc<Catalog>>,
+    /// Set before the catalog, which is therefore no newer.
+    catalog_version: Mutex<StateVersion>,
+    /// The view and the catalog are at least this new.
+    applied: watch::Sender<StateVersion>,
+    awaited: watch::Sender<Awaited>,
+    storage: watch::Sender<Option<Storage>>,
+    inheriting: watch::Sender<BTreeSet<GroupId>>,
+    /// Whether the node should go on serving, or drain.
+    wish: watch::Sender<Intent>,
+    has_left: watch::Sender<bool>,
+    /// It has had the map and the catalog, in this incarnation or an earlier one.
+    has_joined: AtomicBool,
+    peers: Peers,
+    /// What the storage was last told of scribes.
+    advised: Mutex<Option<ScribeReport>>,
+    unreachable_peers: watch::Sender<Vec<Incarnation>>,
+    has_bad_disk: watch::Sender<bool>,
+    is_hurried: AtomicBool,
+}
+
+/// It stops once every clone is dropped.
+#[derive(Clone)]
+pub struct Member {
+    shared: Arc<Shared>,
+    tasks: Arc<Mutex<Vec<Task<()>>>>,
+}
+
+impl Member {
+    /// Joins at once, with nothing but storage on its shards.
+    pub fn start(env: Env, buckets: Buckets, transport: Arc<dyn Transport>, config: NodeConfig) -> Self {
+        let member = Self::new(env, buckets, transport, config);
+        member.join(StorageOnly);
+        member
+    }
+
+    /// Its map and catalog are empty until it has [joined](Self::join).
+    pub fn new(env: Env, buckets: Buckets, transport: Arc<dyn Transport>, config: NodeConfig) -> Self {
+        let shared = Arc::new(Shared {
+            link: Link::new(env.clone(), buckets.control().clone(), transport.clone()),
+            env,
+            buckets,
+            config,
+            transport,
+            holder: Mutex::default(),
+            view: watch::Sender::new(View::new(Map::default(), None)),
+            catalog: watch::Sender::default(),
+            catalog_version: Mutex::default(),
+            applied: watch::Sender::default(),
+            awaited: watch::Sender::default(),
+            storage: watch::Sender::default(),
+            inheriting: watch::Sender::default(),
+            wish: watch::Sender::new(Intent::Serve),
+            has_left: watch::Sender::default(),
+            has_joined: AtomicBool::new(false),
+            peers: Peers::default(),
+            advised: Mutex::default(),
+            unreachable_peers: watch::Sender::default(),
+            has_bad_disk: watch::Sender::default(),
+            is_hurried: AtomicBool::new(false),
+        });
+        Self { shared, tasks: Arc::default() }
+    }
+
+    /// Joins the cluster, which may give the node shards from then on.
+    pub fn join(&self, workload: impl Workload) {
+        let (shared, mut tasks) = (&self.shared, self.tasks.lock());
+        assert!(tasks.is_empty(), "a member joins once");
+        let (env, searcher) = (&shared.env, shared.clone());
+        tasks.extend([
+            env.task(async move { searcher.link.search().await }),
+            env.task(follow::run(shared.clone())),
+            env.task(life::run(shared.clone(), Box::new(workload))),
+            env.task(peers::run(shared.clone())),
+            env.task(scribes::run(shared.clone(), shared.transport.clone())),
+        ]);
+    }
+
+    /// Says that the node can't serve its shards any more, so that releases wait for nothing optional.
+    pub fn hurry(&self) {
+        self.shared.is_hurried.store(true, Ordering::Relaxed);
+    }
+
+    /// Says whether the disk is full or hung. While it is, the node's shards go to nodes whose
+    /// disks work, if there are any.
+    pub fn set_bad_disk(&self, is_bad: bool) {
+        update(&self.shared.has_bad_disk, is_bad);
+    }
+
+    pub fn has_bad_disk(&self) -> bool {
+        *self.shared.has_bad_disk.borrow()
+    }
+
+    /// Waits until the node has joined, and has the map and the catalog as they were then.
+    pub async fn ready(&self) {
+        until(&self.shared.storage, Option::is_some).await;
+    }
+
+    pub fn config(&self) -> &NodeConfig {
+        &self.shared.config
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.shared.config.address
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.shared.catalog.borrow().clone()
+    }
+
+    /// A version that has every change of any [`Self::catalog`] so far.
+    pub fn catalog_version(&self) -> StateVersion {
+        *self.shared.catalog_version.lock()
+    }
+
+    pub fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.shared.catalog.subscribe()
+    }
+
+    /// The current incarnation's storage. It is `None` between incarnations.
+    pub fn storage(&self) -> watch::Receiver<Option<Storage>> {
+        self.shared.storage.subscribe()
+    }
+
+    /// This node's present life, with its storage. It is `None` between incarnations.
+    pub fn incarnation(&self) -> Option<(Incarnation, Storage)> {
+        self.shared.view.borrow().local.clone()
+    }
+
+    /// Whether an incarnation that once owned a shard of this node's has been sealed and settled.
+    pub fn has_departed(&self, incarnation: Incarnation) -> bool {
+        self.shared.view.borrow().map.standing(incarnation).is_none()
+    }
+
+    /// The groups that this node will soon be given shards of, by a planned move or because a peer
+    /// has fallen silent. It is a hint, for starting their processes early.
+    pub fn inheriting(&self) -> watch::Receiver<BTreeSet<GroupId>> {
+        self.shared.inheriting.subscribe()
+    }
+
+    /// Whether a node of release 0.2 is still live.
+    pub fn has_older_nodes(&self) -> bool {
+        self.shared.view.borrow().map.live_nodes().any(|node| node.release.starts_with("0.2."))
+    }
+
+    /// Every node that has not been expired, this one included.
+    pub fn nodes(&self) -> Vec<Arc<Node>> {
+        self.shared.view.borrow().map.live_nodes().cloned().collect()
+    }
+
+    /// The serving nodes of this one's region, which may include it.
+    pub fn nodes_in_region(&self) -> Vec<Arc<Node>> {
+        let (view, region) = (self.shared.view.borrow(), &self.config().region);
+        view.map.serving_nodes().filter(|node| node.region == *region).cloned().collect()
+    }
+
+    /// The serving nodes that own some of a group's shards, in an order that all nodes agree on.
+    pub fn nodes_of(&self, group: GroupId) -> Vec<Arc<Node>> {
+        let view = self.shared.view.borrow();
+        let Some(nodes) = view.group_nodes.get(usize::from(group.0)) else { return Vec::new() };
+        let find = || {
+            let runs = view.map.holdings.runs(Span::of_group(group));
+            let owners: BTreeSet<_> = runs.filter_map(|(_, holding)| holding.owner).collect();
+            let nodes = owners.iter().filter_map(|owner| view.map.nodes.get(owner));
+            nodes.filter(|node| node.standing == Standing::Serving).cloned().collect()
+        };
+        nodes.get_or_init(find).clone()
+    }
+
+    /// The live node that owns all of a group's shards, if one does. It may be draining.
+    pub fn sole_owner(&self, group: GroupId) -> Option<Arc<Node>> {
+        let view = self.shared.view.borrow();
+        let find = || {
+            let mut owners = view.map.holdings.runs(Span::of_group(group)).map(|(_, holding)| holding.owner);
+            let first = owners.next()??;
+            let is_whole = view.map.is_live(first) && owners.all(|owner| owner == Some(first));
+            is_whole.then(|| view.map.nodes[&first].clone())
+        };
+        view.sole_owners.get(usize::from(group.0))?.get_or_init(find).clone()
+    }
+
+    pub fn owns_whole(&self, group: GroupId) -> bool {
+        let owner = self.sole_owner(group).map(|owner| owner.incarnation);
+        self.shared.view.borrow().local.as_ref().is_some_and(|(own, _)| Some(*own) == owner)
+    }
+
+    /// Hands every shard to other nodes, and leaves the cluster for good. Routing keeps working.
+    ///
+    /// It fails if no coordinator answers for some seconds. Stopping then is like any crash.
+    pub async fn drain(&self) -> Result<(), Unavailable> {
+        let shared = &self.shared;
+        shared.wish.send_replace(Intent::Drain);
+        tokio::select! {
+            biased;
+            () = until(&shared.has_left, |left| *left) => Ok(()),
+            () = shared.link.lost_for(3 * SUSPICION) => Err(Unavailable),
+        }
+    }
+
+    /// Answers a control message from a peer.
+    pub async fn handle(&self, message: Bytes) -> Bytes {
+        if let Some(answer) = self.shared.answer_for_scribes(&message).await {
+            return answer;
+        }
+        let reply = match Request::decode(&message) {
+            Ok(Request::Ping) => Reply::Done,
+            Ok(Request::Leads(claim)) => {
+                self.shared.link.learn(claim);
+                Reply::Done
+            }
+            Ok(Request::Follow { .. }) => match self.shared.link.relay(message).await {
+                Some(reply) => return reply,
+                None => Reply::NotLeader,
+            },
+            Ok(Request::Settle(settlement)) => {
+                let handover = settlement.carry_out(&self.shared.env, &self.shared.buckets).await;
+                handover.map_or_else(|cause| Reply::Unreadable(cause.to_string()), Reply::Settled)
+            }
+            Ok(_) => Reply::NotLeader,
+            Err(error) => Reply::Unreadable(error.to_string()),
+        };
+        reply.encode()
+    }
+}

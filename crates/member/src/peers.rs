@@ -1,0 +1,164 @@
+//! Knows which peers have stopped answering this node, for callers and for the leader.
+//!
+//! A node always pings the next few on a ring within its region, so that every node is watched and the
+//! cost for each doesn't grow with the fleet. It pings any other while a call is waiting on it, and from
+//! then until it answers. Calls that are answered promptly cost no message.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use leasehold_control::{
+    state::Map,
+    timing::{HEARTBEAT, LONG_POLL, RENEW_EVERY},
+    watch::{until, update},
+    wire::Request,
+};
+use leasehold_model::Address;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::{Member, Shared};
+
+const NEIGHBOURS: usize = 3;
+/// The pings in a row that must go unanswered. Counting pings, not time, means that a node which was
+/// itself paused blames nobody.
+const MISSES: u32 = 3;
+/// An answer that is late still shows that the peer is there.
+const PING_LIMIT: Duration = LONG_POLL.saturating_mul(2);
+
+#[derive(Default)]
+pub(super) struct Peers {
+    watched: Mutex<BTreeMap<Address, Watched>>,
+    pub silent: watch::Sender<BTreeSet<Address>>,
+    /// As of the last round.
+    pub had_lost_a_cut: AtomicBool,
+}
+
+#[derive(Default)]
+struct Watched {
+    is_neighbour: bool,
+    /// Each call that waits on the peer holds a clone.
+    waiters: Arc<()>,
+    /// It has answered since it was last asked about.
+    has_answered: bool,
+    unanswered: u32,
+    round_trip: Duration,
+}
+
+impl Peers {
+    /// Pings a peer until it answers, and for as long as the result is kept.
+    pub fn watch(&self, peer: &Address) -> Arc<()> {
+        let mut watched = self.watched.lock();
+        let peer = watched.entry(peer.clone()).or_default();
+        peer.has_answered = false;
+        peer.waiters.clone()
+    }
+
+    pub fn most_neighbours_are_silent(&self) -> bool {
+        let watched = self.watched.lock();
+        let neighbours = || watched.iter().filter(|(_, peer)| peer.is_neighbour);
+        let silent = self.silent.borrow();
+        2 * neighbours().filter(|(address, _)| silent.contains(address)).count() > neighbours().count()
+    }
+
+    /// Judges the last rounds, and returns the peers to ping in this one.
+    fn next_round(&self, map: &Map, me: &Address, neighbours: &[&Address]) -> Vec<Address> {
+        let mut watched = self.watched.lock();
+        neighbours.iter().for_each(|address| _ = watched.entry((*address).clone()).or_default());
+        watched.retain(|address, peer| {
+            peer.is_neighbour = neighbours.contains(&address);
+            let is_in_doubt = || !peer.has_answered && map.live_nodes().any(|node| node.address == *address);
+            address != me && (peer.is_neighbour || Arc::strong_count(&peer.waiters) > 1 || is_in_doubt())
+        });
+        // Where every answer is slow, a peer that has only just been pinged is not silent.
+        let mut round_trips =
+            Vec::from_iter(watched.values().filter(|it| it.is_neighbour).map(|it| it.round_trip));
+        round_trips.sort();
+        let usual = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+        let misses = MISSES + (2 * usual).div_duration_f32(RENEW_EVERY) as u32;
+
+        let silent = watched.iter().filter(|(_, peer)| peer.unanswered >= misses);
+        let silent = BTreeSet::from_iter(silent.map(|(address, _)| address.clone()));
+        update(&self.silent, silent);
+        for peer in watched.values_mut() {
+            (peer.unanswered, peer.has_answered) = (peer.unanswered.saturating_add(1), false);
+        }
+        watched.keys().cloned().collect()
+    }
+
+    fn answered(&self, address: &Address, round_trip: Duration) {
+        if let Some(peer) = self.watched.lock().get_mut(address) {
+            (peer.has_answered, peer.unanswered, peer.round_trip) = (true, 0, round_trip);
+            self.silent.send_if_modified(|silent| silent.remove(address));
+        }
+    }
+}
+
+impl Member {
+    /// False if a peer is known to have stopped answering this node. It sends nothing.
+    pub fn is_answering(&self, peer: &Address) -> bool {
+        !self.shared.peers.silent.borrow().contains(peer)
+    }
+
+    /// To be raced with a request to a peer. It ends about two seconds after the peer has stopped
+    /// answering, however long the request may take. For a prompt request it costs one timer.
+    pub async fn until_silent(&self, peer: &Address) {
+        let Shared { env, peers, .. } = &*self.shared;
+        env.sleep(HEARTBEAT).await;
+        let _waiting = peers.watch(peer);
+        until(&peers.silent, |silent| silent.contains(peer)).await;
+    }
+}
+
+impl Shared {
+    pub(super) fn try_every_peer(&self) {
+        let map = self.view.borrow().map.clone();
+        map.live_nodes().for_each(|node| drop(self.peers.watch(&node.address)));
+    }
+}
+
+pub(super) async fn run(shared: Arc<Shared>) {
+    let Shared { env, link, peers, config, .. } = &*shared;
+    let mut pings = FuturesUnordered::new();
+    // Between incarnations the node keeps its place on the ring.
+    let mut place = None;
+    loop {
+        let view = shared.view.borrow().clone();
+        place = view.local.as_ref().map(|(me, _)| *me).or(place);
+        let ring = place.iter().flat_map(|me| view.map.nodes.range(*me..).chain(view.map.nodes.range(..*me)));
+        let ring = ring.map(|(_, node)| node).filter(|node| {
+            node.region == config.region
+                && node.address != config.address
+                && view.map.is_live(node.incarnation)
+        });
+        let neighbours = Vec::from_iter(ring.take(NEIGHBOURS).map(|node| &node.address));
+        for peer in peers.next_round(&view.map, &config.address, &neighbours) {
+            pings.push(async move {
+                let sent = env.now();
+                if link.ask_at(&peer, &Request::Ping, PING_LIMIT).await.is_ok() {
+                    peers.answered(&peer, env.now() - sent);
+                }
+            });
+        }
+        // Once a round, since each change is a renewal.
+        let silent = view.map.live_nodes().filter(|node| peers.silent.borrow().contains(&node.address));
+        update(&shared.unreachable_peers, silent.map(|node| node.incarnation).collect());
+        peers.had_lost_a_cut.store(shared.has_lost_a_cut(&view), Ordering::Relaxed);
+        drop(view);
+        let mut next = env.sleep(RENEW_EVERY);
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = pings.next() => {}
+                () = &mut next => break,
+            }
+        }
+    }
+}

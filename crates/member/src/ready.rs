@@ -1,0 +1,57 @@
+//! Says whether requests that are sent to this node will be served, for load balancers.
+//!
+//! A node needs neither shards nor the store for that: it can route to the owners. A fault that every node
+//! shares, such as a dead peer or an outage of the store or of the coordinators, must leave them all
+//! ready, since there is no better node to send requests to.
+
+use std::sync::atomic::Ordering;
+
+use leasehold_control::{EXPIRY, Standing, wire::Intent};
+
+use super::{Member, Shared, View};
+
+impl Member {
+    pub fn is_draining(&self) -> bool {
+        *self.shared.wish.borrow() != Intent::Serve
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.readiness().is_ok()
+    }
+
+    /// An error says why requests should go elsewhere.
+    pub fn readiness(&self) -> Result<(), &'static str> {
+        let shared = &self.shared;
+        if self.is_draining() {
+            return Err("draining");
+        }
+        if !shared.has_joined.load(Ordering::Relaxed) {
+            return Err("joining");
+        }
+        let view = shared.view.borrow().clone();
+        if shared.has_lost_a_cut(&view) {
+            return Err("cut off from nodes that serve");
+        }
+        if shared.link.unheard_for() >= EXPIRY {
+            if shared.peers.most_neighbours_are_silent() {
+                return Err("cut off from the coordinators and from its peers");
+            }
+            if view.local.as_ref().is_some_and(|(_, storage)| storage.health().failing_for >= Some(EXPIRY)) {
+                return Err("cut off from the coordinators and from the store");
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Shared {
+    /// While a node serves, a peer that it can't reach is about to be drained or sealed. But one that has lost
+    /// a cut stays out until that heals, even if it has joined again meanwhile.
+    pub(super) fn has_lost_a_cut(&self, view: &View) -> bool {
+        let is_serving =
+            view.local.as_ref().is_some_and(|(me, _)| view.map.standing(*me) == Some(Standing::Serving));
+        let silent = self.peers.silent.borrow();
+        (!is_serving || self.peers.had_lost_a_cut.load(Ordering::Relaxed))
+            && view.map.serving_nodes().any(|node| silent.contains(&node.address))
+    }
+}

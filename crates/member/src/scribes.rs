@@ -1,0 +1,81 @@
+//! Which nodes are scribes. Every node works that out from the map, and so picks as its neighbours
+//! do. If they differ for a while, that costs only puts.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use leasehold_control::{
+    Node, Standing,
+    state::Map,
+    wire::{Inquiry, ScribeReport},
+};
+use leasehold_model::{Address, Incarnation, Transport, record::Record};
+use leasehold_storage::Storage;
+
+use super::Shared;
+
+/// The most owners that share a pair of scribes. A pair costs 200 puts a second, which one more node
+/// than this spreads over 32 each.
+const OWNERS_PER_PAIR: usize = 64;
+/// A pair, and those that stand in for it.
+const CANDIDATES: usize = 5;
+
+/// The nodes that may hold each other's commits: they are near, write to one bucket, and are in
+/// the same jurisdictions.
+fn neighbours<'a>(map: &'a Map, of: &'a Node) -> impl Iterator<Item = &'a Arc<Node>> {
+    let areas = |node: &'a Node| BTreeSet::from_iter(&node.jurisdictions);
+    map.nodes.values().filter(move |node| {
+        node.region == of.region && node.log_bucket == of.log_bucket && areas(node) == areas(of)
+    })
+}
+
+fn scribes_for(map: &Map, owner: &Node, fewest_nodes: usize) -> Vec<(Incarnation, Address)> {
+    let mut nodes = Vec::from_iter(neighbours(map, owner));
+    if nodes.len() < fewest_nodes {
+        return Vec::new();
+    }
+    let pairs = nodes.len().div_ceil(OWNERS_PER_PAIR);
+    let pair = (u64::from_le_bytes(owner.incarnation.0) % pairs as u64) as usize;
+    nodes.retain(|node| node.standing == Standing::Serving);
+    // Among equals, placement gives shards to the first, so these are the likeliest to be idle.
+    nodes.reverse();
+    let turns = nodes.iter().skip(2 * pair).take(2).chain(nodes.iter().skip(2 * pairs));
+    turns.take(CANDIDATES).map(|node| (node.incarnation, node.address.clone())).collect()
+}
+
+/// Passes each map on to the storage.
+pub(super) async fn run(shared: Arc<Shared>, transport: Arc<dyn Transport>) {
+    let Some(fewest_nodes) = shared.config.storage.scribes_from else { return };
+    let mut views = shared.view.subscribe();
+    while views.changed().await.is_ok() {
+        let view = views.borrow_and_update().clone();
+        let (map, Some((node, storage))) = (&view.map, view.local.clone()) else { continue };
+        let me = &map.nodes[&node];
+        if map.allows_scribes {
+            let nodes = map.nodes.keys().copied().collect();
+            storage.advise(transport.clone(), scribes_for(map, me, fewest_nodes), nodes);
+        }
+        let wants_scribes = neighbours(map, me).count() >= fewest_nodes;
+        let in_use = Vec::new();
+        *shared.advised.lock() = Some(ScribeReport { node, version: map.version, wants_scribes, in_use });
+    }
+}
+
+impl Shared {
+    /// Answers the messages that have to do with scribes, and no others. An empty answer is a refusal.
+    pub(super) async fn answer_for_scribes(&self, message: &Bytes) -> Option<Bytes> {
+        let is_inquiry = message.starts_with(&Inquiry::MAGIC);
+        if !is_inquiry && !Storage::is_for_scribe(message) {
+            return None;
+        }
+        let Some((node, storage)) = self.view.borrow().local.clone() else { return Some(Bytes::new()) };
+        let answer = if is_inquiry {
+            // Read in this order, the list is no older than the version.
+            let advised = self.advised.lock().clone().filter(|advised| advised.node == node);
+            advised.map(|advised| ScribeReport { in_use: storage.scribes_in_use(), ..advised }.encode())
+        } else {
+            storage.act_as_scribe(message.clone()).await
+        };
+        Some(answer.unwrap_or_default())
+    }
+}

@@ -1,0 +1,159 @@
+//! Keeps an incarnation's storage in step with the map: adopts what it is assigned, releases what
+//! is recalled, and forgets a released shard only once the map shows that the leader has heard.
+
+use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+
+use futures::future::OptionFuture;
+use leasehold_control::{
+    Span, Standing,
+    state::{Map, RangeMap},
+    watch::{until, update},
+    wire::{Handover, Request},
+};
+use leasehold_model::{Epoch, GroupId, Incarnation, ShardId};
+use leasehold_storage::{Assignment, Storage};
+
+use super::{Heirs, Shared, View, Workload};
+
+/// The time that an heir gets to start processes, while the owner still serves.
+const WARM_UP: Duration = Duration::from_millis(200);
+/// It gets this much for each function of the groups that move, if that is more, up to a limit.
+const WARM_UP_EACH: Duration = Duration::from_millis(20);
+const LONGEST_WARM_UP: Duration = Duration::from_millis(1500);
+
+pub(super) struct Holder {
+    incarnation: Incarnation,
+    storage: Storage,
+    adopted: RangeMap<Option<Epoch>>,
+    from_moves: BTreeSet<GroupId>,
+    pub from_suspects: Vec<GroupId>,
+}
+
+impl Holder {
+    pub fn new(incarnation: Incarnation, storage: Storage) -> Self {
+        let (adopted, from_moves, from_suspects) = Default::default();
+        Self { incarnation, storage, adopted, from_moves, from_suspects }
+    }
+
+    pub fn inheriting(&self) -> BTreeSet<GroupId> {
+        self.from_moves.iter().chain(&self.from_suspects).copied().collect()
+    }
+
+    /// By the last map that showed the incarnation as live.
+    pub fn holds_shards(&self) -> bool {
+        self.adopted != RangeMap::default()
+    }
+
+    fn catch_up(&mut self, map: &Map) {
+        let (mut gone, mut new) = (Vec::new(), Vec::new());
+        self.from_moves.clear();
+        for (span, holding) in map.runs() {
+            if holding.heir == Some(self.incarnation) {
+                self.from_moves.insert(span.group());
+            }
+            let wanted = (holding.owner == Some(self.incarnation)).then_some(holding.epoch);
+            let differing: Vec<_> = self.adopted.runs(span).filter(|(_, held)| *held != wanted).collect();
+            for (span, held) in differing {
+                gone.extend(span.shards().filter_map(|shard| Some((shard, held?))));
+                if let Some(epoch) = wanted {
+                    for (span, source) in map.sources.runs(span) {
+                        new.extend(span.shards().map(|shard| Assignment {
+                            shard,
+                            epoch,
+                            source: source.clone(),
+                        }));
+                    }
+                }
+                self.adopted.set(span, wanted);
+            }
+        }
+        if !gone.is_empty() {
+            self.storage.discard(&gone);
+        }
+        if !new.is_empty() {
+            self.storage.adopt(new);
+        }
+    }
+}
+
+impl Shared {
+    pub(super) fn set_holder(&self, new: Option<Holder>) {
+        let mut holder = self.holder.lock();
+        self.has_joined.fetch_or(new.is_some(), Ordering::Relaxed);
+        *holder = new;
+        let map = self.view.borrow().map.clone();
+        self.publish_view(&mut holder, map);
+        self.storage.send_replace(holder.as_ref().map(|holder| holder.storage.clone()));
+    }
+
+    pub(super) fn publish_view(&self, holder: &mut Option<Holder>, map: Map) {
+        // An expired node's shards leave it without a release, so there is nothing to catch up on.
+        let local = holder.as_mut().filter(|holder| map.is_live(holder.incarnation)).map(|holder| {
+            holder.catch_up(&map);
+            update(&self.inheriting, holder.inheriting());
+            (holder.incarnation, holder.storage.clone())
+        });
+        self.link.fleet_size.store(map.nodes.len() as u32, Ordering::Relaxed);
+        self.view.send_replace(View::new(map, local));
+    }
+}
+
+fn warm_up(shared: &Shared, shards: &[ShardId]) -> Duration {
+    let groups: BTreeSet<_> = shards.iter().map(|shard| shard.group()).collect();
+    let catalog = shared.catalog.borrow().clone();
+    let tenants = catalog.tenants().filter(|tenant| groups.contains(&tenant.group));
+    let functions = tenants.flat_map(|tenant| catalog.functions_of(tenant.id)).count();
+    (WARM_UP_EACH * functions as u32).clamp(WARM_UP, LONGEST_WARM_UP)
+}
+
+fn heirs_of(map: &Map, node: Incarnation) -> Heirs {
+    let mut heirs = Heirs::new();
+    for (span, holding) in map.runs_of(node) {
+        if let Some(heir) = holding.heir.and_then(|heir| map.nodes.get(&heir)) {
+            heirs.entry(heir.address.clone()).or_default().insert(span.group());
+        }
+    }
+    heirs
+}
+
+/// Releases recalled shards and reports each release. Returns if the storage is deposed.
+pub(super) async fn release_recalled(
+    shared: &Shared,
+    node: Incarnation,
+    storage: &Storage,
+    workload: &dyn Workload,
+) {
+    let recalled = |view: &View| -> Vec<(ShardId, Epoch)> {
+        let runs = view.map.runs_of(node).filter(|(_, holding)| holding.leaving);
+        runs.flat_map(|(span, holding)| span.shards().map(move |shard| (shard, holding.epoch))).collect()
+    };
+    loop {
+        until(&shared.view, |view| !recalled(view).is_empty()).await;
+        let view = shared.view.borrow().clone();
+        let held = recalled(&view);
+        let shards: Vec<_> = held.iter().map(|(shard, _)| *shard).collect();
+        if view.map.standing(node) != Some(Standing::Sidelined) {
+            let can_serve = !shared.is_hurried.load(Ordering::Relaxed) && !*shared.has_bad_disk.borrow();
+            let heirs = heirs_of(&view.map, node);
+            let has_heir = !heirs.is_empty();
+            let lightened = OptionFuture::from(
+                (can_serve && has_heir).then(|| workload.on_recall(shards.clone(), heirs)),
+            );
+            futures::join!(
+                shared.env.sleep(if can_serve && has_heir { warm_up(shared, &shards) } else { WARM_UP }),
+                lightened
+            );
+        }
+        // Released shards have no owner until the leader hears, so don't start without one.
+        shared.link.tell(&Request::Ping).await;
+        let prepared = workload.before_release(shards.clone()).await;
+        let Ok(estate) = storage.release(&shards).await else { return };
+        drop(prepared);
+        shared.link.tell(&Request::Released(node, Handover::new(&held, &estate))).await;
+        let spans = Span::gather_by(held);
+        let has_left = |view: &View, (span, epoch): &(Span, Epoch)| {
+            view.map.holdings.runs(*span).all(|(_, now)| now.owner != Some(node) || now.epoch != *epoch)
+        };
+        until(&shared.view, |view| spans.iter().all(|span| has_left(view, span))).await;
+    }
+}

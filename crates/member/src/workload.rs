@@ -1,0 +1,33 @@
+//! What a member asks of the node that it serves.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{FutureExt, future::BoxFuture};
+use leasehold_control::wire::Usage;
+use leasehold_model::{Address, GroupId, ShardId};
+
+/// The nodes that recalled shards are to go to, with the groups of each.
+pub type Heirs = BTreeMap<Address, BTreeSet<GroupId>>;
+
+/// What runs on a node's shards. By default it costs nothing, and needs no notice of a move.
+pub trait Workload: Send + Sync + 'static {
+    /// Called every second or two, for placement.
+    fn usage(&self) -> Usage {
+        Usage::default()
+    }
+
+    /// Runs as shards are recalled, if they can serve meanwhile and have an heir. It must end within three seconds.
+    fn on_recall(&self, _shards: Vec<ShardId>, _heirs: Heirs) -> BoxFuture<'_, ()> {
+        async {}.boxed()
+    }
+
+    /// Runs before each planned release of shards, and must finish promptly. What it returns is
+    /// dropped once the shards have been released.
+    fn before_release(&self, _shards: Vec<ShardId>) -> BoxFuture<'_, Box<dyn Send>> {
+        async { Box::new(()) as _ }.boxed()
+    }
+}
+
+pub(super) struct StorageOnly;
+
+impl Workload for StorageOnly {}

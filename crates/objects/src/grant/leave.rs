@@ -1,0 +1,171 @@
+//! Carries out a [`HandOver`] on a real process. Every decision is made there.
+
+use std::{
+    pin::pin,
+    sync::atomic::{
+        AtomicBool,
+        Ordering::{Relaxed, SeqCst},
+    },
+    time::Instant,
+};
+
+use futures::{
+    FutureExt,
+    future::{Fuse, FusedFuture},
+};
+use leasehold_capture::FileId;
+use leasehold_runtime::Order;
+use metrics::counter;
+use parking_lot::Mutex;
+use tokio::time::sleep_until;
+
+use super::{
+    Phase, Size,
+    kept::{Kept, Shelf, remove_files},
+    life::Stay,
+};
+use crate::{
+    gate::probe,
+    handover::{Action, Facts, HandOver, Signs, Task},
+    target::Target,
+};
+
+pub enum Outcome {
+    CalledOff,
+    Left(Option<Kept>),
+}
+
+/// What the tasks of one hand-over leave behind.
+#[derive(Default)]
+struct Progress {
+    is_order_waiting: AtomicBool,
+    shelf: Mutex<Option<Shelf>>,
+}
+
+impl Stay<'_> {
+    pub async fn hand_over(&self, is_optional: bool) -> Outcome {
+        self.grant.enter_phase(Phase::Leaving);
+        let (host, progress) = (self.host(), Progress::default());
+        let mut hand_over = HandOver::new(Instant::now(), self.grant.calls(), is_optional);
+        let (mut task, mut needed) = (pin!(Fuse::terminated()), pin!(self.needed().fuse()));
+        let mut _watching = None;
+        loop {
+            let now = Instant::now();
+            let facts = self.facts(needed.is_terminated().then_some(now), &progress);
+            match hand_over.next(now, facts) {
+                Action::Start(next) => task.set(self.perform(next, &progress).fuse()),
+                Action::HoldNativeCalls if !host.is_enclosed() => {}
+                Action::HoldNativeCalls => drop(host.orders.change_grant(Order::Crowded(*self.key(), true))),
+                Action::Cut => self.cut.cancel(),
+                Action::Kill(reason) => host.fail(reason),
+                Action::Wait(until) => tokio::select! {
+                    biased;
+                    () = &mut needed => _watching = Some(host.orders.watch()),
+                    has_succeeded = &mut task => hand_over.finished(Instant::now(), has_succeeded),
+                    () = host.ended(), if !facts.has_ended => {}
+                    () = self.grant.attention.notified() => {}
+                    () = sleep_until(until.unwrap_or(now).into()), if until.is_some() => {}
+                },
+                Action::CallOff => return Outcome::CalledOff,
+                Action::Done { keep_files } => {
+                    let shelf = progress.shelf.lock().take().filter(|_| keep_files);
+                    return Outcome::Left(shelf.map(|shelf| Kept { object: self.object.clone(), shelf }));
+                }
+            }
+        }
+    }
+
+    /// Resolves once a move or a deploy waits for the object.
+    async fn needed(&self) {
+        let (version, mut catalogs) = (Some(self.host().version.id), self.node.member.watch_catalog());
+        let is_outdated = |catalog: &_| Target::version_of(catalog, self.key().namespace) != version;
+        tokio::select! {
+            () = self.object.wanted_back() => {}
+            () = self.host().runner.retired() => {}
+            _ = catalogs.wait_for(|catalog| is_outdated(catalog)).map(drop) => {}
+        }
+    }
+
+    fn facts(&self, needed_at: Option<Instant>, progress: &Progress) -> Facts {
+        let (host, key) = (self.host(), self.key());
+        // It is read first, since the ring has had its last drain by then.
+        let has_ended = host.has_ended();
+        let is_open = host.drained().is_ok();
+        let (is_running, is_whole) = {
+            let intake = host.intake();
+            (intake.is_running(key) || !is_open && !has_ended, intake.is_whole(key))
+        };
+        let (answers, files) = (host.orders.answers(), self.object.files());
+        let signs = host.started().map(|process| process.cpu_time()).map(|cpu| Signs {
+            cpu,
+            answers: answers.all,
+            checks: answers.checks,
+        });
+        Facts {
+            needed_since: needed_at.map(|now| self.node.doors.held_since(self.grant.shard).unwrap_or(now)),
+            calls: self.grant.calls(),
+            has_sockets: self.grant.sockets() > 0,
+            has_other_work: self.has_other_work(),
+            is_running,
+            is_whole,
+            has_facets: files.iter().any(|suffix| *suffix == FileId::FACET_INDEX.suffix()),
+            is_worth_keeping: self.size() >= Size::WorthKeeping && !files.is_empty(),
+            has_ended,
+            signs: signs.filter(|_| !progress.is_order_waiting.load(Relaxed)),
+        }
+    }
+
+    async fn perform(&self, task: Task, progress: &Progress) -> bool {
+        let (host, key) = (self.host(), *self.key());
+        match task {
+            // It has been granted nothing, and may stand behind hundreds of other starts.
+            Task::Close | Task::Revoke if host.started().is_none() => true,
+            Task::Close => host.orders.change_grant(Order::Close(key)).await,
+            Task::Probe => probe(&self.seat.host).await,
+            Task::Revoke => {
+                counter!("leasehold_object_hand_overs_forced_total").increment(1);
+                host.orders.change_grant(Order::Revoke(key)).await
+            }
+            Task::Abort => {
+                progress.is_order_waiting.store(true, Relaxed);
+                self.abort(|| progress.is_order_waiting.store(false, Relaxed)).await;
+                true
+            }
+            Task::LetGo { keep_files } => {
+                if let Err(breach) = host.intake().let_go(&key) {
+                    host.breach(&breach);
+                }
+                let folder = host.folder.of(key.namespace);
+                let shelf = if keep_files {
+                    Shelf::take(&self.object, folder, &self.node.hosts.dir).await
+                } else if host.has_ended() {
+                    // The folder of a process that has ended is removed whole.
+                    Ok(None)
+                } else {
+                    remove_files(&self.object, folder).await.map(|()| None)
+                };
+                let shelf =
+                    shelf.inspect_err(|error| host.fail(&format!("removing an object's file: {error}")));
+                let mut kept = progress.shelf.lock();
+                *kept = shelf.ok().flatten();
+                kept.is_some()
+            }
+            Task::Save => {
+                self.files_to_keep.lock().take();
+                // This fails only if the node is deposed, and then storage discards what wasn't saved.
+                let is_saved = self.object.gate().pass().await.is_ok();
+                host.unsettled_objects.fetch_sub(is_saved.into(), SeqCst);
+                is_saved
+            }
+        }
+    }
+
+    /// The ring is the proof, so the answer doesn't matter.
+    pub async fn abort(&self, on_sending: impl FnOnce()) {
+        if let Ok(process) = self.host().process().await {
+            let _turn = self.host().orders.aborts.acquire().await;
+            on_sending();
+            _ = process.order(&[Order::Abort(*self.key())]).await;
+        }
+    }
+}

@@ -1,0 +1,307 @@
+//! One object's way out of its process. New calls are held from before it begins.
+//!
+//! 1. Calls in flight get a moment to finish, native ones too.
+//! 2. The grant is revoked in the glue, so that no new instance runs user code. What is left is cut.
+//! 3. The object is aborted until the ring shows that it has no instance, or else the process is killed.
+//! 4. Its files are removed or set aside, and its commits are saved.
+//!
+//! Commits are accepted up to the end of step 3, so none that user code made is discarded.
+//!
+//! Files are kept only if they are known to equal what is saved: each was closed after a whole commit, and
+//! nothing had it open once it was set aside. The second look is for an instance that a stale timer makes:
+//!
+//! ```text
+//! node      sees no instance ───────────────── sets the file aside ── looks again
+//! workerd                      opens the file
+//! ```
+
+use std::time::{Duration, Instant};
+
+use leasehold_bucket::Backoff;
+use leasehold_model::flaw;
+
+use super::{
+    CALL_GRACE, DEADLINE, Grace, Waiting,
+    patience::{Patience, Signs},
+};
+
+/// How often it asks whether native calls have finished.
+const NATIVE_CALL_PAUSE: Duration = Duration::from_millis(10);
+/// An instance that the glue could not wrap outlives any number. These take at least 3 s.
+pub const MOST_ABORTS: u32 = 40;
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// The record of a closing may come just after the answer to the abort.
+pub fn pause_after(aborts: u32) -> Duration {
+    Backoff::new(Duration::from_millis(1), Duration::from_millis(100)).pause_after(aborts.saturating_sub(1))
+}
+
+/// What is so, as of a drain of the process's ring just now.
+#[derive(Clone, Copy, Debug)]
+pub struct Facts {
+    /// When calls were first held, if a move or a deploy waits for the object. Without that no process is
+    /// killed for taking its time: the object's callers would have waited for it anyway.
+    pub needed_since: Option<Instant>,
+    /// Those in flight that came through the node.
+    pub calls: u32,
+    pub has_sockets: bool,
+    /// A socket, a due alarm or anything else that a reset would break off.
+    pub has_other_work: bool,
+    /// Whether the object or a facet of it has an instance, as far as the ring shows.
+    pub is_running: bool,
+    /// Whether storage has taken all that the process wrote to the object's files, in whole commits.
+    pub is_whole: bool,
+    pub has_facets: bool,
+    pub is_worth_keeping: bool,
+    /// Whether the process has been reaped.
+    pub has_ended: bool,
+    /// `None` while the last order has yet to be sent, which is no fault of the process.
+    pub signs: Option<Signs>,
+}
+
+/// Work whose end is reported to [`HandOver::finished`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Task {
+    /// Order an end to native calls, and the revocation unless some are still running. It fails if they are.
+    Close,
+    /// Wait for an answer from the process, and then for its gate. A later order may overtake it.
+    Probe,
+    /// Order the revocation whatever is running. It follows any `Close`, whose answer is no longer wanted.
+    Revoke,
+    Abort,
+    /// Stop accepting commits, and take the files out of the process's folder.
+    LetGo {
+        keep_files: bool,
+    },
+    /// Wait until the commits are saved.
+    Save,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// It takes the place of any task that has not finished.
+    Start(Task),
+    /// Have new calls on the object come through the node, which holds them. No answer is awaited.
+    HoldNativeCalls,
+    /// Fail the calls in flight, close the sockets and shut the object's gate.
+    Cut,
+    Kill(&'static str),
+    /// Until then, or until the task finishes, the calls finish, the object is needed or the process has ended.
+    Wait(Option<Instant>),
+    /// Serve on in this process. The grant still stands.
+    CallOff,
+    /// The object may run elsewhere.
+    Done {
+        keep_files: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Finishing { ask_at: Instant },
+    Revoked,
+    Stopping { abort_at: Instant },
+    Awaiting(Task),
+    Killed,
+    Saved,
+}
+
+pub struct HandOver {
+    stage: Stage,
+    is_optional: bool,
+    began: Instant,
+    grace: Grace,
+    task_began: Instant,
+    deadline: Option<Instant>,
+    patience: Option<Patience>,
+    aborts: u32,
+    holds_native_calls: bool,
+    is_cut: bool,
+    has_let_go: bool,
+    keep_files: bool,
+}
+
+impl HandOver {
+    /// One that `is_optional` breaks nothing off. It is called off instead, unless the object comes to be needed.
+    pub fn new(now: Instant, calls: u32, is_optional: bool) -> Self {
+        Self {
+            stage: Stage::Finishing { ask_at: now },
+            is_optional,
+            began: now,
+            grace: Grace::of_object(now, calls),
+            task_began: now,
+            deadline: None,
+            patience: None,
+            aborts: 0,
+            holds_native_calls: false,
+            is_cut: false,
+            has_let_go: false,
+            keep_files: false,
+        }
+    }
+
+    pub fn next(&mut self, now: Instant, facts: Facts) -> Action {
+        if let Some(since) = facts.needed_since {
+            let deadline = if flaw("waits-add-up") { now } else { since } + DEADLINE;
+            self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+            self.grace.keep_to(deadline);
+            self.is_optional = false;
+        }
+        let action = self.decide(now, facts);
+        if let Action::Start(task) = action {
+            (self.stage, self.task_began, self.patience) = (Stage::Awaiting(task), now, None);
+        }
+        action
+    }
+
+    fn decide(&mut self, now: Instant, facts: Facts) -> Action {
+        match self.stage {
+            Stage::Awaiting(Task::LetGo { .. } | Task::Save) => Action::Wait(None),
+            Stage::Saved => Action::Done { keep_files: self.keep_files },
+            _ if facts.has_ended => self.after_stop(facts),
+            Stage::Killed if flaw("kill-is-the-end") => self.after_stop(facts),
+            Stage::Killed => Action::Wait(None),
+            Stage::Stopping { .. } if self.has_let_go && (!self.keep_files || flaw("no-second-close")) => {
+                Action::Start(Task::Save)
+            }
+            Stage::Finishing { ask_at } if self.is_optional => self.finish_work(now, facts, ask_at),
+            Stage::Finishing { ask_at } => self.finish_calls(now, facts, ask_at),
+            // An order that has been given may yet revoke the grant, so nothing is called off before its answer.
+            Stage::Awaiting(Task::Close) if self.is_optional => match flaw("calls-off-unanswered") {
+                true if now >= self.began + CALL_GRACE => Action::CallOff,
+                is_flawed => Action::Wait(is_flawed.then_some(self.began + CALL_GRACE)),
+            },
+            Stage::Awaiting(Task::Close | Task::Probe) if now >= self.grace.limit() => self.force(facts),
+            Stage::Awaiting(task @ (Task::Close | Task::Probe)) => match self.await_process(now, facts, task)
+            {
+                Action::Wait(until) => Action::Wait(until.into_iter().chain([self.grace.limit()]).min()),
+                kill => kill,
+            },
+            // That drops the sockets of sleeping facets, which the cut would otherwise wake.
+            Stage::Revoked
+                if facts.has_facets && !self.is_cut && self.aborts == 0 && !flaw("facets-wake") =>
+            {
+                Action::Start(Task::Abort)
+            }
+            Stage::Revoked if !self.is_cut => self.cut(),
+            Stage::Revoked => {
+                self.stage = Stage::Stopping { abort_at: now };
+                self.decide(now, facts)
+            }
+            Stage::Stopping { .. } if !facts.is_running => self.after_stop(facts),
+            Stage::Stopping { abort_at } if now < abort_at => Action::Wait(Some(abort_at)),
+            Stage::Stopping { .. } if self.aborts > 0 && flaw("trusts-abort") => self.after_stop(facts),
+            Stage::Stopping { .. } if self.aborts >= MOST_ABORTS => {
+                self.kill("an object ignores the order to abort")
+            }
+            Stage::Stopping { .. } => Action::Start(Task::Abort),
+            // An order that is left behind could meet the object's next grant.
+            Stage::Awaiting(Task::Abort) if self.is_cut && !facts.is_running && flaw("abort-left-behind") => {
+                self.after_stop(facts)
+            }
+            Stage::Awaiting(task) => self.await_process(now, facts, task),
+        }
+    }
+
+    /// The answer to an abort proves nothing, so it always counts as a success.
+    pub fn finished(&mut self, now: Instant, has_succeeded: bool) {
+        let Stage::Awaiting(task) = self.stage else { return };
+        self.stage = match task {
+            Task::Close if !has_succeeded && !flaw("refusal-ignored") => {
+                self.grace.stretch(now - self.task_began);
+                Stage::Finishing { ask_at: now + NATIVE_CALL_PAUSE }
+            }
+            Task::Probe => {
+                self.grace.probed(now, self.task_began);
+                Stage::Finishing { ask_at: now }
+            }
+            Task::Close | Task::Revoke => Stage::Revoked,
+            Task::Abort => {
+                self.aborts += 1;
+                let stopping = Stage::Stopping { abort_at: now + pause_after(self.aborts) };
+                if self.is_cut { stopping } else { Stage::Revoked }
+            }
+            Task::LetGo { .. } => {
+                self.keep_files &= has_succeeded;
+                Stage::Stopping { abort_at: now }
+            }
+            Task::Save => {
+                self.keep_files &= has_succeeded;
+                Stage::Saved
+            }
+        };
+    }
+
+    fn finish_calls(&mut self, now: Instant, facts: Facts, ask_at: Instant) -> Action {
+        // Otherwise they would keep coming while a long call is waited for, and be cut with it.
+        if facts.calls > 0 && !std::mem::replace(&mut self.holds_native_calls, true) {
+            return Action::HoldNativeCalls;
+        }
+        let may_ask = (facts.calls == 0 || flaw("no-grace")) && now >= ask_at;
+        match self.grace.next(now, facts.calls) {
+            _ if self.is_cut => self.force(facts),
+            Waiting::Until(_) if may_ask => Action::Start(Task::Close),
+            Waiting::Until(ends) => Action::Wait(Some(if now < ask_at { ends.min(ask_at) } else { ends })),
+            Waiting::Probe => Action::Start(Task::Probe),
+            Waiting::Over => self.force(facts),
+        }
+    }
+
+    fn finish_work(&mut self, now: Instant, facts: Facts, ask_at: Instant) -> Action {
+        let ends = self.began + CALL_GRACE;
+        if now >= ends {
+            Action::CallOff
+        } else if facts.calls > 0 || facts.has_other_work {
+            Action::Wait(Some(ends))
+        } else if now < ask_at {
+            Action::Wait(Some(ask_at.min(ends)))
+        } else {
+            Action::Start(Task::Close)
+        }
+    }
+
+    /// A call that is cut fails as retryable. One that met the revocation or an abort first might not.
+    fn force(&mut self, facts: Facts) -> Action {
+        let must_wait = self.is_cut || facts.has_facets && facts.has_sockets || flaw("revokes-before-cut");
+        if facts.calls > 0 && !must_wait { self.cut() } else { Action::Start(Task::Revoke) }
+    }
+
+    fn await_process(&mut self, now: Instant, facts: Facts, task: Task) -> Action {
+        let Some(deadline) = self.deadline else { return Action::Wait(None) };
+        let verdict = facts.signs.and_then(|signs| {
+            self.patience.get_or_insert(Patience::new(now, signs)).verdict(now, signs, task == Task::Abort)
+        });
+        match verdict {
+            Some(reason) => self.kill(reason),
+            None if now >= deadline => self.kill("it is too slow to let go of an object that is moving"),
+            None => Action::Wait(Some(deadline.min(now + LOOK_EVERY))),
+        }
+    }
+
+    /// The object has no instance, or its process has gone.
+    fn after_stop(&mut self, facts: Facts) -> Action {
+        // A process that is killed may have written pages that it never published.
+        let is_closed = (!facts.is_running || flaw("keeps-open-file")) && facts.is_whole;
+        if !self.is_cut {
+            self.cut()
+        } else if !self.has_let_go {
+            (self.has_let_go, self.keep_files) = (true, facts.is_worth_keeping && is_closed);
+            Action::Start(Task::LetGo { keep_files: self.keep_files })
+        } else if flaw("reopens-unsaved") {
+            Action::Done { keep_files: self.keep_files }
+        } else {
+            self.keep_files &= is_closed;
+            Action::Start(Task::Save)
+        }
+    }
+
+    fn cut(&mut self) -> Action {
+        self.is_cut = true;
+        Action::Cut
+    }
+
+    fn kill(&mut self, reason: &'static str) -> Action {
+        self.stage = Stage::Killed;
+        Action::Kill(reason)
+    }
+}

@@ -1,0 +1,195 @@
+//! Dials outside hosts for tenants' code, through the [`Guard`].
+
+use std::{
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    path::Path,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use ipnet::IpNet;
+use leasehold_annex::{Held, Purpose, afford, descriptor_limit};
+use leasehold_model::{Shares, TenantId};
+use rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, ServerName},
+};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    sync::Semaphore,
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+use crate::{
+    cluster::{Cluster, ClusterHosts},
+    failures::lasting,
+    guard::Guard,
+    origins::Origins,
+};
+
+const CONNECT_TIME: Duration = Duration::from_secs(30);
+
+/// The head start that each of a name's addresses gets on the next (RFC 8305).
+const STAGGER: Duration = Duration::from_millis(250);
+const MOST_ADDRESSES: usize = 8;
+
+/// A name lookup blocks a thread, for as long as the name's owner likes. The node's storage needs
+/// those threads too. More lookups than these wait.
+const LOOKUPS_A_NODE: u64 = 128;
+const LOOKUPS_A_PROCESS: usize = 8;
+
+/// A connection to the outside. It is never lent.
+pub(super) type Outside = Held<TcpStream>;
+
+pub struct Network {
+    cluster: Arc<Cluster>,
+    pub(super) origins: Origins,
+    guard: Guard,
+    authorities: Vec<CertificateDer<'static>>,
+    tls: OnceLock<Arc<ClientConfig>>,
+    lookups: Shares,
+    /// The eighth of the node's descriptors that is left for these connections once others are being lent.
+    last_descriptors: Shares,
+}
+
+/// One process's use of the network.
+#[derive(Clone)]
+pub(super) struct Line {
+    pub network: Arc<Network>,
+    lookups: Arc<Semaphore>,
+    tenant: TenantId,
+    is_guarded: bool,
+}
+
+impl Network {
+    /// Code may reach `allowed` although they are not public. TLS trusts the PEM file `authorities` beside the system's.
+    pub fn new(allowed: Vec<IpNet>, authorities: Option<&Path>, cluster: ClusterHosts) -> io::Result<Self> {
+        let authorities = match authorities {
+            Some(file) => leasehold_peer::read_pem::<CertificateDer>(file)
+                .map_err(|error| error.to_string())
+                .and_then(|found| if found.is_empty() { Err("it holds none".into()) } else { Ok(found) })
+                .map_err(|why| io::Error::other(format!("cannot read certificates from {file:?}: {why}")))?,
+            None => Vec::new(),
+        };
+        Ok(Self {
+            cluster: Cluster::new(cluster),
+            origins: Origins::default(),
+            guard: Guard { allowed },
+            authorities,
+            tls: OnceLock::new(),
+            lookups: Shares::new(LOOKUPS_A_NODE),
+            last_descriptors: Shares::new(descriptor_limit() as u64 / 8),
+        })
+    }
+}
+
+impl Line {
+    pub fn new(network: Arc<Network>, tenant: TenantId) -> Self {
+        Self { network, tenant, lookups: Semaphore::new(LOOKUPS_A_PROCESS).into(), is_guarded: true }
+    }
+
+    /// Skips the guard, for an address that the operator gave.
+    pub fn unguarded(network: Arc<Network>, tenant: TenantId) -> Self {
+        Self { is_guarded: false, ..Self::new(network, tenant) }
+    }
+
+    async fn resolve(&self, host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(address) = host.parse() {
+            return Ok(vec![SocketAddr::new(address, port)]);
+        }
+        let turn =
+            (self.lookups.clone().acquire_owned().await, self.network.lookups.wait(self.tenant, 1).await);
+        let name = (host.to_owned(), port);
+        let look_up = move || {
+            let _turn = turn;
+            name.to_socket_addrs().map(Vec::from_iter).map_err(lasting)
+        };
+        tokio::task::spawn_blocking(look_up).await?
+    }
+
+    pub async fn dial(&self, host: &str, port: u16) -> io::Result<Outside> {
+        let dial = async {
+            let (addresses, cluster) =
+                tokio::join!(self.resolve(unbracketed(host), port), self.network.cluster.machines());
+            // By name too, since this lookup may have given addresses that the cluster's own did not.
+            let is_named = cluster.has_name(host);
+            let is_cluster = |address| is_named || cluster.addresses.contains(&address);
+            let mut failure = io::Error::from(io::ErrorKind::NotFound);
+            let admitted = addresses?.into_iter().filter(|address| {
+                let verdict = self.network.guard.admit(address.ip(), is_cluster);
+                !self.is_guarded || verdict.map_err(|refusal| failure = lasting(refusal)).is_ok()
+            });
+            let mut attempts: FuturesUnordered<_> =
+                admitted.take(MOST_ADDRESSES).zip(0..).map(|it| self.attempt(it)).collect();
+            while let Some(result) = attempts.next().await {
+                match result {
+                    Ok(stream) => return Ok(stream),
+                    Err(error) => failure = error,
+                }
+            }
+            Err(failure)
+        };
+        tokio::time::timeout(CONNECT_TIME, dial).await?
+    }
+
+    async fn attempt(&self, (address, place): (SocketAddr, u32)) -> io::Result<Outside> {
+        if place > 0 {
+            tokio::time::sleep(STAGGER * place).await;
+        }
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // An annex passes a reset on as a clean end, which some responses can't tell from their own.
+        afford(&socket, Purpose::Kept)?;
+        let share = match afford(&socket, Purpose::Request) {
+            Ok(()) => None,
+            Err(short) => Some(self.network.last_descriptors.take(self.tenant, 1).ok_or(short)?),
+        };
+        let stream = socket.connect(address).await?;
+        stream.set_nodelay(true)?;
+        Ok(Held::from(stream).with(share))
+    }
+
+    pub async fn secure(&self, stream: Outside, host: &str) -> io::Result<TlsStream<Outside>> {
+        let name = ServerName::try_from(unbracketed(host).to_owned()).map_err(io::Error::other)?;
+        tokio::time::timeout(CONNECT_TIME, TlsConnector::from(self.tls()).connect(name, stream)).await?
+    }
+
+    pub fn tls(&self) -> Arc<ClientConfig> {
+        let load = || {
+            let mut roots = RootCertStore::empty();
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            roots.add_parsable_certificates(self.network.authorities.iter().cloned());
+            let builder = ClientConfig::builder_with_provider(leasehold_peer::crypto());
+            let builder = builder.with_safe_default_protocol_versions().expect("the provider has them");
+            Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
+        };
+        self.network.tls.get_or_init(load).clone()
+    }
+}
+
+fn unbracketed(host: &str) -> &str {
+    host.trim_start_matches('[').trim_end_matches(']')
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_tenant_that_opens_all_it_may_leaves_connections_for_another() {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(128), ..getrlimit(Resource::Nofile) }).unwrap();
+        let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let no_hosts = Box::new(|| futures::FutureExt::boxed(async { Vec::new() }));
+        let network = Arc::new(Network::new(Vec::new(), None, no_hosts).unwrap());
+        let [greedy, other] = [1, 2].map(|id| Line::new(network.clone(), TenantId([id; 16])));
+        let (target, mut held) = ((server.local_addr().unwrap(), 0), Vec::new());
+        while let Ok(connection) = greedy.attempt(target).await {
+            held.push(connection);
+        }
+        assert!(held.len() > 64, "{}", held.len());
+        assert!(other.attempt(target).await.is_ok());
+    }
+}

@@ -1,0 +1,129 @@
+//! Pairs the exceptions that one process prints with the requests that they failed.
+//!
+//! workerd prints a stack with no sign of its request, and answers that request with a bare 500. To
+//! catch it in JavaScript would cost every request, so the two are paired by time. Where different
+//! exceptions fail requests at the same moment, the report says that it is not sure.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use http::{
+    HeaderValue, StatusCode,
+    header::{CONNECTION, CONTENT_TYPE},
+};
+use leasehold_model::version::Version;
+use parking_lot::Mutex;
+
+use super::{Line, Report, Reports};
+
+/// How long exceptions are gathered, and their requests' answers waited for.
+const GATHERING: Duration = Duration::from_millis(100);
+/// An answer that no exception has followed in this time had none.
+const STALE: Duration = Duration::from_secs(1);
+const LONGEST_STACK: usize = 4096;
+/// For each gathering. Further stacks are counted under [`OTHERS`], and further rays are left out.
+const MOST_STACKS: usize = 32;
+const MOST_RAYS: usize = 32;
+const OTHERS: &str = "(too many different exceptions to keep)";
+
+pub(crate) struct Exceptions {
+    tenant: String,
+    version: Arc<Version>,
+    reports: Arc<Reports>,
+    gathered: Mutex<Gathered>,
+}
+
+#[derive(Default)]
+struct Gathered {
+    /// Each with its count.
+    stacks: Vec<(String, u32)>,
+    /// The different messages that requests failed with.
+    failures: Vec<String>,
+    rays: Vec<(Instant, String)>,
+}
+
+impl Exceptions {
+    pub fn new(tenant: &str, version: Arc<Version>, reports: Arc<Reports>) -> Arc<Self> {
+        Arc::new(Self { tenant: tenant.to_owned(), version, reports, gathered: Mutex::default() })
+    }
+
+    /// Whether it is workerd's answer for a handler that threw, and not the handler's own.
+    pub fn is_failure<B>(response: &http::Response<B>) -> bool {
+        response.status() == StatusCode::INTERNAL_SERVER_ERROR
+            && response.headers().contains_key(CONNECTION)
+            && !response.headers().contains_key(CONTENT_TYPE)
+    }
+
+    pub fn failed(&self, ray: &HeaderValue) {
+        let rays = &mut self.gathered.lock().rays;
+        rays.retain(|(at, _)| at.elapsed() < STALE);
+        let ray = ray.to_str().ok().filter(|ray| ray.len() <= 32 && rays.len() < MOST_RAYS);
+        rays.extend(ray.map(|ray| (Instant::now(), ray.to_owned())));
+    }
+
+    pub fn note(self: &Arc<Self>, line: &Line) {
+        let (stack, failure) =
+            (line.stack().filter(|it| !is_ours(it)).map(shortened), line.exception().map(shortened));
+        let Some(text) = stack.or(failure) else { return };
+        let mut gathered = self.gathered.lock();
+        if gathered.stacks.is_empty() {
+            tokio::spawn(self.clone().report_soon());
+        }
+        let Gathered { stacks, failures, .. } = &mut *gathered;
+        if stack.is_none() && failures.len() < MOST_STACKS && !failures.iter().any(|known| known == text) {
+            failures.push(text.to_owned());
+        }
+        // A failure follows its stack, unless it is the runtime's own and has none.
+        if stack.is_some() || !stacks.iter().any(|(stack, _)| is_stack_of(stack, text)) {
+            let is_kept = stacks.len() < MOST_STACKS || stacks.iter().any(|(known, _)| known == text);
+            let text = if is_kept { text } else { OTHERS };
+            match stacks.iter_mut().find(|(known, _)| known == text) {
+                Some((_, count)) => *count += 1,
+                None => stacks.push((text.to_owned(), 1)),
+            }
+        }
+    }
+
+    async fn report_soon(self: Arc<Self>) {
+        tokio::time::sleep(GATHERING).await;
+        let Gathered { stacks, failures, mut rays } = std::mem::take(&mut *self.gathered.lock());
+        rays.retain(|(at, _)| at.elapsed() < STALE);
+        let rays = Vec::from_iter(rays.into_iter().map(|(_, ray)| ray));
+        for (stack, count) in &stacks {
+            let has_failed = failures.iter().any(|failure| is_stack_of(stack, failure));
+            let rays = if has_failed { &rays[..] } else { &[] };
+            let report = Report::Exception { stack, count: *count, rays, is_sure: failures.len() <= 1 };
+            self.reports.exception(&self.tenant, &self.version, &report);
+        }
+    }
+}
+
+/// The glue throws to turn a call away, as when its object has moved. No code of the tenant's is at fault.
+fn is_ours(stack: &str) -> bool {
+    let mut frames = stack.lines().filter(|line| line.starts_with("    at ")).peekable();
+    frames.peek().is_some() && frames.all(|frame| frame.contains("leasehold:"))
+}
+
+fn shortened(text: &str) -> &str {
+    &text[..text.floor_char_boundary(LONGEST_STACK)]
+}
+
+/// A failure names a built-in type in place of the error's own, or of a thrown value that has none.
+fn is_stack_of(stack: &str, failure: &str) -> bool {
+    let message = failure.split_once(": ").map_or("", |(_, message)| message);
+    stack.lines().next().is_some_and(|first| first.ends_with(message) || message.ends_with(first))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_ours;
+
+    #[test]
+    fn only_a_stack_with_no_frame_of_the_tenants_is_ours() {
+        let refusal = "Error: moved\n    at Object.refuse (leasehold:objects:79:11)";
+        assert!(is_ours(refusal));
+        assert!(!is_ours(&format!("{refusal}\n    at fetch (index.js:1:9)")) && !is_ours("a thrown string"));
+    }
+}

@@ -1,0 +1,120 @@
+//! What functions have to say to the operator: exceptions for the node's log, at a bounded rate, and
+//! everything for a collector, if there is one.
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use leasehold_model::{TenantId, version::Version};
+use parking_lot::Mutex;
+use serde::Deserialize;
+
+use crate::Runtimes;
+
+/// The log takes this many lines of exceptions in each period: from one tenant, and from all.
+const PERIOD: Duration = Duration::from_secs(10);
+const TENANT_LINES: u32 = 20;
+const NODE_LINES: u32 = 500;
+
+pub enum Report<'a> {
+    Log {
+        level: &'a str,
+        message: &'a str,
+    },
+    /// It was thrown `count` times. `rays` are the requests that it failed, or if `is_sure` is false, may have.
+    Exception {
+        stack: &'a str,
+        count: u32,
+        rays: &'a [String],
+        is_sure: bool,
+    },
+    Point {
+        dataset: &'a str,
+        point: &'a Point,
+    },
+}
+
+/// A data point of Analytics Engine. JSON has no form for a number that is not finite.
+#[derive(Deserialize)]
+pub struct Point {
+    pub indexes: Vec<String>,
+    pub blobs: Vec<String>,
+    pub doubles: Vec<Option<f64>>,
+}
+
+pub trait Collector: Send + Sync + 'static {
+    /// It must not wait.
+    fn collect(&self, version: &Version, report: &Report);
+}
+
+pub(crate) struct Reports {
+    collector: Option<Arc<dyn Collector>>,
+    logged: Mutex<Logged>,
+}
+
+#[derive(Default)]
+struct Logged {
+    since: Option<Instant>,
+    lines: u32,
+    by_tenant: HashMap<TenantId, u32>,
+}
+
+impl Runtimes {
+    pub fn has_collector(&self) -> bool {
+        self.pool.launcher.reports.collector.is_some()
+    }
+
+    /// Puts a line into a function's log.
+    pub fn warn(&self, version: &Version, message: String) {
+        self.pool.launcher.warn(version, message);
+    }
+
+    /// Takes what `glue/extras.js` sends for `writeDataPoint`.
+    pub fn write_point(&self, version: &Version, dataset: &str, json: &[u8]) -> serde_json::Result<()> {
+        let point: &Point = &serde_json::from_slice(json)?;
+        self.pool.launcher.reports.collect(version, &Report::Point { dataset, point });
+        Ok(())
+    }
+}
+
+impl Reports {
+    pub fn new(collector: Option<Arc<dyn Collector>>) -> Arc<Self> {
+        Arc::new(Self { collector, logged: Mutex::default() })
+    }
+
+    pub fn collect(&self, version: &Version, report: &Report) {
+        self.collector.as_ref().inspect(|collector| collector.collect(version, report));
+    }
+
+    /// `tenant` is the name of the version's.
+    pub fn exception(&self, tenant: &str, version: &Version, report: &Report) {
+        let Report::Exception { stack, count, rays, is_sure } = *report else { return };
+        metrics::counter!("leasehold_runtime_exceptions_total", "tenant" => tenant.to_owned())
+            .increment(count.into());
+        self.collect(version, report);
+        let Some(is_last) = self.logged.lock().take_turn(version.tenant) else { return };
+        let (function, rays) = (&version.function_name, (!rays.is_empty()).then(|| rays.join(",")));
+        let (ray, maybe_ray) = if is_sure { (rays, None) } else { (None, rays) };
+        tracing::warn!(tenant, function, ray, maybe_ray, count, stack, "uncaught exception");
+        if is_last {
+            tracing::warn!(tenant, "further exceptions are only counted, for up to {PERIOD:?}");
+        }
+    }
+}
+
+impl Logged {
+    /// `None` if the tenant may log no more for now, and otherwise whether this is its last line.
+    fn take_turn(&mut self, tenant: TenantId) -> Option<bool> {
+        if self.since.is_none_or(|since| since.elapsed() >= PERIOD) {
+            *self = Self { since: Some(Instant::now()), ..Self::default() };
+        }
+        let lines = self.by_tenant.entry(tenant).or_default();
+        if *lines == TENANT_LINES || self.lines == NODE_LINES {
+            return None;
+        }
+        (*lines, self.lines) = (*lines + 1, self.lines + 1);
+        Some(*lines == TENANT_LINES || self.lines == NODE_LINES)
+    }
+}

@@ -1,0 +1,101 @@
+//! The requests that one process has, and whether it has finished with them.
+
+use std::{
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+use super::afterwork::{AFTERWORK_TIME, Afterwork};
+use crate::{Process, RunError, life::Life};
+
+/// A process with this many requests in flight gets no more. They are WebSockets, as a rule, and each
+/// takes 90 KB and two descriptors there. One with subrequests takes more, and workerd exits when it has none left.
+static FULL_REQUESTS: LazyLock<u32> =
+    LazyLock::new(|| (leasehold_annex::descriptor_limit() / 8).min(2500) as u32);
+
+pub(super) struct Reception {
+    process: Process,
+    last_ended: Mutex<Instant>,
+    afterwork: Afterwork,
+    /// How many of the requests in flight have been answered, and stay open as WebSockets.
+    sockets: AtomicU32,
+}
+
+/// Keeps a process running for one request.
+pub struct Booking(Arc<Reception>);
+
+impl Booking {
+    pub fn process(&self) -> &Process {
+        &self.0.process
+    }
+
+    /// Holds the booking for a WebSocket's life, which a drain doesn't wait for.
+    pub(crate) async fn hold_for_socket(self, socket: impl Future<Output = ()>) {
+        *self.0.last_ended.lock() = Instant::now();
+        self.0.sockets.fetch_add(1, Relaxed);
+        socket.await;
+        self.0.sockets.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Drop for Booking {
+    fn drop(&mut self) {
+        let mut last_ended = self.0.last_ended.lock();
+        *last_ended = Instant::now();
+        self.0.life().in_flight.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Reception {
+    pub async fn open(process: Process) -> Result<Arc<Self>, RunError> {
+        let afterwork = Afterwork::begin(process.life()).await?;
+        // A moment for the requests that it was started for to take their bookings.
+        let last_ended = Mutex::new(Instant::now() + Duration::from_secs(1));
+        Ok(Arc::new(Self { process, last_ended, afterwork, sockets: 0.into() }))
+    }
+
+    pub fn process(&self) -> &Process {
+        &self.process
+    }
+
+    pub fn book(self: &Arc<Self>) -> Booking {
+        self.life().in_flight.fetch_add(1, Relaxed);
+        self.life().requests.fetch_add(1, Relaxed);
+        Booking(self.clone())
+    }
+
+    pub fn life(&self) -> &Life {
+        self.process.life()
+    }
+
+    /// How long it has had no request, unless it is thought to be working.
+    pub fn idle_time(&self) -> Option<Duration> {
+        let last_ended = self.last_ended.lock();
+        let idle = Instant::now().checked_duration_since(*last_ended)?;
+        let is_working =
+            self.life().in_flight.load(Relaxed) > 0 || idle < AFTERWORK_TIME && self.afterwork.is_awaited();
+        (!is_working).then_some(idle)
+    }
+
+    /// Whether it may still be doing what it was asked to do after a response. If so it is asked,
+    /// and a later call knows better. The caller holds the crew's lock.
+    pub fn may_have_afterwork(&self) -> bool {
+        let life = self.process.life();
+        let is_recent = life.is_alive() && self.last_ended.lock().elapsed() < AFTERWORK_TIME;
+        let is_answering = life.in_flight.load(Relaxed) > self.sockets.load(Relaxed);
+        is_recent && (is_answering || !self.afterwork.is_finished(life))
+    }
+
+    pub fn serves(&self) -> bool {
+        self.life().is_alive() && !self.life().has_stalled.load(Relaxed) && !self.is_full()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.life().in_flight.load(Relaxed) >= *FULL_REQUESTS
+    }
+}

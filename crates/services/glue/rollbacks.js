@@ -1,0 +1,70 @@
+// Rewrites tables and triggers whose conflict action is still `ROLLBACK`, as 0.2.1 stored it.
+// `withoutRollback` says why. workerd allows no edit of the schema, so they are made again.
+
+import { withoutRollback } from "./statements.js";
+
+/** @typedef {import("./dump.js").Definition} Definition */
+
+/** In a larger database a table's copy could outlast the limit on a query, so only triggers are rewritten. */
+const LARGEST_BYTES = 256 << 20;
+const OLD = "leasehold table being rewritten";
+
+/** @param {string} name */
+const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
+
+/**
+ * @param {SqlStorage} sql
+ * @param {string} condition
+ * @param {string[]} values
+ * @returns {Definition[]}
+ */
+const schema = (sql, condition, ...values) =>
+  /** @type {any} */ (sql.exec(`SELECT * FROM sqlite_schema WHERE ${condition} ORDER BY rowid`, ...values).toArray());
+
+/** @param {SqlStorage} sql */
+export function withRollback(sql) {
+  const suspects = schema(sql, "sql LIKE '%rollback%' AND sql NOT LIKE 'CREATE VIRTUAL%'");
+  return suspects.filter((it) => withoutRollback(it.sql) !== it.sql && (it.type === "trigger" || sql.databaseSize <= LARGEST_BYTES));
+}
+
+/**
+ * It must run in a transaction, with foreign keys off.
+ * @param {SqlStorage} sql
+ */
+export function removeRollbacks(sql) {
+  // Triggers fire in an order that depends on their age, so all are made again.
+  const triggers = schema(sql, "type = 'trigger'");
+  const tables = withRollback(sql).filter(({ type }) => type === "table");
+  for (const { name } of triggers) sql.exec(`DROP TRIGGER ${quoted(name)}`);
+  // So that a rename leaves other tables' references, and views, as they are.
+  sql.exec("PRAGMA legacy_alter_table = ON");
+  try {
+    for (const table of tables) rebuild(sql, table);
+  } finally {
+    sql.exec("PRAGMA legacy_alter_table = OFF");
+  }
+  for (const trigger of triggers) sql.exec(withoutRollback(trigger.sql));
+}
+
+/**
+ * @param {SqlStorage} sql
+ * @param {Definition} table
+ */
+function rebuild(sql, { name, sql: definition }) {
+  const indexes = schema(sql, "type = 'index' AND sql NOT NULL AND tbl_name = ? COLLATE NOCASE", name);
+  const all = sql.exec(`PRAGMA table_xinfo(${quoted(name)})`).toArray();
+  const columns = all.filter(({ hidden }) => hidden === 0).map((column) => quoted(`${column.name}`));
+  const hasRowid = sql.exec(`PRAGMA table_list(${quoted(name)})`).one().wr === 0;
+  const rowid = ["rowid", "_rowid_", "oid"].find((alias) => all.every((column) => `${column.name}`.toLowerCase() !== alias));
+  if (hasRowid && rowid) columns.push(rowid);
+
+  sql.exec(`ALTER TABLE ${quoted(name)} RENAME TO ${quoted(OLD)}`);
+  sql.exec(withoutRollback(definition));
+  sql.exec(`INSERT OR ABORT INTO ${quoted(name)} (${columns}) SELECT ${columns} FROM ${quoted(OLD)}`);
+  if (schema(sql, "name = 'sqlite_sequence'").length > 0) {
+    sql.exec("DELETE FROM sqlite_sequence WHERE name = ?", name);
+    sql.exec("UPDATE sqlite_sequence SET name = ? WHERE name = ?", name, OLD);
+  }
+  sql.exec(`DROP TABLE ${quoted(OLD)}`);
+  for (const index of indexes) sql.exec(index.sql);
+}

@@ -1,0 +1,31 @@
+//! Targets for `cargo xtask fuzz`.
+
+use std::fmt::Debug;
+
+use crate::{
+    format::{Checkpoint, Framed, IndexBlock, Manifest, Patch, Segment, frame},
+    node::scribes::format::{Bundle, Delivery, Message, Released, SharedSlot},
+};
+
+/// Takes the input as a frame, and as the body of a sound one. What is read must survive being stored.
+fn read<T: Framed + PartialEq + Debug>(input: &[u8]) -> Option<T> {
+    let value = T::from_frame(input).or_else(|_| T::from_frame(&frame::wrap(T::MAGIC, input))).ok()?;
+    assert_eq!(T::from_frame(&value.to_frame()).as_ref(), Ok(&value));
+    Some(value)
+}
+
+pub fn formats(input: &[u8]) {
+    read::<IndexBlock>(input);
+    read::<Manifest>(input);
+    read::<Checkpoint>(input);
+    read::<Segment>(input);
+    read::<SharedSlot>(input);
+    read::<Released>(input);
+    if let Some(bundle) = read::<Bundle>(input) {
+        drop(Bundle::open(&bundle.to_frame()));
+    }
+    drop(Delivery::decode([&Delivery::MAGIC, input].concat().into()));
+    if let Some(mut patch) = read::<Patch>(input) {
+        patch.then(patch.clone());
+    }
+}

@@ -1,0 +1,149 @@
+//! Reads what scribes have saved of an owner's batches.
+//!
+//! Either scribe's receipt confirms, so both logs are read, and a settler first seals both. It asks
+//! nothing of any node, so it makes no difference whether the scribes live, and all settlers agree.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, future::try_join_all, stream};
+use leasehold_log::{Log, hedged};
+use leasehold_model::{Slot, flaw};
+
+use crate::{
+    Fault,
+    format::{Framed, LogEnd, Segment, wire_struct},
+    node::scribes::format::{Released, Roster, SharedLogId, SharedSlot},
+    recovery::Home,
+};
+
+const READS_IN_FLIGHT: usize = 64;
+
+/// What some shared logs hold of one owner.
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Kept {
+    batches: Vec<(Slot, Bytes)>,
+    /// How far the owner had told a scribe that its own log goes.
+    logged: Slot,
+    /// Slots that can't be read, each with a batch number that nothing in it reached.
+    damage: Vec<(Slot, Arc<str>)>,
+}
+
+wire_struct!(Kept { batches, logged, damage });
+
+impl Framed for Kept {
+    const MAGIC: [u8; 3] = *b"LHK";
+}
+
+impl Kept {
+    /// Where it lies beside an estate that has lost shards.
+    pub const PART: u64 = LogEnd::PART + 1;
+
+    /// The batches that carry on from the owner's log, and why a confirmed one may be missing. Any
+    /// that follow a gap were never confirmed, unless damage made the gap.
+    pub fn tail(self, mut next: Slot) -> (Vec<Segment>, Option<Arc<str>>) {
+        if self.logged > next {
+            let cause = format!("a node's log lacks batch {next}, which it told a scribe that it had saved");
+            return (Vec::new(), Some(cause.into()));
+        }
+        let (mut batches, mut segments) = (BTreeMap::from_iter(self.batches), Vec::new());
+        while let Some(frame) = batches.remove(&next) {
+            match Segment::from_frame(&frame) {
+                Ok(segment) => segments.push(segment),
+                Err(cause) => {
+                    return (segments, Some(format!("batch {next} in a shared log: {cause}").into()));
+                }
+            }
+            next = next.next();
+        }
+        let uncovered = self.damage.into_iter().find(|(bound, _)| *bound > next && !flaw("gap-is-the-end"));
+        (segments, uncovered.map(|(_, cause)| cause))
+    }
+}
+
+impl Home {
+    pub(super) async fn read_roster(&self, roster: &Roster, seals: bool) -> Result<Kept, Fault> {
+        let logs = roster.logs.iter().take(if flaw("one-scribe-read") { 1 } else { usize::MAX });
+        let copies = try_join_all(logs.map(|(id, saved)| async move {
+            let read = self.read_shared(*id, *saved, seals && !flaw("scribes-unsealed"));
+            if flaw("silent-log-is-empty") {
+                return self
+                    .files
+                    .env
+                    .timeout(Duration::from_secs(1), read)
+                    .await
+                    .unwrap_or(Ok(Kept::default()));
+            }
+            read.await
+        }));
+        let merge = |mut all: Kept, one: Kept| {
+            if flaw("shortest-copy") {
+                all.batches.retain(|batch| one.batches.contains(batch));
+            } else {
+                all.batches.extend(one.batches);
+            }
+            all.logged = all.logged.max(one.logged);
+            all.damage.extend(one.damage);
+            all
+        };
+        Ok(copies.await?.into_iter().reduce(merge).unwrap_or_default())
+    }
+
+    async fn read_shared(&self, id: SharedLogId, saved: Slot, seals: bool) -> Result<Kept, Fault> {
+        let (env, bucket) = (&self.files.env, self.files.buckets.named(self.bucket.as_ref())?);
+        let reported = self.shared_lengths.get(&id.scribe).and_then(|logs| logs.get(&id.number));
+        let saved = saved.max(reported.copied().unwrap_or_default());
+        let log = Log::new(env.clone(), bucket.clone(), &id.folder()).reaching(saved);
+        let end = if seals { log.seal().await.end() } else { log.current_end().await };
+        let read = |slot| read_slot(log.clone(), Slot(slot));
+        let mut kept = Kept::default();
+        let account = match read(end.0.saturating_sub(1)).await {
+            Ok(last) => last.accounts.into_iter().find(|account| account.owner == self.incarnation),
+            Err(fault) => (kept.damage.push((Slot(u64::MAX), fault.damage()?)), None).1,
+        };
+        if let Some(account) = account {
+            kept.logged = account.logged;
+            let slots = account.slots.map_or(0..0, |(first, last)| first.0..last.next().min(end).0);
+            let mut slots = stream::iter(slots).map(read).buffered(READS_IN_FLIGHT);
+            while let Some(slot) = slots.next().await {
+                match slot {
+                    Ok(SharedSlot { batches, .. }) => {
+                        let own = batches.iter().filter(|batch| batch.owner == self.incarnation);
+                        // Copied, so that other owners' batches don't stay in memory with it.
+                        kept.batches.extend(own.map(|it| (it.number, Bytes::copy_from_slice(&it.frame))));
+                    }
+                    Err(fault) => kept.damage.push((account.next_batch, fault.damage()?)),
+                }
+            }
+        }
+        // It is written before anything is deleted, so it is read last.
+        let key = id.released_key();
+        if let Ok(mark) = hedged(env, 0, || bucket.get(&key)).await {
+            match Released::from_frame(&mark) {
+                Ok(Released(owners)) => {
+                    let own = owners.into_iter().filter(|(owner, _)| *owner == self.incarnation);
+                    kept.logged = own.map(|(_, logged)| logged).fold(kept.logged, Slot::max);
+                    kept.damage.clear();
+                }
+                Err(cause) => kept.damage.push((Slot(u64::MAX), Fault::undecodable(&key, cause).damage()?)),
+            }
+        }
+        Ok(kept)
+    }
+}
+
+async fn read_slot(log: Log, slot: Slot) -> Result<SharedSlot, Fault> {
+    let frame = log.payload(slot).await?;
+    SharedSlot::from_frame(&frame).map_err(|cause| Fault::undecodable(&log.key(slot), cause))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kept_batches_of_version_1_are_still_read() {
+        let (batches, damage) = (vec![(Slot(4), "a batch".into())], vec![(Slot(9), "a cause".into())]);
+        crate::format::tests::matches_golden("kept.v1", Kept { batches, logged: Slot(3), damage });
+    }
+}

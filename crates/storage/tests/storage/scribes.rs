@@ -1,0 +1,195 @@
+//! What readers of the bucket make of shared logs. The simulation has the protocol's races.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use leasehold_bucket::Store;
+use leasehold_model::{Address, CallError, Transport};
+use leasehold_storage::{OpenError, Storage, settle};
+use tokio::time::{sleep, timeout};
+
+use crate::{archive::contents, world::*};
+
+struct Direct(Vec<TestNode>);
+
+#[async_trait::async_trait]
+impl Transport for Direct {
+    async fn call(&self, to: &Address, message: Bytes) -> Result<Bytes, CallError> {
+        let scribe = &self.0[to.0.parse::<usize>().unwrap()];
+        scribe.storage.act_as_scribe(message).await.ok_or(CallError::NotSent("refused".into()))
+    }
+}
+
+/// Gives `owner` the second and third nodes as its scribes.
+fn advise(world: &World, owner: &TestNode) {
+    let scribes = world.live()[1..3].to_vec();
+    let named = Vec::from_iter(scribes.iter().zip(["0", "1"]).map(|(node, at)| (node.id, at.into())));
+    let transport = Arc::new(Direct(scribes));
+    for node in world.live() {
+        let named = if node.id == owner.id { named.clone() } else { Vec::new() };
+        node.storage.advise(transport.clone(), named, world.live().iter().map(|node| node.id).collect());
+    }
+}
+
+/// An owner of shard 0 that has two scribes, and nothing yet to save.
+async fn with_scribes() -> (World, TestNode) {
+    with_scribes_in(World::new()).await
+}
+
+async fn with_scribes_in(mut world: World) -> (World, TestNode) {
+    world.options.scribes_from_rate = 0;
+    let (owner, ..) = (world.owner_of(1), world.join(), world.join());
+    advise(&world, &owner);
+    // Until just after the first fold.
+    sleep(seconds(14)).await;
+    assert_eq!(owner.storage.scribes().len(), 2);
+    (world, owner)
+}
+
+/// Writes objects 0 to 4, and checks that the owner's own log has none of that.
+async fn write_through_scribes(world: &World, owner: &TestNode) {
+    let before = world.keys("logs/").await;
+    for number in 0..5 {
+        owner.write(place(0, number), b"only with scribes").await;
+    }
+    assert_eq!(world.keys("logs/").await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_has_every_write_that_was_confirmed_before_it_was_read() {
+    let (world, owner) = with_scribes().await;
+    write_through_scribes(&world, &owner).await;
+    assert_eq!(contents(world.archive()).await.len(), 5);
+    // As the commands do on a running cluster, it reads again if a trim overtakes it.
+    let live_archive = || {
+        let roots = world.roots();
+        world.archive().following(move || std::future::ready(Ok(roots.clone())))
+    };
+    // Through several folds and trims.
+    for round in 0..100_u8 {
+        owner.write(place(0, 0), &[round]).await;
+        assert_eq!(contents(live_archive()).await[&place(0, 0).1], [round]);
+        sleep(Duration::from_millis(130)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_scribes_copy_makes_up_for_a_damaged_slot_and_with_neither_the_shard_is_barred() {
+    for damaged_logs in [1, 2] {
+        let (world, owner) = with_scribes().await;
+        write_through_scribes(&world, &owner).await;
+        owner.storage.stop();
+        sleep(Duration::from_millis(100)).await;
+        world.live().iter().for_each(|node| node.storage.stop());
+        let mut with_data = world.store.files.list("shared/").await.unwrap();
+        with_data.retain(|file| file.size > 100);
+        // The third write, in each log.
+        for log in with_data.chunks(with_data.len() / 2).take(damaged_logs) {
+            world.store.files.put(&log[log.len() - 3].key, "rubbish".into()).await.unwrap();
+        }
+        assert_eq!(world.findings().await.is_empty(), damaged_logs == 1);
+        match world.fail_over(&owner).await.try_read(place(0, 4)).await {
+            Ok(content) => assert_eq!((damaged_logs, &content[..]), (1, &b"only with scribes"[..])),
+            Err(error) => assert!(damaged_logs == 2 && matches!(error, OpenError::Corrupt(_)), "{error}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_mended_has_the_writes_that_scribes_have_dropped_since() {
+    let (world, owner) = with_scribes().await;
+    write_through_scribes(&world, &owner).await;
+    world.live().iter().for_each(|node| node.storage.stop());
+    let mut checkpoints = Vec::new();
+    for key in world.keys("state/").await {
+        checkpoints.push((world.store.files.get(&key, None).await.unwrap(), key));
+    }
+    world.store.files.delete(world.keys("state/").await).await.unwrap();
+    let heir = world.fail_over(&owner).await;
+    assert!(matches!(heir.try_read(place(0, 4)).await, Err(OpenError::Corrupt(_))));
+
+    world.store.files.delete(world.keys("shared/").await).await.unwrap();
+    for (content, key) in checkpoints {
+        world.store.files.put(&key, content).await.unwrap();
+    }
+    sleep(seconds(15)).await;
+    assert_eq!(heir.read(place(0, 4)).await, b"only with scribes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_that_was_written_stays_in_a_shared_log_at_rest() {
+    let (world, owner) = with_scribes().await;
+    write_through_scribes(&world, &owner).await;
+    let holds_data = async || {
+        let files = world.store.files.list("shared/").await.unwrap();
+        files.iter().any(|file| file.size > 100)
+    };
+    assert!(holds_data().await);
+    sleep(seconds(15)).await;
+    assert!(!holds_data().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_settler_learns_of_a_lost_put_from_the_logs_that_scribes_have_emptied() {
+    let mut world = World::new();
+    world.options.fold_interval = seconds(60);
+    let (world, owner) = with_scribes_in(world).await;
+    let (reported, last) = (owner.storage.needed_slots(), world.keys("logs/").await);
+    write_through_scribes(&world, &owner).await;
+    sleep(Duration::from_millis(2500)).await;
+    owner.storage.stop();
+    let mut lost = world.keys(&format!("logs/{}/", owner.id)).await;
+    lost.retain(|key| !last.contains(key));
+    world.store.files.delete(lost).await.unwrap();
+
+    // The first settler seals the shared logs, and dies while it reads them again.
+    let (owned, bucket) = (world.owned_by(&owner), world.buckets.control());
+    let settle =
+        || settle(&world.env, &world.buckets, bucket, owner.id, &owned, reported, Default::default());
+    assert!(timeout(seconds(5), settle()).await.is_err());
+    // Another owner's batch makes the scribes meet the seals, and so empty those logs.
+    let neighbour = world.join();
+    world.assign(&neighbour, &shards(1..2));
+    advise(&world, &neighbour);
+    sleep(seconds(3)).await;
+    neighbour.write(place(1, 0), b"next").await;
+    sleep(seconds(5)).await;
+    assert_eq!(world.keys("shared/").await.iter().filter(|key| key.ends_with("-released")).count(), 2);
+
+    world.record(&settle().await);
+    let heir = world.owner_of(1);
+    // Also after the heir has tried to mend the shard.
+    for _ in 0..2 {
+        crate::damage::assert_damaged(&heir, place(0, 4), "told a scribe").await;
+        sleep(seconds(30)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scribes_that_were_settled_and_swept_confirm_nothing_for_an_owner_that_was_settled_too() {
+    let (world, owner) = with_scribes().await;
+    let object = owner.restored(place(0, 0)).await;
+    for node in world.live() {
+        world.bury(&node).await;
+    }
+    let swept = Storage::list_shared(world.buckets.control()).await.unwrap();
+    assert_eq!(swept.len(), 2);
+    world.store.files.delete(swept.into_values().flatten().collect()).await.unwrap();
+
+    object.commit(put(b"too late")).unwrap();
+    assert!(object.gate().pass().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_reads_only_the_last_second_of_an_owners_commits() {
+    const BYTES: usize = 50_000;
+    let (world, owner) = with_scribes().await;
+    for number in 0..8 {
+        owner.write(place(0, number), &world.noise(BYTES)).await;
+        sleep(Duration::from_millis(1200)).await;
+    }
+    *world.store.tap.lock() = Some(Vec::new());
+    world.sweep().await.unwrap();
+    let read: usize = world.store.tap.lock().iter().flatten().map(Bytes::len).sum();
+    assert!((BYTES..2 * BYTES).contains(&read), "{read} bytes were read");
+}

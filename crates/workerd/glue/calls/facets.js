@@ -1,0 +1,60 @@
+// Tells a facet from an object. Both may have the same class and an id from its namespace, and workerd
+// doesn't say which it is starting. But only a facet can have props, so each is given some.
+
+import { namedId } from "leasehold:namespaces";
+import { apply, defineProperty, deleteProperty, getPrototypeOf, ownKeys } from "leasehold:primordials";
+
+const MARK = "__leasehold_facet";
+
+let isMarking = false;
+
+/**
+ * A `facets.get` that changes the options which a facet starts with.
+ * @param {Function} native
+ * @param {(options: any) => unknown} change
+ */
+const changing = (native, change) =>
+  /** @type {(this: unknown, facet: string, start: unknown) => unknown} */
+  function get(facet, start) {
+    return apply(native, this, [facet, typeof start === "function" ? async () => change(await start()) : start]);
+  };
+
+/** @param {DurableObjectState} anyContext */
+export function markFacets({ facets }) {
+  if (isMarking || !facets) return;
+  isMarking = true;
+  const prototype = getPrototypeOf(facets);
+  // Only a class that has a namespace is wrapped by the glue, which takes the mark off again.
+  prototype.get = changing(prototype.get, (options) =>
+    typeof options?.class === "function" && options.class.idFromName
+      ? { class: options.class({ props: { [MARK]: true } }), id: options.id }
+      : options,
+  );
+}
+
+/**
+ * Call it once, before user code sees the context.
+ * @param {DurableObjectState} ctx
+ */
+export function isFacet(ctx) {
+  const props = /** @type {object} */ (ctx.props);
+  if (ownKeys(props).length === 0) return false;
+  deleteProperty(props, MARK);
+  return true;
+}
+
+/**
+ * A facet inherits its parent's id as workerd knows it, which is without a name. So it is started
+ * with an equal id that has one.
+ * @param {DurableObjectState} ctx
+ * @param {string} namespace
+ * @param {string} hex
+ * @param {string} name
+ */
+export function nameFacets({ id, facets }, namespace, hex, name) {
+  if (!facets) return;
+  /** @param {FacetStartupOptions} options */
+  const named = (options) =>
+    options?.class && (options.id ?? id) === id ? { class: options.class, id: namedId(namespace, hex, name) } : options;
+  defineProperty(facets, "get", { value: changing(facets.get, named), writable: true, configurable: true });
+}

@@ -1,0 +1,257 @@
+// The objects that this process hosts, and the node's orders about them.
+//
+// User code runs only in an object that the node has granted to this process. workerd may still
+// construct others, for a stale alarm timer or a closing socket, and those are inert.
+
+import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
+import { digitsWithin, fetchLocally, label, localStubs, secrets } from "leasehold:namespaces";
+import { hasHandler } from "leasehold:handlers";
+import { countLoops, fetchAtDepth } from "leasehold:loops";
+import { RESET, allowNativeCalls, grants, holdHandlers, takeNativeCalls } from "leasehold:native";
+import { isFacet, markFacets, nameFacets } from "leasehold:facets";
+import { waitForSaving } from "leasehold:saving";
+import { tagObjects } from "leasehold:ways";
+
+/**
+ * @typedef {object} Order
+ * @property {"begin" | "check" | "together" | "relay" | "hold" | "resume" | "grant" | "confirm" | "count" | "crowded" | "calm" | "close" | "revoke" | "wake" | "disarm" | "abort"} do
+ * @property {string} namespace
+ * @property {string} id
+ * @property {string | null} name
+ * @property {Failed} failed
+ */
+
+/** @typedef {{ time: number, count: number }} Failed How often the alarm for some time has ended a process. */
+
+const { Response } = globalThis;
+const readText = uncurry(Request.prototype.text);
+const promiseConstructor = { __proto__: null, value: Promise };
+const { parse, stringify } = JSON;
+const MOST_RETRIES = 6;
+
+const failedAlarms = sealed(/** @type {Map<string, Failed>} */ (new Map()));
+/** Orders on their way into objects. While there are none, requests aren't even looked at. */
+let travelling = 0;
+/** False in an isolate that workerd has put in place of one that ran out of memory. That has lost the grants. */
+let hasBegun = false;
+/** Each renews the limit on CPU time. One that fails commits nothing, so the node learns of it only here. */
+let alarmsEnded = 0;
+
+/** @param {Order["do"]} order */
+function orderUrl(order) {
+  return `http://${order}/${secrets.objects}`;
+}
+
+/**
+ * Wraps an exported class.
+ * @param {string} namespace
+ * @param {string} className
+ * @param {unknown} exported
+ */
+export function host(namespace, className, exported) {
+  countLoops(namespace);
+  const missing = class {
+    constructor() {
+      throw new TypeError(`This Worker does not export the Durable Object class "${className}".`);
+    }
+  };
+  return new Proxy(typeof exported === "function" ? exported : missing, {
+    construct(userClass, args) {
+      const ctx = args[0];
+      tagObjects(ctx);
+      waitForSaving(ctx);
+      markFacets(ctx);
+      // A facet needs no grant of its own. It has the id of its parent, or one that its parent chose.
+      const hex = isFacet(ctx) ? undefined : digitsWithin(namespace, ctx.id);
+      if (hex === undefined) return construct(userClass, args);
+      const granted = grants.get(namespace + hex);
+      if (granted) granted.isReady = true;
+      const name = granted?.name;
+      // The node is about to end the process. Calls then fail as retryable, and alarms lose no attempt.
+      if (name === undefined && !hasBegun) void ctx.blockConcurrencyWhile(() => new Promise(() => {}));
+      if (name === undefined) return obeying(namespace, ctx, inert());
+      label(ctx.id, hex, name ?? undefined);
+      if (name !== null) nameFacets(ctx, namespace, hex, name);
+      return obeying(namespace, ctx, countingAlarms(construct(userClass, args), failedAlarms.get(namespace + hex)));
+    },
+  });
+}
+
+function inert() {
+  const refuse = () => {
+    throw new Error(RESET);
+  };
+  const ignore = () => {};
+  return { fetch: refuse, alarm: refuse, webSocketMessage: ignore, webSocketClose: ignore, webSocketError: ignore };
+}
+
+/**
+ * workerd reads an instance's handlers once, just after its constructor returns. That one read
+ * gets the wrapper, and leaves the instance as it was, so user code sees no trace of it.
+ *
+ * A frozen instance is served through its nearest prototype that isn't, unless that would be shadowed.
+ * @template {object} Instance
+ * @param {Instance} instance
+ * @param {string} name
+ * @param {Function} wrapper
+ */
+function wrapHandler(instance, name, wrapper) {
+  for (let holder = instance; holder; holder = getPrototypeOf(holder)) {
+    const own = getOwnPropertyDescriptor(holder, name);
+    const isWrapped = defineProperty(holder, name, {
+      configurable: true,
+      /** @this {Record<string, unknown>} */
+      get() {
+        if (own) defineProperty(holder, name, own);
+        else deleteProperty(holder, name);
+        // If workerd never made its read, the next may be for another instance.
+        return this === instance ? wrapper : this[name];
+      },
+    });
+    if (isWrapped || own) break;
+  }
+  return instance;
+}
+
+/**
+ * @param {{ alarm?: unknown, fetch?: unknown }} instance
+ * @param {Failed | undefined} failed
+ */
+function countingAlarms(instance, failed) {
+  const handler = instance.alarm;
+  if (typeof handler !== "function") return instance;
+  return wrapHandler(instance, "alarm", async (/** @type {any[]} */ ...args) => {
+    try {
+      if (failed && failed.time === args[0].scheduledTime) {
+        const retryCount = args[0].retryCount + failed.count;
+        if (retryCount > MOST_RETRIES) return undefined;
+        defineProperty(args[0], "retryCount", { value: retryCount });
+        defineProperty(args[0], "isRetry", { value: true });
+      }
+      return await apply(handler, instance, args);
+    } finally {
+      alarmsEnded++;
+    }
+  });
+}
+
+/**
+ * Makes an instance take orders through `fetch`, which unlike RPC reaches every kind of class.
+ * @param {string} namespace
+ * @param {DurableObjectState} ctx
+ * @param {{ fetch?: unknown }} instance
+ */
+function obeying(namespace, ctx, instance) {
+  const handler = instance.fetch;
+
+  /** @param {[Request, ...unknown[]]} args */
+  function fetch(...args) {
+    if (travelling > 0) {
+      const { url } = args[0];
+      if (url === orderUrl("abort")) ctx.abort(RESET);
+      if (url === orderUrl("disarm")) return ctx.storage.deleteAlarm().then(() => new Response(null, { status: 204 }));
+      if (url === orderUrl("wake")) return new Response(null, { status: 204 });
+    }
+    if (typeof handler !== "function") throw new Error("Handler does not export a fetch() function.");
+    return fetchAtDepth(namespace, handler, instance, args);
+  }
+
+  return wrapHandler(instance, "fetch", fetch);
+}
+
+/**
+ * @param {string} namespace
+ * @param {string} id
+ * @param {string | null} name
+ */
+function grant(namespace, id, name) {
+  const known = grants.get(namespace + id);
+  if (known) known.name = name;
+  else grants.set(namespace + id, { namespace, id, name, stub: localStubs(namespace, id), isReady: false, isOpen: true, isCrowded: false, isRevoked: false, running: 0, calls: 0 });
+  return null;
+}
+
+/**
+ * An object is aborted only while it has no grant, so that no native call can be caught in that.
+ * @param {string} key
+ */
+function confirmGrant(key) {
+  if (grants.get(key)?.isReady) return null;
+  grants.delete(key);
+  return "it has no instance of its class";
+}
+
+/**
+ * @param {string} key
+ * @param {boolean} isCrowded
+ */
+function crowd(key, isCrowded) {
+  const known = grants.get(key);
+  if (known) known.isCrowded = isCrowded;
+  return null;
+}
+
+/**
+ * @param {string} key
+ * @param {boolean} isForced Otherwise native calls that are running keep the grant, though it takes no more.
+ */
+function revoke(key, isForced) {
+  const known = grants.get(key);
+  if (!known) return null;
+  known.isOpen = false;
+  if (known.running > 0 && !isForced) return "it has native calls";
+  known.isRevoked = true;
+  grants.delete(key);
+  failedAlarms.delete(key);
+  return null;
+}
+
+/**
+ * Grants and revocations take effect before this returns its promise, so they keep their order.
+ * @param {Order} order
+ * @returns {Promise<string | null>} What went wrong, if anything.
+ */
+async function obey({ do: order, namespace, id, name, failed }) {
+  if (order === "begin") hasBegun = true;
+  if (order === "begin" || order === "check") return hasBegun ? null : "its isolate was replaced, as when it runs out of memory";
+  if (order === "together" && !hasHandler()) return "it has no handler that can run here";
+  if (order === "together" || order === "relay") return allowNativeCalls(order === "together") ?? null;
+  if (order === "hold" || order === "resume") return holdHandlers(order === "hold") ?? null;
+  if (order === "grant") return grant(namespace, id, name);
+  if (order === "confirm") return confirmGrant(namespace + id);
+  if (order === "count") return failedAlarms.set(namespace + id, failed) && null;
+  if (order === "crowded" || order === "calm") return crowd(namespace + id, order === "crowded");
+  if (order === "close" || order === "revoke") return revoke(namespace + id, order === "revoke");
+  travelling++;
+  try {
+    await fetchLocally(namespace, id, orderUrl(order));
+    return order === "abort" ? "the object answered instead of aborting" : null;
+  } catch (error) {
+    return order === "abort" ? null : `${error}`;
+  } finally {
+    travelling--;
+  }
+}
+
+/** The entrypoint that the node posts orders to. */
+export const orders = {
+  /**
+   * @param {Request} request
+   * @param {unknown} _env
+   * @param {ExecutionContext<{ secret?: unknown, database?: boolean }>} ctx
+   */
+  async fetch(request, _env, ctx) {
+    if (ctx.props.secret !== secrets.orders) return new Response(null, { status: 403 });
+    // Only a D1 database's process, which runs no tenant's JavaScript, takes requests this way.
+    const object = ctx.props.database ? request.headers.get("leasehold-object")?.split("/") : undefined;
+    if (object) return fetchLocally(object[0], object[1], request);
+    const body = readText(request);
+    // Without this, `await` would let whatever user code put on `Promise.prototype` choose the orders.
+    defineProperty(body, "constructor", promiseConstructor);
+    /** @type {Order[]} */
+    const given = parse(await body);
+    const outcomes = [];
+    for (let i = 0; i < given.length; i++) outcomes.push(obey(given[i]));
+    return new Response(stringify([await Promise.all(outcomes), alarmsEnded, takeNativeCalls()]));
+  },
+};

@@ -1,0 +1,155 @@
+// Stubs that are passed in calls.
+//
+// workerd passes a native stub as a token that only the same process can open. So the sender's
+// node hands each token back to ask what it stands for, and the receiver's node has its process
+// make a token for a proxy to that. crates/calls/src/passing.rs is the other end.
+
+import current from "cloudflare-internal:env";
+import workers from "cloudflare-internal:workers";
+import { alone, send } from "leasehold:lanes";
+import { apply, defineProperty, getOwnPropertyDescriptor, sealed } from "leasehold:primordials";
+import { rethrow } from "leasehold:resets";
+import { NOTHING, claimExports, proxyStub } from "leasehold:stubs";
+import { fetcher, fitsGateway, gateway, keepingUrl } from "leasehold:ways";
+
+/** The method by which a stub of this process is asked what it stands for. */
+const IDENTIFY = "__leasehold_identify";
+/** Stubs whose last call is remembered. When there are more, the longest unused is forgotten. */
+const MAX_ROUTES = 16_384;
+
+/** @typedef {{ target: string, props?: unknown }} Identity */
+
+/** Answers stay in this isolate, so calling `IDENTIFY` from another function reveals nothing. */
+const answers = sealed(/** @type {Map<number, Identity | undefined>} */ (new Map()));
+let tickets = 0;
+/** Each call on a proxy is a request of its own, so its stub's route is kept here. */
+const routes = sealed(/** @type {Map<unknown, import("leasehold:lanes").Route>} */ (new Map()));
+/** @type {Record<string, any> | undefined} */
+let unmarked;
+
+const bindings = current.getCurrentEnv();
+if (bindings?.__leasehold === NOTHING) delete bindings.__leasehold;
+
+/**
+ * Takes note of the function's exports, which are left alone until one is passed on.
+ *
+ * It returns something to export, since workerd reads that just after it has made `ctx.exports`.
+ * That is filled before the next microtask runs, which is during the first event.
+ * @param {Record<string, any>} module
+ */
+export function offer(module) {
+  unmarked = module;
+  return {
+    get fetch() {
+      claimExports(current.getCurrentExports());
+      void Promise.resolve(undefined).then(claimExports);
+      return () => new Response(null, { status: 404 });
+    },
+  };
+}
+
+/**
+ * @param {number} ticket
+ * @param {Identity} identity
+ */
+function answer(ticket, identity) {
+  if (answers.has(ticket)) answers.set(ticket, identity);
+}
+
+function markEntrypoints() {
+  for (const [name, exported] of Object.entries(unmarked ?? {})) {
+    // A Proxy around a class may refuse to get its prototype.
+    const prototype = typeof exported === "function" ? getOwnPropertyDescriptor(exported, "prototype")?.value : undefined;
+    const isClass = prototype instanceof workers.WorkerEntrypoint;
+    if (!isClass && (typeof exported !== "object" || exported === null)) continue;
+    /** @type {(this: any, ticket: number, env: unknown, ctx: any) => void} */
+    const value = function (ticket, _env, ctx) {
+      answer(ticket, { target: `entrypoint ${name}`, props: (ctx ?? this.ctx).props });
+    };
+    defineProperty(isClass ? prototype : exported, IDENTIFY, { value });
+  }
+  unmarked = undefined;
+}
+
+/** @param {any} stub */
+async function identify(stub) {
+  markEntrypoints();
+  const ticket = ++tickets;
+  answers.set(ticket, undefined);
+  try {
+    await stub[IDENTIFY](ticket);
+    return /** @type {Identity} */ (answers.get(ticket));
+  } finally {
+    answers.delete(ticket);
+  }
+}
+
+/**
+ * What the node may ask.
+ * @param {ProxyProps} props
+ * @returns {Record<string, Function>}
+ */
+const translator = ({ target, stub }) => ({
+  target: async (/** @type {unknown} */ passed) => new TextEncoder().encode((await identify(passed)).target).buffer,
+  props: async (/** @type {unknown} */ passed) => (await identify(passed)).props,
+  make: () => proxyStub({ target, stub }),
+  ping: () => 0,
+});
+
+/** @param {ProxyProps} props */
+function routeOf({ target, stub = 0 }) {
+  const route = routes.get(stub) ?? { target, stub, lane: undefined };
+  routes.delete(stub);
+  if (routes.size >= MAX_ROUTES) routes.delete(routes.keys().next().value);
+  if (stub) routes.set(stub, route);
+  return route;
+}
+
+/**
+ * Lets workerd follow the rest of a method's path, which it won't do through a remote property.
+ * @param {any} remote
+ * @returns {Function}
+ */
+function onward(remote) {
+  return new Proxy(() => {}, {
+    apply: (_, __, args) => apply(remote, undefined, args).catch(rethrow),
+    getOwnPropertyDescriptor: () => ({ configurable: true }),
+    get: (_, key) => (key === "then" ? (/** @type {unknown[]} */ ...args) => remote.catch(rethrow).then(...args) : onward(remote[key])),
+  });
+}
+
+/** The entrypoint behind a stub that was passed on. It forwards one call to the node. */
+export class StubProxy extends workers.WorkerEntrypoint {
+  /**
+   * @param {{ props: ProxyProps, exports: Exports }} ctx
+   * @param {unknown} env
+   */
+  constructor(ctx, env) {
+    super(ctx, env);
+    const { props, exports } = ctx;
+    claimExports(exports);
+    /** @type {Record<string | symbol, Function | undefined>} */
+    const handlers = {
+      fetch: (/** @type {Request} */ request) => send(routeOf(props), (stub) => stub.fetch(request), true, keepingUrl(request)).catch(rethrow),
+      async connect(/** @type {Socket} */ near) {
+        const { localAddress } = await near.opened;
+        const far = send(routeOf(props), (stub) => stub.connect(localAddress, { allowHalfOpen: true }), true);
+        await Promise.all([near.readable.pipeTo(far.writable), far.readable.pipeTo(near.writable)]);
+      },
+    };
+    // workerd reads all the handlers first. Only for the method that was called does it ask
+    // whether that is an own property.
+    let isCalled = false;
+    return new Proxy(this, {
+      getOwnPropertyDescriptor: () => void (isCalled = true),
+      get(_, key) {
+        if (!isCalled || typeof key !== "string") return handlers[key];
+        if (props.translator) return translator(props)[key];
+        if (key === IDENTIFY) return (/** @type {number} */ ticket) => answer(ticket, { target: props.target });
+        if (key in Object.prototype) return Reflect.get(Object.prototype, key);
+        const address = alone(routeOf(props));
+        return onward((fitsGateway(key) ? gateway(address) : fetcher(address, undefined, true))[key]);
+      },
+    });
+  }
+}

@@ -1,0 +1,108 @@
+// Waits for saving where workerd doesn't: in `storage.sync()`, and in a pipe to a socket.
+
+import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys } from "leasehold:primordials";
+
+/** Any request that the node answers itself will do, since it passes the gate first. This one asks nothing. */
+const SAVED = "http://failures.leasehold.invalid/";
+
+const send = globalThis.fetch.bind(globalThis);
+let isInstalled = false;
+
+const [Readable, Transform, Writable] = [ReadableStream, TransformStream, WritableStream];
+/** Without these, no stream's chunks come straight from JavaScript. */
+const hasStreamConstructors = Cloudflare.compatibilityFlags.streams_enable_constructors;
+/** The symbol by which `inspect` asks whether a writable is one of workerd's own. */
+const EXPECTS_BYTES = /** @type {symbol} */ (
+  ownKeys(Writable.prototype).find((key) => String(key) === "Symbol(expectsBytes)")
+);
+
+/**
+ * A pipe sends a chunk to a socket at once, even if `ctx.abort()` then undoes the write before it.
+ * A writer waits for the commit, so such a pipe is given one.
+ */
+function gatePipes() {
+  const { pipeTo, pipeThrough } = Readable.prototype;
+  /** These lead nowhere but to another pipe or a reader, and keep workerd's fast path. */
+  const ofTransforms = new WeakSet();
+  const getWritable = getOwnPropertyDescriptor(Transform.prototype, "writable")?.get;
+  if (getWritable) {
+    defineProperty(Transform.prototype, "writable", {
+      get() {
+        const writable = apply(getWritable, this, []);
+        ofTransforms.add(writable);
+        return writable;
+      },
+    });
+  }
+  const leadsOut = (/** @type {any} */ end) =>
+    end instanceof Writable && /** @type {any} */ (end)[EXPECTS_BYTES] && !end.locked && !ofTransforms.has(end);
+
+  /**
+   * @param {ReadableStream} source
+   * @param {WritableStream} end
+   * @param {StreamPipeOptions} [options]
+   */
+  async function relay(source, end, options) {
+    const writer = end.getWriter();
+    let isClosing = false;
+    /** @type {unknown} */
+    let failure;
+    const gated = new Writable({
+      start(controller) {
+        const fail = (/** @type {unknown} */ error) => {
+          if (!isClosing) controller.error((failure = error ?? new TypeError("This socket has been closed.")));
+        };
+        writer.closed.then(fail, fail);
+      },
+      write: (chunk) => writer.write(chunk),
+      close() {
+        // workerd would leave the stream locked if the writer closed it.
+        isClosing = true;
+        writer.releaseLock();
+        return end.close();
+      },
+      abort: (reason) => writer.abort(reason),
+    });
+    try {
+      await apply(pipeTo, source, [gated, options]);
+      // workerd resolves a pipe whose end fails while it awaits a chunk.
+      if (failure) throw failure;
+    } finally {
+      writer.releaseLock();
+    }
+  }
+
+  Object.assign(Readable.prototype, {
+    /**
+     * @this {ReadableStream}
+     * @param {WritableStream} end
+     * @param {StreamPipeOptions} [options]
+     */
+    pipeTo(end, options) {
+      return leadsOut(end) ? relay(this, end, options) : apply(pipeTo, this, [end, options]);
+    },
+    /**
+     * @this {ReadableStream}
+     * @param {ReadableWritablePair} pair
+     * @param {StreamPipeOptions} [options]
+     */
+    pipeThrough(pair, options) {
+      if (pair instanceof Transform || this.locked || !leadsOut(pair?.writable)) return apply(pipeThrough, this, [pair, options]);
+      // As in workerd's own, a failure shows on the two streams.
+      relay(this, pair.writable, options).catch(() => {});
+      return pair.readable;
+    },
+  });
+}
+
+/** @param {DurableObjectState} anyContext */
+export function waitForSaving(anyContext) {
+  if (isInstalled) return;
+  isInstalled = true;
+  if (hasStreamConstructors) gatePipes();
+  const prototype = getPrototypeOf(anyContext.storage);
+  const native = prototype.sync;
+  prototype.sync = function sync() {
+    return apply(native, this, []).then(async () => void (await send(SAVED)));
+  };
+}

@@ -1,0 +1,197 @@
+// Stubs for objects and service bindings. Every call on one goes to this process's node, with an
+// address that the node checks.
+//
+// workerd does all the serializing, so values, streams, callbacks and errors behave as they do
+// natively. The glue only chooses the connection.
+
+import { DEPTH_PROPERTY, currentDepth, findDepthWith, withDepth } from "leasehold:depth";
+import { addressOf, remoteProperty, send } from "leasehold:lanes";
+import { callNatively, nativeGrant, nativeProperty } from "leasehold:native";
+import { pack, sendPacked } from "leasehold:packing";
+import { apply, defineProperty, deleteProperty, getPrototypeOf, setPrototypeOf } from "leasehold:primordials";
+import { callOn, fetcher, fitsGateway, gateway, keepingUrl, openWays } from "leasehold:ways";
+
+/** @typedef {import("leasehold:lanes").Route} Route */
+const ROUTE = Symbol("route");
+
+/** An address travels as a C string, which a NUL would end, so a name is quoted. */
+const { stringify } = JSON;
+
+let isConnected = false;
+let stubs = 0;
+let callsOnObjects = 0;
+/** @type {boolean | undefined} */
+let hasRpc;
+/** @type {Exports | undefined} */
+let ownExports;
+/** @type {Exports["__leasehold_stub"]} */
+let proxies;
+
+/** These give stubs their prototypes, and their names in logs. */
+class Fetcher {}
+class DurableObject extends Fetcher {}
+
+/** The value of a binding that is made only for its effect. */
+export const NOTHING = {};
+
+/** How many calls this isolate has made on objects. */
+export const objectCalls = () => callsOnObjects;
+
+/** @param {NodeBindings} bindings */
+export function connectStubs(bindings) {
+  if (isConnected) return NOTHING;
+  isConnected = true;
+  openWays(bindings);
+  const { depth } = bindings;
+  if (depth) findDepthWith(() => depth);
+  for (const { name, prototype } of [Fetcher, DurableObject]) {
+    defineProperty(prototype, Symbol.toStringTag, { value: name, configurable: true });
+  }
+  // `fetch`, and whatever else a native stub has under this compatibility date.
+  const native = getPrototypeOf(bindings.gateway);
+  for (const key of Object.getOwnPropertyNames(native)) {
+    if (key === "constructor") continue;
+    const method = native[key];
+    const { [key]: value } = {
+      /** @param {unknown[]} args */
+      [key](...args) {
+        const route = routeOf(this);
+        const depth = currentDepth();
+        // An object's target is `object <namespace> ...`.
+        if (depth && route.stub && key === "fetch") args = withDepth(args, route.target.split(" ")[1], depth);
+        const call = (/** @type {unknown} */ stub) => apply(method, stub, args);
+        const way = key === "fetch" ? keepingUrl(args[0]) : callOn;
+        if (!route.stub) return way(serviceAddress(route), call);
+        callsOnObjects++;
+        if (key !== "fetch" || mayUpgrade(args)) return send(route, call, false, way);
+        const grant = nativeGrant(route, "fetch");
+        if (grant) return callNatively(grant, route, "fetch", call);
+        const packed = pack(args);
+        return packed ? sendPacked(route, packed, method) : send(route, call, false, way);
+      },
+    };
+    defineProperty(Fetcher.prototype, key, { value, writable: true, configurable: true });
+  }
+  // Any other name is a remote method or property.
+  const wildcard = new Proxy(native, {
+    get: (target, key, stub) => (isRemote(key) && stub[ROUTE] ? remote(stub[ROUTE], key) : target[key]),
+    has: (target, key) => isRemote(key) || key in target,
+    getPrototypeOf: (target) => target,
+  });
+  setPrototypeOf(Fetcher.prototype, wildcard);
+  return NOTHING;
+}
+
+/**
+ * A WebSocket must pass through the node, which would otherwise take its sleeping object for idle.
+ * @param {any[]} args Those of `fetch`.
+ */
+function mayUpgrade([input, init]) {
+  const headers = init?.headers ?? input?.headers;
+  if (!headers) return false;
+  if (headers instanceof Headers) return headers.has("upgrade");
+  // Reading any other kind of list might use it up.
+  return getPrototypeOf(headers) !== Object.prototype || Object.keys(headers).some((name) => name.toLowerCase() === "upgrade");
+}
+
+/**
+ * @param {string | symbol} key
+ * @returns {key is string}
+ */
+function isRemote(key) {
+  return typeof key === "string" && key !== "then" && !(key in Object.prototype);
+}
+
+/**
+ * @param {any} stub
+ * @returns {Route}
+ */
+function routeOf(stub) {
+  const route = stub?.[ROUTE];
+  if (!route) throw new TypeError("Illegal invocation");
+  return route;
+}
+
+/** @param {Route} route */
+function serviceAddress(route) {
+  const depth = currentDepth();
+  return depth ? `depth ${depth} ${addressOf(route.target)}` : addressOf(route.target);
+}
+
+/**
+ * @param {Route} route
+ * @param {string} key
+ */
+function remote(route, key) {
+  if (!route.stub) return (fitsGateway(key) ? gateway : fetcher)(serviceAddress(route))?.[key];
+  callsOnObjects++;
+  const depth = currentDepth();
+  if (depth && fitsGateway(key)) return remoteProperty(route, DEPTH_PROPERTY)?.[`at ${depth}`][key];
+  // Compatibility dates from before RPC have no remote properties.
+  const isNative = nativeGrant(route, "rpc") && (hasRpc ??= gateway(key) !== undefined);
+  return isNative ? nativeProperty(route, [key], remoteProperty) : remoteProperty(route, key);
+}
+
+/**
+ * Makes calls on `stub` go straight to the node.
+ *
+ * Where it can be, `stub` is a native stub for a proxy (see passing.js). That is all that workerd
+ * sees of it, and so it is what arrives when the stub is passed on.
+ * @param {any} stub
+ * @param {typeof Fetcher} kind
+ * @param {Route} route
+ */
+function direct(stub, kind, route) {
+  defineProperty(stub, ROUTE, { value: route });
+  setPrototypeOf(stub, kind.prototype);
+  return stub;
+}
+
+/**
+ * Takes the glue's entrypoints out of `ctx.exports`, once workerd has put them there.
+ * @param {Exports | undefined} exports
+ */
+export function claimExports(exports) {
+  ownExports ??= exports;
+  if (proxies || !ownExports?.__leasehold_stub) return;
+  proxies = ownExports.__leasehold_stub;
+  for (const name of ["stub", "orders", "loaded", "afterwork", "handlers"]) deleteProperty(ownExports, `__leasehold_${name}`);
+}
+
+/**
+ * It gives nothing where there is no `ctx.exports` to be had, as in a service-worker script.
+ * @param {ProxyProps} props
+ */
+export function proxyStub(props) {
+  claimExports(undefined);
+  return proxies?.({ props });
+}
+
+/** @param {unknown} value */
+const field = (value) => ({ value, writable: true, enumerable: true, configurable: true });
+
+/**
+ * @param {string} namespace
+ * @param {DurableObjectId} id
+ * @param {string} hex
+ */
+export function objectStub(namespace, id, hex) {
+  const { name } = id;
+  const target = name === undefined ? `object ${namespace} ${hex}` : `object ${namespace} ${hex} ${stringify(name)}`;
+  // The proxy has a route, and so needs a number, of its own. The node would otherwise give up on one
+  // route's open lane when the other began a later one.
+  const stub = proxyStub({ target, stub: ++stubs }) ?? {};
+  defineProperty(stub, "name", field(name));
+  defineProperty(stub, "id", field(id));
+  return direct(stub, DurableObject, { target, stub: ++stubs, lane: undefined, key: namespace + hex, isNamed: name !== undefined });
+}
+
+/**
+ * The wrapped binding that stands for a service binding.
+ * @param {NodeBindings & { target: string, proxy?: object }} bindings
+ */
+export function serviceStub(bindings) {
+  connectStubs(bindings);
+  // It is shared by all requests and leads to no one instance, so its calls keep no order.
+  return direct(bindings.proxy ?? {}, Fetcher, { target: bindings.target, stub: 0, lane: undefined });
+}

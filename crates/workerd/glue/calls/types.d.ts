@@ -1,0 +1,61 @@
+/** A connection that workerd believes leads to another workerd's debug port. */
+interface DebugPortClient {
+  getEntrypoint(service: string): Fetcher;
+}
+
+/** The ways to this process's node. */
+interface NodeBindings {
+  address: string;
+  /** How deep in a possible loop all of this process's requests are. */
+  depth: number;
+  debugPort: { connect(address: string): DebugPortClient };
+  /** An `external` service at the same address. */
+  gateway: Fetcher & Record<string, any>;
+}
+
+/** Each of `namespaces` is also the name of a binding to that namespace. */
+type SetupBindings = NodeBindings & {
+  /** One proves that orders are the node's. The other tells them from clients' requests to an object. */
+  secrets: { orders: string; objects: string };
+  namespaces: string[];
+  jurisdictions: Record<string, string>;
+} & Record<string, any>;
+
+declare module "cloudflare-internal:workers" {
+  const workers: {
+    WorkerEntrypoint: { new (ctx: unknown, env: unknown): object; prototype: any };
+    DurableObject: { prototype: object };
+    RpcTarget: { new (): object };
+  };
+  export default workers;
+}
+
+interface ContextStore<T> {
+  getStore(): T | undefined;
+  run<R>(store: T, call: () => R): R;
+}
+
+declare module "node-internal:async_hooks" {
+  const hooks: { AsyncLocalStorage: { new (): ContextStore<number> } };
+  export default hooks;
+}
+
+/** What a proxy stands for. `stub` tells apart the stubs that have the same target. */
+interface ProxyProps {
+  target: string;
+  stub?: number;
+  /** Set when the node itself is the caller. */
+  translator?: boolean;
+}
+
+interface Exports {
+  __leasehold_stub?: (options: { props: ProxyProps }) => object;
+}
+
+declare module "cloudflare-internal:env" {
+  const current: {
+    getCurrentEnv(): Record<string, unknown> | undefined;
+    getCurrentExports(): Exports | undefined;
+  };
+  export default current;
+}

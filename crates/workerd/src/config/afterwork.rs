@@ -1,0 +1,38 @@
+//! Puts `glue/afterwork.js` into a process, behind a socket of its own.
+
+use super::{Config, Extension, FUNCTION, Source, Target, Worker, prepend};
+
+pub const AFTERWORK_SOCKET: &str = "afterwork";
+/// The host of the node's questions, and of the glue's one request to the node.
+pub const AFTERWORK_HOST: &str = "afterwork.leasehold.invalid";
+
+const GLUE: &str = include_str!("../../glue/afterwork.js");
+const ENTRYPOINT: &str = "__leasehold_afterwork";
+
+/// `cloudflare:workers` binds the internal module's `waitUntil` when the function first imports it.
+const FOR_MODULES: &str = "import workers from 'cloudflare-internal:workers';
+    watchWaitUntil(workers);
+    export default { fetch: (request, _, ctx) => answer(request, ctx) };";
+
+const FOR_SCRIPTS: &str = "globalThis.addEventListener('fetch', (event) => { \
+    const response = answer(event.request, event); \
+    if (response) { event.respondWith(response); event.stopImmediatePropagation(); } });";
+
+/// It must follow the call path's wiring, which adds the entry module.
+pub(super) fn wire(worker: &mut Worker, config: &mut Config) {
+    let target = match &mut worker.source {
+        Source::Modules(modules) => {
+            let name = "leasehold:afterwork";
+            let source = format!("{GLUE}{FOR_MODULES}").into();
+            config.extensions.push(Extension { name: name.into(), internal: false, source });
+            let export = format!("export {{ default as {ENTRYPOINT} }} from '{name}';");
+            modules[0].content = [export.as_bytes(), &modules[0].content].concat().into();
+            Target::entrypoint(FUNCTION, ENTRYPOINT)
+        }
+        Source::ServiceWorker(script) => {
+            prepend(script, &[GLUE], FOR_SCRIPTS);
+            Target::service(FUNCTION)
+        }
+    };
+    config.sockets.push((AFTERWORK_SOCKET.into(), target));
+}

@@ -1,0 +1,247 @@
+//! What the call path adds to a process's configuration: stubs that lead to the node, and an entry
+//! module that adds the glue's entrypoints and wraps the classes of objects. See `glue/calls`.
+
+use std::collections::BTreeMap;
+
+use leasehold_model::{
+    Jurisdiction, NamespaceId,
+    version::{Binding, Version},
+};
+use serde_json::json;
+
+use super::{
+    Config, Extension, External, FUNCTION, GATEWAY_SOCKET, HANDLERS_SOCKET, Namespace, Role, STUB_ADDRESS,
+    Service, Source, Storage, Target, Value, Worker, es_module, prepend,
+};
+
+/// The entrypoint that takes the node's orders.
+const ORDERS: &str = "__leasehold_orders";
+/// The entrypoint that runs visitors' requests beside objects.
+const HANDLERS: &str = "__leasehold_handlers";
+/// The entrypoint behind stubs that are passed on.
+pub const STUB_PROXY: &str = "__leasehold_stub";
+/// From this compatibility date on, `ctx.exports` needs no flag.
+const EXPORTS_DATE: &str = "2025-11-17";
+/// The service that carries all of a process's RPC to its node, over one connection.
+const GATEWAY: &str = "gateway";
+
+const ENTRY_MODULE: &str = "leasehold:entry";
+const HOST_MODULE: &str = "leasehold:host";
+const STUBS_MODULE: &str = "leasehold:stubs";
+const NAMESPACES_MODULE: &str = "leasehold:namespaces";
+/// Each imports only those before it.
+const CALLER_MODULES: [(&str, &str); 9] = [
+    ("leasehold:primordials", include_str!("../../glue/calls/primordials.js")),
+    ("leasehold:digest", include_str!("../../glue/calls/digest.js")),
+    ("leasehold:depth", include_str!("../../glue/calls/depth.js")),
+    ("leasehold:ways", include_str!("../../glue/calls/ways.js")),
+    ("leasehold:lanes", include_str!("../../glue/calls/lanes.js")),
+    ("leasehold:native", include_str!("../../glue/calls/native.js")),
+    ("leasehold:packing", include_str!("../../glue/calls/packing.js")),
+    (STUBS_MODULE, include_str!("../../glue/calls/stubs.js")),
+    (NAMESPACES_MODULE, include_str!("../../glue/calls/namespaces.js")),
+];
+/// What only modules use.
+const CALLEE_MODULES: [(&str, &str); 9] = [
+    ("leasehold:resets", include_str!("../../glue/calls/resets.js")),
+    ("leasehold:passing", include_str!("../../glue/calls/passing.js")),
+    (ENTRY_MODULE, include_str!("../../glue/calls/entry.js")),
+    ("leasehold:facets", include_str!("../../glue/calls/facets.js")),
+    ("leasehold:saving", include_str!("../../glue/calls/saving.js")),
+    ("leasehold:handlers", include_str!("../../glue/calls/handlers.js")),
+    ("leasehold:loops", include_str!("../../glue/calls/loops.js")),
+    ("leasehold:objects", include_str!("../../glue/calls/objects.js")),
+    (HOST_MODULE, include_str!("../../glue/calls/host.js")),
+];
+
+/// A function of the glue that runs before user code. Only it sees its arguments.
+struct Maker {
+    /// The binding that it makes. Without one, it is run for its effect.
+    binding: Option<String>,
+    module: &'static str,
+    function: &'static str,
+    arguments: Vec<(String, Value)>,
+}
+
+pub(super) fn wire(worker: &mut Worker, config: &mut Config, version: &Version, role: Role) {
+    let [orders_secret, objects_secret] = [(); 2].map(|()| hex::encode(rand::random::<[u8; 16]>()));
+    let classes = declare_namespaces(worker, version);
+    let has_modules = matches!(worker.source, Source::Modules(_));
+    let mut makers = Vec::new();
+    if !classes.is_empty() {
+        makers.push(set_up(&classes, json!({ "orders": orders_secret, "objects": objects_secret })));
+    }
+    for (name, binding) in &version.bindings {
+        match binding {
+            Binding::DurableObject(id) => {
+                worker.bindings.push((name.clone(), native_namespace(&classes[id])))
+            }
+            Binding::Service { .. } => makers.push(service_stub(name, has_modules)),
+            _ => {}
+        }
+    }
+    if makers.is_empty() {
+        if !has_modules {
+            return;
+        }
+        // It has no stubs of its own, but it may be passed some.
+        let arguments = ways_to_the_node();
+        makers.push(Maker { binding: None, module: STUBS_MODULE, function: "connectStubs", arguments });
+    }
+    // The first to run connects the stubs.
+    makers[0].arguments.push(("depth".into(), Value::Json(role.depth().to_string())));
+
+    let gateway = External {
+        address: format!("unix:{GATEWAY_SOCKET}"),
+        capnp_connect_host: Some("node".into()),
+        ..External::default()
+    };
+    config.services.push((GATEWAY.into(), Service::External(gateway)));
+    match &mut worker.source {
+        Source::Modules(_) => run_as_bindings(makers, worker, config, version),
+        Source::ServiceWorker(script) => run_as_prelude(makers, script, &mut worker.bindings),
+    }
+    add_entry_module(worker, version, role);
+    if role == Role::Objects {
+        let database = version.classes.values().any(|class| class.namespace.0 == version.id.0);
+        let props = Some(json!({ "secret": orders_secret, "database": database }).to_string());
+        config.serve(Target { props, ..Target::entrypoint(FUNCTION, ORDERS) });
+        config.sockets.push((HANDLERS_SOCKET.into(), Target::entrypoint(FUNCTION, HANDLERS)));
+    } else {
+        worker.storage = Storage::Memory;
+    }
+}
+
+/// Declares every namespace that the version hosts or is bound to, and returns their class names.
+///
+/// Another function's namespace is only needed for making ids, which depend on its key alone. So
+/// it is declared with a class that doesn't exist.
+fn declare_namespaces(worker: &mut Worker, version: &Version) -> BTreeMap<NamespaceId, String> {
+    let own = version.classes.iter().map(|(name, class)| (class.namespace, name.clone(), class.sql));
+    let bound = version.bindings.values().filter_map(|binding| match binding {
+        Binding::DurableObject(namespace) => Some((*namespace, format!("__leasehold_{namespace}"), false)),
+        _ => None,
+    });
+    let mut classes = BTreeMap::new();
+    for (namespace, class, sql) in own.chain(bound) {
+        classes.entry(namespace).or_insert_with(|| {
+            worker.namespaces.push(Namespace {
+                class: class.clone(),
+                unique_key: namespace.to_string(),
+                sql,
+            });
+            class
+        });
+    }
+    classes
+}
+
+fn native_namespace(class: &str) -> Value {
+    Value::Namespace { class: class.to_owned(), service: None }
+}
+
+fn ways_to_the_node() -> Vec<(String, Value)> {
+    vec![
+        ("address".into(), Value::Text(STUB_ADDRESS.into())),
+        ("debugPort".into(), Value::DebugPort),
+        ("gateway".into(), Value::Service(Target::service(GATEWAY))),
+    ]
+}
+
+fn service_stub(binding: &str, can_be_passed: bool) -> Maker {
+    let (mut arguments, target) = (ways_to_the_node(), format!("service {binding}"));
+    if can_be_passed {
+        let props = Some(json!({ "target": target }).to_string());
+        let proxy = Target { props, ..Target::entrypoint(FUNCTION, STUB_PROXY) };
+        arguments.push(("proxy".into(), Value::Service(proxy)));
+    }
+    arguments.push(("target".into(), Value::Text(target)));
+    Maker { binding: Some(binding.into()), module: STUBS_MODULE, function: "serviceStub", arguments }
+}
+
+fn set_up(classes: &BTreeMap<NamespaceId, String>, secrets: serde_json::Value) -> Maker {
+    let prefixes = BTreeMap::from(Jurisdiction::ALL.map(|it| (it.name(), hex::encode(it.id_prefix()))));
+    let settings = [
+        ("secrets", secrets),
+        ("jurisdictions", json!(prefixes)),
+        ("namespaces", json!(classes.keys().collect::<Vec<_>>())),
+    ];
+    let mut arguments = ways_to_the_node();
+    arguments.extend(settings.map(|(name, value)| (name.into(), Value::Json(value.to_string()))));
+    arguments.extend(classes.iter().map(|(id, class)| (id.to_string(), native_namespace(class))));
+    Maker { binding: None, module: NAMESPACES_MODULE, function: "setUp", arguments }
+}
+
+fn run_as_bindings(makers: Vec<Maker>, worker: &mut Worker, config: &mut Config, version: &Version) {
+    config.extensions.extend(CALLER_MODULES.into_iter().chain(CALLEE_MODULES).map(|(name, source)| {
+        let internal = ![ENTRY_MODULE, HOST_MODULE].contains(&name);
+        Extension { name: name.into(), internal, source: source.into() }
+    }));
+    for Maker { binding, module, function, arguments } in makers {
+        let value =
+            Value::Wrapped { module: module.into(), entrypoint: Some(function.into()), inner: arguments };
+        match binding {
+            Some(name) => worker.bindings.push((name, value)),
+            // The binding whose name it borrows comes later and replaces it, so `env` doesn't show it.
+            None => {
+                let name = version.bindings.keys().next().map_or("__leasehold", String::as_str);
+                worker.bindings.insert(0, (name.into(), value));
+            }
+        }
+    }
+}
+
+/// A service-worker script can't use modules or wrapped bindings. So the glue goes in front of it,
+/// and takes its arguments out of the global scope.
+fn run_as_prelude(makers: Vec<Maker>, script: &mut String, globals: &mut Vec<(String, Value)>) {
+    let mut calls = String::new();
+    for Maker { binding, function, arguments, .. } in makers {
+        calls += &binding.map(|name| format!("globalThis[{}] = ", json!(name))).unwrap_or_default();
+        calls += &format!("{function}({{");
+        for (name, value) in arguments {
+            let global = format!("__leasehold_{}", globals.len());
+            calls += &format!("'{name}': take('{global}'),");
+            globals.push((global, value));
+        }
+        calls += "});";
+    }
+    let take =
+        "const take = (name) => { const value = globalThis[name]; delete globalThis[name]; return value; };";
+    prepend(script, &CALLER_MODULES.map(|(_, source)| source), &format!("{take} {calls}"));
+}
+
+/// Puts a module in front of the main one, which exports the same and the glue's entrypoints. Where
+/// objects run, it wraps their classes.
+fn add_entry_module(worker: &mut Worker, version: &Version, role: Role) {
+    let Source::Modules(modules) = &mut worker.source else { return };
+    let main = json!(format!("./{}", modules[0].name));
+    let mut entry = format!("import {{ StubProxy, offer }} from '{ENTRY_MODULE}';");
+    if role == Role::Objects {
+        entry += &format!(
+            "import {{ handlers, host, orders }} from '{HOST_MODULE}';
+             export {{ orders as {ORDERS} }};
+             export const {HANDLERS} = handlers(main.default);"
+        );
+        for (index, (name, class)) in version.classes.iter().enumerate() {
+            let (name, namespace) = (json!(name), class.namespace);
+            entry += &format!(
+                "const class{index} = host('{namespace}', {name}, main[{name}]);
+                 export {{ class{index} as {name} }};"
+            );
+        }
+    }
+    entry += &format!(
+        "import * as main from {main};
+         export * from {main};
+         export default main.default ?? {{}};
+         export {{ StubProxy as {STUB_PROXY} }};
+         export const __leasehold_loaded = offer(main);"
+    );
+    modules.insert(0, es_module("__leasehold_entry.js", entry));
+
+    // The glue makes its stubs through `ctx.exports`.
+    worker.flags.retain(|flag| !["enable_ctx_exports", "disable_ctx_exports"].contains(&flag.as_str()));
+    if worker.compatibility_date.as_str() < EXPORTS_DATE {
+        worker.flags.push("enable_ctx_exports".into());
+    }
+}

@@ -1,0 +1,208 @@
+//! Spreads requests over nodes as a load balancer would: a node that fails to answer gets no more
+//! until it passes a health check. A node that is answering others is not blamed for one slow function.
+
+use std::error::Error;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{HOST, RETRY_AFTER};
+use http::{HeaderValue, Method, StatusCode};
+use http_body_util::{BodyExt, Full};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::RwLock;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tokio::net::TcpStream;
+use tower::util::MapResponse;
+
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
+const HEALTH_INTERVAL: Duration = Duration::from_millis(200);
+/// Below any server's, so that no request meets a connection as it closes.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+
+const TIMED_OUT: &str = "timed out";
+
+pub struct Request {
+    pub host: HeaderValue,
+    pub path: String,
+    /// Makes it a POST.
+    pub body: Option<Bytes>,
+}
+
+pub enum Attempt {
+    /// The function's own yes (200) or no (409).
+    Answered(Bytes),
+    /// No connection was made, so nothing ran.
+    Unsent(String),
+    Failed {
+        why: String,
+        retry_after: Duration,
+    },
+}
+
+pub struct Upstream {
+    pub address: SocketAddr,
+    down: AtomicBool,
+    /// It is down and takes no connections, so there is no point in trying even if no other node is up.
+    refusing: AtomicBool,
+    shunned: AtomicBool,
+    answers: AtomicU64,
+}
+
+pub struct Balancer {
+    nodes: RwLock<Vec<Arc<Upstream>>>,
+    client: Client<Connector, Full<Bytes>>,
+}
+
+impl Balancer {
+    pub(crate) fn new(addresses: &[SocketAddr]) -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let connector = MapResponse::new(connector, reset_on_close as fn(Stream) -> Stream);
+        let mut builder = Client::builder(TokioExecutor::new());
+        let client = builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT).build(connector);
+        let balancer = Self { nodes: RwLock::default(), client };
+        balancer.set(addresses);
+        balancer
+    }
+
+    /// Replaces the nodes, of which there must be one at least. None of the new list is shunned.
+    pub fn set(&self, addresses: &[SocketAddr]) {
+        assert!(!addresses.is_empty(), "a balancer needs a node");
+        let node = |&address| {
+            Arc::new(Upstream {
+                address,
+                down: false.into(),
+                refusing: false.into(),
+                shunned: false.into(),
+                answers: 0.into(),
+            })
+        };
+        *self.nodes.write() = addresses.iter().map(node).collect();
+    }
+
+    /// Keeps ordinary requests away from a node that is about to be given a fault, so that stalls measure
+    /// objects and not this client's timeout. Scouts still go there, to catch it giving a wrong answer.
+    pub fn shun(&self, address: SocketAddr) {
+        let nodes = self.nodes.read();
+        nodes
+            .iter()
+            .filter(|node| node.address == address)
+            .for_each(|node| node.shunned.store(true, Relaxed));
+    }
+
+    pub(crate) fn nodes(&self) -> Vec<Arc<Upstream>> {
+        self.nodes.read().clone()
+    }
+
+    pub(crate) fn pick(&self) -> Arc<Upstream> {
+        let (nodes, mut rng) = (self.nodes.read(), rand::rng());
+        let usable = |node: &&Arc<Upstream>| !node.down.load(Relaxed) && !node.shunned.load(Relaxed);
+        let any = nodes.choose(&mut rng).expect("a node");
+        let chosen = Some(any).filter(usable).or_else(|| nodes.iter().filter(usable).choose(&mut rng));
+        let unshunned = || nodes.iter().filter(|node| !node.shunned.load(Relaxed)).choose(&mut rng);
+        chosen.or_else(unshunned).unwrap_or(any).clone()
+    }
+
+    pub(crate) fn pick_shunned(&self) -> Option<Arc<Upstream>> {
+        self.nodes.read().iter().filter(|node| node.shunned.load(Relaxed)).choose(&mut rand::rng()).cloned()
+    }
+
+    pub(crate) async fn send(
+        self: &Arc<Self>,
+        node: &Arc<Upstream>,
+        request: &Request,
+        timeout: Duration,
+    ) -> Attempt {
+        if node.down.load(Relaxed) && node.refusing.load(Relaxed) {
+            return Attempt::Unsent("no node takes connections".into());
+        }
+        let answers = node.answers.load(Relaxed);
+        let silence = match self.exchange(node.address, request, timeout).await {
+            Ok(attempt) => {
+                node.answers.fetch_add(1, Relaxed);
+                return attempt;
+            }
+            Err(silence) => silence,
+        };
+        let timed_out = matches!(&silence, Attempt::Failed { why, .. } if why == TIMED_OUT);
+        if !timed_out || node.answers.load(Relaxed) == answers {
+            node.refusing.store(matches!(silence, Attempt::Unsent(_)), Relaxed);
+            if !node.down.swap(true, Relaxed) {
+                tokio::spawn(self.clone().watch(node.clone(), request.host.clone()));
+            }
+        }
+        silence
+    }
+
+    /// Ends once the node answers, or nothing else has a use for it or for the balancer.
+    async fn watch(self: Arc<Self>, node: Arc<Upstream>, host: HeaderValue) {
+        let request = Request { host, path: "/health".into(), body: None };
+        let (balancer, address, node) = (Arc::downgrade(&self), node.address, Arc::downgrade(&{ node }));
+        drop(self);
+        while let Some((balancer, node)) = balancer.upgrade().zip(node.upgrade()) {
+            if balancer.exchange(address, &request, HEALTH_TIMEOUT).await.is_ok() {
+                return node.down.store(false, Relaxed);
+            }
+            drop((balancer, node));
+            tokio::time::sleep(HEALTH_INTERVAL).await;
+        }
+    }
+
+    /// An error means that the node itself gave no answer.
+    async fn exchange(
+        &self,
+        address: SocketAddr,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Attempt, Attempt> {
+        let failed = |why| Attempt::Failed { why, retry_after: Duration::ZERO };
+        let mut builder = http::Request::builder().uri(format!("http://{address}{}", request.path));
+        if request.body.is_some() {
+            // A key need only be unique within its cart and step, and each of those is used once.
+            builder = builder.method(Method::POST).header("idempotency-key", "1");
+        }
+        let body = Full::new(request.body.clone().unwrap_or_default());
+        let request = builder.header(HOST, &request.host).body(body).expect("a workload's request");
+        let exchange = async {
+            let response = self.client.request(request).await;
+            let response = response
+                .map_err(|e| if e.is_connect() { Attempt::Unsent(cause(&e)) } else { failed(cause(&e)) })?;
+            let (head, body) = response.into_parts();
+            let body = body.collect().await.map_err(|error| failed(cause(&error)))?.to_bytes();
+            if matches!(head.status, StatusCode::OK | StatusCode::CONFLICT) {
+                return Ok(Attempt::Answered(body));
+            }
+            let seconds = head.headers.get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+            let why = format!("{} {}", head.status.as_u16(), without_ids(&String::from_utf8_lossy(&body)));
+            Ok(Attempt::Failed { why, retry_after: Duration::from_secs(seconds.unwrap_or(0)) })
+        };
+        tokio::time::timeout(timeout, exchange).await.unwrap_or_else(|_| Err(failed(TIMED_OUT.into())))
+    }
+}
+
+type Stream = TokioIo<TcpStream>;
+type Connector = MapResponse<HttpConnector, fn(Stream) -> Stream>;
+
+/// Each attempt that times out closes its connection. Closed in the usual way, that keeps its port for a
+/// minute, and after an outage so few ports are left that this process can hardly connect.
+fn reset_on_close(stream: Stream) -> Stream {
+    // It fails only for a connection that has already ended.
+    let _ = stream.inner().set_zero_linger();
+    stream
+}
+
+fn cause(error: &dyn Error) -> String {
+    error.source().map_or_else(|| error.to_string(), cause)
+}
+
+/// Shortens an error and masks words with digits, so that like errors count together.
+fn without_ids(error: &str) -> String {
+    let words = error.split_whitespace().take(30);
+    let masked = words.map(|word| if word.contains(|c: char| c.is_ascii_digit()) { "#" } else { word });
+    masked.collect::<Vec<_>>().join(" ").chars().take(200).collect()
+}

@@ -1,0 +1,58 @@
+//! The `leasehold-check` command, used as docs/load-testing.md describes.
+
+use std::process::Output;
+
+use leasehold_testbed::{Cluster, Scratch};
+
+async fn check(folder: &Scratch, arguments: &str) -> (Option<i32>, String) {
+    let mut command = tokio::process::Command::new(std::env::var("CARGO_BIN_EXE_leasehold-check").unwrap());
+    let Output { status, stdout, stderr } =
+        command.args(arguments.split(' ')).current_dir(folder).output().await.unwrap();
+    eprint!("{}", String::from_utf8_lossy(&stderr));
+    (status.code(), String::from_utf8(stdout).unwrap())
+}
+
+#[tokio::test]
+async fn two_processes_load_many_tenants_and_their_summaries_merge() {
+    let cluster = Cluster::start(2).await;
+    let folder = &cluster.scratch;
+    let populate = "populate --cluster dev/cluster.json --tenants 3 --functions 5";
+    let (code, hosts) = check(folder, populate).await;
+    assert_eq!((code, hosts.lines().count()), (Some(0), 5));
+    assert_eq!(check(folder, populate).await, (code, hosts.clone()));
+    folder.write("hosts", hosts);
+
+    let [first, second] = [0, 1].map(|node| {
+        let address = cluster.node(node).address;
+        format!("on-sale --nodes {address} --hosts @hosts --rate 100 --seconds 3 --summary {node}.json --history {node}.jsonl")
+    });
+    let (first, second) = tokio::join!(check(folder, &first), check(folder, &second));
+    let merged = check(folder, "merge 0.json 1.json").await;
+    let verified = check(folder, "verify 0.jsonl").await;
+    let [first, second, merged, verified] = [first, second, merged, verified].map(|(code, text)| {
+        assert_eq!(code, Some(0), "{text}");
+        text.split_once("Checked ").unwrap().1.split(' ').next().unwrap().parse::<u64>().unwrap()
+    });
+    assert!(first > 100);
+    assert_eq!((merged, verified), (first + second, first));
+}
+
+#[tokio::test]
+async fn a_wrong_history_exits_with_1_and_an_unusable_one_with_2() {
+    let lost = r#"{"object": "cart", "ledger": [], "calls": [
+        {"start": 0, "end": 1, "timed": true, "outcome": {"Wrote": [7, {"version": 1, "part": 0, "value": 0}]}}]}"#;
+    let folder = Scratch::with_files(&[("lost", lost), ("cut", &lost[..40]), ("empty", "")]);
+    let (code, text) = check(&folder, "verify lost").await;
+    assert!(code == Some(1) && text.contains("LostWrite at cart"), "{text}");
+    for file in ["cut", "empty", "absent"] {
+        assert_eq!(check(&folder, &format!("verify {file}")).await.0, Some(2));
+    }
+}
+
+#[tokio::test]
+async fn a_share_or_a_skew_that_is_out_of_range_is_refused() {
+    let folder = Scratch::default();
+    for flag in ["counters --writes=2", "counters --skew=NaN", "on-sale --event-skew=-1"] {
+        assert_eq!(check(&folder, &format!("{flag} --nodes 127.0.0.1:1")).await.0, Some(2), "{flag}");
+    }
+}

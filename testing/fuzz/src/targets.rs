@@ -1,0 +1,100 @@
+//! Every target. One takes any bytes, and must return soon without panicking. A crate keeps those
+//! for its private parsers in a hidden `fuzz` module.
+
+use leasehold_bucket::BucketUrl;
+
+pub struct Target {
+    pub name: &'static str,
+    pub run: fn(&[u8]),
+    /// Sound inputs to start from.
+    pub seeds: Vec<Vec<u8>>,
+}
+
+fn target(name: &'static str, run: fn(&[u8]), seeds: &[&[u8]]) -> Target {
+    Target { name, run, seeds: seeds.iter().map(|seed| seed.to_vec()).collect() }
+}
+
+/// A golden file's body. Changes to the file itself would all fail its checksum.
+fn body(path: &str) -> Vec<u8> {
+    let file = std::fs::read(format!("{}/../../crates/{path}", env!("CARGO_MANIFEST_DIR"))).expect(path);
+    // In both a record and a frame, the body's length comes just before its LZ4 block.
+    let block = if path.starts_with("storage") { &file[8..file.len() - 8] } else { &file[14..] };
+    lz4_flex::block::decompress_size_prepended(block).expect(path)
+}
+
+/// A call, and the release of a capability.
+fn messages() -> [Vec<u8>; 2] {
+    let call: [u64; 16] = [
+        15 << 32,
+        0x1_0001_0000_0000,
+        2,
+        0x3_0003_0000_0000,
+        3,
+        0xa1a9_6525_142a_9d98,
+        0,
+        0x1_0001_0000_0008,
+        0x2_0000_0000_000c,
+        0,
+        0,
+        0,
+        0x2_0000_0000_0004,
+        0,
+        0,
+        0,
+    ];
+    let release: [u64; 5] = [4 << 32, 0x1_0001_0000_0000, 6, 0x1_0000_0000, 9 | 4 << 32];
+    [&call[..], &release].map(|words| words.iter().flat_map(|word| word.to_le_bytes()).collect())
+}
+
+pub fn targets() -> Vec<Target> {
+    let rules =
+        b"/a/b-c?d\n/z*\n/a/:b-* /:splat/:b 301\nhttps://:s.example.com/*\n X-A: :s :splat\n ! ETag\n";
+    let request = b"/a/../%61?b\nhost:a.x.com\nx-forwarded-for:192.0.2.1\nx-forwarded-proto:https\n\
+        cf-ipcountry:DE\ncf-iplatitude:1.5\naccept-encoding:br;q=0.5,*\netag:\"a\"\ncookie:a\ncookie:b\n\
+        cloudflare-workers-version-key:a\ncloudflare-workers-version-overrides:f=\"0101\"";
+    let stored = ["checkpoint", "estate", "index", "patch", "segment"];
+    let stored = stored.map(|name| body(&format!("storage/golden/{name}.v1")));
+    let cached =
+        b"HTTP/1.1 200 OK\r\ncache-control: max-age=9, private=set-cookie\r\nset-cookie: a\r\nage: 1\r\n\
+        etag: a\r\nif-none-match: W/a\r\nrange: bytes=1-2\r\nexpires: Tue, 01 Jan 2030 00:00:00 GMT\r\n\r\n";
+    let kv_put = br#"[{"key":"a%20","value":"b","metadata":{},"expiration":1900000000,"expiration_ttl":60}]"#;
+    let batch = br#"{"messages":[{"body":"AA==","contentType":"json","content_type":"text","delaySecs":1}]}"#;
+    let r2_get = br#"{"method":"get","range":{"offset":"1","length":2,"suffix":3},"rangeHeader":"bytes=1-",
+        "onlyIf":{"etagMatches":[{"type":"weak","value":"a"}],"uploadedAfter":1}}"#;
+    let r2_put =
+        br#"{"method":"put","md5":"AA==","sha1":"00","httpFields":{"cacheExpiry":"1","contentType":"a"},
+        "customFields":[{"k":"a","v":"b"}]}"#;
+    let bucket_url = |input: &[u8]| drop(String::from_utf8_lossy(input).parse::<BucketUrl>());
+    let control = ["batch", "claim", "entry", "reply", "request", "state"];
+    let control = control.map(|name| body(&format!("coordinator/golden/{name}")));
+    let backup = ["backup", "unfinished"].map(|name| body(&format!("backup/golden/{name}")));
+    let metadata = br#"{"bindings":[{"name":"A","type":"json","json":1},{"name":"B","type":"d1","id":"a"}],
+        "migrations":{"new_tag":"1","steps":[{"new_classes":["A","C"],"renamed_classes":[{"from":"A","to":"B"}],
+        "deleted_classes":["C"]}]},"exports":{"B":{"type":"durable-object","state":"renamed","renamed_to":"D"}}}"#;
+    vec![
+        target("api-history", leasehold_api::fuzz::history, &[&body("api/golden/history")]),
+        target("api-metadata", leasehold_api::fuzz::metadata, &[metadata]),
+        target("api-route", leasehold_api::fuzz::route, &["https://*.bücher.de/é%41*".as_bytes()]),
+        target("asset-rules", leasehold_assets::fuzz::rules, &[rules]),
+        target("asset-manifest", leasehold_assets::fuzz::manifest, &[&body("assets/golden/manifest")]),
+        Target { name: "backup-records", run: leasehold_backup::fuzz::records, seeds: backup.into() },
+        target("bucket-url", bucket_url, &[b"s3://a/b?endpoint=http://c:1", b"file:///a"]),
+        target("call-address", leasehold_calls::fuzz::address, &[]),
+        Target { name: "call-wire", run: leasehold_calls::fuzz::wire, seeds: messages().into() },
+        target("capture-record", leasehold_capture::fuzz::record, &[&[0; 64]]),
+        Target { name: "control-records", run: leasehold_coordinator::fuzz::records, seeds: control.into() },
+        target("log-entry", leasehold_log::fuzz::entry, &[&[&b"LHLG\x01"[..], &[0; 40]].concat()]),
+        target("request", leasehold_ingress::fuzz::request, &[request]),
+        target("cache-policy", leasehold_services::fuzz::cache, &[cached]),
+        target("cron", leasehold_services::fuzz::cron, &[b"*/5 1-3,7 L-2W JAN-MAR MON#2", b"0 0 15W * 6L"]),
+        target(
+            "kv-bulk",
+            leasehold_services::fuzz::kv,
+            &[kv_put, br#"{"keys":["a"],"type":"json","cacheTtl":"60"}"#],
+        ),
+        target("queue-batch", leasehold_services::fuzz::queue, &[batch]),
+        target("r2-request", leasehold_services::fuzz::r2, &[r2_get, r2_put]),
+        target("routes", crate::catalog::routes, &[b"*a.b/c*\n*.a.b/cd*\nc.a.b/%63\nc.a.b/cde\na.b/"]),
+        Target { name: "storage-formats", run: leasehold_storage::fuzz::formats, seeds: stored.into() },
+    ]
+}

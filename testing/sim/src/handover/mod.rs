@@ -1,0 +1,255 @@
+//! Runs the production hand-over against a modelled process. A seed picks the objects, their calls and alarms,
+//! what ails the process, and when each of a move, a deploy, an eviction and growth begins, so that any of
+//! them can meet any step of another.
+
+mod node;
+mod process;
+
+use std::time::{Duration, Instant};
+
+use leasehold_objects::handover::{Grace, LONGEST_STALL, Remaining, Retirement, Step, Waiting};
+
+use self::{
+    node::{Object, Phase, World},
+    process::{Instance, Mood, Process, Resident},
+};
+use crate::{Violation, dice::Dice};
+
+/// The broken variants of the hand-over that [`run_hand_over`] must catch, with what each gets wrong.
+pub const HAND_OVER_FLAWS: [(&str, &str); 16] = [
+    ("waits-add-up", "the deadline doesn't count the time for which a move has already held calls"),
+    ("endless-hold", "a move holds calls for as long as others keep finishing"),
+    ("no-grace", "calls in flight get no time to finish"),
+    ("fixed-grace", "calls get no more time on a slow node or behind a slow store"),
+    ("revokes-before-cut", "a call can meet an inert object, whose error is not retryable"),
+    ("refusal-ignored", "a grant counts as revoked though native calls kept it"),
+    ("calls-off-unanswered", "a hand-over is called off while its order is on the way"),
+    ("facets-wake", "sockets are cut before the facets that they would wake are dropped"),
+    ("trusts-abort", "the answer to an abort is taken for proof"),
+    ("abort-left-behind", "an abort's answer is not waited for"),
+    ("kill-is-the-end", "a process counts as gone once it is killed"),
+    ("keeps-open-file", "a file is kept though its process died with it open"),
+    ("no-second-close", "a file is kept without a second look for an instance"),
+    ("reopens-unsaved", "the next process starts before the last one's commits are saved"),
+    ("ends-before-closing", "a deploy ends the process before files that are worth keeping are closed"),
+    ("old-code-stays", "objects stay in an outdated process for as long as it has requests"),
+];
+
+const RUN: Duration = Duration::from_secs(45);
+
+type Check<T = ()> = Result<T, String>;
+
+fn ensure(holds: bool, otherwise: impl Into<String>) -> Check {
+    holds.then_some(()).ok_or_else(|| otherwise.into())
+}
+
+enum Move {
+    At(Duration),
+    Hold { since: Duration, grace: Grace, probe_sent: Option<Duration> },
+    Releasing,
+}
+
+struct Run<'a> {
+    world: World<'a>,
+    objects: Vec<Object>,
+    /// For each object, when it is evicted and when it outgrows its process.
+    own_times: Vec<[Duration; 2]>,
+    moving: Move,
+    /// A queue of outside calls to other objects of the moving shards, and the share that finishes each second.
+    crowd: (f64, f64),
+    deploy_at: Duration,
+    wind_down_at: Duration,
+    requests_until: Duration,
+    retirement: Option<(Retirement, Duration)>,
+    retired_at: Option<Duration>,
+    is_emptying: bool,
+}
+
+/// How many objects left with their files, and how many without.
+pub fn run_hand_over(seed: u64) -> Result<[usize; 2], Violation> {
+    let dice = Dice::new(seed);
+    let mut run = Run::new(&dice);
+    while run.world.now < RUN && !run.objects.iter().all(|it| matches!(it.phase, Phase::Left { .. })) {
+        run.step().map_err(|what| Violation { at: run.world.now, what })?;
+    }
+    let count = |kept| {
+        run.objects
+            .iter()
+            .filter(|it| matches!(it.phase, Phase::Left { kept_files } if kept_files == kept))
+            .count()
+    };
+    Ok([true, false].map(count))
+}
+
+impl<'a> Run<'a> {
+    fn new(dice: &'a Dice) -> Self {
+        let soon = || dice.millis(0..dice.pick(&[600, 600, 5000]));
+        let perhaps = |chance| if dice.per_mille(chance) { soon() } else { Duration::MAX };
+        let from = soon();
+        let mood = match dice.within(0..8) {
+            0 => Mood::Slow(dice.millis(0..dice.pick(&[150, 4000]))),
+            1 => Mood::Looping(from..from + dice.millis(0..30_000)),
+            2 => Mood::Hung(from),
+            3 => Mood::Dies(from),
+            _ => Mood::Sound,
+        };
+        let object = |number| {
+            let (has_socket, has_facets) = (dice.per_mille(300), dice.per_mille(200));
+            let resident = Resident {
+                is_granted: true,
+                takes_native_calls: dice.per_mille(500),
+                instance: dice.pick(&[None, Some(Instance::Real)]),
+                calls: Vec::new(),
+                written: 0,
+                committed: 0,
+                saved_at: Duration::ZERO,
+                is_half_published: false,
+                is_held: true,
+                has_facet_sockets: has_socket && has_facets,
+                blocked_until: if dice.per_mille(50) { dice.millis(0..30_000) } else { Duration::ZERO },
+                ignores_aborts: dice.per_mille(20),
+                wakings: dice.pick(&[0, 0, 10, 50]),
+                writes: dice.pick(&[0, 50]),
+            };
+            let object = Object {
+                number,
+                phase: Phase::Serving,
+                is_worth_keeping: dice.per_mille(500),
+                has_socket,
+                has_facets,
+                held_calls: Vec::new(),
+                needed_since: None,
+                saved: 0,
+                is_closed: false,
+            };
+            (object, resident)
+        };
+        let (objects, residents): (Vec<_>, _) = (0..dice.within(1..5) as usize).map(object).unzip();
+        let process = Process::new(mood, dice.millis(0..dice.pick(&[30, 30, 700])), residents);
+        Self {
+            world: World {
+                origin: Instant::now(),
+                now: Duration::ZERO,
+                dice,
+                process,
+                runs: Vec::new(),
+                has_killed: false,
+            },
+            own_times: objects.iter().map(|_| [perhaps(300), perhaps(300)]).collect(),
+            objects,
+            moving: Move::At(perhaps(500)),
+            crowd: (dice.pick(&[0.0, 0.0, 5.0, 5000.0]), dice.pick(&[0.0, 0.4, 5.0])),
+            deploy_at: perhaps(400),
+            wind_down_at: perhaps(150),
+            requests_until: dice.millis(0..dice.pick(&[1, 3000, 40_000])),
+            retirement: None,
+            retired_at: None,
+            is_emptying: false,
+        }
+    }
+
+    fn step(&mut self) -> Check {
+        let elapsed = self.world.dice.millis(1..10);
+        self.world.now += elapsed;
+        let output = self.world.process.step(self.world.now, elapsed, self.world.dice)?;
+        output.runs.iter().for_each(|id| self.world.runs[*id] += 1);
+        ensure(output.runs.iter().all(|id| self.world.runs[*id] == 1), "a call ran twice")?;
+        for object in output.broken_off {
+            self.objects[object].check_breaking_off(&self.world)?;
+        }
+        for (order, has_succeeded) in output.answers {
+            self.objects[order.object].hear(&self.world, &order, has_succeeded);
+        }
+        self.move_shards(elapsed);
+        self.retire();
+        (0..self.objects.len()).try_for_each(|number| self.step_object(number))
+    }
+
+    fn move_shards(&mut self, elapsed: Duration) {
+        let World { origin, now, ref process, .. } = self.world;
+        let calls = self.crowd.0 as u32 + process.residents.iter().map(Resident::relayed_calls).sum::<u32>();
+        match &mut self.moving {
+            Move::At(at) if now >= *at => {
+                self.moving =
+                    Move::Hold { since: now, grace: Grace::of_hold(origin + now, calls), probe_sent: None };
+            }
+            Move::Hold { since, grace, probe_sent } => {
+                self.crowd.0 *= 1.0 - self.crowd.1 * elapsed.as_secs_f64();
+                if let Some(sent) = probe_sent.take_if(|sent| now >= *sent + process.store_delay) {
+                    grace.probed(origin + now, origin + sent);
+                }
+                let waiting = grace.next(origin + now, calls);
+                if waiting == Waiting::Probe {
+                    probe_sent.get_or_insert(now);
+                }
+                if calls == 0 || waiting == Waiting::Over {
+                    for object in &mut self.objects {
+                        object.needed_since = Some(object.needed_since.map_or(*since, |it| it.min(*since)));
+                        object.leave(&self.world, false);
+                    }
+                    self.moving = Move::Releasing;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn retire(&mut self) {
+        let World { origin, now, dice, ref mut process, .. } = self.world;
+        if now < self.deploy_at.min(self.wind_down_at) || process.reaped_at.is_some() {
+            return;
+        }
+        let (retirement, wake_at) =
+            self.retirement.get_or_insert_with(|| (Retirement::new(origin + now), now));
+        let remaining = Remaining {
+            requests: now < self.requests_until,
+            calls: process.residents.iter().any(|it| it.relayed_calls() > 0),
+            files_to_keep: self.objects.iter().any(|it| it.is_worth_keeping && !it.is_closed),
+        };
+        while now >= *wake_at {
+            match retirement.next(origin + now, now >= self.deploy_at, remaining) {
+                Step::Wait(until) => *wake_at = until - origin,
+                Step::Retire => self.retired_at = Some(now),
+                Step::Empty => self.is_emptying = true,
+                Step::End => return process.kill(now, dice),
+            }
+        }
+    }
+
+    fn step_object(&mut self, number: usize) -> Check {
+        let (world, object) = (&mut self.world, &mut self.objects[number]);
+        if matches!(object.phase, Phase::Left { .. }) {
+            return Ok(());
+        }
+        let (now, resident) = (world.now, &world.process.residents[number]);
+        let is_native = resident.takes_native_calls && resident.instance == Some(Instance::Real);
+        let is_open = matches!(object.phase, Phase::Serving) && matches!(self.moving, Move::At(_));
+        if world.dice.per_mille(15) && !world.process.is_dead() {
+            let id = world.runs.len();
+            world.runs.push(0);
+            match is_native || is_open && self.retired_at.is_none() {
+                true => world.send(number, id, is_native),
+                false => object.held_calls.push(id),
+            }
+        }
+
+        let [evicted_at, outgrown_at] = &mut self.own_times[number];
+        let is_wanted = object.is_worth_keeping || self.is_emptying || !object.held_calls.is_empty();
+        if now >= *evicted_at || world.has_ended() || self.retired_at.is_some() && is_wanted {
+            object.leave(world, false);
+        } else if now >= *outgrown_at && matches!(object.phase, Phase::Serving) {
+            *outgrown_at = now + world.dice.millis(0..3000);
+            object.leave(world, true);
+        }
+        if self.retired_at.is_some() && matches!(object.phase, Phase::Leaving(_)) {
+            object.needed_since.get_or_insert(now);
+        }
+        object.step(world)?;
+
+        let is_in_order = !world.has_killed && !matches!(world.process.mood, Mood::Dies(_));
+        let has_lost_files =
+            object.is_worth_keeping && matches!(object.phase, Phase::Left { kept_files: false });
+        ensure(!(is_in_order && has_lost_files), "a file that could have been kept was not")?;
+        ensure(now < self.deploy_at.saturating_add(LONGEST_STALL), "old code stayed after a deploy")
+    }
+}

@@ -1,0 +1,80 @@
+//! Runs the production log, storage and control code as a whole cluster, on one thread and on
+//! simulated time. A seed picks the cluster's shape, its faults and the order of every step, so a
+//! failure replays exactly.
+//!
+//! | Module | Stands in for |
+//! | --- | --- |
+//! | `executor`, `machine` | Processes, which pause and crash at any step, and their drifting clocks |
+//! | `network`, `store` | Links that are cut, and a store whose requests are lost, late or repeated |
+//! | `lies` | A store that hides files or ignores conditions |
+//! | `host` | The object host and its workerd |
+//! | `clients`, `history` | Callers, and the check of all that they are told |
+//! | `faults`, `scribes`, `seeded` | Bad luck, and the run: safety throughout, then convergence |
+//! | `handover` | In runs of its own: one workerd, as its objects leave it |
+
+mod clients;
+mod cluster;
+mod dice;
+mod executor;
+mod faults;
+mod handover;
+mod history;
+mod host;
+mod lies;
+mod machine;
+mod network;
+mod scribes;
+mod seeded;
+mod store;
+
+pub use clients::Clients;
+pub use cluster::{Cluster, Shape};
+pub use executor::{ProcessId, Sim, Violation, current_step};
+pub use handover::{HAND_OVER_FLAWS, run_hand_over};
+pub use network::{CutKind, Side};
+pub use seeded::{Report, run_seed};
+pub use store::Weather;
+
+/// The broken variants that the simulation must catch, with what each gets wrong.
+pub const FLAWS: [(&str, &str); 40] = [
+    ("no-seal", "a dead node's log is read without being sealed"),
+    ("plain-puts", "slots are put without a condition"),
+    ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
+    ("confirm-out-of-order", "a slot is confirmed while an earlier one is in flight"),
+    ("no-second-look", "a seal that fell into a trimmed slot is taken for the end"),
+    ("seal-collected", "clean-up deletes a log's seal"),
+    ("early-reply", "output doesn't wait for the commits before it"),
+    ("no-lease-check", "reads are answered on a lease that has run out"),
+    ("earlier-put", "a read is confirmed by a put that was sent before it"),
+    ("output-after-release", "an object answers after its shard was released"),
+    ("commit-after-release", "an object commits after its shard was released"),
+    ("shared-pack-deleted", "an owner deletes a pack that other shards still use"),
+    ("release-forgets", "a released shard is missing from its dead owner's estate"),
+    ("silent-heir-was-empty", "a shard whose heir died before logging is taken for empty"),
+    ("two-leaders", "two standbys both seal the last term, and both lead"),
+    ("unsealed-term", "a new leader doesn't seal the last term"),
+    ("early-grant", "a lease is granted before the leader has shown that it still leads"),
+    ("early-expiry", "a node is expired while its lease runs"),
+    ("deploy-skips-silent", "a deploy doesn't wait for a silent node that still serves its objects"),
+    ("trusts-listing", "a log ends where its listing does"),
+    ("trusts-404", "a dead node's file is lost as soon as it is not found"),
+    ("no-second-mark", "a node without a lease trusts the store to refuse its put"),
+    ("report-ignored", "a log may end before what its node reported as saved"),
+    ("early-receipt", "a scribe answers before the batch is saved"),
+    ("roster-counts-unsaved", "new scribes confirm before the segment that names them is saved"),
+    ("old-roster-counts", "the old scribes confirm after a segment has named others"),
+    ("roster-without-batches", "the segment that names new scribes leaves out what the old ones hold"),
+    ("any-log-counts", "a receipt counts though it is for another of the scribe's logs"),
+    ("roster-before-seal", "a sealer goes by the roster from before the log's last segment"),
+    ("scribes-unsealed", "shared logs are read without being sealed"),
+    ("silent-log-is-empty", "a shared log that is slow to read is taken for empty"),
+    ("one-scribe-read", "only one of the two shared logs is read"),
+    ("shortest-copy", "only the batches that both scribes saved are kept"),
+    ("gap-is-the-end", "an owner's batches end where a shared slot can't be read"),
+    ("trim-confirmed", "a scribe drops batches that are confirmed, but not in their owner's log"),
+    ("trim-being-put", "a scribe drops batches that are only on their way to their owner's log"),
+    ("early-retirement", "a scribe empties a sealed log that an owner still needs"),
+    ("sweep-asks-nobody", "the sweep deletes a dead scribe's log that a roster names"),
+    ("fold-mid-segment", "a fold ends in the middle of a segment"),
+    ("early-scribes", "shared logs are written while a node can't read them"),
+];

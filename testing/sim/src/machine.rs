@@ -1,0 +1,65 @@
+//! One process's view of the simulation: its own steady clock, at its own rate, and a wall clock
+//! that may jump.
+
+use std::{
+    sync::atomic::{AtomicI64, Ordering},
+    time::Duration,
+};
+
+use futures::{FutureExt, future::BoxFuture};
+use leasehold_model::{Machine, Tick};
+
+use crate::{ProcessId, Sim};
+
+const MILLION: u128 = 1_000_000;
+/// Each clock is off by up to 8.3% either way, which is the most that leases allow for.
+const DRIFT: u64 = 83_000;
+const WALL_START_MS: u64 = 1_800_000_000_000;
+
+pub fn true_wall_ms(sim: &Sim) -> u64 {
+    WALL_START_MS + sim.now().as_millis() as u64
+}
+
+pub struct SimMachine {
+    sim: Sim,
+    process: ProcessId,
+    boot: Duration,
+    /// Its nanoseconds for each million true ones.
+    rate: u128,
+    pub wall_skew_ms: AtomicI64,
+}
+
+impl SimMachine {
+    pub fn new(sim: &Sim, process: ProcessId, drifts: bool) -> Self {
+        let drift = if drifts { sim.dice.pick(&[0, DRIFT, 2 * DRIFT]) } else { DRIFT };
+        let rate = MILLION + u128::from(drift) - u128::from(DRIFT);
+        Self { sim: sim.clone(), process, boot: sim.dice.millis(0..100_000), rate, wall_skew_ms: 0.into() }
+    }
+}
+
+impl Machine for SimMachine {
+    fn now(&self) -> Tick {
+        Tick(self.boot + Duration::from_nanos((self.sim.now().as_nanos() * self.rate / MILLION) as u64))
+    }
+
+    fn wall_ms(&self) -> u64 {
+        true_wall_ms(&self.sim).saturating_add_signed(self.wall_skew_ms.load(Ordering::Relaxed))
+    }
+
+    fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {
+        self.sim.sleep(Duration::from_nanos((time.as_nanos() * MILLION).div_ceil(self.rate) as u64)).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.sim.spawn(self.process, task);
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        let busy = self.sim.sleep(self.sim.dice.millis(0..3));
+        self.sim.spawn(self.process, busy.map(|()| work()));
+    }
+
+    fn random(&self) -> u64 {
+        self.sim.dice.next()
+    }
+}

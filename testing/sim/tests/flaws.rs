@@ -1,0 +1,44 @@
+//! The checker is tested too: each broken variant must fail on some seed.
+//!
+//! Seeds are searched, not pinned, because any change to the code changes what a seed does.
+
+mod common;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use leasehold_sim::{FLAWS, run_seed};
+
+const MOST_SEEDS: u64 = 5000;
+const THREADS: usize = 4;
+
+fn is_caught(flaw: &'static str) -> bool {
+    let (next, caught) = (AtomicU64::new(0), AtomicBool::new(false));
+    let search = || {
+        let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        for seed in seeds.take_while(|seed| *seed < MOST_SEEDS && !caught.load(Ordering::Relaxed)) {
+            leasehold_model::set_flaw(Some(flaw));
+            let Err(violation) = run_seed(seed) else { continue };
+            leasehold_model::set_flaw(None);
+            assert_eq!(run_seed(seed).err(), None, "seed {seed} fails without the flaw too");
+            println!("{flaw}: seed {seed}: {}", violation.what);
+            caught.store(true, Ordering::Relaxed);
+        }
+    };
+    std::thread::scope(|scope| (0..THREADS).for_each(|_| _ = scope.spawn(search)));
+    caught.into_inner()
+}
+
+#[test]
+fn every_flaw_is_caught() {
+    let missed: Vec<_> = FLAWS.into_iter().filter(|(flaw, _)| !is_caught(flaw)).collect();
+    assert_eq!(missed, []);
+}
+
+/// A node without a lease also looks for the seal's second mark, which would hide a broken seal.
+#[test]
+fn seals_alone_keep_every_promise_on_a_store_that_honours_conditions() {
+    common::with_each_seed(400, |seed| {
+        leasehold_model::set_flaw(Some("first-fence-alone"));
+        assert_eq!(run_seed(seed).err(), None, "seed {seed}");
+    });
+}

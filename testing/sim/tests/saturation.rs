@@ -1,0 +1,234 @@
+//! Slowness must not become failover: a fleet whose machines and control store are saturated keeps
+//! its nodes.
+
+mod common;
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use common::with_each_seed;
+use leasehold_sim::{Clients, Cluster, ProcessId, Shape, Sim, Weather};
+
+const NODES: usize = 60;
+const SEEDS: u64 = 24;
+const SPELL: Duration = Duration::from_secs(40);
+
+#[derive(Clone, Copy, Debug)]
+enum Ill {
+    /// Each request to the control store takes up to this many milliseconds.
+    SlowControlStore(u64),
+    LeaderDies,
+    /// Each node's messages are late by a time that wanders up to this many milliseconds, each way.
+    LateMessages(u64),
+    /// Each node gets no processor now and then, for up to this many milliseconds.
+    Stalls(u64),
+}
+
+impl Ill {
+    async fn strike(self, cluster: Arc<Cluster>) {
+        let (sim, end) = (&cluster.sim, cluster.sim.now() + SPELL);
+        let lag = async |node: ProcessId, most: u64| {
+            while sim.now() < end {
+                cluster.set_lag(node, sim.dice.millis(0..most));
+                sim.sleep(sim.dice.millis(1000..8000)).await;
+            }
+            cluster.set_lag(node, Duration::ZERO);
+        };
+        let stall = async |node: ProcessId, most: u64| {
+            while sim.now() < end {
+                let time = sim.dice.millis(0..most);
+                sim.sleep(sim.dice.millis(0..15_000)).await;
+                sim.pause(node, 0, time);
+                sim.sleep(time).await;
+            }
+        };
+        let nodes = cluster.nodes().into_iter();
+        match self {
+            Self::SlowControlStore(most) => {
+                cluster.set_control_weather(Weather { latency_ms: most / 8..most, mishaps: 0 });
+                sim.sleep(SPELL).await;
+                cluster.set_control_weather(cluster.shape.weather.clone());
+            }
+            Self::LeaderDies => {
+                sim.sleep(Duration::from_secs(2)).await;
+                cluster.leaders().into_iter().for_each(|leader| sim.kill(leader));
+            }
+            Self::LateMessages(most) => {
+                drop(futures::future::join_all(nodes.map(|node| lag(node, most))).await)
+            }
+            Self::Stalls(most) => drop(futures::future::join_all(nodes.map(|node| stall(node, most))).await),
+        }
+    }
+}
+
+async fn under_load(sim: &Sim) -> (Arc<Cluster>, Clients) {
+    let shape = Shape { nodes: NODES, regions: 3, objects: 120, ..Shape::default() };
+    let cluster = Cluster::start(sim.clone(), shape).await;
+    let clients = Clients::start(&cluster, 40, 500);
+    sim.sleep(Duration::from_secs(5)).await;
+    (cluster, clients)
+}
+
+/// How many of the nodes, which all live, were expired.
+async fn casualties(sim: Sim, ills: &'static [Ill]) -> usize {
+    let (cluster, clients) = under_load(&sim).await;
+    let incarnations = async || {
+        let status = cluster.status().await.expect("there is a leader");
+        BTreeSet::from_iter(status.nodes.iter().map(|node| node.node.incarnation))
+    };
+    let before = incarnations().await;
+    futures::future::join_all(ills.iter().map(|ill| ill.strike(cluster.clone()))).await;
+    clients.stop();
+    sim.sleep(Duration::from_secs(15)).await;
+    before.difference(&incarnations().await).count()
+}
+
+/// How long it takes until an owner that dies in the thick of it has heirs.
+async fn burial(sim: Sim, ill: Ill) -> Duration {
+    let (cluster, _clients) = under_load(&sim).await;
+    let death = async {
+        sim.sleep(SPELL / 3).await;
+        let owner = (0..).find_map(|object| cluster.owners(object).pop()).expect("an owner");
+        let (dead, died) = (cluster.member(owner).incarnation().expect("it is live").0, sim.now());
+        sim.kill(owner);
+        // A node whose map is behind has never heard of an owner that has just joined.
+        let mut witnesses = Vec::from_iter(cluster.nodes().into_iter().map(|node| cluster.member(node)));
+        witnesses.retain(|member| !member.has_departed(dead));
+        while !witnesses.iter().any(|member| member.has_departed(dead)) {
+            sim.sleep(Duration::from_millis(100)).await;
+        }
+        sim.now() - died
+    };
+    futures::join!(ill.strike(cluster.clone()), death).1
+}
+
+fn most_casualties(ills: &'static [Ill]) -> usize {
+    let counts = with_each_seed(SEEDS, |seed| Sim::run(seed, move |sim| casualties(sim, ills)).unwrap());
+    println!("{ills:?}: {counts:?} of {NODES} were expired");
+    counts.into_iter().max().unwrap_or_default()
+}
+
+#[test]
+fn a_slow_control_store_expires_nobody() {
+    assert_eq!(most_casualties(&[Ill::SlowControlStore(4000)]), 0);
+}
+
+#[test]
+fn a_change_of_leader_on_a_slow_control_store_expires_nobody() {
+    assert_eq!(most_casualties(&[Ill::SlowControlStore(8000), Ill::LeaderDies]), 0);
+}
+
+#[test]
+fn late_messages_expire_nobody() {
+    assert_eq!(most_casualties(&[Ill::LateMessages(2000)]), 0);
+}
+
+#[test]
+fn nodes_that_are_short_of_processor_time_are_not_expired() {
+    assert_eq!(most_casualties(&[Ill::Stalls(4000)]), 0);
+}
+
+#[test]
+fn all_of_these_together_expire_nobody() {
+    let ills = &[Ill::SlowControlStore(4000), Ill::LateMessages(1000), Ill::Stalls(3000)];
+    assert_eq!(most_casualties(ills), 0);
+}
+
+#[test]
+fn a_fleet_that_is_swamped_loses_few() {
+    let casualties = [most_casualties(&[Ill::Stalls(10_000)]), most_casualties(&[Ill::LateMessages(4000)])];
+    assert!(casualties.iter().all(|count| *count <= NODES / 10));
+}
+
+#[test]
+fn a_fleet_that_is_silent_for_longer_than_a_failover_may_take_keeps_most_nodes() {
+    assert!(most_casualties(&[Ill::Stalls(20_000)]) <= NODES / 3);
+}
+
+#[test]
+fn a_node_that_dies_in_a_swamped_fleet_has_heirs_in_time() {
+    // The dead node's last renewal is as late as any other message.
+    for (ill, late_ms) in [(Ill::Stalls(6000), 0), (Ill::Stalls(10_000), 0), (Ill::LateMessages(4000), 4000)]
+    {
+        let times = with_each_seed(SEEDS, |seed| Sim::run(seed, move |sim| burial(sim, ill)).unwrap());
+        println!("{ill:?}: a dead node had heirs after {times:.1?}");
+        // That leaves the heirs as much of the 15 s as they have of the usual 5 s.
+        assert!(times.iter().all(|time| *time <= Duration::from_millis(13_200 + late_ms)));
+    }
+}
+
+/// Two nodes pause for 2 s and then for `pause_ms` at a time, with `gap_ms` between. A third may die as
+/// the third pause begins. Gives the time from which the other nodes own every object.
+async fn flapping(sim: Sim, nodes: usize, (pause_ms, gap_ms): (u64, u64), with_a_death: bool) -> Duration {
+    const WATCHED: Duration = Duration::from_secs(40);
+    let cluster = Cluster::start(sim.clone(), Shape { nodes, objects: 40, ..Shape::default() }).await;
+    let _clients = Clients::start(&cluster, 10, 500);
+    sim.sleep(Duration::from_secs(5) + sim.dice.millis(0..500)).await;
+    let (all, start) = (cluster.nodes(), sim.now());
+    let steady = &all[2 + usize::from(with_a_death)..];
+    let faults = async {
+        for round in (0..).take_while(|_| sim.now() - start < WATCHED) {
+            if with_a_death && round == 2 {
+                sim.kill(all[2]);
+            }
+            let pause = Duration::from_millis(if round == 0 { 2000 } else { pause_ms });
+            all[..2].iter().for_each(|node| sim.pause(*node, 0, pause));
+            sim.sleep(pause + Duration::from_millis(gap_ms)).await;
+        }
+    };
+    let watch = async {
+        let mut since = Duration::ZERO;
+        while sim.now() - start < WATCHED {
+            sim.sleep(Duration::from_millis(100)).await;
+            if !(0..40).all(|object| cluster.owners(object).iter().any(|owner| steady.contains(owner))) {
+                since = sim.now() - start;
+            }
+        }
+        since
+    };
+    futures::join!(faults, watch).1
+}
+
+#[test]
+fn a_few_nodes_that_keep_falling_silent_lose_their_shards_and_get_none_back() {
+    let cases = [
+        ((4000, 700), false, 8),
+        ((4000, 700), true, 12),
+        ((2400, 300), false, 12),
+        ((1500, 300), false, 12),
+    ];
+    for (rhythm, with_a_death, limit) in cases {
+        for nodes in [4, 8] {
+            let run = |seed| Sim::run(seed, move |sim| flapping(sim, nodes, rhythm, with_a_death)).unwrap();
+            let times = with_each_seed(SEEDS, run);
+            println!(
+                "{nodes} nodes, {rhythm:?}, a death: {with_a_death}: all objects were safe after {times:.1?}"
+            );
+            assert!(times.iter().all(|time| *time <= Duration::from_secs(limit)));
+        }
+    }
+}
+
+/// All but one of the nodes pause together, again and again. Gives the longest stall of any object.
+async fn stall_while_most_keep_pausing(sim: Sim, nodes: usize, pause: Duration) -> Duration {
+    let cluster = Cluster::start(sim.clone(), Shape { nodes, objects: 16, ..Shape::default() }).await;
+    let clients = Clients::start(&cluster, 100, 900);
+    sim.sleep(Duration::from_secs(5) + sim.dice.millis(0..500)).await;
+    let (pausing, start) = (cluster.nodes().split_off(1), sim.now());
+    pausing.iter().for_each(|node| clients.avoid(*node));
+    while sim.now() - start < SPELL {
+        pausing.iter().for_each(|node| sim.pause(*node, 0, pause));
+        sim.sleep(pause + Duration::from_millis(700)).await;
+    }
+    clients.longest_stall(start)
+}
+
+#[test]
+fn however_many_nodes_keep_pausing_no_object_stalls_for_fifteen_seconds() {
+    for (nodes, pause_ms) in [(4, 2400), (4, 4000), (8, 4000), (8, 8000), (8, 20_000)] {
+        let pause = Duration::from_millis(pause_ms);
+        let run = |seed| Sim::run(seed, move |sim| stall_while_most_keep_pausing(sim, nodes, pause)).unwrap();
+        let stall = with_each_seed(SEEDS, run).into_iter().max().unwrap();
+        println!("{} nodes of {nodes} pause for {pause:?}: the longest stall was {stall:.1?}", nodes - 1);
+        assert!(stall <= Duration::from_millis(13_200));
+    }
+}

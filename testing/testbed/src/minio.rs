@@ -1,0 +1,147 @@
+//! A MinIO server of the test's own.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use futures::TryStreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+
+use crate::{Child, Launch, Process, Scratch, client, eventually, free_address, tools};
+
+pub struct Minio {
+    running: Mutex<(Command, Child)>,
+    scratch: Scratch,
+    pub address: SocketAddr,
+    pub is_in_memory: bool,
+}
+
+impl Minio {
+    pub const ACCESS_KEY: &str = "testbed";
+    pub const SECRET_KEY: &str = "testbed-secret";
+    /// The bucket that exists from the start.
+    pub const BUCKET: &str = "leasehold";
+
+    pub async fn start() -> Self {
+        Self::start_with(&Launch::default()).await
+    }
+
+    /// Starts it inside a wrapper, such as [`Launch::on_cores`].
+    pub async fn start_with(launch: &Launch) -> Self {
+        Self::start_in(Scratch::default(), launch).await
+    }
+
+    /// For tests that time stalls. Stores on one file system stall each other, so this one is in memory.
+    /// A proxy in front of it makes it as slow as one that has a disk to itself.
+    pub async fn steady() -> Self {
+        let minio = Self::start_in(Scratch::under(Path::new("/dev/shm")), &Launch::default()).await;
+        Self { is_in_memory: true, ..minio }
+    }
+
+    async fn start_in(scratch: Scratch, launch: &Launch) -> Self {
+        let address = free_address();
+        std::fs::create_dir_all(scratch.join("data").join(Self::BUCKET)).expect("creating the bucket");
+        let mut command = launch.command(&tools::minio());
+        command.args(["server", "--quiet", "--address", &address.to_string()]).arg(scratch.join("data"));
+        command.envs([
+            ("MINIO_ROOT_USER", Self::ACCESS_KEY),
+            ("MINIO_ROOT_PASSWORD", Self::SECRET_KEY),
+            // Without it, a put that was acknowledged may not survive a power loss.
+            ("MINIO_FS_OSYNC", "on"),
+            ("MINIO_UPDATE", "off"),
+            ("MINIO_BROWSER", "off"),
+            ("MINIO_CALLHOME_ENABLE", "off"),
+            ("MINIO_PROMETHEUS_AUTH_TYPE", "public"),
+        ]);
+        let child = Child::spawn(command.env("HOME", scratch.path()), &scratch.join("minio.log"));
+        let minio = Self { running: Mutex::new((command, child)), scratch, address, is_in_memory: false };
+        minio.serving().await;
+        minio
+    }
+
+    /// Starts it again on its files and its address, once it has been killed.
+    pub async fn restart(&self) {
+        self.process().ended().await;
+        {
+            let (command, child) = &mut *self.running.lock();
+            *child = Child::spawn(command, &self.scratch.join("minio.log"));
+        }
+        self.serving().await;
+    }
+
+    async fn serving(&self) {
+        let (client, health) = (client(), format!("http://{}/minio/health/cluster", self.address));
+        eventually("MinIO serves", async || {
+            assert_eq!(self.running.lock().1.exit_status(), None, "MinIO ended");
+            client.get(&health).send().await.ok()?.error_for_status().ok()
+        })
+        .await;
+    }
+
+    /// Makes another bucket, and returns its URL.
+    pub fn add_bucket(&self, name: &str) -> String {
+        std::fs::create_dir_all(self.scratch.join("data").join(name)).expect("creating a bucket");
+        format!("s3://{name}/cluster")
+    }
+
+    pub fn process(&self) -> Process {
+        self.running.lock().1.process
+    }
+
+    /// The value for `--bucket`.
+    pub fn url(&self) -> String {
+        format!("s3://{}/cluster", Self::BUCKET)
+    }
+
+    /// The `AWS_*` variables that lead a process to this server.
+    pub fn variables(&self) -> [(&'static str, String); 4] {
+        [
+            ("AWS_ENDPOINT_URL", format!("http://{}", self.address)),
+            ("AWS_ACCESS_KEY_ID", Self::ACCESS_KEY.into()),
+            ("AWS_SECRET_ACCESS_KEY", Self::SECRET_KEY.into()),
+            ("AWS_REGION", "us-east-1".into()),
+        ]
+    }
+
+    /// Where the server keeps the bucket. Each key is a folder.
+    pub fn folder(&self) -> PathBuf {
+        self.scratch.join("data").join(Self::BUCKET)
+    }
+
+    /// A client of the bucket.
+    pub fn bucket(&self) -> AmazonS3 {
+        let builder =
+            AmazonS3Builder::new().with_endpoint(format!("http://{}", self.address)).with_allow_http(true);
+        let builder = builder.with_access_key_id(Self::ACCESS_KEY).with_secret_access_key(Self::SECRET_KEY);
+        builder.with_bucket_name(Self::BUCKET).build().expect("an S3 client")
+    }
+
+    /// Every key in the bucket, in order, with its size.
+    pub async fn list(&self) -> Vec<(String, u64)> {
+        let files = self.bucket().list(None).map_ok(|file| (file.location.into(), file.size));
+        files.try_collect().await.expect("listing the bucket")
+    }
+
+    pub async fn delete(&self, key: &str) {
+        self.bucket().delete(&key.into()).await.expect("deleting a file");
+    }
+
+    /// Flips one bit in the middle of a file.
+    pub async fn damage(&self, key: &str) {
+        let file = self.bucket().get(&key.into()).await.expect("a file to damage");
+        let mut bytes = file.bytes().await.expect("reading a file").to_vec();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        self.bucket().put(&key.into(), bytes.into()).await.expect("writing a file");
+    }
+
+    /// How many S3 requests it has answered, by its own count.
+    pub async fn requests(&self) -> u64 {
+        let url = format!("http://{}/minio/metrics/v3/api/requests", self.address);
+        let metrics = client().get(url).send().await.expect("MinIO's metrics").text().await.expect("metrics");
+        let totals = metrics.lines().filter(|line| line.starts_with("minio_api_requests_total{"));
+        totals.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum::<f64>() as u64
+    }
+}

@@ -1,0 +1,53 @@
+//! One command for each habit. Run `cargo xtask --help`.
+
+mod audit;
+mod bench;
+mod checks;
+mod fuzz;
+mod release;
+mod soak;
+
+use clap::Parser;
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Install what is missing, then run the linters and every test
+    Test {
+        /// Skip the linters and pass these to nextest, as in `cargo xtask test faults::`
+        #[arg(allow_hyphen_values = true)]
+        nextest: Vec<String>,
+    },
+    /// Run rustfmt, Clippy, and the linter and type check for JavaScript
+    Lint,
+    /// Build dist/leasehold-VERSION-linux-ARCH.tar.gz, with workerd inside
+    Release,
+    /// Measure Leasehold beside workerd's cluster mode, checking every answer
+    Bench(bench::Bench),
+    /// Run a cluster under load and random faults, and check that nothing grows
+    Soak(soak::Soak),
+    /// Record a cluster under overlapping faults, and check the record against each promise
+    Audit(audit::Arguments),
+    /// Feed the parsers with inputs that their own coverage guides
+    Fuzz(fuzz::Fuzz),
+    /// Simulate a cluster under faults, from a seed
+    #[command(disable_help_flag = true)]
+    Sim {
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
+}
+
+fn main() -> anyhow::Result<()> {
+    std::env::set_current_dir(leasehold_testbed::tools::repository(""))?;
+    match Task::parse() {
+        Task::Test { nextest } => checks::test(&nextest),
+        Task::Lint => checks::lint(),
+        Task::Release => release::build(),
+        Task::Bench(bench) => bench.run(),
+        Task::Soak(soak) => soak.run(),
+        Task::Audit(audit) => audit.run(),
+        Task::Fuzz(fuzz) => fuzz.run(),
+        Task::Sim { arguments } => checks::simulate(&arguments),
+    }
+}
