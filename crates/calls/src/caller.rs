@@ -6,6 +6,7 @@
 
 use std::{
     io,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -15,6 +16,7 @@ use leasehold_annex::Held;
 use leasehold_member::{Miss, Owner, RouteError};
 use leasehold_model::{Address as PeerAddress, Epoch, ObjectKey, ShardId, catalog::Detail};
 use leasehold_runtime::{Hop, Requester};
+use leasehold_streams::Braked;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::UnixStream,
@@ -138,7 +140,8 @@ async fn call_object(
         let near = LocalCaller { process: requester.process, line, release: &release };
         Ok((call.shard, start(node, &call, &first.frames, near).await?))
     };
-    let (shard, callee) = match started.await {
+    let started = Braked::new(pin!(started), requester.brake()).await.unwrap_or(Err(Failure::LOST));
+    let (shard, callee) = match started {
         Ok(started) => started,
         Err(failure) => {
             metrics::counter!("leasehold_object_calls_refused_total").increment(1);

@@ -84,7 +84,8 @@ pub async fn call(
             (target.id, depth, Recipient::Entrypoint { name: entrypoint.as_deref(), props: props.as_ref() })
         }
     };
-    let booking = node.runtimes.book_at(depth, &tenant, version).await.map_err(|error| match error {
+    let booking = node.runtimes.book_behind(requester.gate.as_ref(), depth, &tenant, version).await;
+    let booking = booking.map_err(|error| match error {
         RunError::Script(complaint) => Failure::failed(complaint),
         error => unavailable(error),
     })?;
@@ -114,7 +115,10 @@ pub async fn fetch_with_assets(
     };
     match node.assets.route(&version, request).await {
         Routed::Served(response) => response,
-        Routed::Function(request) => node.runtimes.fetch(&tenant, version.id, request).await.into_response(),
+        Routed::Function(request) => {
+            let booking = node.runtimes.book_behind(requester.gate.as_ref(), 0, &tenant, version.id);
+            async { booking.await?.fetch(request).await }.await.into_response()
+        }
     }
 }
 

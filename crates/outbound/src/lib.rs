@@ -29,7 +29,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
 };
 use leasehold_model::{Env, TenantId};
-use leasehold_streams::{AnswerFirst, MOST_HEADERS, pipe::splice};
+use leasehold_streams::{AnswerFirst, Brake, MOST_HEADERS, pipe::splice};
 pub use loops::{MOST_FUNCTIONS, count_hop, hops_left, mark_depth, marked_depth, take_object_depth};
 pub use network::Network;
 pub use origins::Way;
@@ -59,10 +59,13 @@ pub struct Egress {
 }
 
 impl Egress {
-    pub fn new(network: Arc<Network>, tenant: TenantId) -> Self {
+    /// `brake` is asked before each write to the outside.
+    pub fn new(network: Arc<Network>, tenant: TenantId, brake: Option<Arc<dyn Brake>>) -> Self {
+        let mut line = Line::new(network, tenant);
+        line.brake = brake;
         Self {
             tenant,
-            line: Line::new(network, tenant),
+            line,
             pool: OnceLock::new(),
             tunnels: Arc::default(),
             failures: Failures::default(),

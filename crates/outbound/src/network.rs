@@ -12,6 +12,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use ipnet::IpNet;
 use leasehold_annex::{Held, Purpose, afford, descriptor_limit};
 use leasehold_model::{Shares, TenantId};
+use leasehold_streams::{Brake, Braked};
 use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, ServerName},
@@ -41,7 +42,7 @@ const LOOKUPS_A_NODE: u64 = 128;
 const LOOKUPS_A_PROCESS: usize = 8;
 
 /// A connection to the outside. It is never lent.
-pub(super) type Outside = Held<TcpStream>;
+pub(super) type Outside = Braked<Held<TcpStream>>;
 
 pub struct Network {
     cluster: Arc<Cluster>,
@@ -61,6 +62,7 @@ pub(super) struct Line {
     lookups: Arc<Semaphore>,
     tenant: TenantId,
     is_guarded: bool,
+    pub brake: Option<Arc<dyn Brake>>,
 }
 
 impl Network {
@@ -87,7 +89,13 @@ impl Network {
 
 impl Line {
     pub fn new(network: Arc<Network>, tenant: TenantId) -> Self {
-        Self { network, tenant, lookups: Semaphore::new(LOOKUPS_A_PROCESS).into(), is_guarded: true }
+        Self {
+            network,
+            tenant,
+            lookups: Semaphore::new(LOOKUPS_A_PROCESS).into(),
+            is_guarded: true,
+            brake: None,
+        }
     }
 
     /// Skips the guard, for an address that the operator gave.
@@ -147,7 +155,7 @@ impl Line {
         };
         let stream = socket.connect(address).await?;
         stream.set_nodelay(true)?;
-        Ok(Held::from(stream).with(share))
+        Ok(Braked::new(Held::from(stream).with(share), self.brake.clone()))
     }
 
     pub async fn secure(&self, stream: Outside, host: &str) -> io::Result<TlsStream<Outside>> {

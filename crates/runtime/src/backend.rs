@@ -8,6 +8,7 @@ use leasehold_model::{
     version::{Binding, Version},
 };
 use leasehold_outbound::Way;
+use leasehold_streams::Brake;
 use tokio::net::UnixStream;
 
 use crate::{Gate, ProcessId, Request, Response};
@@ -20,8 +21,15 @@ pub struct Requester {
     pub process: ProcessId,
     /// How deep in a possible loop all of its requests are, or one object's call says that it is.
     pub depth: u8,
-    /// Present if the process hosts objects, or a cron run.
+    /// Present if the process hosts objects, a cron run, or what cron runs call.
     pub gate: Option<Arc<dyn Gate>>,
+}
+
+impl Requester {
+    /// See [`Gate::brake`].
+    pub fn brake(&self) -> Option<Arc<dyn Brake>> {
+        self.gate.as_ref()?.brake()
+    }
 }
 
 /// The services behind a function's bindings.

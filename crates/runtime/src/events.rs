@@ -192,7 +192,7 @@ impl Runtimes {
         alone: bool,
     ) -> Result<Booking, RunError> {
         let traced = self.pool.is_traced(version).await;
-        self.pool.book(tenant, (version, Role::Events { traced, alone })).await
+        self.pool.book(tenant, (version, Role::Events { traced, alone }), None).await
     }
 }
 

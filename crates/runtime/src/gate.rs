@@ -13,6 +13,8 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use leasehold_model::Incarnation;
+use leasehold_streams::Brake;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::OwnedRwLockReadGuard,
@@ -42,6 +44,16 @@ pub trait Gate: Send + Sync + 'static {
 
     /// To be kept from when the process makes a call on an object until that has started. A move waits for it.
     fn starting_call(&self) -> Option<OwnedRwLockReadGuard<()>> {
+        None
+    }
+
+    /// The incarnation whose cron runs this gate fences. The functions that they call run behind it too.
+    fn runner(&self) -> Option<Incarnation> {
+        None
+    }
+
+    /// For output that is wrong if it is late: what is asked again, after the gate, until it has left.
+    fn brake(&self) -> Option<Arc<dyn Brake>> {
         None
     }
 }

@@ -17,8 +17,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::UnixStream;
 
 use crate::{
-    Booking, EventCount, Incoming, Options, Process, ProcessId, Request, Response, RunError, Surroundings,
-    Tail, Versions,
+    Booking, EventCount, Gate, Incoming, Options, Process, ProcessId, Request, Response, RunError,
+    Surroundings, Tail, Versions,
     config::Role,
     launcher::{Launcher, NodeSide},
     life::cpu_limit,
@@ -131,8 +131,19 @@ impl Runtimes {
         tenant: &Arc<Tenant>,
         version: VersionId,
     ) -> Result<Booking, RunError> {
-        let traced = self.pool.is_traced(version).await;
-        self.pool.book(tenant, (version, Role::Requests { traced, depth })).await
+        self.book_behind(None, depth, tenant, version).await
+    }
+
+    /// The same for a call from a process with this gate. A cron run's callees are fenced as the run is.
+    pub async fn book_behind(
+        &self,
+        gate: Option<&Arc<dyn Gate>>,
+        depth: u8,
+        tenant: &Arc<Tenant>,
+        version: VersionId,
+    ) -> Result<Booking, RunError> {
+        let (traced, runner) = (self.pool.is_traced(version).await, gate.and_then(|gate| gate.runner()));
+        self.pool.book(tenant, (version, Role::Requests { traced, depth, runner }), runner.and(gate)).await
     }
 
     /// Whether the version's requests may run in a process of its objects. Such a process is neither

@@ -6,6 +6,7 @@
 use std::{
     io,
     os::fd::AsFd,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -19,7 +20,7 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use leasehold_annex::{Held, Purpose, Turn, descriptor_limit};
 use leasehold_outbound::Egress;
-use leasehold_streams::{MOST_HEADERS, drained};
+use leasehold_streams::{Braked, MOST_HEADERS, drained};
 use tokio::{
     net::{UnixListener, UnixStream},
     sync::{Semaphore, mpsc},
@@ -93,7 +94,7 @@ pub(crate) fn listen(
 impl Listeners {
     async fn serve(self, backend: Arc<dyn Backend>) {
         let Self { sockets: [node, stub, gateway], requester, events, launcher, .. } = self;
-        let egress = Egress::new(launcher.node.network.clone(), requester.tenant);
+        let egress = Egress::new(launcher.node.network.clone(), requester.tenant, requester.brake());
         let sockets = Arc::new(Sockets { requester, events, launcher, egress, backend });
         let for_stubs = sockets.clone();
         let serve_stub = move |it| for_stubs.clone().serve_stub(it);
@@ -159,6 +160,7 @@ impl Sockets {
             }
         });
         let stream = TokioIo::new(Gated::new(stream, self.requester.gate.clone()));
+        let brake = self.requester.brake();
         let service = service_fn(move |request: http::Request<_>| {
             is_socket.store(
                 request.method() == Method::CONNECT || request.headers().contains_key(UPGRADE),
@@ -170,7 +172,7 @@ impl Sockets {
         let mut server = http1::Builder::new();
         server.auto_date_header(false).preserve_header_case(true).max_headers(MOST_HEADERS);
         // An error means that the process or its gate has gone, which is dealt with elsewhere.
-        let _ = server.serve_connection(stream, service).with_upgrades().await;
+        let _ = Braked::new(pin!(server.serve_connection(stream, service).with_upgrades()), brake).await;
     }
 
     async fn answer(&self, mut request: Request) -> io::Result<Response> {

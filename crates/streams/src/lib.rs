@@ -1,8 +1,10 @@
 //! Carries bytes and HTTP bodies between connections, and loses none when one side ends early.
 
+mod brake;
 mod early;
 pub mod pipe;
 
+pub use brake::{Brake, Braked, Hold};
 pub use early::{AnswerFirst, drained};
 
 /// Cloudflare allows 128 KB of headers, however many they are.

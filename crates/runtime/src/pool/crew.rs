@@ -15,10 +15,13 @@ use super::{
     runner::Runner,
     scale::{Load, SETTLING_TIME, SPARE_IDLE_TIME},
 };
+use crate::Gate;
 
 pub(super) struct Crew {
     /// As of the last start, for starts that no request asked for.
     pub tenant: Arc<Tenant>,
+    /// What its stateless processes run behind.
+    pub gate: Option<Arc<dyn Gate>>,
     /// The oldest first.
     pub runners: Vec<Arc<Runner>>,
 }

@@ -41,7 +41,7 @@ pub use start::HostStart;
 use tokio::sync::Notify;
 
 use self::{crew::Crew, ledger::Ledger};
-use crate::{RunError, Versions, config::Role, launcher::Launcher};
+use crate::{Gate, RunError, Versions, config::Role, launcher::Launcher};
 
 type Key = (VersionId, Role);
 type SharedCrew = Arc<Mutex<Crew>>;
@@ -103,7 +103,12 @@ impl Pool {
         tails.any() && self.versions.get(version).await.is_ok_and(|version| tails.follows(version.function))
     }
 
-    pub async fn book(self: &Arc<Self>, tenant: &Arc<Tenant>, key: Key) -> Result<Booking, RunError> {
+    pub async fn book(
+        self: &Arc<Self>,
+        tenant: &Arc<Tenant>,
+        key: Key,
+        gate: Option<&Arc<dyn Gate>>,
+    ) -> Result<Booking, RunError> {
         let crew = self.crew(tenant, key);
         let mut tries = 0;
         while tries < 3 {
@@ -118,7 +123,7 @@ impl Pool {
                 match booking {
                     Some(it) if it.process().version().tenant == tenant.id => return Ok(it),
                     Some(_) => return Err(RunError::not_started("the version belongs to another tenant")),
-                    None => crew.tenant = tenant.clone(),
+                    None => (crew.tenant, crew.gate) = (tenant.clone(), gate.cloned()),
                 }
                 // A burst may fill one new process after another.
                 tries += usize::from(!crew.is_full());
@@ -165,7 +170,7 @@ impl Pool {
     }
 
     fn crew(&self, tenant: &Arc<Tenant>, key: Key) -> SharedCrew {
-        let new = || Arc::new(Mutex::new(Crew { tenant: tenant.clone(), runners: Vec::new() }));
+        let new = || Arc::new(Mutex::new(Crew { tenant: tenant.clone(), gate: None, runners: Vec::new() }));
         self.known_crew(key).unwrap_or_else(|| self.crews.write().entry(key).or_insert_with(new).clone())
     }
 

@@ -116,9 +116,10 @@ impl Pool {
     pub(super) fn grow(self: &Arc<Self>, crew: &mut Crew, (id, role): Key) -> Arc<Runner> {
         let runner = Runner::new(role);
         self.enlist(crew, runner.clone());
-        let (pool, tenant, new) = (self.clone(), crew.tenant.clone(), runner.clone());
+        let (pool, tenant, gate, new) =
+            (self.clone(), crew.tenant.clone(), crew.gate.clone(), runner.clone());
         tokio::spawn(async move {
-            let started = pool.start_stateless(&tenant, id, role).await.inspect_err(|error| {
+            let started = pool.start_stateless(&tenant, id, role, gate).await.inspect_err(|error| {
                 counter!("leasehold_runtime_failed_starts_total").increment(1);
                 tracing::warn!(tenant = %tenant.id, version = %id, %error, "a function did not start");
             });
@@ -134,6 +135,7 @@ impl Pool {
         tenant: &Tenant,
         id: VersionId,
         role: Role,
+        gate: Option<Arc<dyn Gate>>,
     ) -> Result<Arc<Reception>, RunError> {
         let version = self.versions.get(id).await.map_err(RunError::not_started)?;
         let asked = Instant::now();
@@ -148,7 +150,7 @@ impl Pool {
         let start = async {
             let _memory =
                 self.wait_for_room(tenant.id, ROOM_TIME / 10, |ledger| self.count_start(ledger)).await?;
-            Reception::open(self.launcher.start(None, tenant, version, role, None).await?).await
+            Reception::open(self.launcher.start(gate, tenant, version, role, None).await?).await
         };
         self.launcher.starts.for_visitor(tenant.id, start).await
     }

@@ -9,6 +9,7 @@
 //! ```
 
 mod expression;
+mod fence;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -16,16 +17,16 @@ mod tests;
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use axum::Router;
-use futures::{FutureExt, future::BoxFuture};
 use leasehold_model::{FunctionId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog};
 use leasehold_native::{ByIdentity, Call, Native, NativeNode, Place};
-use leasehold_runtime::{Closed, Gate, RunError, Runtimes};
+use leasehold_runtime::{RunError, Runtimes};
 use leasehold_storage::Storage;
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
 use self::{
     expression::Expression,
+    fence::{Fence, HEIRS_WAIT},
     schedule::{Claim, Finish, Offer, Run, Schedule},
 };
 
@@ -44,14 +45,6 @@ pub(crate) struct Crons {
     /// The offers that this node is working on. The same one comes again and again meanwhile.
     taken: Arc<Mutex<HashSet<(ObjectKey, Run)>>>,
     runs: TaskTracker,
-}
-
-struct NodeGate(leasehold_storage::Gate);
-
-impl Gate for NodeGate {
-    fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
-        self.0.pass().map(|passed| passed.map_err(|_| Closed)).boxed()
-    }
 }
 
 impl Crons {
@@ -95,6 +88,9 @@ impl Crons {
         }
         if self.insist(&storage, place, Claim { run: run.clone(), from: runner, by: me }).await == Some(true)
         {
+            if runner.is_some() {
+                self.schedules.node().env.sleep(HEIRS_WAIT).await;
+            }
             self.run(place, run, me, &storage).await;
         }
         self.taken.lock().remove(&key);
@@ -109,7 +105,7 @@ impl Crons {
             let Some((tenant, version)) = crate::runnable(&catalog, function).filter(|_| is_wanted) else {
                 break false;
             };
-            let gate = Arc::new(NodeGate(storage.gate()));
+            let gate = Arc::new(Fence::new(node.env.clone(), me, storage.clone()));
             let ran = tokio::select! {
                 biased;
                 () = storage.deposed() => return,

@@ -58,6 +58,8 @@ pub enum Role {
         traced: bool,
         /// Above 0, it runs only requests that are so deep in what may be a loop. See the runtime's `nesting.rs`.
         depth: u8,
+        /// It runs only calls from the cron runs of this incarnation, behind their gate.
+        runner: Option<leasehold_model::Incarnation>,
     },
     /// `scheduled` and `queue` handlers. They need a second isolate to dispatch them, which
     /// functions that only serve requests are spared.
@@ -74,7 +76,7 @@ pub enum Role {
 }
 
 impl Role {
-    pub const VISITORS: Self = Self::Requests { traced: false, depth: 0 };
+    pub const VISITORS: Self = Self::Requests { traced: false, depth: 0, runner: None };
 
     pub fn depth(self) -> u8 {
         if let Self::Requests { depth, .. } = self { depth } else { 0 }

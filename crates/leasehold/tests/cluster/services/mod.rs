@@ -2,6 +2,7 @@
 //! stock workerd in the differential suite, and failures under load are in `faults::services`.
 
 mod cron;
+mod cron_fence;
 mod d1;
 mod d1_files;
 mod kv;

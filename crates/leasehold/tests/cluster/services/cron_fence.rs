@@ -1,0 +1,96 @@
+//! What a cron run had under way when its node was paused must not arrive beside its heir's work.
+
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use axum::{Router, extract::Path, routing::get};
+use leasehold_testbed::{Fleet, Member, Script, api_result, client, eventually, reqwest::Method};
+use parking_lot::Mutex;
+use serde_json::json;
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    time::timeout,
+};
+
+const NIGHTLY: &str = "export default { scheduled(_, env) {
+    const run = crypto.randomUUID();
+    return Promise.all([fetch(`${env.SLOW}/own/${run}`), env.JOBS.bill(run)]);
+} }";
+const JOBS: &str = "import { WorkerEntrypoint } from 'cloudflare:workers';
+export default class extends WorkerEntrypoint {
+    fetch() { return new Response() }
+    async bill(run) {
+        for (;;) {
+            await fetch(`${this.env.QUICK}/called/${run}`).catch(() => {});
+            await scheduler.wait(1000);
+        }
+    }
+}";
+
+/// Who made each request, and in which run.
+type Heard = Arc<Mutex<Vec<(String, String)>>>;
+
+fn listen(listener: TcpListener, heard: &Heard) {
+    let heard = heard.clone();
+    let hear = async move |Path(request)| heard.lock().push(request);
+    tokio::spawn(axum::serve(listener, Router::new().route("/{who}/{run}", get(hear))).into_future());
+}
+
+/// A server whose queue of connections is full, so that a dial waits until it is served.
+async fn clogged(fleet: &Fleet) -> (TcpListener, Vec<TcpStream>) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((fleet.outside, 0).into()).unwrap();
+    let (listener, mut queued) = (socket.listen(1).unwrap(), Vec::new());
+    let address = listener.local_addr().unwrap();
+    while let Ok(connection) = timeout(Duration::from_millis(500), TcpStream::connect(address)).await {
+        queued.push(connection.unwrap());
+    }
+    (listener, queued)
+}
+
+fn is_dialling(node: &Member, to: SocketAddr) -> bool {
+    let (sockets, files) = (std::fs::read_to_string("/proc/net/tcp").unwrap(), node.open_files());
+    sockets.lines().map(|line| line.split_whitespace().collect::<Vec<_>>()).any(|fields| {
+        let is_syn_sent = fields[2].ends_with(&format!(":{:04X}", to.port())) && fields[3] == "02";
+        is_syn_sent && files.contains(&format!("socket:[{}]", fields[9]).into())
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_run_sends_nothing_more_by_a_slow_dial_or_a_service_binding() {
+    let fleet = Fleet::start(1, 2).await;
+    let (slow, _queued) = clogged(&fleet).await;
+    let quick = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let (heard, slow_address) = (Heard::default(), slow.local_addr().unwrap());
+    fleet
+        .deploy(Script::new("jobs", JOBS).var("QUICK", format!("http://{}", quick.local_addr().unwrap())))
+        .await;
+    listen(quick, &heard);
+    let nightly = Script::new("nightly", NIGHTLY).var("SLOW", format!("http://{slow_address}"));
+    let account = fleet.account().await;
+    let nightly = nightly.binding(json!({"type": "service", "name": "JOBS", "service": "jobs"}));
+    account.upload(&client(), &nightly).await.unwrap();
+    let minute = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10) / 60 + 1;
+    let request = account.request(&client(), Method::PUT, "/workers/scripts/nightly/schedules");
+    api_result(request.json(&json!([{"cron": format!("{} * * * *", minute % 60)}]))).await.unwrap();
+
+    let old = eventually("the run has begun", async || Some(heard.lock().first()?.1.clone())).await;
+    let dialling = async || fleet.nodes.iter().find(|node| is_dialling(node, slow_address));
+    let runner = eventually("it waits for its connection", dialling).await;
+    runner.pause();
+    listen(slow, &heard);
+    let count_new = || heard.lock().iter().filter(|(_, run)| *run != old).count();
+    let is_ready = async || (count_new() > 1 && !is_dialling(runner, slow_address)).then_some(());
+    eventually("the heir is at work, and the kernel has made the old run's connection", is_ready).await;
+
+    runner.resume();
+    let before = count_new();
+    eventually("the heir has gone on a while", async || (count_new() > before + 3).then_some(())).await;
+    let heard = heard.lock();
+    let late: Vec<_> =
+        heard.iter().skip_while(|(_, run)| *run == old).filter(|(_, run)| *run == old).collect();
+    assert!(late.is_empty(), "the old run went on beside its heir: {late:?}");
+}
