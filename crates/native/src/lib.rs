@@ -86,6 +86,7 @@ struct Shared<O: Object> {
 
 struct Mailbox<O> {
     calls: mpsc::UnboundedSender<Mail<O>>,
+    urgent: mpsc::UnboundedSender<Mail<O>>,
     admission: Arc<Semaphore>,
 }
 
@@ -173,14 +174,19 @@ impl<O: Object> Native<O> {
             // Sending under the lock means that a mailbox, once out of the map, gets no more.
             let mut open = self.0.open.lock();
             let mailbox = open.entry(place.key).or_insert_with(|| {
-                let (calls, mailbox) = mpsc::unbounded_channel();
-                self.node().env.spawn(Resident { native: self.clone(), place, mailbox }.run(storage));
-                Mailbox { calls, admission: Arc::new(Semaphore::new(ADMIT_BYTES)) }
+                let [(calls, mailbox), (urgent, urgent_mail)] = [(); 2].map(|()| mpsc::unbounded_channel());
+                self.node()
+                    .env
+                    .spawn(Resident { native: self.clone(), place, mailbox, urgent_mail }.run(storage));
+                Mailbox { calls, urgent, admission: Arc::new(Semaphore::new(ADMIT_BYTES)) }
             });
-            let weight = call.weight().clamp(CALL_BYTES, ADMIT_BYTES) as u32;
+            let (lane, weight) = match C::URGENT {
+                true => (&mailbox.urgent, 0),
+                false => (&mailbox.calls, call.weight().clamp(CALL_BYTES, ADMIT_BYTES) as u32),
+            };
             let admitted = mailbox.admission.clone().try_acquire_many_owned(weight);
             let admitted = admitted.map_err(|_| Unserved::Failed(Failure::Overloaded))?;
-            drop(mailbox.calls.send(Box::new(Request { call, reply, admitted })));
+            drop(lane.send(Box::new(Request { call, reply, admitted })));
         }
         replied.await.unwrap_or(Err(Unserved::Failed(Failure::OutcomeUnknown)))
     }

@@ -49,6 +49,9 @@ pub trait Call: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Whether running twice is the same as running once. Only such a call is sent again after
     /// it may have run.
     const REPEATABLE: bool = false;
+    /// Whether it reports on a job of the object's own, which bounds how many there are. Such a call
+    /// is never refused for load, and doesn't wait behind others.
+    const URGENT: bool = false;
 
     /// Roughly how many bytes the call holds while it waits, if that can be many.
     fn weight(&self) -> usize {

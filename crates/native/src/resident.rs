@@ -71,9 +71,14 @@ pub(crate) struct Resident<O: Object> {
     pub native: Native<O>,
     pub place: Place,
     pub mailbox: mpsc::UnboundedReceiver<Mail<O>>,
+    pub urgent_mail: mpsc::UnboundedReceiver<Mail<O>>,
 }
 
 impl<O: Object> Resident<O> {
+    fn next_mail(&mut self) -> Option<Mail<O>> {
+        self.urgent_mail.try_recv().or_else(|_| self.mailbox.try_recv()).ok()
+    }
+
     pub async fn run(mut self, storage: Storage) {
         let open = metrics::gauge!("leasehold_native_objects_open");
         open.increment(1);
@@ -87,7 +92,7 @@ impl<O: Object> Resident<O> {
         };
         if let Err(why) = served {
             self.native.close(self.place.key, || true);
-            while let Ok(mail) = self.mailbox.try_recv() {
+            while let Some(mail) = self.next_mail() {
                 mail.refuse(why.clone());
             }
         }
@@ -134,12 +139,15 @@ impl<O: Object> Resident<O> {
             let first = tokio::select! {
                 biased;
                 () = &mut wanted_back => return Err(Unserved::NotHere),
+                mail = self.urgent_mail.recv() => mail,
                 mail = async { _ = object.room().await; self.mailbox.recv().await } => mail,
                 () = env.sleep(wakes.unwrap_or(until_idle)) => None,
             };
             if first.is_none()
                 && wakes.is_none()
-                && self.native.close(self.place.key, || self.mailbox.is_empty())
+                && self
+                    .native
+                    .close(self.place.key, || self.mailbox.is_empty() && self.urgent_mail.is_empty())
             {
                 return Ok(());
             }
@@ -157,7 +165,7 @@ impl<O: Object> Resident<O> {
         let mut batch = Vec::from_iter(first);
         let mut bytes = batch.first().map_or(0, |mail| mail.weight());
         while batch.len() < TURN_CALLS && bytes < TURN_BYTES {
-            let Ok(mail) = self.mailbox.try_recv() else { break };
+            let Some(mail) = self.next_mail() else { break };
             bytes += mail.weight();
             batch.push(mail);
         }

@@ -110,6 +110,7 @@ struct RetryBatch {
 
 impl Runtimes {
     /// The run has a process to itself, which ends with this future. Its output waits for `gate`.
+    /// `is_current` is asked once that process is ready.
     pub async fn scheduled(
         &self,
         tenant: &Arc<Tenant>,
@@ -117,10 +118,12 @@ impl Runtimes {
         cron: &str,
         time_ms: u64,
         gate: Option<Arc<dyn Gate>>,
+        is_current: impl Fn() -> bool,
     ) -> Result<ScheduledOutcome, RunError> {
         let role = Role::Events { traced: self.pool.is_traced(version).await, alone: true };
         let version = self.pool.versions.get(version).await.map_err(RunError::not_started)?;
         let (process, reserved) = self.pool.start_for_cron(tenant, version, role, gate).await?;
+        go_on_if(is_current())?;
         // The watchdog judges a process by the requests that it has.
         process.life().in_flight.fetch_add(1, Relaxed);
         process.life().requests.fetch_add(1, Relaxed);
@@ -144,14 +147,18 @@ impl Runtimes {
     ///
     /// A process that ends doesn't say which of its batches had reached their handlers, nor which
     /// one ended it. So such a batch is run again in a process of its own, where there is no doubt.
-    pub async fn queue(
+    ///
+    /// `is_current` is asked each time that a process is ready, since a deploy may have come meanwhile.
+    pub async fn queue<F: Future<Output = bool>>(
         &self,
         tenant: &Arc<Tenant>,
         version: VersionId,
         batch: &Batch,
+        is_current: impl Fn() -> F,
     ) -> Result<QueueOutcome, RunError> {
         let event = batch.encode();
         let shared = self.book_for_batch(tenant, version, false).await?;
+        go_on_if(is_current().await)?;
         match run_batch(shared.process(), event.clone()).await {
             Ok(Some(result)) if !result.is_the_handlers() => {}
             Err(RunError::Failed(_)) => {}
@@ -159,7 +166,9 @@ impl Runtimes {
         }
         drop(shared);
 
+        go_on_if(is_current().await)?;
         let booking = self.book_for_batch(tenant, version, true).await?;
+        go_on_if(is_current().await)?;
         let process = booking.process();
         if process.life().in_flight.load(Relaxed) > 1 {
             return Err(RunError::not_started("another batch is being run alone"));
@@ -226,6 +235,10 @@ impl From<Option<QueueResult>> for QueueOutcome {
             unreadable: result.unreadable,
         })
     }
+}
+
+fn go_on_if(is_current: bool) -> Result<(), RunError> {
+    is_current.then_some(()).ok_or_else(|| RunError::not_started("its version is no longer the one to run"))
 }
 
 /// `None` if the handler ran out of time.

@@ -169,7 +169,7 @@ async fn events_report_their_outcome() {
         } }";
     let version = bench.deploy(bench.script(script)).await;
     for (cron, ok) in [("* * * * *", true), ("other", false)] {
-        let outcome = bench.runtimes.scheduled(&bench.tenant, version, cron, 5, None).await.unwrap();
+        let outcome = bench.runtimes.scheduled(&bench.tenant, version, cron, 5, None, || true).await.unwrap();
         assert_eq!((outcome.ok, outcome.no_retry), (ok, true));
     }
 
@@ -184,7 +184,7 @@ async fn events_report_their_outcome() {
             },
         );
     let batch = Batch { queue: "jobs".into(), messages: messages.into(), ..Batch::default() };
-    let outcome = bench.runtimes.queue(&bench.tenant, version, &batch).await.unwrap();
+    let outcome = bench.runtimes.queue(&bench.tenant, version, &batch, || async { true }).await.unwrap();
     assert!(outcome.ok);
     assert_eq!(outcome.acks, ["a"]);
     assert_eq!(outcome.retries, [Retry { id: "b".into(), delay_seconds: Some(7) }]);

@@ -99,17 +99,19 @@ impl Crons {
     /// If it returns with no `Finish`, the run goes to another node once this one has departed.
     async fn run(&self, place: Place, run: Run, me: Incarnation, storage: &Storage) {
         let (function, cron, node) = (FunctionId(place.key.namespace.0), &run.cron, self.schedules.node());
-        let retry = loop {
+        let wanted = || {
             let catalog = node.member.catalog();
-            let is_wanted = catalog.function(function).is_some_and(|function| function.crons.contains(cron));
-            let Some((tenant, version)) = crate::runnable(&catalog, function).filter(|_| is_wanted) else {
-                break false;
-            };
+            let (tenant, version) = crate::runnable(&catalog, function)?;
+            catalog.function(function)?.crons.contains(cron).then(|| (tenant.clone(), version))
+        };
+        let retry = loop {
+            let Some((tenant, version)) = wanted() else { break false };
+            let is_current = || wanted().is_some_and(|(_, now)| now == version);
             let gate = Arc::new(Fence::new(node.env.clone(), me, storage.clone()));
             let ran = tokio::select! {
                 biased;
                 () = storage.deposed() => return,
-                ran = self.runtimes.scheduled(tenant, version, cron, run.time_ms, Some(gate)) => ran,
+                ran = self.runtimes.scheduled(&tenant, version, cron, run.time_ms, Some(gate), is_current) => ran,
             };
             // A handler may swallow the errors of a closed gate, and return as if it had done its work.
             if storage.is_deposed() {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Message, Metrics, Verdict,
-    lease::{Deadlines, LeaseId},
+    lease::{Deadlines, LeaseId, Presence},
 };
 
 const MOST_BATCHES_OUT: usize = 250;
@@ -47,6 +47,8 @@ pub(super) struct Delivery {
     pub metrics: Metrics,
     /// How many other batches were out when this one left.
     pub others_out: usize,
+    #[serde(skip)]
+    pub presence: Presence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,7 +87,7 @@ impl Object for Backlog {
 
     fn advance(&mut self, turn: &Turn, jobs: &mut Vec<Delivery>) -> Result<Option<u64>> {
         // The consumer may never have seen these, so the loss costs them no attempt.
-        for lease in self.deadlines.take_expired(turn.now_ms) {
+        for lease in self.deadlines.take_expired(turn) {
             self.settle(turn, lease, |_| Verdict::Release { delay_seconds: 0 })?;
         }
         let wake_ms = match settings(turn) {
@@ -159,6 +161,11 @@ impl Backlog {
 
     pub fn adjust_window(&mut self, succeeded: bool) {
         self.window = if succeeded { self.window + 1 } else { self.window / 2 }.clamp(1, MOST_BATCHES_OUT);
+    }
+
+    /// A batch that takes its time must not hold up a queue whose window earlier failures have shrunk.
+    pub fn reopen_window(&mut self) {
+        self.window += usize::from(self.window < FIRST_WINDOW);
     }
 
     /// Batches that are out keep running, and their verdicts are ignored.
@@ -243,12 +250,12 @@ impl Backlog {
             return Ok(None);
         }
         let others_out = self.deadlines.count();
-        let lease = self.deadlines.grant(turn);
+        let (lease, presence) = self.deadlines.grant(turn);
         self.bytes_out.insert(lease, batch.iter().map(|(_, message)| message.body.len()).sum());
         let leased: Vec<_> = batch.iter().map(|(ready, _)| (ready.seq, ready.failures)).collect();
         turn.execute("INSERT INTO leases VALUES (?, ?)", params![lease, Cbor(leased)])?;
         let messages = batch.into_iter().map(|(ready, message)| (message, ready.failures)).collect();
-        Ok(Some(Delivery { lease, to, messages, metrics: self.metrics(turn)?, others_out }))
+        Ok(Some(Delivery { lease, to, messages, metrics: self.metrics(turn)?, others_out, presence }))
     }
 }
 

@@ -45,6 +45,7 @@ impl Call for Settle {
     type Reply = ();
     const NAME: &'static str = "queue.settle";
     const REPEATABLE: bool = true;
+    const URGENT: bool = true;
 
     fn run(self, backlog: &mut Backlog, turn: &Turn) -> Result<()> {
         let verdict =
@@ -65,6 +66,7 @@ impl Call for Revision {
     type Reply = u64;
     const NAME: &'static str = "queue.revision";
     const REPEATABLE: bool = true;
+    const URGENT: bool = true;
 
     fn run(self, _: &mut Backlog, turn: &Turn) -> Result<u64> {
         Ok(turn.catalog.revision(self.0))

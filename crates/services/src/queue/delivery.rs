@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use leasehold_model::{
     Address, CallError, FunctionId, NamespaceId, VersionId,
-    catalog::{Catalog, Tenant},
+    catalog::{Catalog, Detail, Tenant},
 };
 use leasehold_native::Place;
 use leasehold_runtime::{Batch, QueueMessage, QueueOutcome};
@@ -54,7 +54,7 @@ impl Queues {
     }
 
     pub(super) async fn deliver(self, place: Place, delivery: Delivery) {
-        let (lease, count) = (delivery.lease, delivery.messages.len());
+        let (lease, count, _presence) = (delivery.lease, delivery.messages.len(), delivery.presence.clone());
         lease::work(&self.backlogs, place, lease, async {
             let done = match delivery.to {
                 Recipient::Consumer(function) => self.consume(place, function, delivery).await,
@@ -91,8 +91,12 @@ impl Queues {
         };
         let ids: Vec<_> = batch.messages.iter().map(|message| message.id.clone()).collect();
         let mut unreadable = Vec::new();
+        let is_current = || async {
+            let catalog = self.current_catalog(place, function).await;
+            catalog.is_some_and(|catalog| consumer_version(&catalog, queue) == Some(version))
+        };
         let outcome = loop {
-            let ran = self.runtimes.queue(tenant, version, &batch).await.inspect_err(|error| {
+            let ran = self.runtimes.queue(tenant, version, &batch, is_current).await.inspect_err(|error| {
                 tracing::warn!(%queue, %error, "a batch did not reach its consumer; will try again");
             });
             let outcome = ran.ok()?;
@@ -153,6 +157,13 @@ impl Queues {
         metrics::counter!("leasehold_queue_dead_letters_total").increment(count as u64);
         Some((true, vec![Verdict::Ack; count]))
     }
+}
+
+/// The code that a queue's batches go to now, if any.
+fn consumer_version(catalog: &Catalog, queue: NamespaceId) -> Option<VersionId> {
+    let Detail::Queue(settings) = &catalog.namespace(queue)?.detail else { return None };
+    let consumer = settings.consumer.as_ref().filter(|_| !settings.paused)?;
+    crate::runnable(catalog, consumer.function).map(|(_, version)| version)
 }
 
 /// What was said of a message beats what was said of its batch, which beats how the handler ended.

@@ -4,7 +4,11 @@
 //! renews through the ordinary call path, so the batch outlives a move of the queue and is not
 //! run twice for one. A batch whose node has died or stalled is handed out again after [`LEASE_MS`].
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use leasehold_native::{Call, Native, Place, Result, Turn};
 use serde::{Deserialize, Serialize};
@@ -13,40 +17,71 @@ use super::{backlog::Backlog, calls::Settle};
 
 pub(super) const LEASE_MS: u64 = 10_000;
 const RENEW_EVERY: Duration = Duration::from_secs(2);
+/// How often a queue with batches out takes a turn at the least.
+const LOOK_EVERY_MS: u64 = 2000;
 
 /// Random, so that a late answer can't be taken for that of a later lease.
 pub(super) type LeaseId = i64;
 
-pub(super) struct Deadlines(BTreeMap<LeaseId, u64>);
+/// Kept by a batch's job for as long as it is on the queue's node.
+pub(super) type Presence = Arc<()>;
+
+/// Leases run by the time that the queue has spent listening for renewals. That leaves out a pause of its
+/// node, and a jump of its clock.
+pub(super) struct Deadlines {
+    leases: BTreeMap<LeaseId, (u64, Weak<()>)>,
+    listened_ms: u64,
+    last_turn_ms: u64,
+}
 
 impl Deadlines {
     /// Gives each saved lease a full term in which to be heard of.
     pub fn load(turn: &Turn) -> Result<Self> {
         let leases =
-            turn.rows("SELECT id FROM leases", [], |row| Ok((row.get(0)?, turn.now_ms + LEASE_MS)))?;
-        Ok(Self(leases.into_iter().collect()))
+            turn.rows("SELECT id FROM leases", [], |row| Ok((row.get(0)?, (LEASE_MS, Weak::new()))))?;
+        Ok(Self { leases: leases.into_iter().collect(), listened_ms: 0, last_turn_ms: turn.now_ms })
     }
 
-    pub fn grant(&mut self, turn: &Turn) -> LeaseId {
-        let id = turn.env.random() as LeaseId;
-        self.0.insert(id, turn.now_ms + LEASE_MS);
-        id
+    fn now_ms(&mut self, turn: &Turn) -> u64 {
+        let gap_ms = turn.now_ms.saturating_sub(std::mem::replace(&mut self.last_turn_ms, turn.now_ms));
+        self.listened_ms += gap_ms.min(LOOK_EVERY_MS * 3 / 2);
+        self.listened_ms
+    }
+
+    pub fn grant(&mut self, turn: &Turn) -> (LeaseId, Presence) {
+        let (id, presence, now_ms) = (turn.env.random() as LeaseId, Presence::default(), self.now_ms(turn));
+        self.leases.insert(id, (now_ms + LEASE_MS, Arc::downgrade(&presence)));
+        (id, presence)
+    }
+
+    /// False if the lease has ended.
+    fn renew(&mut self, turn: &Turn, id: LeaseId) -> bool {
+        let now_ms = self.now_ms(turn);
+        self.leases.get_mut(&id).map(|(until_ms, _)| *until_ms = now_ms + LEASE_MS).is_some()
     }
 
     pub fn end(&mut self, id: LeaseId) {
-        self.0.remove(&id);
+        self.leases.remove(&id);
     }
 
-    pub fn take_expired(&mut self, now_ms: u64) -> Vec<LeaseId> {
-        self.0.extract_if(.., |_, until_ms| *until_ms <= now_ms).map(|(id, _)| id).collect()
+    /// A job that is still on this node isn't lost, though it can't renew while it waits at the gate.
+    pub fn take_expired(&mut self, turn: &Turn) -> Vec<LeaseId> {
+        let now_ms = self.now_ms(turn);
+        for (until_ms, _) in self.leases.values_mut().filter(|(_, job)| job.strong_count() > 0) {
+            *until_ms = now_ms + LEASE_MS;
+        }
+        self.leases.extract_if(.., |_, (until_ms, _)| *until_ms <= now_ms).map(|(id, _)| id).collect()
     }
 
+    /// When the next turn is wanted, by the node's clock.
     pub fn next_ms(&self) -> Option<u64> {
-        self.0.values().min().copied()
+        let left_ms =
+            self.leases.values().map(|(until_ms, _)| until_ms.saturating_sub(self.listened_ms)).min()?;
+        Some((self.last_turn_ms + left_ms).min((self.last_turn_ms + 1).next_multiple_of(LOOK_EVERY_MS)))
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.leases.len()
     }
 }
 
@@ -59,9 +94,12 @@ impl Call for Renew {
     type Reply = ();
     const NAME: &'static str = "queue.renew";
     const REPEATABLE: bool = true;
+    const URGENT: bool = true;
 
     fn run(self, backlog: &mut Backlog, turn: &Turn) -> Result<()> {
-        backlog.deadlines.0.entry(self.0).and_modify(|until_ms| *until_ms = turn.now_ms + LEASE_MS);
+        if backlog.deadlines.renew(turn, self.0) {
+            backlog.reopen_window();
+        }
         Ok(())
     }
 }

@@ -191,3 +191,41 @@ fn a_renewal_is_encoded_as_earlier_nodes_encode_it() {
     use leasehold_native::cbor::encode;
     assert_eq!(encode(&Renew(7, ())), encode(&(7, std::marker::PhantomData::<()>)));
 }
+
+#[test]
+fn a_batch_that_waits_at_the_gate_is_not_handed_out_again() {
+    let mut queue = queue(Some(CONSUMER));
+    queue.send(1..=2, 0);
+    queue.pass(10 * LEASE_MS);
+    drop(queue.only_job());
+    queue.pass(LEASE_MS - 1);
+    assert!(queue.jobs().is_empty());
+    queue.pass(1);
+    assert_eq!(contents(&queue.only_job()), "1/0 2/0");
+}
+
+#[test]
+fn a_pause_of_the_queues_own_node_ends_no_lease() {
+    let mut queue = queue(Some(CONSUMER));
+    queue.send(1..=2, 0);
+    let lease = queue.only_job().lease;
+    queue.now_ms += 10 * LEASE_MS;
+    queue.pass(1);
+    queue.call(Renew(lease, ()));
+    assert!(queue.jobs().is_empty());
+}
+
+#[test]
+fn a_slow_batch_does_not_hold_up_a_queue_after_failures() {
+    let mut queue = queue(Some(Consumer { max_retries: 100, ..CONSUMER }));
+    queue.send(1..=2, 0);
+    for _ in 0..4 {
+        let failed = queue.only_job();
+        queue.settle(&failed, RETRY);
+    }
+    let slow = queue.only_job();
+    queue.send(3..=4, 0);
+    assert!(queue.jobs().is_empty());
+    queue.call(Renew(slow.lease, ()));
+    assert_eq!(contents(&queue.only_job()), "3/0 4/0");
+}

@@ -1,0 +1,30 @@
+# A paused cron run sent a request beside its heir
+
+**Found by** CI, in `services::cron::a_run_finishes_once_and_never_beside_another_whatever_happens_to_its_node`, and for service
+bindings by a model tester of the services.
+
+**How it showed.** The old run's step 7 arrived after the new run's step 19. That is 9 s into the fault, when the paused node resumes.
+Through a service binding it happened every time.
+
+**Cause.** There were two.
+
+- The gate was asked when the node read a request from the process. The request then waited for a name, a connection or a shard's owner,
+  and nothing asked again. For an object that is enough: a late reply is still a right one. A late step of a cron run is an overlap.
+- A service binding's callee ran in the visitors' pool, which has no gate.
+
+**Fix.** The run's gate has a brake (`streams/src/brake.rs`, `cron/fence.rs`). It is asked before every write to an outside socket, and before
+every step of a binding's request or of the start of a call on an object. It lets go if the node has its lease, or passed the gate within
+the last second. An heir waits 1.5 s before it repeats a run, which makes that second safe; without it no cron could run while no coordinator
+leads. Callees get processes of their own, keyed by the runner's incarnation and behind the same gate.
+
+We first meant to give each run its own callee processes, ending with it. That would have cut the callees' `waitUntil` work short.
+
+**Test.** `services::cron_fence::a_paused_run_sends_nothing_more_by_a_slow_dial_or_a_service_binding`. CI's failure needs the pause to fall
+within a dial, which on loopback takes well under a millisecond. The test's server has a full accept queue, so the dial lasts until the node
+has been paused. Before the fix it failed 3 runs of 3, each time by both ways; after it, none of 3.
+
+**Cost.** A repeated run starts 1.5 s later. A function that crons call has one more process, and its output waits for the node's gate.
+
+**What no check on the sender can stop.** Bytes that the kernel already has, or a pause in the instant between the check and the write. For a
+call within the cluster, or to a route's origin, that instant includes the hand-over to the connection's own task. What has reached an object, or
+a function by its hostname, is that receiver's own work.
