@@ -7,15 +7,17 @@ import { dump } from "./dump.js";
 import { SqlFile } from "./files.js";
 import { UnenforcedKeys, checkDeferredKeys, hasDeferredKeys, switched } from "./keys.js";
 import { removeRollbacks, withRollback } from "./rollbacks.js";
-import { split, withParameters, withoutRollback } from "./statements.js";
+import { rowsOf, split, withParameters, withoutRollback } from "./statements.js";
 
 /** @typedef {{ sql: string, params?: unknown[] | null }} Query */
 
 const BOOKMARK = "x-cf-d1-session-commit-token";
 const LONGEST_ANSWER = 32 << 20;
 const TOO_LONG = "The result is larger than 32 MiB. Fetch it in pages.";
-/** What a file may switch for its own statements, and must not leave switched if it fails. */
-const SETTINGS = ["ignore_check_constraints", "legacy_alter_table"];
+/** The switches that workerd lets SQL set, apart from those for foreign keys. Each request finds them off. */
+const SETTINGS = ["case_sensitive_like", "ignore_check_constraints", "legacy_alter_table", "recursive_triggers", "reverse_unordered_selects"];
+/** How SQLite refuses a row whose foreign key names a table that is yet to be made. */
+const NO_PARENT_TABLE = /^no such table: main\./;
 const SLOW_IMPORT_MS = 10_000;
 
 /** @type {{ name: string | null, error: unknown } | undefined} It outlives a reset of the object. */
@@ -44,6 +46,7 @@ export class Database {
   #mayDefer;
   /** Whether the transaction has run anything but queries. */
   #hasWritten = false;
+  #mayHaveSwitched = false;
   /** @type {Promise<unknown> | null} Set while an import, an export or a script needs the database to itself. */
   #reserved = null;
 
@@ -108,6 +111,8 @@ export class Database {
         return result;
       });
     } finally {
+      if (this.#mayHaveSwitched) for (const name of SETTINGS) this.#sql.exec(`PRAGMA ${name} = OFF`);
+      this.#mayHaveSwitched = false;
       if (this.#mayDefer) {
         // The next request may share workerd's transaction, to whose end this would last.
         this.#sql.exec("PRAGMA defer_foreign_keys = OFF");
@@ -146,8 +151,9 @@ export class Database {
    */
   #execute(text, params, take) {
     this.#mayDefer ||= /defer/i.test(text);
+    this.#mayHaveSwitched ||= /pragma/i.test(text);
     const cursor = this.#sql.exec(withoutRollback(text), ...params);
-    for (const row of cursor.raw()) take(row);
+    for (const row of rowsOf(cursor)) take(row);
     this.#hasWritten ||= !/^select\b[^;]*$/i.test(text);
     return cursor;
   }
@@ -224,7 +230,6 @@ export class Database {
    */
   async #import(request, name) {
     const file = new SqlFile(this.#storage);
-    const settings = SETTINGS.map((name) => `PRAGMA ${name} = ${this.#sql.exec(`PRAGMA ${name}`).one()[name]}`);
     const { size, at } = this.#counters();
     const run = (/** @type {UnenforcedKeys | null} */ keys) => {
       const before = { ...this.#counters(), size, at };
@@ -254,10 +259,14 @@ export class Database {
       });
     try {
       await file.receive(request.body);
-      return await (file.turnsKeysOff ? this.#withKeysOff(commit) : commit(null));
+      if (file.turnsKeysOff) return await this.#withKeysOff(commit);
+      return await commit(null).catch((error) => {
+        // Cloudflare's exports fill each table before they make the next. The keys are then checked at the end.
+        if (!NO_PARENT_TABLE.test(error?.message)) throw error;
+        return this.#withKeysOff(commit).catch((second) => Promise.reject(new Error(`${error.message}. With that table's keys checked last: ${second?.message}`)));
+      });
     } finally {
       file.discard();
-      for (const setting of settings) this.#sql.exec(setting);
     }
   }
 

@@ -1,6 +1,6 @@
 // Writes a database out as the SQL that rebuilds it.
 
-import { asWritten } from "./statements.js";
+import { asWritten, rowsOf } from "./statements.js";
 
 /** @typedef {{ no_schema?: boolean, no_data?: boolean, tables?: string[] | null }} Options */
 /** @typedef {{ type: string, name: string, tbl_name: string, sql: string }} Definition */
@@ -70,12 +70,12 @@ export function* dump(sql, { no_schema, no_data, tables }) {
   for (const { name } of no_data ? [] : chosenTables) {
     const columns = Array.from(sql.exec(`PRAGMA table_info(${quoted(name)})`), (column) => quoted(`${column.name}`));
     const insert = `INSERT INTO ${quoted(name)} (${columns.join(",")}) VALUES`;
-    for (const row of sql.exec(`SELECT ${columns.map(selected).join(",")} FROM ${quoted(name)}`).raw()) {
+    for (const row of rowsOf(sql.exec(`SELECT ${columns.map(selected).join(",")} FROM ${quoted(name)}`))) {
       yield `${insert}(${row.map(literal).join(",")});`;
     }
   }
   if (!no_data && schema.some(({ name }) => name === "sqlite_sequence")) {
-    for (const [table, name, next] of sql.exec("SELECT name, quote(name), quote(seq) FROM sqlite_sequence").raw()) {
+    for (const [table, name, next] of rowsOf(sql.exec("SELECT name, quote(name), quote(seq) FROM sqlite_sequence"))) {
       if (!chosenTables.some((it) => it.name === table)) continue;
       yield `DELETE FROM sqlite_sequence WHERE name = ${name};`;
       yield `INSERT INTO sqlite_sequence VALUES(${name},${next});`;

@@ -21,7 +21,7 @@ export function switched(statement) {
 const totalChanges = (sql) => Number(sql.exec("SELECT total_changes() AS count").one().count);
 
 /** @param {SqlStorage} sql */
-export const hasDeferredKeys = (sql) => !sql.exec("SELECT 1 FROM sqlite_schema WHERE sql LIKE '%deferred%'").next().done;
+export const hasDeferredKeys = (sql) => sql.exec("SELECT 1 FROM sqlite_schema WHERE sql LIKE '%deferred%' LIMIT 1").toArray().length > 0;
 
 /**
  * Throws if the commit would fail on a deferred key. workerd commits later, together with other

@@ -50,6 +50,25 @@ export function split(text, isLast, isFile) {
 }
 
 /**
+ * A statement's rows. One that is left unfinished would lock its tables, and keep its transaction from being undone.
+ * @param {SqlStorageCursor<Record<string, SqlStorageValue>>} cursor
+ */
+export function* rowsOf(cursor) {
+  let isDone = false;
+  try {
+    yield* cursor.raw();
+    isDone = true;
+  } finally {
+    try {
+      // Nothing else makes workerd end a statement early.
+      if (!isDone) cursor.one();
+    } catch {
+      // It had more rows than one, or none.
+    }
+  }
+}
+
+/**
  * A conflict that rolls back would end workerd's own transaction, which resets the object. A request
  * is undone whole after any error, so aborting has the same effect. `asWritten` changes it back.
  * @param {string} text

@@ -163,6 +163,58 @@ async fn a_broken_constraint_is_named_and_fails_only_its_own_request() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_pragma_lasts_for_its_own_request() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows("CREATE TABLE shows (name, seats CHECK (seats >= 0)); INSERT INTO shows VALUES ('Hamlet', 0), ('Hair', 0)").await;
+    let switches = "PRAGMA ignore_check_constraints = ON; PRAGMA case_sensitive_like = ON;
+        PRAGMA reverse_unordered_selects = ON; PRAGMA recursive_triggers = ON;";
+    let find = "SELECT name FROM shows WHERE name LIKE 'ha%'";
+    for (is_file, last) in [(false, find), (false, "BAD"), (true, find), (true, "BAD")] {
+        let sql = format!("{switches} {last}");
+        let done = if is_file { db.import(&sql).await } else { db.script(&sql).await };
+        assert_eq!(done.is_ok(), last == find, "{done:?}");
+        assert_eq!(db.rows(find).await, json!([["Hamlet"], ["Hair"]]));
+        assert_eq!(db.rows("PRAGMA recursive_triggers").await, json!([[0]]));
+        assert!(db.script("UPDATE shows SET seats = -1").await.unwrap_err().contains("CHECK"));
+    }
+    assert_eq!(db.rows(&format!("{switches} {find}")).await, json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_that_is_left_unfinished_is_undone_and_locks_nothing() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows(&format!("{FAMILY} CREATE TABLE log (n); {}", "INSERT INTO log VALUES (1);".repeat(100))).await;
+    for sql in
+        ["UPDATE log SET n = 2 RETURNING hex(zeroblob(500000))", "SELECT hex(zeroblob(500000)) FROM log"]
+    {
+        let error = db.script(sql).await.unwrap_err();
+        assert!(error.contains("larger than 32 MiB"), "{error}");
+        assert_eq!(
+            db.rows("CREATE TABLE spare (n); DROP TABLE spare; SELECT sum(n) FROM log").await,
+            json!([[100]])
+        );
+    }
+    let late = "(show REFERENCES shows DEFERRABLE INITIALLY DEFERRED)";
+    db.rows(&format!("CREATE TABLE late {late}; CREATE TABLE later {late}")).await;
+    db.rows("INSERT INTO late VALUES (1); DROP TABLE log").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_may_fill_a_table_before_its_parent_is_made() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    let dump = "PRAGMA defer_foreign_keys=TRUE;
+        CREATE TABLE tickets (show REFERENCES shows ON DELETE CASCADE); INSERT INTO tickets VALUES (1);
+        CREATE TABLE shows (id INTEGER PRIMARY KEY);";
+    assert!(db.import(dump).await.unwrap_err().contains("FOREIGN KEY constraint failed"));
+    db.import(&format!("{dump} INSERT INTO shows VALUES (1);")).await.unwrap();
+    assert_eq!(db.rows("SELECT * FROM tickets").await, json!([[1]]));
+    assert_eq!(db.rows("DELETE FROM shows; SELECT * FROM tickets").await, json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes minutes"]
 async fn a_dump_of_over_300_megabytes_goes_out_and_in() {
     let shop = Shop::start(1).await;

@@ -1,0 +1,14 @@
+# A dump that filled a table before its parent existed did not load
+
+**Found by** a model tester of backups.
+
+**How it showed.** The import failed with "no such table: main.shows". A dump that writes each table with its rows, in the order of creation, has this shape
+whenever a parent table was rebuilt.
+
+**Cause.** With foreign keys on, SQLite needs the parent table in order to prepare an insert, even if the check is deferred.
+
+**Fix.** After that error the file, which was undone, runs once more with keys off, under the rules for files that switch them off: it is refused if it leaves a row without its parent or could have cascaded.
+
+**Test.** `services::d1_files::a_dump_may_fill_a_table_before_its_parent_is_made`.
+
+**Cost.** The part of such a file before the error runs twice.
