@@ -11,6 +11,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
 use bytes::Bytes;
@@ -124,6 +125,12 @@ impl Store for FolderStore {
             Ok(files)
         })
         .await
+    }
+
+    async fn written_ms(&self, key: &str) -> Result<u64, BucketError> {
+        let key = key.to_owned();
+        let written = self.run(move |root| fs::metadata(root.join(key))?.modified()).await?;
+        Ok(written.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {

@@ -158,6 +158,13 @@ impl Store for S3Store {
         Ok(files)
     }
 
+    async fn written_ms(&self, key: &str) -> Result<u64, BucketError> {
+        let options = GetOptions { head: true, ..GetOptions::default() };
+        let file =
+            self.files().await.get_opts(&key.into(), options).await.map_err(|error| unavailable(&error))?;
+        Ok(file.meta.last_modified.timestamp_millis().max(0).cast_unsigned())
+    }
+
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
         let mut results =
             self.files().await.delete_stream(stream::iter(keys).map(|key| Ok(key.into())).boxed());

@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Instant};
 
 use bytes::Bytes;
+use leasehold_model::Env;
 
 use crate::{BucketUrl, MemoryStore};
 
@@ -37,6 +38,10 @@ pub trait Store: Send + Sync + 'static {
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError>;
     /// Keys that are already gone are no error.
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError>;
+    /// When a file was written, by the store's own clock, in milliseconds since 1970.
+    async fn written_ms(&self, _key: &str) -> Result<u64, BucketError> {
+        Err(BucketError::Unavailable("it keeps no times".into()))
+    }
 }
 
 /// A [`Store`] with a name, whose requests are counted and timed.
@@ -97,6 +102,19 @@ impl Bucket {
             return Ok(());
         }
         measured("delete", self.store.delete(keys)).await
+    }
+
+    /// `env`, with a wall clock that follows a jump only if the store's clock bears it out.
+    pub fn as_witness_of(&self, env: &Env) -> Env {
+        let (bucket, key) = (self.clone(), format!("probes/{:016x}", env.random()));
+        env.witnessed_by(move || bucket.clone().clock_ms(key.clone()))
+    }
+
+    async fn clock_ms(self, key: String) -> Option<u64> {
+        self.put(&key, Bytes::new()).await.ok()?;
+        let written_ms = measured("get", self.store.written_ms(&key)).await;
+        _ = self.delete(vec![key]).await;
+        written_ms.ok()
     }
 }
 

@@ -2,6 +2,7 @@
 //! can pause a process, skew its clock, kill it at any step, and replay all that from a seed.
 
 mod jumps;
+mod witnessed;
 
 use std::{
     ops::{Add, Sub},
@@ -17,7 +18,7 @@ use futures::{
 };
 use rustix::time::{ClockId, clock_gettime};
 
-use self::jumps::Jumps;
+use self::{jumps::Jumps, witnessed::Witnessed};
 
 /// What a jump of a clock adds to [`Env::lease_now`]. It is longer than any lease.
 const LEAP: Duration = Duration::from_secs(24 * 3600);
@@ -107,11 +108,21 @@ impl<T: 'static> Future for Task<T> {
 pub struct Env {
     machine: Arc<dyn Machine>,
     jumps: Arc<Mutex<Jumps>>,
+    witnessed: Option<Arc<Witnessed>>,
 }
 
 impl Env {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self { machine, jumps: Arc::default() }
+        Self { machine, jumps: Arc::default(), witnessed: None }
+    }
+
+    /// The same machine, whose [`Self::wall_ms`] follows a jump only if that brings it nearer to the witness's time.
+    pub fn witnessed_by<F>(&self, witness: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Option<u64>> + Send + 'static,
+    {
+        let witnessed = Witnessed::new(self.clone(), Box::new(move || witness().boxed()));
+        Self { witnessed: Some(witnessed.into()), ..self.clone() }
     }
 
     /// The operating system and the current tokio runtime.
@@ -131,7 +142,7 @@ impl Env {
     }
 
     pub fn wall_ms(&self) -> u64 {
-        self.machine.wall_ms()
+        self.witnessed.as_ref().map_or_else(|| self.machine.wall_ms(), Witnessed::wall_ms)
     }
 
     pub fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {

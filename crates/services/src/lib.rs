@@ -93,7 +93,8 @@ impl Services {
             std::fs::remove_dir_all(&dir)?;
         }
         std::fs::create_dir_all(&dir)?;
-        let node = NativeNode { env: Env::system(), member, peers, dir: dir.into() };
+        let env = buckets.control().as_witness_of(&Env::system());
+        let node = NativeNode { env, member, peers, dir: dir.into() };
         let tables = Tables::start(&node, buckets.control().clone());
         Ok(Self(Arc::new(Parts {
             kv: Kv::new(&node.env, tables.clone()),

@@ -50,6 +50,10 @@ impl Store for Guarded {
         self.store().await?.list(prefix).await
     }
 
+    async fn written_ms(&self, key: &str) -> Result<u64, BucketError> {
+        self.store().await?.written_ms(key).await
+    }
+
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
         self.store().await?.delete(keys).await
     }

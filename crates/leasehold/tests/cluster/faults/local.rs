@@ -144,8 +144,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 "#;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn wall_clocks_jump_an_hour_each_way() {
+/// A launch whose wall clock follows the file `hours` in the folder.
+pub fn with_shifted_clock() -> (Scratch, Launch) {
     let folder = Scratch::with_files(&[("shift.c", CLOCK_SHIFT)]);
     let compiled = Command::new("cc")
         .args(["-shared", "-fPIC", "-o", "shift.so", "shift.c"])
@@ -155,6 +155,12 @@ async fn wall_clocks_jump_an_hour_each_way() {
     let shifted = Launch::default()
         .env("LD_PRELOAD", folder.join("shift.so").display())
         .env("CLOCK_SHIFT", folder.join("hours").display());
+    (folder, shifted)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wall_clocks_jump_an_hour_each_way() {
+    let (folder, shifted) = with_shifted_clock();
     let trial =
         Trial::on(Fleet::steady(3, vec![shifted, Launch::default(), Launch::default()]).await, 400.0).await;
     let victim = &trial.fleet.nodes[0];

@@ -10,7 +10,7 @@ mod coordinators;
 mod cuts;
 mod damage;
 mod layouts;
-mod local;
+pub mod local;
 mod moves;
 mod nodes;
 mod overload;
