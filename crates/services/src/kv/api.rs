@@ -79,8 +79,8 @@ impl Kv {
             (&Method::PUT, "values", key) => self.put_one(table, key, &request, body).await.map(envelope),
             (&Method::DELETE, "values", key) => self.delete(table, vec![key.to_owned()]).await.map(envelope),
             (&Method::POST, "bulk", "get") => {
-                let values = self.bulk_get(table, body.json(1 << 20).await?, false).await?;
-                Ok(envelope(HashMap::from([("values", values)])))
+                let (values, share) = self.bulk_get(table, body.json(1 << 20).await?, false).await?;
+                Ok(wire::keeping(share, envelope(HashMap::from([("values", values)]))))
             }
             (&Method::PUT, "bulk", "") => {
                 let (pairs, done) = bulk(&body.read_all(BULK_BYTES).await?)?;

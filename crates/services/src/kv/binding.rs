@@ -84,7 +84,8 @@ impl Kv {
                 self.delete(table, vec![key.into_owned()]).await.map(IntoResponse::into_response)
             }
             Method::POST if path == "/bulk/get" => {
-                Ok(Json(self.bulk_get(table, body.json(1 << 20).await?, true).await?).into_response())
+                let (values, share) = self.bulk_get(table, body.json(1 << 20).await?, true).await?;
+                Ok(wire::keeping(share, Json(values).into_response()))
             }
             _ => Err(Error::no_route()),
         }

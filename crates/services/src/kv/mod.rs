@@ -15,7 +15,8 @@ use futures::{
     future::try_join_all,
     stream::{self, BoxStream},
 };
-use leasehold_model::Env;
+use leasehold_model::{Env, Share, Shares};
+use leasehold_native::Failure;
 use serde_json::{Value, value::RawValue};
 
 pub use self::{
@@ -32,8 +33,13 @@ use crate::{
     wire::{self, Error, Result},
 };
 
+/// The values of all bulk gets that are under way. Each is copied a few times on its way into the JSON.
+const BULK_BYTES: u64 = 128 << 20;
+const BULK_WAIT: Duration = Duration::from_secs(30);
+
 #[derive(Clone)]
 pub(crate) struct Kv {
+    bulk_gets: Shares,
     tables: Tables,
     cache: Arc<ReadCache<CacheKey>>,
     pub writes: KvWrites,
@@ -42,7 +48,7 @@ pub(crate) struct Kv {
 impl Kv {
     pub fn new(env: &Env, tables: Tables) -> Self {
         let cache = Arc::new(ReadCache::new(env.clone()));
-        Self { tables, writes: KvWrites::new(cache.clone()), cache }
+        Self { bulk_gets: Shares::new(BULK_BYTES), tables, writes: KvWrites::new(cache.clone()), cache }
     }
 
     /// Reads through the cache if `stale` allows any staleness at all.
@@ -124,19 +130,27 @@ impl Kv {
         Ok((page.items, cursor))
     }
 
-    /// A JSON object with a member for each key, in the order asked.
-    async fn bulk_get(&self, table: &Table, request: BulkGet, cached: bool) -> Result<Box<RawValue>> {
+    /// A JSON object with a member for each key, in the order asked. Keep the share until it has been sent.
+    async fn bulk_get(
+        &self,
+        table: &Table,
+        request: BulkGet,
+        cached: bool,
+    ) -> Result<(Box<RawValue>, Share)> {
         let stale = Some(request.check()?).filter(|_| cached);
         let found = try_join_all(request.keys.iter().map(|key| self.get(table, key, stale))).await?;
-        if found.iter().flat_map(|found| &found.entry).map(|entry| entry.content.size()).sum::<u64>()
-            > VALUE_BYTES
-        {
+        let bytes: u64 = found.iter().flat_map(|found| &found.entry).map(|entry| entry.content.size()).sum();
+        if bytes > VALUE_BYTES {
             return Err(Error::too_large("Total size of request exceeds the limit of 25MB"));
         }
+        let room = tokio::time::timeout(BULK_WAIT, self.bulk_gets.wait(table.tenant, bytes));
+        let share = room.await.map_err(|_| Failure::Overloaded)?;
         let members =
             request.keys.iter().zip(found).map(|(key, found)| self.member(table, &request, key, found));
         let members: Vec<_> = stream::iter(members.collect::<Vec<_>>()).buffered(16).try_collect().await?;
-        RawValue::from_string(format!("{{{}}}", members.join(","))).map_err(Error::bad)
+        RawValue::from_string(format!("{{{}}}", members.join(",")))
+            .map(|json| (json, share))
+            .map_err(Error::bad)
     }
 
     async fn member(&self, table: &Table, request: &BulkGet, key: &str, found: Found) -> Result<String> {

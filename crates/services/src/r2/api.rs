@@ -96,13 +96,16 @@ fn options(headers: &HeaderMap) -> PutOptions {
     let metadata = &mut options.metadata;
     metadata.storage_class = wire::header(headers, "cf-r2-storage-class").unwrap_or_default().to_owned();
     for (header, field) in HTTP_FIELDS {
-        metadata
-            .http_fields
-            .text
-            .extend(wire::header(headers, header).map(|text| (field.to_owned(), text.to_owned())));
+        metadata.http_fields.text.extend(headers.get(header).map(|value| (field.to_owned(), text_of(value))));
     }
     metadata.http_fields.cache_expiry = wire::header(headers, "expires").and_then(wire::date_ms);
     options
+}
+
+/// Wrangler sends an accented letter as one byte of Latin-1, as any `fetch` does. Other clients send UTF-8.
+fn text_of(value: &HeaderValue) -> String {
+    let bytes = value.as_bytes();
+    str::from_utf8(bytes).map_or_else(|_| bytes.iter().copied().map(char::from).collect(), str::to_owned)
 }
 
 fn describe(key: &str, head: &Head) -> Value {

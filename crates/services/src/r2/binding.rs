@@ -130,6 +130,12 @@ impl R2 {
             return Err(Fault::CustomerKey.into());
         }
         check_key(&key)?;
+        // workerd puts a read's key in a header as it is, where HTTP forbids this one character.
+        if key.contains('\x7f')
+            && matches!(operation, Operation::Put(_) | Operation::CreateMultipartUpload(_))
+        {
+            return Err(Fault::InvalidName.into());
+        }
         let upload = |id| UploadKey { key: key.clone(), id };
         Ok(match operation {
             Operation::Head {} => {

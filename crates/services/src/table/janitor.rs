@@ -5,7 +5,7 @@
 //! folder has been emptied. A register's owner may have an older catalog than the uploader had, in
 //! which the namespace doesn't exist *yet*; the tenant's revision tells that from a deletion.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use axum::Router;
 use leasehold_bucket::{Bucket, BucketError};
@@ -52,7 +52,7 @@ impl Janitor {
 
     /// The entry is struck only by a pass that finds nothing, so uploads that were under way at
     /// the deletion are caught too.
-    async fn empty(self, place: Place, deleted: Vec<NamespaceId>) {
+    async fn empty(self, place: Place, (deleted, _running): (Vec<NamespaceId>, Arc<()>)) {
         for namespace in deleted {
             match self.delete_folder(namespace).await {
                 Ok(0) => drop(self.registers.call(place, Unregister(namespace)).await),
@@ -72,6 +72,8 @@ impl Janitor {
 
 struct Register {
     check_ms: u64,
+    /// Alive while a pass runs, which for a large folder is longer than the time between two.
+    pass: Weak<()>,
 }
 
 impl Object for Register {
@@ -81,10 +83,10 @@ impl Object for Register {
         WITHOUT ROWID;
     "];
 
-    type Job = Vec<NamespaceId>;
+    type Job = (Vec<NamespaceId>, Arc<()>);
 
     fn open(_: &Turn) -> Result<Self> {
-        Ok(Self { check_ms: 0 })
+        Ok(Self { check_ms: 0, pass: Weak::new() })
     }
 
     fn advance(&mut self, turn: &Turn, jobs: &mut Vec<Self::Job>) -> Result<Option<u64>> {
@@ -97,8 +99,10 @@ impl Object for Register {
                 turn.catalog.namespace(*id).is_none() && turn.catalog.revision(*tenant) >= *revision
             });
             let deleted: Vec<_> = deleted.map(|(id, ..)| id).collect();
-            if !deleted.is_empty() {
-                jobs.push(deleted);
+            if !deleted.is_empty() && self.pass.strong_count() == 0 {
+                let running = Arc::default();
+                self.pass = Arc::downgrade(&running);
+                jobs.push((deleted, running));
             }
         }
         Ok(turn.value::<bool>("SELECT 1 FROM namespaces", [])?.map(|_| self.check_ms))
@@ -135,5 +139,21 @@ impl Call for Unregister {
 
     fn run(self, _: &mut Register, turn: &Turn) -> Result<()> {
         turn.execute("DELETE FROM namespaces WHERE id = ?", [self.0.0]).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Driven, NAMESPACE, TENANT};
+
+    #[test]
+    fn a_pass_begins_only_once_the_last_has_ended() {
+        let mut register = Driven::<Register>::new();
+        register.call(Enter { namespace: NAMESPACE, tenant: TENANT, revision: 0 });
+        register.pass(5 * CHECK_EVERY_MS);
+        assert_eq!(register.jobs().len(), 1);
+        register.pass(CHECK_EVERY_MS);
+        assert_eq!(register.jobs().len(), 1);
     }
 }

@@ -1,13 +1,16 @@
 //! KV, R2, Queues, D1 and cron triggers on real clusters. What each call returns is compared with
 //! stock workerd in the differential suite, and failures under load are in `faults::services`.
 
+mod clock;
 mod cron;
 mod cron_fence;
 mod d1;
 mod d1_files;
 mod kv;
+mod odd_values;
 mod queue_backlog;
 mod queue_losses;
+mod queue_repeats;
 mod queues;
 mod r2;
 mod r2_deletion;

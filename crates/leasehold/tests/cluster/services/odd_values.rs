@@ -1,0 +1,53 @@
+//! KV and R2 with values at the edge of what they take.
+
+use futures::future::join_all;
+use leasehold_testbed::{
+    Reply, api_result, client, expected_failure,
+    reqwest::{Method, header::HeaderValue},
+};
+use serde_json::json;
+
+use super::{Shop, attempt, growth_mib};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_api_keeps_an_accent_in_metadata_however_it_is_encoded() {
+    let shop = Shop::start(1).await;
+    for sent in [&b"attachment; filename=caf\xe9"[..], "attachment; filename=café".as_bytes()] {
+        let put = shop.account.request(&client(), Method::PUT, "/r2/buckets/files/objects/menu");
+        let put = put.header("content-disposition", HeaderValue::from_bytes(sent).unwrap()).body("soup");
+        let saved = api_result(put).await.unwrap();
+        assert_eq!(saved["http_metadata"]["contentDisposition"], "attachment; filename=café");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_binding_saves_no_r2_key_that_it_could_not_read() {
+    let shop = Shop::start(1).await;
+    for method in ["put", "createMultipartUpload"] {
+        let value = if method == "put" { json!("body") } else { json!({}) };
+        let error = attempt(&shop.app(0), "call", json!(["R2", method, "a\x7f", value])).await.unwrap_err();
+        assert!(error.contains("object name is not valid"), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn kv_metadata_may_hold_the_delete_character() {
+    let shop = Shop::start(1).await;
+    let put = async { _ = shop.run(0, "call", json!(["KV", "put", "key", "", {"metadata": "\x7f"}])).await };
+    expected_failure("KV PUT failed: 400", put).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_gets_of_large_values_take_turns_at_the_nodes_memory() {
+    const VALUE_BYTES: usize = 8 << 20;
+    let shop = Shop::start(1).await;
+    let request = |method, path| {
+        shop.account.request(&client(), method, &format!("/storage/kv/namespaces/{}/{path}", shop.kv))
+    };
+    api_result(request(Method::PUT, "values/large").body("x".repeat(VALUE_BYTES))).await.unwrap();
+    let get = async |_| {
+        let reply = Reply::to(request(Method::POST, "bulk/get").json(&json!({"keys": ["large"]}))).await;
+        assert!(reply.ok().body.len() > VALUE_BYTES);
+    };
+    assert!(growth_mib(&shop, async { _ = join_all((0..128).map(get)).await }).await < 600);
+}
