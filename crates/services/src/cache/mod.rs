@@ -23,7 +23,9 @@ use hyper::ext::ReasonPhrase;
 use leasehold_member::Owner;
 use leasehold_model::{Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Shares, TenantId, catalog::Tenant};
 use leasehold_native::NativeNode;
+use leasehold_runtime::config::CF_HEADER;
 use leasehold_storage::Storage;
+use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
 use self::store::Store;
@@ -41,6 +43,15 @@ const UNREAD_BYTES: u64 = 512 << 20;
 /// For a match or a delete. A put takes as long as its body does.
 const PATIENCE: Duration = Duration::from_secs(2);
 
+const SWEEP_EVERY: Duration = Duration::from_secs(10);
+
+/// Of `request.cf`.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Options {
+    cache_key: String,
+}
+
 #[derive(Clone)]
 pub(crate) struct Cache {
     node: NativeNode,
@@ -51,6 +62,17 @@ pub(crate) struct Cache {
 impl Cache {
     pub fn new(node: &NativeNode) -> Self {
         let store = Arc::new(Store::new(node.env.clone(), node.dir.clone()));
+        let (swept, member) = (Arc::downgrade(&store), node.member.clone());
+        tokio::spawn(async move {
+            while let Some(store) = swept.upgrade() {
+                let catalog = member.catalog();
+                _ = tokio::task::spawn_blocking(move || {
+                    store.sweep(|id| catalog.tenant(id).is_none() && catalog.revision(id) > 0)
+                })
+                .await;
+                tokio::time::sleep(SWEEP_EVERY).await;
+            }
+        });
         Self { node: node.clone(), store, unread: Shares::new(UNREAD_BYTES) }
     }
 
@@ -71,10 +93,14 @@ impl Cache {
         Router::new().route("/services/cache/{shard}/{id}", any(serve))
     }
 
-    pub async fn binding(&self, tenant: &Tenant, request: Request) -> Response {
+    pub async fn binding(&self, tenant: &Tenant, mut request: Request) -> Response {
         // The default cache has no name, which is not the same as an empty one.
         let name = format!("{:?}", request.headers().get("cf-cache-namespace"));
-        let id = ObjectId(Sha256::digest(format!("{} {name} {}", tenant.id, request.uri())).into());
+        let options =
+            request.headers_mut().remove(CF_HEADER).and_then(|cf| serde_json::from_slice(cf.as_bytes()).ok());
+        let key = options.map(|Options { cache_key }| cache_key).filter(|key| !key.is_empty());
+        let key = key.unwrap_or_else(|| request.uri().to_string());
+        let id = ObjectId(Sha256::digest(format!("{} {name} {key}", tenant.id)).into());
         let shard = ObjectKey { kind: Kind::Kv, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);
         let method = request.method().clone();
         let answer = self.ask_owner(tenant.id, shard, id, request).await;

@@ -1,6 +1,7 @@
 //! What a shared HTTP cache may keep and for how long (RFC 9111), and when a match is "not modified".
 
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, HeaderName, StatusCode};
+use sha2::{Digest, Sha256};
 
 use crate::wire::{date_ms, header};
 
@@ -15,7 +16,18 @@ impl Directives {
     fn of(headers: &HeaderMap, name: &str) -> Self {
         let values = headers.get_all(name).into_iter().map(|value| String::from_utf8_lossy(value.as_bytes()));
         let text = Vec::from_iter(values).join(",");
-        let directives = text.split([',', ';']).map(|directive| {
+        let mut is_quoted = false;
+        let is_separator = |letter| {
+            is_quoted ^= letter == '"';
+            !is_quoted && matches!(letter, ',' | ';')
+        };
+        // With a quote left open, a directive that follows it must still count.
+        let parts = if text.matches('"').count() % 2 == 0 {
+            Vec::from_iter(text.split(is_separator))
+        } else {
+            vec!["no-store"]
+        };
+        let directives = parts.into_iter().map(|directive| {
             let (name, value) = directive.split_once('=').unwrap_or((directive, ""));
             (name.trim().to_ascii_lowercase(), value.trim().trim_matches('"').to_ascii_lowercase())
         });
@@ -31,8 +43,8 @@ impl Directives {
     }
 }
 
-/// How long a response stays fresh, in milliseconds, or `None` if it mustn't be kept. A cookie
-/// that the response marks as private is taken out of it.
+/// How long a response stays fresh, in milliseconds, or `None` if it mustn't be kept. The headers
+/// that the response marks as private are taken out of it.
 pub(super) fn lifetime_ms(
     request: &HeaderMap,
     status: StatusCode,
@@ -40,18 +52,17 @@ pub(super) fn lifetime_ms(
     now_ms: u64,
 ) -> Option<u64> {
     let for_cdns = [OURS_ALONE, "cdn-cache-control"].into_iter().find(|name| response.contains_key(*name));
-    let mut directives = Directives::of(response, for_cdns.unwrap_or("cache-control"));
+    let directives = Directives::of(response, for_cdns.unwrap_or("cache-control"));
     response.remove(OURS_ALONE);
-    if directives.get("private") == Some("set-cookie") {
-        directives.0.retain(|(name, value)| name != "private" || value != "set-cookie");
-        response.remove("set-cookie");
+    for (_, fields) in directives.0.iter().filter(|(name, _)| name == "private") {
+        for field in fields.split(',') {
+            // With no header's name, all of the response is private.
+            response.remove(HeaderName::try_from(field.trim()).ok()?);
+        }
     }
     let is_personal = request.contains_key("authorization")
         && !directives.has_any(&["public", "s-maxage", "must-revalidate"]);
-    if is_personal
-        || response.contains_key("set-cookie")
-        || directives.has_any(&["no-store", "no-cache", "private"])
-    {
+    if is_personal || response.contains_key("set-cookie") || directives.has_any(&["no-store", "no-cache"]) {
         return None;
     }
     if !KEPT_STATUSES.contains(&status.as_u16()) {
@@ -69,6 +80,22 @@ pub(super) fn lifetime_ms(
     };
     Some(lifetime_ms.saturating_sub(header(response, "age").map_or(0, seconds)))
         .filter(|left_ms| *left_ms > 0)
+}
+
+/// Stands for a request's values of the headers that a response varies by. The front door sees to codings.
+pub(super) fn variant(request: &HeaderMap, response: &HeaderMap) -> [u8; 32] {
+    let Directives(names) = Directives::of(response, "vary");
+    let names = names.iter().map(|(name, _)| name).filter(|name| *name != "accept-encoding");
+    let values = Vec::from_iter(names.map(|name| Vec::from_iter(request.get_all(name))));
+    Sha256::digest(format!("{values:?}")).into()
+}
+
+/// With `If-Range`, a part is only for a client that has the rest of this very body.
+pub(super) fn may_be_partial(request: &HeaderMap, response: &HeaderMap) -> bool {
+    request.get("if-range").is_none_or(|wanted| {
+        !wanted.as_bytes().starts_with(b"W/")
+            && ["etag", "last-modified"].iter().any(|name| response.get(*name) == Some(wanted))
+    })
 }
 
 pub(super) fn is_not_modified(request: &HeaderMap, response: &HeaderMap) -> bool {

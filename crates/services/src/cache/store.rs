@@ -34,6 +34,8 @@ const FILES_WRITTEN_AT_ONCE: u64 = 32;
 pub(super) type Key = (ObjectId, Epoch);
 
 struct Entry {
+    tenant: TenantId,
+    variant: [u8; 32],
     status: StatusCode,
     headers: HeaderMap,
     expires_ms: u64,
@@ -60,6 +62,17 @@ impl Store {
 
     pub fn remove(&self, key: &Key) -> bool {
         self.entries.remove(key).is_some_and(|entry| entry.expires_ms > self.env.wall_ms())
+    }
+
+    /// Erases what has expired, and what deleted tenants left.
+    pub fn sweep(&self, is_deleted: impl Fn(TenantId) -> bool) {
+        let (now_ms, mut erased) = (self.env.wall_ms(), Vec::new());
+        self.entries.retain(|_, entry| {
+            let is_kept = entry.expires_ms > now_ms && !is_deleted(entry.tenant);
+            // Its file is removed once the lock is free.
+            erased.extend((!is_kept).then(|| entry.clone()));
+            is_kept
+        });
     }
 
     /// The request's body is a whole HTTP response.
@@ -90,7 +103,12 @@ impl Store {
             (size, head_bytes + (size / DISK_DISCOUNT) as usize, Kept::OnDisk(path))
         };
         let weight = weight + headers.len() * size_of::<(HeaderName, HeaderValue)>();
-        self.entries.insert(key, Arc::new(Entry { status, headers, expires_ms, size, body }), weight);
+        let variant = policy::variant(request, &headers);
+        self.entries.insert(
+            key,
+            Arc::new(Entry { tenant, variant, status, headers, expires_ms, size, body }),
+            weight,
+        );
         Some(())
     }
 
@@ -112,6 +130,9 @@ impl Store {
 
     pub fn find(&self, key: &Key, request: &HeaderMap) -> Option<Response> {
         let entry = self.entries.get(key).filter(|entry| entry.expires_ms > self.env.wall_ms())?;
+        if entry.variant != policy::variant(request, &entry.headers) {
+            return None;
+        }
         let mut headers = entry.headers.clone();
         headers.insert(STATUS, HeaderValue::from_static("HIT"));
         if policy::is_not_modified(request, &headers) {
@@ -119,8 +140,9 @@ impl Store {
             return Some((StatusCode::NOT_MODIFIED, headers).into_response());
         }
         // Several ranges get the whole body, as HTTP allows.
-        let asked = wire::header(request, "range")
-            .filter(|text| entry.status == StatusCode::OK && !text.contains(','));
+        let asked = wire::header(request, "range").filter(|text| {
+            entry.status == StatusCode::OK && !text.contains(',') && policy::may_be_partial(request, &headers)
+        });
         let (status, range) = match asked.map(|text| wire::byte_range(wire::range_items(text)?, entry.size)) {
             None => (entry.status, 0..entry.size),
             Some(Some(range)) if !range.is_empty() => {

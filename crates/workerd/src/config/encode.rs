@@ -63,10 +63,10 @@ fn service((name, service): &(String, Service)) -> Pointee<'_> {
 
 fn external(external: &External) -> Pointee<'_> {
     let headers = Pointee::list(&external.headers, |(name, value)| named(name, (0, Pointee::text(value))));
-    // The node reads the options of an outbound `fetch`, to say which it can't honour.
-    let is_outbound = external.headers.iter().any(|(_, channel)| channel == super::OUTBOUND);
-    let cf =
-        Pointee::optional(if is_outbound { &Some(CF_HEADER) } else { &None }, |name| Pointee::text(name));
+    // The node reads the options of an outbound `fetch`, to say which it can't honour, and a cache's key.
+    let has_cf =
+        external.headers.iter().any(|(_, channel)| [super::OUTBOUND, super::CACHE].contains(&&**channel));
+    let cf = Pointee::optional(if has_cf { &Some(CF_HEADER) } else { &None }, |name| Pointee::text(name));
     let http =
         Pointee::of(PROXY_STYLE, [(1, cf), (2, headers), (4, optional_text(&external.capnp_connect_host))]);
     named(&external.address, (0, http))

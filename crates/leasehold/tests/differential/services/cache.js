@@ -58,6 +58,33 @@ export default {
     await caches.default.put(key, new Response("body", { headers }));
     return (await caches.default.match(key))?.headers.has("set-cookie");
   }),
+  cacheHeedsEveryPrivateDirective: differs([false, false, false, false], ({ name }) => {
+    const controls = ["private=Set-Cookie, private", "private, private=Set-Cookie", 'private=""', 'x="open, private'];
+    return Promise.all(controls.map((control) => isKept(name, { "cache-control": `max-age=600, ${control}` })));
+  }),
+  async cacheServesNoPrivateHeader({ name }) {
+    const [key, headers] = [url(name), { "x-user": "alice", "cache-control": 'max-age=600, private="Set-Cookie, X-User"' }];
+    await caches.default.put(key, new Response("body", { headers }));
+    return (await caches.default.match(key))?.headers.get("x-user") ?? null;
+  },
+  cacheServesNoOtherVariant: differs(["de", "miss", "miss"], async ({ name }) => {
+    const key = url(name);
+    const asking = (language) => new Request(key, { headers: { "accept-language": language, "accept-encoding": crypto.randomUUID() } });
+    await caches.default.put(asking("de"), new Response("de", { headers: { ...FRESH, vary: "Accept-Encoding, Accept-Language" } }));
+    return Promise.all([asking("de"), asking("fr"), key].map(async (request) => (await (await caches.default.match(request))?.text()) ?? "miss"));
+  }),
+  async cacheKeysTakeThePlaceOfUrls({ name }) {
+    const [page, alice, bob] = [url(name), url(name), url(name)];
+    const keyed = (cacheKey, at = page) => new Request(at, { cf: { cacheKey } });
+    await caches.default.put(keyed(alice), new Response("alice", { headers: FRESH }));
+    return Promise.all([keyed(alice, url(name)), keyed(bob), page].map(async (request) => (await caches.default.match(request))?.text()));
+  },
+  cacheGivesAPartOnlyOfTheSameBody: differs([206, 206, 200, 200], async ({ name }) => {
+    const key = url(name);
+    await caches.default.put(key, new Response("0123456789", { headers: { ...FRESH, etag: '"v1"', "last-modified": MODIFIED } }));
+    const part = async (wanted) => (await caches.default.match(new Request(key, { headers: { range: "bytes=2-4", "if-range": wanted } }))).status;
+    return Promise.all(['"v1"', MODIFIED, '"v0"', 'W/"v1"'].map(part));
+  }),
   cacheHeedsHeadersForCdns: differs([false, false, true, true], async ({ name }) => [
     await isKept(name, { ...FRESH, "cdn-cache-control": "no-store" }),
     await isKept(name, { "cdn-cache-control": "max-age=600", "cloudflare-cdn-cache-control": "no-store" }),
