@@ -3,16 +3,16 @@
 //! Each `NAME.crt` is a PEM chain, with its key in `NAME.key`; so are `fullchain.pem` and
 //! `privkey.pem`. A pair that is out of date serves only names that no other has.
 //!
-//! A pair that stops loading, as it
-//! does between the two writes of a renewal, keeps serving as it last was, and is tried again in
-//! every round: its cure, such as a `chown`, may leave no mark on the files' times.
+//! A change is told by the files' contents, since a renewal may have the times of what it replaces. A pair
+//! that stops loading, as it does between the two writes of a renewal, keeps serving as it last was.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     error::Error,
+    net::IpAddr,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use arc_swap::ArcSwap;
@@ -20,10 +20,11 @@ use leasehold_peer::read_pem;
 use rustls::{
     ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, UnixTime},
-    server::{ClientHello, ResolvesServerCert},
+    server::{ClientHello, ResolvesServerCert, ResolvesServerCertUsingSni},
     sign::CertifiedKey,
 };
 use tokio_rustls::TlsAcceptor;
+use xxhash_rust::xxh3::xxh3_64;
 
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
@@ -36,7 +37,7 @@ pub struct CertificateError {
 
 #[derive(Default)]
 struct Pair {
-    modified: [Option<SystemTime>; 2],
+    hashes: [Option<u64>; 2],
     /// Why the last load failed, so that each cause is reported once.
     failure: Option<String>,
     loaded: Option<(Vec<String>, Arc<CertifiedKey>)>,
@@ -46,18 +47,41 @@ struct Pair {
 struct Folder {
     path: PathBuf,
     pairs: BTreeMap<PathBuf, Pair>,
-    resolver: Arc<Resolver>,
+    served: Arc<ArcSwap<Served>>,
     /// What the last round found amiss, so that each thing is said once.
     warnings: BTreeSet<String>,
 }
 
-/// By host name or `*.` pattern. Clients that send no name get the first pair, under "".
 #[derive(Debug, Default)]
-struct Resolver(ArcSwap<HashMap<String, Arc<CertifiedKey>>>);
+struct Served {
+    /// By host name or `*.` pattern.
+    by_name: HashMap<String, Arc<CertifiedKey>>,
+    /// Those that are in date come first.
+    all: Vec<Arc<CertifiedKey>>,
+}
+
+/// Chooses for a client that has connected to this address.
+#[derive(Debug)]
+struct Resolver(Arc<Served>, IpAddr);
+
+impl Resolver {
+    /// A client that asks for an address sends no name. If no pair has the address, it gets the first.
+    fn choose(&self, name: Option<&str>) -> Option<Arc<CertifiedKey>> {
+        let Self(served, address) = self;
+        let has_address = |key: &&Arc<CertifiedKey>| {
+            let leaf = webpki::EndEntityCert::try_from(&key.cert[0]);
+            leaf.is_ok_and(|leaf| leaf.verify_is_valid_for_subject_name(&(*address).into()).is_ok())
+        };
+        match name {
+            Some(host) => find(&served.by_name, host),
+            None => served.all.iter().find(has_address).or(served.all.first()).cloned(),
+        }
+    }
+}
 
 impl ResolvesServerCert for Resolver {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        find(&self.0.load(), hello.server_name().unwrap_or_default())
+        self.choose(hello.server_name())
     }
 }
 
@@ -65,25 +89,44 @@ fn find(names: &HashMap<String, Arc<CertifiedKey>>, host: &str) -> Option<Arc<Ce
     names.get(host).or_else(|| names.get(&format!("*.{}", host.split_once('.')?.1))).cloned()
 }
 
-/// Loads the folder, in which every pair must be sound to begin with, and keeps following it.
-pub fn tls_acceptor(path: &Path) -> Result<TlsAcceptor, CertificateError> {
-    let mut folder = Folder { path: path.into(), ..Folder::default() };
-    if let Some(error) = folder.reload().into_iter().next() {
-        return Err(error);
-    }
-    let mut config = ServerConfig::builder_with_provider(leasehold_peer::crypto())
-        .with_safe_default_protocol_versions()
-        .expect("the provider supports the default versions")
-        .with_no_client_auth()
-        .with_cert_resolver(folder.resolver.clone());
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    std::thread::spawn(move || {
-        while Arc::strong_count(&folder.resolver) > 1 {
-            std::thread::sleep(RELOAD_EVERY);
-            folder.reload().iter().for_each(|error| tracing::warn!(%error, "keeping the old certificate"));
+/// What a listener needs to serve HTTPS.
+#[derive(Clone)]
+pub struct Tls {
+    config: Arc<ServerConfig>,
+    served: Arc<ArcSwap<Served>>,
+}
+
+impl Tls {
+    /// Loads the folder, in which every pair must be sound to begin with, and keeps following it.
+    pub fn follow(path: &Path) -> Result<Self, CertificateError> {
+        let mut folder = Folder { path: path.into(), ..Folder::default() };
+        if let Some(error) = folder.reload().into_iter().next() {
+            return Err(error);
         }
-    });
-    Ok(Arc::new(config).into())
+        let mut config = ServerConfig::builder_with_provider(leasehold_peer::crypto())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports the default versions")
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        let served = folder.served.clone();
+        std::thread::spawn(move || {
+            while Arc::strong_count(&folder.served) > 1 {
+                std::thread::sleep(RELOAD_EVERY);
+                folder
+                    .reload()
+                    .iter()
+                    .for_each(|error| tracing::warn!(%error, "keeping the old certificate"));
+            }
+        });
+        Ok(Self { config: config.into(), served })
+    }
+
+    pub(crate) fn acceptor_at(&self, local: IpAddr) -> TlsAcceptor {
+        let mut config = ServerConfig::clone(&self.config);
+        config.cert_resolver = Arc::new(Resolver(self.served.load_full(), local));
+        Arc::new(config).into()
+    }
 }
 
 impl Folder {
@@ -96,8 +139,8 @@ impl Folder {
         let mut before = std::mem::take(&mut self.pairs);
         for (path, key) in files.iter().filter_map(|chain| Some((chain.clone(), key_of(chain)?))) {
             let mut pair = before.remove(&path).unwrap_or_default();
-            let modified = [&path, &key].map(|file| file.metadata().and_then(|file| file.modified()).ok());
-            let is_changed = std::mem::replace(&mut pair.modified, modified) != modified;
+            let hashes = [&path, &key].map(|file| std::fs::read(file).ok().map(|bytes| xxh3_64(&bytes)));
+            let is_changed = std::mem::replace(&mut pair.hashes, hashes) != hashes;
             let failure = pair.failure.take();
             if is_changed || failure.is_some() {
                 match load(&path, &key) {
@@ -119,21 +162,21 @@ impl Folder {
     fn publish(&mut self, files: &BTreeSet<PathBuf>) {
         let loaded = self.pairs.iter().filter_map(|(path, pair)| Some((path, pair.loaded.as_ref()?)));
         let (current, outdated): (Vec<_>, Vec<_>) = loaded.partition(|(_, (_, key))| is_in_date(key));
+        let all = current.iter().chain(&outdated).map(|(_, (_, key))| key.clone()).collect();
         let mut by_name = HashMap::new();
         for (_, (names, key)) in &current {
-            for name in names.iter().cloned().chain([String::new()]) {
-                by_name.entry(name).or_insert_with(|| key.clone());
+            for name in names {
+                by_name.entry(name.clone()).or_insert_with(|| key.clone());
             }
         }
         let mut warnings = BTreeSet::new();
         for (path, (names, key)) in outdated {
             warnings.insert(format!("{} has expired, or is not valid yet", path.display()));
-            let names = names.iter().cloned().chain([String::new()]);
-            for name in Vec::from_iter(names.filter(|name| find(&by_name, name).is_none())) {
-                by_name.insert(name, key.clone());
+            for name in Vec::from_iter(names.iter().filter(|name| find(&by_name, name).is_none())) {
+                by_name.insert(name.clone(), key.clone());
             }
         }
-        self.resolver.0.store(by_name.into());
+        self.served.store(Served { by_name, all }.into());
 
         let keys: BTreeSet<_> = self.pairs.keys().filter_map(|chain| key_of(chain)).collect();
         let is_key = |file: &Path| file.extension().is_some_and(|extension| extension == "key");
@@ -176,7 +219,10 @@ fn load(chain: &Path, key: &Path) -> Result<(Vec<String>, Arc<CertifiedKey>), Bo
 
 #[cfg(test)]
 mod tests {
-    use std::fs::{self, File};
+    use std::{
+        fs::{self, File},
+        time::SystemTime,
+    };
 
     use super::*;
 
@@ -194,7 +240,7 @@ mod tests {
         files.iter().for_each(|(name, text)| fs::write(path.path().join(name), text).unwrap());
         let mut folder = Folder { path: path.path().into(), ..Folder::default() };
         assert!(folder.reload().is_empty());
-        let chain = find(&folder.resolver.0.load(), "www.shop.example").map(|key| key.cert.clone());
+        let chain = find(&folder.served.load().by_name, "www.shop.example").map(|key| key.cert.clone());
         (chain.unwrap_or_default(), folder.warnings.into_iter().collect())
     }
 
@@ -241,6 +287,30 @@ mod tests {
 
         write("shop.key", issued.signing_key.serialize_pem());
         assert!(folder.reload().is_empty());
-        assert!(folder.resolver.0.load().contains_key("shop.example"));
+        assert!(folder.served.load().by_name.contains_key("shop.example"));
+    }
+
+    #[test]
+    fn a_renewal_with_the_old_times_is_served_and_so_is_the_pair_for_an_address() {
+        let path = tempfile::tempdir().unwrap();
+        let put = |file: &str, name: &str| {
+            let issued = rcgen::generate_simple_self_signed([name.to_owned()]).unwrap();
+            for (ending, text) in [("crt", issued.cert.pem()), ("key", issued.signing_key.serialize_pem())] {
+                let file = path.path().join(file).with_extension(ending);
+                fs::write(&file, text).unwrap();
+                File::open(file).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            }
+            issued.cert.der().clone()
+        };
+        let mut folder = Folder { path: path.path().into(), ..Folder::default() };
+        let mut chosen = |name, address: &str| {
+            assert!(folder.reload().is_empty());
+            Resolver(folder.served.load_full(), address.parse().unwrap()).choose(name).unwrap().cert[0]
+                .clone()
+        };
+        let (first, by_address) = (put("a", "shop.example"), put("b", "10.0.0.7"));
+        assert_eq!([chosen(None, "10.0.0.7"), chosen(None, "10.0.0.8")], [by_address, first]);
+        let renewed = put("a", "shop.example");
+        assert_eq!(chosen(Some("shop.example"), "10.0.0.7"), renewed);
     }
 }

@@ -1,7 +1,7 @@
 //! Tells a function who its client is. What a client says of itself is believed only when it
 //! comes through a trusted proxy, and headers that the platform sets are never the client's.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use axum::body::Body;
 use http::{
@@ -32,6 +32,34 @@ fn is_ours(name: &HeaderName) -> bool {
         || is_location_header(name)
 }
 
+/// What Cloudflare's edge says of a client's identity. Code that was written for it takes these on trust.
+fn is_edges_word(name: &HeaderName) -> bool {
+    let prefixes = [
+        "cf-access-authenticated-",
+        "cf-cert-",
+        "cf-client-cert",
+        "cf-verified-bot",
+        "cf-bot-",
+        "cf-ja3",
+        "cf-ja4",
+        "cf-threat-",
+    ];
+    prefixes.iter().any(|prefix| name.as_str().starts_with(prefix))
+}
+
+/// A list's items from the last, since each proxy adds its word after what it was sent.
+fn latest_first(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &str> {
+    let items =
+        headers.get_all(name).into_iter().rev().flat_map(|line| line.as_bytes().rsplit(|byte| *byte == b','));
+    items.map(|item| str::from_utf8(item).unwrap_or_default().trim())
+}
+
+/// Some proxies add the port, or brackets.
+fn hop_address(hop: &str) -> Option<IpAddr> {
+    let bare = || hop.trim_start_matches('[').trim_end_matches(']').parse().ok();
+    hop.parse().ok().map(|with_port: SocketAddr| with_port.ip()).or_else(bare).map(|it| it.to_canonical())
+}
+
 /// Whether the client is on this machine, and no proxy there says that it speaks for another.
 pub(crate) fn is_local(connection: Connection, headers: &HeaderMap) -> bool {
     let marks = ["forwarded", "via", "x-forwarded-for", "x-forwarded-host", "x-real-ip", "cf-connecting-ip"];
@@ -58,8 +86,8 @@ impl ClientIdentifier {
     ) -> Result<(), Refusal> {
         let client = self.client_address(connection.peer, request.headers());
         let proxied = self.trusts(connection.peer);
-        let told = request.headers().get(FORWARDED_PROTO).filter(|_| proxied);
-        let is_secure = told.map_or(connection.tls.is_some(), |proto| proto == "https");
+        let told = latest_first(request.headers(), FORWARDED_PROTO).next().filter(|_| proxied);
+        let is_secure = told.map_or(connection.tls.is_some(), |proto| proto.eq_ignore_ascii_case("https"));
         let (scheme, proto, visitor) = if is_secure {
             (Scheme::HTTPS, "https", r#"{"scheme":"https"}"#)
         } else {
@@ -76,7 +104,9 @@ impl ClientIdentifier {
         *request.version_mut() = Version::HTTP_11;
 
         let headers = request.headers_mut();
-        let forged: Vec<_> = headers.keys().filter(|name| is_ours(name)).cloned().collect();
+        let is_from_edge = proxied && self.locator.asks_proxies;
+        let is_forged = |name: &&HeaderName| is_ours(name) || (is_edges_word(name) && !is_from_edge);
+        let forged: Vec<_> = headers.keys().filter(is_forged).cloned().collect();
         for name in forged {
             headers.remove(name);
         }
@@ -111,11 +141,10 @@ impl ClientIdentifier {
     /// Each trusted proxy vouches for the hop before it. The first hop that is no proxy of ours
     /// is the client, whatever it claims further back.
     fn client_address(&self, peer: IpAddr, headers: &HeaderMap) -> IpAddr {
-        let lines = headers.get_all(FORWARDED_FOR).into_iter().rev();
-        let mut hops = lines.flat_map(|line| line.as_bytes().rsplit(|byte| *byte == b','));
+        let mut hops = latest_first(headers, FORWARDED_FOR);
         let mut client = peer;
         while self.trusts(client)
-            && let Some(before) = hops.next().and_then(|hop| str::from_utf8(hop).ok()?.trim().parse().ok())
+            && let Some(before) = hops.next().and_then(hop_address)
         {
             client = before;
         }
@@ -209,5 +238,45 @@ mod tests {
             introduced("192.0.2.7", &[("cookie", "a=1"), ("cookie", "b=2")]).headers()["cookie"],
             "a=1; b=2"
         );
+    }
+
+    #[test]
+    fn a_proxy_may_write_an_address_with_a_port_or_brackets() {
+        for (hop, client) in [
+            ("192.0.2.7:51234", "192.0.2.7"),
+            ("[2001:db8::7]:51234", "2001:db8::7"),
+            ("[2001:db8::7]", "2001:db8::7"),
+            ("192.0.2.7, ::ffff:10.0.0.2", "192.0.2.7"),
+            ("192.0.2.7, unknown", "10.0.0.1"),
+        ] {
+            assert_eq!(
+                introduced("10.0.0.1", &[("x-forwarded-for", hop)]).headers()["cf-connecting-ip"],
+                client
+            );
+        }
+    }
+
+    #[test]
+    fn the_scheme_is_the_proxys_word_and_not_the_clients() {
+        let lines = [("x-forwarded-proto", "https"), ("x-forwarded-proto", "http")];
+        assert_eq!(introduced("10.0.0.1", &lines).uri().scheme_str(), Some("http"));
+        assert_eq!(
+            introduced("10.0.0.1", &[("x-forwarded-proto", "http, HTTPS")]).uri().scheme_str(),
+            Some("https")
+        );
+    }
+
+    #[test]
+    fn a_client_cannot_sign_itself_in() {
+        let claims = [
+            "cf-access-authenticated-user-email",
+            "cf-cert-verified",
+            "cf-verified-bot",
+            "cf-access-jwt-assertion",
+        ];
+        for peer in ["192.0.2.7", "10.0.0.1"] {
+            let request = introduced(peer, &claims.map(|name| (name, "true")));
+            assert_eq!(claims.map(|name| request.headers().contains_key(name)), [false, false, false, true]);
+        }
     }
 }

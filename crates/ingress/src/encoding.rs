@@ -10,12 +10,12 @@ use async_compression::{
     zstd::DParameter,
 };
 use axum::body::{Body, HttpBody};
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use http::{
     HeaderMap, HeaderValue, Response, StatusCode,
     header::{ACCEPT_ENCODING, ACCEPT_RANGES, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LENGTH, ETAG, VARY},
 };
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead};
 use tokio_util::io::{ReaderStream, StreamReader};
 
 const CHUNK_BYTES: usize = 32 << 10;
@@ -39,7 +39,18 @@ impl Coding {
     }
 
     fn decode(self, body: Body) -> Body {
-        let encoded = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
+        let mut encoded = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
+        // workerd sends no bytes for an empty body, whatever its coding, and to a decoder that is a cut stream.
+        let decoded = async move {
+            let is_empty = encoded.fill_buf().await.map_err(axum::Error::new)?.is_empty();
+            Ok::<_, axum::Error>(
+                if is_empty { Body::empty() } else { self.decoder(encoded) }.into_data_stream(),
+            )
+        };
+        Body::from_stream(decoded.try_flatten_stream())
+    }
+
+    fn decoder(self, encoded: impl AsyncBufRead + Send + 'static) -> Body {
         match self {
             Self::Gzip => {
                 let mut decoder = GzipDecoder::new(encoded);

@@ -4,7 +4,7 @@
 //! release only that rest travels, in a header of its own, which HTTP/2 sends once and then names by a number.
 
 use axum::body::Body;
-use http::{HeaderName, HeaderValue, Request};
+use http::{HeaderName, HeaderValue, Request, header::TRANSFER_ENCODING};
 use leasehold_model::{FunctionId, VersionId};
 use leasehold_runtime::CfBlob;
 use leasehold_services::KvNews;
@@ -27,6 +27,9 @@ pub(crate) struct Envelope {
     /// Whether it should run beside its objects. Missing from a node that wouldn't take this release's
     /// headers out of the answer.
     pub needs_objects: Option<bool>,
+    /// HTTP/2 drops the header that says so, and without it a GET would reach its function with no body.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_chunked: bool,
 }
 
 impl Envelope {
@@ -58,6 +61,9 @@ impl Envelope {
         };
         *request.uri_mut() = std::mem::take(&mut envelope.url).try_into().ok()?;
         request.extensions_mut().insert(CfBlob(cf));
+        if envelope.is_chunked {
+            request.headers_mut().insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
+        }
         Some(envelope)
     }
 }
@@ -76,7 +82,15 @@ mod tests {
         let mut request = Request::get("/").header(SHORT_CF, "{\"forged\":1").body(Body::empty()).unwrap();
         let (function, version) = (FunctionId([1; 16]), VersionId([2; 16]));
         let url = "https://shop.example/a?b".into();
-        let envelope = Envelope { function, version, url, cf: cf.into(), kv_news: None, needs_objects: None };
+        let envelope = Envelope {
+            function,
+            version,
+            url,
+            cf: cf.into(),
+            kv_news: None,
+            needs_objects: None,
+            is_chunked: false,
+        };
         envelope.put(release, &mut request).unwrap();
         request
     }

@@ -20,7 +20,8 @@ use axum::{
     routing::{any, get},
 };
 use http::{
-    HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode, Uri, Version, header::CONNECTION,
+    HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri, Version,
+    header::{CONNECTION, TRANSFER_ENCODING},
 };
 use leasehold_control::Node;
 use leasehold_member::Member;
@@ -142,6 +143,7 @@ impl Forwarder {
         let envelope = Envelope {
             kv_news: Some(kv_news),
             needs_objects: Some(need != Need::Nothing),
+            is_chunked: request.headers().contains_key(TRANSFER_ENCODING),
             function: target.function,
             version: target.version,
             url: std::mem::replace(request.uri_mut(), Uri::from_static(RUN_PATH)).to_string(),
@@ -207,6 +209,7 @@ async fn run(
         Envelope::take(&mut request).ok_or(Refusal::BadTarget)?;
     *request.version_mut() = Version::HTTP_11;
     let target = ingress.target_of(function, version).ok_or(Refusal::CodeUnavailable)?;
+    let is_head = request.method() == Method::HEAD;
     let working = ingress.forwarded.token();
     let running = kv_news.map(|news| ingress.forwarder.kv_writes.hear(target.tenant.id, &news));
     let shape = Shape::of(request.method(), request.uri().path());
@@ -237,6 +240,10 @@ async fn run(
     }
     if let Some(running) = running {
         response.headers_mut().insert(KV_NEWS, to_header(&running.news())?);
+    }
+    if is_head {
+        // The router would state the length of an empty body, as if it were the resource's.
+        *response.body_mut() = Body::from_stream(futures::stream::empty::<std::io::Result<Vec<u8>>>());
     }
     Ok(response.map(|body| Unsent::track(body, working)))
 }

@@ -32,7 +32,7 @@ use std::{
 };
 
 use axum::{body::Body, response::IntoResponse};
-pub use certificates::{CertificateError, tls_acceptor};
+pub use certificates::{CertificateError, Tls};
 use http::{HeaderValue, Request, Response, Version};
 pub use ipnet::IpNet;
 use leasehold_assets::Assets;

@@ -19,10 +19,12 @@ use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     task::coop::unconstrained,
 };
-use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use crate::limits::{MAX_HEADER_BYTES, MAX_URL_BYTES};
+use crate::{
+    Tls,
+    limits::{MAX_HEADER_BYTES, MAX_URL_BYTES},
+};
 
 /// For a new connection to finish its handshake and send a whole request head.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,6 +36,8 @@ const STALLED_READER_TIMEOUT: Duration = Duration::from_secs(60);
 /// queue up ahead of each step of the requests under way.
 const ACCEPTED_IN_A_ROW: u64 = 512;
 const MAX_STREAMS: u32 = 256;
+/// A connection has room for all its streams' unread uploads, so that none holds up another.
+const STREAM_WINDOW_BYTES: u32 = 256 << 10;
 const MAX_HEADER_COUNT: usize = 256;
 
 /// Who is at the other end of a connection.
@@ -66,6 +70,8 @@ impl Default for Listeners {
             .timer(TokioTimer::new())
             .keep_alive_interval(IDLE_TIMEOUT)
             .max_concurrent_streams(MAX_STREAMS)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(2 * MAX_STREAMS * STREAM_WINDOW_BYTES)
             .max_header_list_size(head_bytes as u32);
         // A client may need two more connections, to and from its function.
         let connections = leasehold_annex::capacity() / 3;
@@ -80,7 +86,7 @@ impl Default for Listeners {
 
 impl Listeners {
     /// Serves `listener` in the background. At the bound, clients wait in the kernel's backlog.
-    pub fn serve<H, F>(&self, listener: TcpListener, tls: Option<TlsAcceptor>, handle: H)
+    pub fn serve<H, F>(&self, listener: TcpListener, tls: Option<Tls>, handle: H)
     where
         H: Fn(Connection, Request<Body>) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = Response<Body>> + Send + 'static,
@@ -124,7 +130,7 @@ impl Listeners {
         turn: Option<Turn>,
         place: OwnedSemaphorePermit,
         connection: Connection,
-        tls: Option<TlsAcceptor>,
+        tls: Option<Tls>,
         handle: H,
     ) -> io::Result<()>
     where
@@ -133,6 +139,7 @@ impl Listeners {
     {
         rustix::net::sockopt::set_tcp_user_timeout(&stream, STALLED_READER_TIMEOUT.as_millis() as u32)?;
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+        let local = stream.local_addr()?.ip().to_canonical();
         let stream = match turn {
             Some(turn) => turn.hold(stream, Purpose::Lasting).await?,
             None => Held::from(stream),
@@ -140,7 +147,9 @@ impl Listeners {
         let stream = stream.with(place);
         match tls {
             Some(tls) => {
-                let stream = tokio::time::timeout(FIRST_REQUEST_TIMEOUT, tls.accept(stream)).await??;
+                let stream =
+                    tokio::time::timeout(FIRST_REQUEST_TIMEOUT, tls.acceptor_at(local).accept(stream))
+                        .await??;
                 let tls = stream.get_ref().1.negotiated_cipher_suite().map(|agreed| agreed.suite());
                 let connection = Connection { tls, ..connection };
                 Box::pin(self.converse(stream, move |request| handle(connection, request))).await
@@ -203,5 +212,29 @@ mod tests {
         }
         let deadline = Instant::now() + 2 * IDLE_TIMEOUT;
         assert!(tokio::time::timeout_at(deadline, connection).await.is_ok(), "it is still open");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unread_uploads_hold_up_no_other_request_on_their_connection() {
+        let (ours, theirs) = tokio::io::duplex(1 << 16);
+        let answer = async |request: Request<Body>| {
+            if request.uri().path() == "/unread" {
+                std::future::pending::<()>().await;
+            }
+            Response::new(Body::from(axum::body::to_bytes(request.into_body(), 10).await.unwrap()))
+        };
+        tokio::spawn(async move { Listeners::default().converse(ours, answer).await });
+        let (mut client, connection) = http2::handshake(Executor, TokioIo::new(theirs)).await.unwrap();
+        tokio::spawn(connection);
+        let large = axum::body::Bytes::from(vec![0; 2 << 20]);
+        for _ in 1..MAX_STREAMS {
+            tokio::spawn(
+                client
+                    .send_request(Request::post("http://a/unread").body(Body::from(large.clone())).unwrap()),
+            );
+        }
+        sleep(Duration::from_secs(1)).await;
+        let small = client.send_request(Request::post("http://a/").body(Body::from("hi")).unwrap());
+        assert!(tokio::time::timeout(Duration::from_secs(1), small).await.is_ok_and(|answer| answer.is_ok()));
     }
 }

@@ -86,7 +86,7 @@ pub struct DatabaseError {
 
 #[derive(Default)]
 pub struct Locator {
-    asks_proxies: bool,
+    pub(crate) asks_proxies: bool,
     databases: Vec<Reader<Vec<u8>>>,
     site: Location<'static>,
 }

@@ -1,4 +1,4 @@
-//! Keeps a draining node running until a forwarded response has left it.
+//! Holds a token until a response has left the node, as a drain and a tenant's limit on requests need.
 //!
 //! A body's end is too early to tell by: HTTP/2 takes a whole chunk at once, which may be a whole
 //! asset, and sends it only as fast as the client reads. So each chunk counts until it is dropped.
@@ -10,26 +10,25 @@ use std::{
 
 use axum::body::{Body, Bytes, HttpBody};
 use hyper::body::{Frame, SizeHint};
-use tokio_util::task::task_tracker::TaskTrackerToken;
 
-pub(crate) struct Unsent<T> {
+pub(crate) struct Unsent<T, K> {
     content: T,
-    token: TaskTrackerToken,
+    token: K,
 }
 
-impl Unsent<Body> {
-    pub fn track(content: Body, token: TaskTrackerToken) -> Body {
+impl<K: Clone + Send + Unpin + 'static> Unsent<Body, K> {
+    pub fn track(content: Body, token: K) -> Body {
         if content.is_end_stream() { content } else { Body::new(Self { content, token }) }
     }
 }
 
-impl AsRef<[u8]> for Unsent<Bytes> {
+impl<K> AsRef<[u8]> for Unsent<Bytes, K> {
     fn as_ref(&self) -> &[u8] {
         &self.content
     }
 }
 
-impl HttpBody for Unsent<Body> {
+impl<K: Clone + Send + Unpin + 'static> HttpBody for Unsent<Body, K> {
     type Data = Bytes;
     type Error = axum::Error;
 

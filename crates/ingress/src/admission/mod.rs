@@ -33,7 +33,7 @@ use throttle::Throttle;
 use tokio::{sync::oneshot, time::timeout};
 use turns::{Key, Turns};
 
-use crate::{processors::Processors, refusal::Refusal};
+use crate::{processors::Processors, refusal::Refusal, unsent::Unsent};
 
 /// The node that the request came in at decides how long its client should stay away.
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_seconds: 1 };
@@ -51,7 +51,7 @@ pub(crate) struct Class {
 struct State {
     turns: Turns<oneshot::Sender<()>>,
     throttle: Throttle,
-    /// Requests that have a turn or once had one, and have no answer yet.
+    /// Requests that have a turn or once had one, and whose answer has not ended.
     in_progress: HashMap<TenantId, u32>,
     retries: Retries,
 }
@@ -75,10 +75,11 @@ struct Attempt<'a> {
     state: &'a Mutex<State>,
     key: Key,
     request: Fingerprint,
-    /// Whether it counts toward its tenant's limit.
-    is_counted: bool,
     took: Option<Duration>,
 }
+
+/// A request's place within its tenant's limit.
+struct Counted(Arc<Shared>, TenantId);
 
 impl State {
     fn promote(&mut self) {
@@ -173,14 +174,13 @@ impl Admission {
         mut work: impl Future<Output = Answer> + Unpin,
     ) -> Answer {
         let (state, key) = (&self.0.state, (tenant.id, class));
-        let mut attempt = Attempt { state, key, request, is_counted: false, took: None };
+        let mut attempt = Attempt { state, key, request, took: None };
         let (mut turn, hold) = self.arrive(key, request);
         if let Some(awaited) = &mut turn.awaited {
             awaited.await.or(Err(OVERLOADED))?;
             turn.awaited = None;
         }
-        self.count(tenant)?;
-        attempt.is_counted = true;
+        let counted = self.count(tenant)?;
         let start = Instant::now();
         let early = timeout(hold, &mut work).await;
         drop(turn);
@@ -189,7 +189,8 @@ impl Admission {
             Err(_) => work.await,
         };
         attempt.took = is_answered(&answer).then(|| start.elapsed());
-        answer
+        // A streamed answer holds its process's connection until its end.
+        answer.map(|response| response.map(|body| Unsent::track(body, Arc::new(counted))))
     }
 
     fn arrive(&self, key: Key, request: Fingerprint) -> (Turn<'_>, Duration) {
@@ -203,14 +204,14 @@ impl Admission {
         (Turn { state: &self.0.state, key, awaited }, hold)
     }
 
-    fn count(&self, tenant: &Tenant) -> Result<(), Refusal> {
+    fn count(&self, tenant: &Tenant) -> Result<Counted, Refusal> {
         let mut state = self.0.state.lock();
         let in_progress = state.in_progress.entry(tenant.id).or_default();
         if *in_progress >= tenant.limits.concurrent_requests {
             return Err(OVERLOADED);
         }
         *in_progress += 1;
-        Ok(())
+        Ok(Counted(self.0.clone(), tenant.id))
     }
 }
 
@@ -229,12 +230,15 @@ impl Drop for Turn<'_> {
     }
 }
 
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.state.lock().in_progress.entry(self.1).and_modify(|in_progress| *in_progress -= 1);
+    }
+}
+
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
         let mut state = self.state.lock();
-        if self.is_counted {
-            state.in_progress.entry(self.key.0).and_modify(|in_progress| *in_progress -= 1);
-        }
         let Some(took) = self.took else { return state.retries.failed(self.request) };
         state.retries.answered(self.request);
         state.turns.answered(self.key, took);

@@ -4,9 +4,8 @@ use std::net::SocketAddr;
 
 use anyhow::Context;
 use axum::{Router, http::HeaderValue};
-use leasehold_ingress::{Ingress, Listeners, tls_acceptor};
+use leasehold_ingress::{Ingress, Listeners, Tls};
 use tokio::net::TcpListener;
-use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use super::Arguments;
@@ -14,14 +13,14 @@ use crate::process::{Announcement, listen};
 
 pub struct Ports {
     plain: TcpListener,
-    secure: Option<(TcpListener, TlsAcceptor)>,
+    secure: Option<(TcpListener, Tls)>,
     admin: TcpListener,
-    admin_tls: Option<TlsAcceptor>,
+    admin_tls: Option<Tls>,
 }
 
 impl Ports {
     pub fn bind(settings: &Arguments) -> anyhow::Result<Self> {
-        let certificates = settings.certificates.as_deref().map(tls_acceptor).transpose()?;
+        let certificates = settings.certificates.as_deref().map(Tls::follow).transpose()?;
         let tls = || certificates.clone().context("HTTPS needs --certificates");
         let secure = |address| anyhow::Ok((listen(address, "HTTPS clients")?, tls()?));
         Ok(Self {
