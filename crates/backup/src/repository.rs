@@ -197,12 +197,16 @@ impl Repository {
         }
     }
 
-    /// Refuses any cluster but the first, whose backups another would prune. `cluster` is its `identity` file.
-    pub(crate) async fn admit(&self, cluster: &[u8]) -> Result<()> {
-        let ours = Bytes::from(format!("{:016x}\n", xxhash_rust::xxh3::xxh3_64(cluster)));
+    /// Refuses any cluster but the first, whose backups another would prune.
+    pub(crate) async fn admit(&self, fingerprint: &str) -> Result<()> {
+        let ours = Bytes::from(format!("{fingerprint}\n"));
         self.fill(OWNER, ours.clone()).await?;
         let owner = patiently(|| self.bucket.get(OWNER)).await.context(OWNER)?;
-        ensure!(owner == ours, "{} has the backups of another cluster", self.bucket.url());
+        ensure!(
+            owner == ours,
+            "{} has the backups of another cluster; a restored cluster too needs a place of its own",
+            self.bucket.url()
+        );
         Ok(())
     }
 

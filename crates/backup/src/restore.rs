@@ -1,7 +1,7 @@
 //! Makes a new cluster's bucket of a backup.
 //!
 //! The bucket names no node, coordinator or log bucket of the original, and has no identity until
-//! its first process starts. So the two clusters can run side by side.
+//! its first process starts. So the two clusters can run side by side, and neither can prune the other's backups.
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -10,8 +10,24 @@ use leasehold_bucket::{Bucket, BucketError, Buckets};
 use leasehold_model::Env;
 
 use crate::{
-    Backup, FILES_AT_ONCE, Problem, Progress, Repository, SECRET_CHECK, backup_files::BackupFiles, patiently,
+    Backup, FILES_AT_ONCE, Problem, Progress, Repository, SECRET_CHECK, Source, backup_files::BackupFiles,
+    patiently, source::read_file,
 };
+
+/// Random text that tells a restored cluster from its original, whose `identity` file it has.
+const RESTORED: &str = "restored";
+
+impl Source {
+    /// Differs between any two clusters, and stays the same when a bucket is moved or upgraded.
+    pub async fn fingerprint_of(control: &Bucket) -> Result<String> {
+        let restored = match patiently(|| control.get(RESTORED)).await {
+            Err(BucketError::NotFound) => Bytes::new(),
+            found => found.context(RESTORED)?,
+        };
+        let both = [read_file(control, SECRET_CHECK).await?, restored].concat();
+        Ok(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&both)))
+    }
+}
 
 /// The target must be empty, or hold an unfinished restore of the same backup. Returns the files that
 /// are damaged in the backup. If there are any, it stays unfinished unless `accept_damage` is set.
@@ -55,6 +71,10 @@ pub async fn restore(
     let copies = stream::iter(&due).map(|key| copy(key)).buffered(FILES_AT_ONCE);
     let mut problems = Vec::from_iter(copies.try_collect::<Vec<_>>().await?.into_iter().flatten());
     if problems.is_empty() || accept_damage {
+        let own = Bytes::from(format!("{:016x}\n", Env::system().random()));
+        patiently(|| target.put(RESTORED, own.clone()))
+            .await
+            .with_context(|| format!("cannot write to {url}"))?;
         let planted = seed.plant(&Env::system(), &Buckets::new(target.clone())).await;
         planted.with_context(|| format!("a cluster has written to {url} meanwhile"))?;
         problems.extend(copy(SECRET_CHECK).await?);

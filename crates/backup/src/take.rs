@@ -38,7 +38,7 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
     ensure!(is_right, "{} belongs to a cluster with another secret", source.control.url());
 
     let repository = Repository::create(place).await?;
-    repository.admit(&secret_check).await?;
+    repository.admit(&Source::fingerprint_of(&source.control).await?).await?;
     let Run { number, earlier, salvaged: mut shareable } = repository.begin().await?;
     // Its damage may lie in its own files.
     shareable.extend(earlier.filter(|it| it.problems.is_empty()).into_iter().flat_map(|it| it.files));

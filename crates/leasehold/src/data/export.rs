@@ -16,7 +16,7 @@ use super::{
     ids::Which,
     meter::{amount, shown},
     place::BucketOrBackup,
-    suffix_of, sync_parent,
+    scratch_in, suffix_of, sync_parent,
     values::Values,
 };
 use crate::process::write_json;
@@ -46,7 +46,7 @@ pub async fn run(Arguments { out, source, selection, which }: Arguments) -> anyh
     anyhow::ensure!(!out.exists(), "{} exists already", out.display());
     let parent = out.parent().context("name a file or folder to write")?;
     // Nothing gets its final name until it has been verified, and is on the disk.
-    let scratch = fs::create_dir_all(parent).and_then(|()| tempfile::tempdir_in(parent));
+    let scratch = fs::create_dir_all(parent).and_then(|()| scratch_in(parent));
     let scratch = scratch.with_context(|| format!("cannot write in {}", parent.display()))?;
 
     let (values, count) = (Values::new(&source, namespace, scratch.path()), Cell::new((0, 0)));
@@ -75,6 +75,7 @@ pub async fn run(Arguments { out, source, selection, which }: Arguments) -> anyh
         if let Some(taken) = targets.iter().find(|target| target.exists()) {
             anyhow::bail!("{} exists already", taken.display());
         }
+        ensure_apart(&out, parent, files.iter().any(|file| suffix_of(file) == ".facets"))?;
         sync_disk(scratch.path())?;
         files.iter().zip(&targets).try_for_each(|(file, target)| fs::rename(file, target))?;
         written = Vec::from_iter(targets.iter().map(|target| target.display().to_string())).join(", ");
@@ -93,6 +94,32 @@ pub async fn run(Arguments { out, source, selection, which }: Arguments) -> anyh
     println!("Exported {summary} to {written}");
     anyhow::ensure!(findings.is_empty(), "the export is incomplete; problems found: {}", findings.len());
     Ok(())
+}
+
+/// `import` finds facets by a file's name less its ending, so `cart.alice` and `cart.bob` would share them.
+fn ensure_apart(out: &Path, folder: &Path, has_facets: bool) -> anyhow::Result<()> {
+    // The indexes that would take a file for their object's database, or for one of its facets.
+    let indexes_of = |file: &Path| {
+        let stem = file.with_extension("");
+        let is_numbered = stem.extension().and_then(|it| it.to_str()?.parse::<u16>().ok()).is_some();
+        let is_facet = is_numbered && file.extension().is_some_and(|ending| ending == "sqlite");
+        [Some(file.with_extension("facets")), is_facet.then(|| stem.with_extension("facets"))]
+            .into_iter()
+            .flatten()
+    };
+    let mut other = indexes_of(out).find(|index| index.exists());
+    if has_facets {
+        let index = out.with_extension("facets");
+        for file in fs::read_dir(folder)? {
+            let file = file?.path();
+            other =
+                other.or_else(|| (file.is_file() && indexes_of(&file).any(|it| it == index)).then_some(file));
+        }
+    }
+    other.map_or(Ok(()), |other| {
+        let (out, other) = (out.display(), other.display());
+        anyhow::bail!("{out} and {other} would be imported as one object with facets; choose a name that differs before its ending")
+    })
 }
 
 /// One call for the whole file system, since an export may have millions of small files.

@@ -23,7 +23,8 @@ use super::{
     NAMES_FILE, Resolved, Selection,
     ids::{Signer, Which},
     meter::{Meter, amount},
-    owner::Upload,
+    owner::{Index, Upload},
+    scratch_in,
     sqlite::{self, Facts},
     suffix_of,
 };
@@ -61,8 +62,8 @@ struct Prepared {
 
 /// Copies a database, and the facets that lie beside it. An object that keeps all its data in facets
 /// has no database of its own.
-fn prepare(database: &Path) -> anyhow::Result<Prepared> {
-    let scratch = tempfile::tempdir()?;
+fn prepare(database: &Path, scratch: &Path) -> anyhow::Result<Prepared> {
+    let scratch = tempfile::tempdir_in(scratch)?;
     let mut files = Vec::new();
     let mut copy = |suffix: &str, original: &Path| {
         let copy = scratch.path().join(suffix);
@@ -93,11 +94,13 @@ struct Job {
 }
 
 impl Arguments {
-    fn plan(&self, namespace: &Resolved) -> anyhow::Result<Vec<Job>> {
+    fn plan(&self, namespace: &Resolved, scratch: &Path) -> anyhow::Result<Vec<Job>> {
         let id = self.which.resolve(namespace)?;
         let (database, name) = (self.from.clone(), self.which.name.clone());
         match (namespace.kind, self.from.is_dir(), id) {
-            (Kind::Durable, true, None) => self.plan_folder(&self.from.canonicalize()?, &namespace.signer()),
+            (Kind::Durable, true, None) => {
+                self.plan_folder(&self.from.canonicalize()?, &namespace.signer(), scratch)
+            }
             (Kind::Durable, false, Some(id)) => Ok(vec![Job { database, id, name }]),
             (Kind::Durable, ..) => {
                 self.from.metadata().with_context(|| format!("cannot read {}", self.from.display()))?;
@@ -110,7 +113,7 @@ impl Arguments {
     }
 
     /// Settles every object's new id before anything is sent.
-    fn plan_folder(&self, folder: &Path, ours: &Signer) -> anyhow::Result<Vec<Job>> {
+    fn plan_folder(&self, folder: &Path, ours: &Signer, scratch: &Path) -> anyhow::Result<Vec<Job>> {
         let read = |path: &Path| {
             let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
             anyhow::Ok(text.trim_start_matches('\u{feff}').to_owned())
@@ -130,7 +133,7 @@ impl Arguments {
         let mut taken = BTreeMap::new();
         for old in objects_in(folder)? {
             let database = folder.join(format!("{old}.sqlite"));
-            let recorded = prepare(&database)?.facts.name;
+            let recorded = prepare(&database, scratch)?.facts.name;
             // A name can be checked if the id is known to come from this namespace, or from the folder's.
             let maker = [ours, &theirs].into_iter().find(|signer| signer.sign(old) == old);
             let mut candidates = names.remove(&old).into_iter().chain(recorded);
@@ -184,12 +187,13 @@ async fn send(
     namespace: &Resolved,
     job: Job,
     replace: bool,
+    scratch: PathBuf,
     sent: Arc<AtomicU64>,
 ) -> anyhow::Result<()> {
     let Job { database, id, name } = job;
-    let prepared = tokio::task::spawn_blocking(move || prepare(&database)).await??;
+    let prepared = tokio::task::spawn_blocking(move || prepare(&database, &scratch)).await??;
     let key = ObjectKey { kind: namespace.kind, namespace: namespace.id, id };
-    let object = Upload { key, name, alarm_ms: prepared.facts.alarm_ms, replace, files: Vec::new() };
+    let object = Upload { key, name, alarm_ms: prepared.facts.alarm_ms, replace, index_bytes: 0 };
     upload(client, object, prepared.files, sent).await
 }
 
@@ -201,10 +205,12 @@ pub async fn upload(
     sent: Arc<AtomicU64>,
 ) -> anyhow::Result<()> {
     let lengths = files.iter().map(|(suffix, path)| Ok((suffix.clone(), path.metadata()?.len())));
-    upload.files = lengths.collect::<std::io::Result<_>>()?;
+    let index = serde_json::to_vec(&lengths.collect::<std::io::Result<Index>>()?)?;
+    upload.index_bytes = index.len() as u32;
     let contents = stream::iter(files).then(|(_, path)| tokio::fs::File::open(path));
     let contents = contents.map_ok(|file| ReaderStream::with_capacity(file, 1 << 20)).try_flatten();
     let contents = contents.inspect_ok(move |bytes| _ = sent.fetch_add(bytes.len() as u64, Relaxed));
+    let contents = stream::iter([Ok(index.into())]).chain(contents);
     let query = [("upload", serde_json::to_string(&upload)?)];
     client.upload(&["data", "import"], &query, reqwest::Body::wrap_stream(contents)).await?;
     Ok(())
@@ -214,11 +220,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.target.read()?.client()?;
     let namespace: Resolved =
         client.call(Method::POST, &["data", "resolve"], json!(arguments.selection)).await?;
-    let jobs = tokio::task::block_in_place(|| arguments.plan(&namespace))?;
+    let scratch = scratch_in(&std::env::temp_dir())?;
+    let jobs = tokio::task::block_in_place(|| arguments.plan(&namespace, scratch.path()))?;
     let (total, sent) = (jobs.len(), Arc::new(AtomicU64::new(0)));
     let imports = stream::iter(jobs).map(async |job| {
         let database = job.database.clone();
-        let outcome = send(&client, &namespace, job, arguments.replace, sent.clone()).await;
+        let outcome =
+            send(&client, &namespace, job, arguments.replace, scratch.path().into(), sent.clone()).await;
         outcome.with_context(|| database.display().to_string())
     });
     let mut imports = imports.buffer_unordered(OBJECTS_AT_ONCE);

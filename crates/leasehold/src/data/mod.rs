@@ -17,7 +17,11 @@ mod sqlite;
 mod values;
 pub mod verify;
 
-use std::{fs::File, io, path::Path};
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+};
 
 use anyhow::Context;
 use leasehold_backup::Wanted;
@@ -27,6 +31,8 @@ use leasehold_model::{
 };
 pub use owner::Imports;
 use serde::{Deserialize, Serialize};
+
+use crate::process::stop_signal;
 
 /// Beside exported files, it maps each object's id to its name.
 const NAMES_FILE: &str = "names.json";
@@ -40,6 +46,22 @@ fn suffix_of(file: &Path) -> &str {
 /// Makes a new name in a folder survive a power loss. The path is absolute.
 fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(path.parent().unwrap_or(path))?.sync_all()
+}
+
+/// A folder for copies of tenants' data, which is removed even if the command is interrupted.
+fn scratch_in(parent: &Path) -> io::Result<tempfile::TempDir> {
+    let stop = stop_signal()?;
+    let scratch = tempfile::tempdir_in(parent)?;
+    let path = scratch.path().to_owned();
+    tokio::spawn(async move {
+        stop.await;
+        // Under another name it gets no new files.
+        let removed = path.with_extension("removed");
+        _ = fs::rename(path, &removed).and_then(|()| fs::remove_dir_all(removed));
+        eprintln!("error: interrupted");
+        std::process::exit(1);
+    });
+    Ok(scratch)
 }
 
 fn time(ms: u64) -> String {

@@ -11,6 +11,8 @@ use axum::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_api::{ApiError, Reply, ok, require_operator};
+use leasehold_backup::Source;
+use leasehold_bucket::Bucket;
 use leasehold_member::{Member, Miss, Owner, RouteError};
 use leasehold_model::{Address, Epoch, ObjectKey, ShardId};
 use leasehold_peer::{Peers, Secret};
@@ -27,14 +29,17 @@ const PIECE_BYTES: u64 = 1 << 20;
 const PIECE_PATIENCE: Duration = Duration::from_secs(30);
 const NODES_AT_ONCE: usize = 16;
 
-/// What an import's body is: the contents of these files, one after another. With none, the object is emptied.
+/// Each file's suffix and length. With none, the object is emptied.
+pub type Index = Vec<(String, u64)>;
+
+/// An import's body is an [`Index`] as JSON, and then the contents of its files, one after another.
 #[derive(Serialize, Deserialize)]
 pub struct Upload {
     pub key: ObjectKey,
     pub name: Option<String>,
     pub alarm_ms: Option<u64>,
     pub replace: bool,
-    pub files: Vec<(String, u64)>,
+    pub index_bytes: u32,
 }
 
 #[derive(Deserialize)]
@@ -50,12 +55,14 @@ struct UploadQuery {
 pub struct Imports {
     pub member: Member,
     pub peers: Peers,
+    pub control: Bucket,
 }
 
 impl Imports {
     pub fn admin_router(&self, secret: &Secret) -> Router {
         let routes = Router::new()
             .route("/resolve", post(resolve))
+            .route("/fingerprint", post(fingerprint))
             .route("/import", post(import))
             .route("/accept-loss", post(accept_everywhere));
         Router::new()
@@ -93,6 +100,10 @@ impl Imports {
 
 async fn resolve(State(node): State<Imports>, Json(selection): Json<Selection>) -> Reply {
     ok(selection.resolve(&node.member.catalog()).map_err(ApiError::invalid)?)
+}
+
+async fn fingerprint(State(node): State<Imports>) -> Reply {
+    ok(Source::fingerprint_of(&node.control).await.map_err(ApiError::unavailable)?)
 }
 
 async fn import(
@@ -147,7 +158,7 @@ async fn write(storage: &Storage, shard: ShardId, upload: &Upload, body: Body) -
     })?;
     refuse_to_overwrite()?;
     tokio::select! {
-        staged = stage(&object, &upload.files, body) => staged.map_err(|error| ApiError::invalid(format!("{error:#}")))?,
+        staged = stage(&object, upload.index_bytes, body) => staged.map_err(|error| ApiError::invalid(format!("{error:#}")))?,
         () = object.wanted_back() => return Err(moved()),
     }
     let mut last = Change::new();
@@ -159,9 +170,11 @@ async fn write(storage: &Storage, shard: ShardId, upload: &Upload, body: Body) -
     ok(())
 }
 
-async fn stage(object: &OpenObject, files: &[(String, u64)], body: Body) -> anyhow::Result<()> {
+async fn stage(object: &OpenObject, index_bytes: u32, body: Body) -> anyhow::Result<()> {
     let mut body = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
-    for (suffix, length) in files {
+    let (mut index, mut front) = (Vec::new(), (&mut body).take(index_bytes.into()));
+    tokio::time::timeout(PIECE_PATIENCE, front.read_to_end(&mut index)).await??;
+    for (suffix, length) in &serde_json::from_slice::<Index>(&index)? {
         let mut change = Change::new();
         change.set_pages(suffix, 0);
         object.stage(change)?;

@@ -75,7 +75,15 @@ pub async fn run(Arguments { from, number, target, selection, which, key, bucket
         live.context("in the cluster, where a deleted namespace must first be made again")?;
     ensure!(old.kind == live.kind, "that name belongs to another kind of namespace in the backup");
     let (put_back, removed) = Default::default();
-    let revert = Revert { backup, client, old, live, scratch: tempfile::tempdir()?, put_back, removed };
+    let revert = Revert {
+        backup,
+        client,
+        old,
+        live,
+        scratch: super::scratch_in(&std::env::temp_dir())?,
+        put_back,
+        removed,
+    };
 
     let has_keys = matches!(live.kind, Kind::Kv | Kind::R2);
     let things = if has_keys { "Keys" } else { "Objects" };
@@ -119,7 +127,12 @@ impl Revert {
                 let bucket =
                     bucket.context("name the cluster's bucket with --bucket, to revert a whole class")?;
                 let cluster = Source::cluster(bucket.open()?).await?;
-                ensure!(cluster.catalog().namespace(self.live.id).is_some(), "{bucket} is another cluster's");
+                let ours: String =
+                    self.client.call(Method::POST, &["data", "fingerprint"], json!({})).await?;
+                ensure!(
+                    Source::fingerprint_of(&bucket.open()?).await? == ours,
+                    "{bucket} is another cluster's"
+                );
                 cluster.object_ids(self.live.wanted(None)).await?
             }
         };
@@ -137,13 +150,12 @@ impl Revert {
             newer.remove(&id);
             let files = Vec::from_iter(paths.into_iter().map(|path| (suffix_of(&path).to_owned(), path)));
             jobs.push((
-                Upload { key: key(id), name, alarm_ms, replace: true, files: Vec::new() },
+                Upload { key: key(id), name, alarm_ms, replace: true, index_bytes: 0 },
                 files,
                 &self.put_back,
             ));
         }
-        let empty =
-            |id| Upload { key: key(id), name: None, alarm_ms: None, replace: true, files: Vec::new() };
+        let empty = |id| Upload { key: key(id), name: None, alarm_ms: None, replace: true, index_bytes: 0 };
         jobs.extend(newer.into_iter().map(|id| (empty(id), Vec::new(), &self.removed)));
         let sends = stream::iter(jobs).map(async |(object, files, count)| {
             let id = object.key.id;

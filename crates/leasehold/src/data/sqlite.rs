@@ -4,7 +4,11 @@ use std::{fs, path::Path};
 
 use anyhow::Context;
 use leasehold_storage::PAGE_BYTES;
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension, functions::FunctionFlags};
+
+/// A schema from workerd may use these, and our SQLite is built without them.
+const MATHEMATICS: &str = "acos acosh asin asinh atan atan2 atanh ceil ceiling cos cosh degrees exp floor ln log log10 log2 mod pi \
+                           pow power radians sin sinh sqrt tan tanh trunc";
 
 /// What a database says about its object.
 #[derive(Default)]
@@ -29,10 +33,9 @@ pub fn prepare(original: &Path, copy: &Path) -> anyhow::Result<Facts> {
             std::io::copy(&mut fs::File::open(from)?, &mut fs::File::create(to)?)?;
         }
     }
+    check(copy)?;
     let database = Connection::open(copy)?;
     database.execute_batch("PRAGMA synchronous = OFF; PRAGMA trusted_schema = OFF")?;
-    let verdict: String = database.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
-    anyhow::ensure!(verdict == "ok", "the database is damaged: {verdict}");
     // SQLite takes an empty file for an empty database, and reads the missing end of a page as zeros.
     let page_bytes: u32 = database.query_row("PRAGMA page_size", [], |row| row.get(0))?;
     anyhow::ensure!(length > 0 && length.is_multiple_of(page_bytes.into()), "the file is empty or cut short");
@@ -57,4 +60,21 @@ pub fn prepare(original: &Path, copy: &Path) -> anyhow::Result<Facts> {
     database.execute_batch("PRAGMA journal_mode = WAL")?;
     database.close().map_err(|(_, error)| error)?;
     Ok(facts)
+}
+
+/// Looks for damage to the file, and not at whether rows suit their schema: the object's own pragmas may have
+/// let in one that breaks a CHECK. SQLite still works out generated columns, to see that they are not null.
+fn check(file: &Path) -> anyhow::Result<()> {
+    let database = Connection::open(file)?;
+    database.execute_batch(
+        "PRAGMA synchronous = OFF; PRAGMA trusted_schema = OFF; PRAGMA ignore_check_constraints = ON",
+    )?;
+    for name in MATHEMATICS.split(' ') {
+        let flags = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
+        // This connection changes no row, so any number will do.
+        database.create_scalar_function(name, -1, flags, |_| Ok(1))?;
+    }
+    let verdict: String = database.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
+    anyhow::ensure!(verdict == "ok", "the database is damaged: {verdict}");
+    Ok(())
 }

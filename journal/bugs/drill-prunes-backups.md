@@ -1,0 +1,15 @@
+# A restored cluster pruned its original's backups
+
+**Found by.** A model tester of the operator's tools.
+
+**How it showed.** A drill ran production's backup job with `--keep 1`. It deleted both of production's backups, and the next restore gave the drill's data. `revert --bucket` took either cluster's bucket for the other's.
+
+**Cause.** A place knew its cluster by the `identity` file, which `restore` copies.
+
+**Fix.** `restore` writes random text to `restored`, and the fingerprint covers both files. `revert` compares the bucket's fingerprint with the running cluster's.
+
+**Test.** `data::files::a_restored_cluster_is_not_taken_for_its_original`.
+
+**Cost.** After a real disaster, the restored cluster's backups need a new place.
+
+**Wrong guesses and what is left.** The id in `cluster` would not do: a bucket of 0.2.1 or a fresh restore has none until a process starts on it, so the fingerprint would change. A stray 404 for `restored`, just as a drill is wrongly backed up, would still pass it for the original.
