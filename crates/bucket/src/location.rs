@@ -27,6 +27,11 @@ impl BucketUrl {
         url.map(|url| Self(url.into())).ok_or_else(|| OpenError(format!("{path:?} is not a usable path")))
     }
 
+    /// Where it is, if it is a folder.
+    pub fn path(&self) -> Option<std::path::PathBuf> {
+        self.0.to_file_path().ok().filter(|_| self.0.scheme() == "file")
+    }
+
     /// Names a bucket that a test supplies itself.
     pub fn memory(name: &str) -> Self {
         Self(Url::parse(&format!("memory:{name}")).expect("any text is a valid opaque path").into())

@@ -128,6 +128,7 @@ fn main() -> ExitCode {
         runtime.shutdown_background();
         outcome
     });
+    process::finish_logging();
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -5,7 +5,8 @@
 //! a whole one.
 
 use std::{
-    env, fs, io,
+    env, fs,
+    io::{self, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
@@ -121,7 +122,7 @@ fn install(package: &str, folder: &Path, file: &Path) -> Result<(), InstallError
 
     // A name of its own, since the npm of an installer that was killed may still be writing.
     let scratch = tempfile::tempdir_in(cache).map_err(unwritable)?;
-    eprintln!("Installing {package} into {} (first use only)", cache.display());
+    _ = writeln!(io::stderr(), "Installing {package} into {} (first use only)", cache.display());
     let mut npm = Command::new("npm");
     npm.args(["install", "--no-audit", "--no-fund", "--no-update-notifier", "--ignore-scripts", "--prefix"]);
     npm.arg(scratch.path()).arg(package).current_dir(scratch.path()).stdin(Stdio::null());
@@ -139,7 +140,7 @@ fn install(package: &str, folder: &Path, file: &Path) -> Result<(), InstallError
     // Whatever the umask: a sandbox may run it as another user.
     fs::set_permissions(file, fs::Permissions::from_mode(0o755)).map_err(unwritable)?;
     crate::program::unload(file).map_err(unwritable)?;
-    eprintln!("Installed {package}");
+    _ = writeln!(io::stderr(), "Installed {package}");
     Ok(())
 }
 
@@ -166,7 +167,7 @@ fn with_progress<T>(package: &str, work: impl FnOnce() -> T) -> T {
     thread::scope(|scope| {
         scope.spawn(move || {
             while done.recv_timeout(Duration::from_secs(5)) == Err(RecvTimeoutError::Timeout) {
-                eprintln!("  still installing {package} ({} s)", start.elapsed().as_secs());
+                _ = writeln!(io::stderr(), "  still installing {package} ({} s)", start.elapsed().as_secs());
             }
         });
         let result = work();

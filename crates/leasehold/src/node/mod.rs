@@ -4,6 +4,7 @@ mod backend;
 mod code;
 mod collector;
 mod disk;
+mod folder;
 mod heirs;
 mod machines;
 mod ports;
@@ -27,7 +28,7 @@ use leasehold_services::{Services, database_code};
 pub use settings::Arguments;
 
 use self::{backend::Bindings, ports::Ports, workload::NodeWorkload};
-use crate::process::{Process, Role, admin_router, lock_folder, record_metrics, stop_signal};
+use crate::process::{Process, Role, admin_router, record_metrics, stop_signal};
 
 const ASSET_CACHE_BYTES: u64 = 128 << 20;
 /// How long requests in progress may take once the node has handed its shards over.
@@ -42,7 +43,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     leasehold_tasks::share_one_queue();
     let ports = Ports::bind(&settings)?;
     let locator = Locator::new(settings.proxy_location, &settings.geoip_database, &settings.site)?;
-    let _lock = lock_folder(&settings.data)?;
+    let _lock = folder::claim(&settings.data, settings.log_bucket.iter().chain([&settings.process.bucket]))?;
     let (process, peer_listener) = settings.process.start(Role::Node).await?;
     let addresses = ports.addresses(peer_listener.local_addr()?)?;
 
@@ -85,7 +86,11 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         ingress: ingress.clone(),
         services: services.clone(),
     })));
-    let imports = crate::data::Imports { member: member.clone(), peers: peers.clone() };
+    let imports = crate::data::Imports {
+        member: member.clone(),
+        peers: peers.clone(),
+        control: buckets.control().clone(),
+    };
     let scraped = metrics.clone();
     let console = Console::start(leasehold_console::Parts {
         env: env.clone(),
@@ -140,7 +145,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     settings.process.announce(&addresses)?;
     tracing::info!(listen = %settings.listen, peers = %member.address(), "serving");
 
-    let folders = ["objects", "services", "processes"].map(|name| settings.data.join(name));
+    let folders = folder::EMPTIED.map(|name| settings.data.join(name));
     let disk_lost =
         disk::watch(folders, objects.library(), |is_bad| member.set_bad_disk(is_bad)).map(Arc::new).shared();
     let outcome = tokio::select! {

@@ -20,13 +20,15 @@ use anyhow::Context;
 use leasehold_bucket::{BucketUrl, Buckets, identity::Mark, persist, probe};
 use leasehold_model::{Address, Env};
 use leasehold_peer::{Credentials, Peers, Secret};
-pub use logging::{LogFormat, start_logging};
+pub use logging::{LogFormat, finish_logging, start_logging};
 use serde::{Deserialize, Serialize};
 pub use signals::{end_with_parent, stop_signal};
 use tokio::net::{TcpListener, TcpSocket};
 
 /// Connections that may wait to be accepted; the kernel lowers it to `somaxconn`.
 const BACKLOG: u32 = 8192;
+
+pub const LOCK: &str = "lock";
 
 /// The settings of both `node` and `coordinator`.
 #[derive(clap::Args)]
@@ -36,7 +38,7 @@ pub struct Settings {
     config: Option<PathBuf>,
     /// The control bucket: s3://BUCKET/PREFIX, with keys from the AWS_* variables or as LEASEHOLD_STORE_KEYS says, or file:///FOLDER
     #[arg(long, env = "LEASEHOLD_BUCKET", value_name = "URL")]
-    bucket: BucketUrl,
+    pub bucket: BucketUrl,
     /// The cluster's shared secret; prefer the variable or the file, since flags are public
     #[arg(long, env = "LEASEHOLD_SECRET", hide_env_values = true)]
     secret: String,
@@ -153,7 +155,10 @@ pub fn listen(address: SocketAddr, purpose: &str) -> anyhow::Result<TcpListener>
 
 /// Creates a folder and keeps other processes out of it until the returned file is closed.
 pub fn lock_folder(folder: &Path) -> anyhow::Result<File> {
-    let open = || std::fs::create_dir_all(folder).and_then(|()| File::create(folder.join("lock")));
+    let open = || {
+        std::fs::create_dir_all(folder)?;
+        File::options().create(true).append(true).open(folder.join(LOCK))
+    };
     let lock = open().with_context(|| format!("cannot use {} as a data folder", folder.display()))?;
     lock.try_lock().with_context(|| format!("another leasehold process is using {}", folder.display()))?;
     Ok(lock)

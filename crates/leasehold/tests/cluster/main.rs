@@ -19,6 +19,7 @@ mod placement;
 mod reports;
 mod services;
 mod settings;
+mod surroundings;
 mod tenants;
 mod tickets;
 mod wrangler;

@@ -1,0 +1,69 @@
+//! A process harms nothing else in its folder, and outlives whatever reads its log.
+
+use std::{fs, process::Command};
+
+use leasehold_testbed::{Child, Fleet, Launch, Minio, Scratch, Script, eventually, tools};
+
+const COUNTER: &str = r#"
+export class Counter {
+  constructor(state) { this.storage = state.storage; }
+  async fetch({ method }) {
+    if (method == "POST") await this.storage.put("count", (await this.storage.get("count") ?? 0) + 1);
+    return Response.json(await this.storage.get("count"));
+  }
+}
+export default { fetch: (request, env) => env.COUNTERS.getByName(request.url).fetch(request) };
+"#;
+
+/// Starts a node, and returns why it refused to run.
+async fn refusal(scratch: &Scratch, bucket: &str) -> String {
+    let mut command = Command::new(tools::leasehold());
+    command.args(["node", "--peer-listen=127.0.0.1:0", "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0"]);
+    command.arg(format!("--bucket=file://{}", scratch.join(bucket).display()));
+    command.arg("--data").arg(scratch.join("disk")).env("LEASEHOLD_SECRET", "0".repeat(64));
+    let mut node = Child::spawn(&mut command, &scratch.join("node.log"));
+    assert!(!eventually("the node has ended", async || node.exit_status()).await.success());
+    fs::read_to_string(scratch.join("node.log")).unwrap()
+}
+
+#[tokio::test]
+async fn a_node_empties_no_folder_that_it_did_not_make() {
+    for file in ["disk/objects/a", "disk/services/b/c", "disk/processes/d"] {
+        let scratch = Scratch::with_files(&[(file, "kept"), ("disk/lock", "kept"), ("bucket/e", "")]);
+        for _ in 0..2 {
+            assert!(refusal(&scratch, "bucket").await.contains("files that no node made"));
+        }
+        assert_eq!([file, "disk/lock"].map(|it| fs::read_to_string(scratch.join(it)).unwrap()), ["kept"; 2]);
+    }
+    let scratch = Scratch::with_files(&[("disk/leasehold-node", ""), ("disk/objects/bucket/a", "kept")]);
+    assert!(refusal(&scratch, "disk/objects/bucket").await.contains("holds a bucket"));
+    assert!(scratch.join("disk/objects/bucket/a").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failover_needs_no_line_of_any_log() {
+    let pipes = Scratch::default();
+    // The process holds the reading end of a pipe that is full, and never reads it.
+    let stalled = format!(
+        r#"p={}/$$; mkfifo $p; exec 2<>$p; dd if=/dev/zero of=$p bs=4k oflag=nonblock 2>/dev/null; exec "$@""#,
+        pipes.path().display()
+    );
+    for script in [r#"exec "$@" 2>/dev/full"#, &stalled] {
+        let launch = Launch::inside(&["sh", "-c", script, "-"]);
+        let mut fleet = Fleet::empty(Minio::start().await);
+        fleet.add_coordinator(launch.clone()).await;
+        for _ in 0..2 {
+            fleet.add_node(launch.clone()).await;
+        }
+        fleet.ready().await;
+        let app = fleet.deploy(Script::new("counter", COUNTER).object("COUNTERS", "Counter")).await.via(1);
+        let paths = Vec::from_iter((0..16).map(|object| format!("/{object}")));
+        for path in &paths {
+            app.post(path, "").await.ok();
+        }
+        fleet.nodes[0].destroy();
+        for path in &paths {
+            assert_eq!(app.get_when_served(path).await.json(), 1);
+        }
+    }
+}
