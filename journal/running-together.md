@@ -109,6 +109,18 @@ The short audit failed once on it. A node's puts were held, and it died 1.4 s la
 Such requests stayed out of the objects' process only once a put had failed or was overdue. They now do so once the oldest batch is 0.1 s late. That narrows the window and does not close it:
 learning a path's need from a request that runs apart would.
 
+## Turned off
+
+The default is `--together-percent 0`, and the switch is hidden. Two model testers found five breaches in their first twenty minutes, each with a
+control that passed at 0: see [the bug](bugs/running-together-cuts-streams.md). The gain that is given up is in the first table: a request costs
+about twice the CPU, a node with 100 shops about 70% more memory, and a write through two objects waits for two puts.
+
+With the switch on, a request runs together if its function gets under 1,000 requests a second in the region, its tenant's group is whole, its path is not known to be
+stateless, and the objects' process has under 64 requests and is under three quarters busy. A function whose handler ended that process stays apart for ten minutes.
+
+Before it could be the default again, the node would have to see the streams and stubs that come of a native call, a cut in workerd's in-process pipe would have to
+reach the reader as an error, and a stuck object would have to leave without its process being killed. We know of no way to do the last in stock workerd.
+
 ## Not done
 
 - A new object's first call is still relayed out and back, after an order that grants it, and another order ends the grant. That is about

@@ -46,7 +46,7 @@ pub struct Arguments {
     /// A proxy whose X-Forwarded-For and X-Forwarded-Proto are believed; may be repeated
     #[arg(long, env = "LEASEHOLD_TRUSTED_PROXY", value_name = "CIDR", value_delimiter = ',')]
     pub trusted_proxy: Vec<IpNet>,
-    /// Trusted proxies set CF-IPCountry and the other location headers, and drop a client's own
+    /// Trusted proxies set Cloudflare's headers for a client's location and identity, such as CF-IPCountry, and drop a client's own
     #[arg(long, env = "LEASEHOLD_PROXY_LOCATION")]
     pub proxy_location: bool,
     /// A City, Country or ASN database in MaxMind's format, to locate clients; may be repeated
@@ -64,11 +64,12 @@ pub struct Arguments {
     /// Memory for runtime processes, past which idle ones are stopped [default: half the machine's]
     #[arg(long, env = "LEASEHOLD_MEMORY_BUDGET_MB", value_name = "MB")]
     pub memory_budget_mb: Option<u64>,
-    /// Of the requests that enter here and could run in their objects' process, the share that do. At 0 a
-    /// handler that loops never resets objects, and a request costs about twice the CPU
-    // Lower it only where that isolation is worth the cores: journal/running-together.md.
+    /// Of the requests that enter here and could run in their objects' process, the share that do
+    // At 100 a request costs about half the CPU, and a write through two objects one put less. It is off because
+    // the node can't see the streams of native calls, so a cut one can be saved as whole, and because a handler then
+    // shares its objects' fate. Turn it on only to test or mend it: journal/running-together.md.
     #[arg(long, env = "LEASEHOLD_TOGETHER_PERCENT", value_name = "N", value_parser = clap::value_parser!(u8).range(..=100),
-        default_value_t = 100)]
+        default_value_t = 0, hide = true)]
     pub together_percent: u8,
     #[command(flatten)]
     pub collector: super::collector::Settings,

@@ -22,12 +22,13 @@ async fn objects() {
 /// Handlers run in their objects' process, and call them natively once they are granted.
 #[tokio::test]
 async fn objects_together() {
-    compare(&Dev::nodes(NODES).whole().start().await, "objects").await;
+    compare(&Dev::nodes(NODES).whole().env("LEASEHOLD_TOGETHER_PERCENT", "100").start().await, "objects")
+        .await;
 }
 
 #[tokio::test]
-async fn objects_apart() {
-    compare(&Dev::nodes(NODES).env("LEASEHOLD_TOGETHER_PERCENT", "0").start().await, "objects").await;
+async fn objects_on_one_node() {
+    compare(&Dev::nodes(NODES).whole().start().await, "objects").await;
 }
 
 #[tokio::test]
@@ -38,7 +39,8 @@ async fn objects_together_and_apart_by_turns() {
 
 #[tokio::test]
 async fn functions_together() {
-    compare(&Dev::nodes(NODES).whole().start().await, "functions").await;
+    compare(&Dev::nodes(NODES).whole().env("LEASEHOLD_TOGETHER_PERCENT", "100").start().await, "functions")
+        .await;
 }
 
 #[tokio::test]

@@ -33,7 +33,7 @@ async fn exception(cluster: &Cluster, cart: &str) -> String {
 
 #[tokio::test]
 async fn an_exception_is_logged_with_its_tenant_function_stack_and_ray() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Dev::nodes(1).env("LEASEHOLD_TOGETHER_PERCENT", "100").start().await;
     // The second runs its requests in its objects' process.
     for script in [Script::new("plain", SHOP), Script::new("together", SHOP).object("TILL", "Till")] {
         let (name, app) = (script.name.clone(), cluster.deploy(script).await);

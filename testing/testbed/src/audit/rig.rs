@@ -89,11 +89,8 @@ impl Rig {
             if audit.crowded {
                 launch.wrapper.splice(..0, ["prlimit".into(), "--nofile=1500".into()]);
             }
-            // Of the requests that enter at every other node, none runs together with its objects.
-            const TOGETHER: &str = "LEASEHOLD_TOGETHER_PERCENT";
-            let percent = std::env::var(TOGETHER).unwrap_or_else(|_| ["100", "0"][index % 2].into());
             match is_node {
-                true => fleet.add_node(launch.env(TOGETHER, percent)).await,
+                true => fleet.add_node(launch).await,
                 false => fleet.add_coordinator(launch).await,
             };
         }

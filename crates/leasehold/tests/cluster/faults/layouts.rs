@@ -1,4 +1,4 @@
-//! The main faults again, with the same limits, where functions don't simply run together with their objects.
+//! The main faults again, with the same limits, on a split group and with the switch for running together.
 
 use leasehold_testbed::{Cut, Fleet, Launch, Minio, Process, STORE, Trial};
 
@@ -61,6 +61,5 @@ macro_rules! faults_in {
     };
 }
 
-faults_in!(split, leasehold_testbed::EVERY_NODE, 100);
-faults_in!(whole_but_apart, 1, 0);
+faults_in!(split, leasehold_testbed::EVERY_NODE, 0);
 faults_in!(flapping, 1, 50);

@@ -1,4 +1,4 @@
-//! A request shares another node's fate only if it needs that node's objects.
+//! Where requests may run together with their objects, one shares another node's fate only if it needs that node's objects.
 
 use leasehold_testbed::{App, Fleet, Launch, Minio, Script, eventually};
 use serde_json::json;
@@ -6,7 +6,7 @@ use serde_json::json;
 /// Two nodes: the owner of the function's objects, and another that has sent it requests for them.
 async fn start() -> (Fleet, usize, App) {
     let fleet = Fleet::empty(Minio::start().await).with_group_width(1);
-    let fleet = fleet.started(1, vec![Launch::default(); 2]).await;
+    let fleet = fleet.started(1, vec![Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", 100); 2]).await;
     let script = Script::new("together", include_str!("../objects/together.js")).var("VERSION", 1);
     let app =
         fleet.deploy(script.set("compatibility_date", json!("2026-12-01")).object("THINGS", "Thing")).await;

@@ -34,7 +34,14 @@ export class Thing extends DurableObject {
   note(step) {
     return this.seen.push(step) && this.seen;
   }
+  async keep(request) {
+    this.add();
+    await request.arrayBuffer();
+    return Response.json(this.add());
+  }
   fetch(request) {
+    if (request.method === "PUT") return this.keep(request);
+    if (request.url.endsWith("/endless")) return new Response(new ReadableStream({ pull: async (out) => out.enqueue(await sleep(20).then(() => new Uint8Array(1))) }));
     return Response.json(this.note(Number(new URL(request.url).pathname.slice(1))));
   }
 }
@@ -47,6 +54,7 @@ export default {
     if (action === "health") return Response.json({ isolate: here() });
     const thing = env.THINGS.getByName(name);
     if (action === "where") return Response.json({ ...(await thing.describe()), handler: here() });
+    if (action === "copy") return env.THINGS.getByName(argument).fetch("http://thing/", { method: "PUT", body: (await thing.fetch("http://thing/endless")).body });
     if (action === "loop") for (await thing.describe(); ; );
     if (action === "wait") {
       await thing.describe();

@@ -1,11 +1,11 @@
-//! A quiet function's requests run in its objects' process, and keep every promise there.
+//! Requests that run in their objects' process, which a switch turns on, and the bugs for which it is off.
 
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use leasehold_testbed::{Launch, Minio, Treatment, reqwest::Method};
+use leasehold_testbed::{Launch, Minio, Treatment, expected_failure_at_times, reqwest::Method};
 use tokio::{
     sync::SetOnce,
     time::{sleep, timeout},
@@ -22,6 +22,10 @@ fn app(version: u32) -> Script {
 }
 
 async fn start(launch: Launch) -> (Fleet, App) {
+    start_as_given(launch.env("LEASEHOLD_TOGETHER_PERCENT", 100)).await
+}
+
+async fn start_as_given(launch: Launch) -> (Fleet, App) {
     let fleet = Fleet::empty(Minio::start().await).with_group_width(1).started(1, vec![launch]).await;
     let app = fleet.deploy(app(1)).await;
     for name in ["a", "b"] {
@@ -36,11 +40,11 @@ async fn is_together(app: &App) -> bool {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_process_runs_both_unless_the_operator_keeps_them_apart() {
+async fn one_process_runs_both_only_with_the_switch() {
     let (fleet, app) = start(Launch::default()).await;
     assert!(is_together(&app).await);
     assert_eq!(fleet.nodes[0].process.runtimes().len(), 1);
-    assert!(!is_together(&start(Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", 0)).await.1).await);
+    assert!(!is_together(&start_as_given(Launch::default()).await.1).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -159,7 +163,7 @@ async fn a_deploy_lets_requests_finish_and_their_later_calls_reach_the_new_code(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_handler_that_ends_the_process_sends_its_function_apart_and_loses_no_write() {
-    let fleet = Fleet::start(1, 1).await;
+    let fleet = Fleet::start_with(1, vec![Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", 100)]).await;
     let app = fleet.deploy(app(1).set("limits", json!({"cpu_ms": 1000}))).await;
     assert_eq!(app.get_when_served("/add/a").await.json(), 1);
     assert!(is_together(&app).await);
@@ -241,4 +245,29 @@ async fn a_move_waits_for_a_call_whose_second_object_is_being_restored() {
         fleet.nodes[1].terminate().await;
     };
     assert_eq!(tokio::join!(call(&app, "/addTo/a?with=b"), drain).0, 2);
+}
+
+/// A handler pipes one object's endless answer into another, and a deploy resets the source.
+async fn a_cut_copy_is_not_saved((fleet, old): (Fleet, App)) {
+    let deploy = async {
+        eventually("the copy is under way", async || {
+            (call(&old, "/where/b").await["count"] == 1).then_some(())
+        })
+        .await;
+        fleet.deploy(app(2).again()).await
+    };
+    let (reply, new) = tokio::join!(old.get("/copy/a?with=b"), deploy);
+    let count = new.get_when_served("/where/b").await.json()["count"].clone();
+    assert!(count == 1 && reply.status.is_server_error(), "a cut stream was read as whole: {}", reply.text());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_that_a_deploy_cuts_is_an_error_to_its_reader() {
+    a_cut_copy_is_not_saved(start_as_given(Launch::default()).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_the_switch_a_stream_that_a_deploy_cuts_is_an_error_to_its_reader() {
+    let cut = a_cut_copy_is_not_saved(start(Launch::default()).await);
+    expected_failure_at_times("a cut stream was read as whole", cut).await;
 }
