@@ -4,7 +4,7 @@
 //! whose objects have since been deleted, and a restore would serve that as empty.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     fmt,
     path::PathBuf,
     sync::Arc,
@@ -130,6 +130,9 @@ impl<'a> Walk<'a> {
                 None => finding.to_string(),
             })
         }));
+        // Many shards may report one file.
+        let mut seen = BTreeSet::new();
+        problems.retain(|problem| seen.insert(problem.clone()));
         Ok(problems)
     }
 

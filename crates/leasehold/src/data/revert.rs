@@ -5,7 +5,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     path::PathBuf,
 };
 
@@ -15,9 +15,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_api::{Client, PutBack};
 use leasehold_backup::Source;
 use leasehold_bucket::BucketUrl;
-use leasehold_model::{Jurisdiction, Kind, ObjectKey};
+use leasehold_model::{Jurisdiction, Kind, ObjectId, ObjectKey};
 use leasehold_services::StoredKey;
-use leasehold_storage::{Fault, Finding, ObjectInfo};
+use leasehold_storage::{Damage, Fault, Finding, ObjectInfo};
 use serde_json::json;
 
 use super::{
@@ -51,7 +51,7 @@ pub struct Arguments {
     /// For KV or R2: only this key
     #[arg(long, conflicts_with_all = ["name", "id"])]
     key: Option<String>,
-    /// For a whole class: the cluster's control bucket, which shows the objects made since the backup
+    /// The cluster's control bucket, which shows the objects made since the backup, and what is damaged
     #[arg(long, env = "LEASEHOLD_BUCKET", value_name = "URL")]
     bucket: Option<BucketUrl>,
 }
@@ -90,7 +90,7 @@ pub async fn run(Arguments { from, number, target, selection, which, key, bucket
     let work = async {
         match (live.kind, which.resolve(&old)?, &key) {
             (Kind::Durable, _, None) | (Kind::D1, None, None) => revert.objects(&which, bucket).await,
-            (Kind::Kv | Kind::R2, None, _) => revert.keys(key.as_deref()).await,
+            (Kind::Kv | Kind::R2, None, _) => revert.keys(key.as_deref(), bucket).await,
             (Kind::Queue, ..) => {
                 anyhow::bail!("a queue can't be reverted, since its messages would be delivered again")
             }
@@ -105,15 +105,44 @@ pub async fn run(Arguments { from, number, target, selection, which, key, bucket
     outcome
 }
 
+type Objects = BTreeMap<ObjectId, (ObjectInfo, Vec<PathBuf>)>;
+
+fn by_suffix(paths: Vec<PathBuf>) -> Vec<(String, PathBuf)> {
+    paths.into_iter().map(|path| (suffix_of(&path).to_owned(), path)).collect()
+}
+
 fn ensure_sound(findings: &[Finding]) -> Result<()> {
     findings.iter().for_each(|finding| eprintln!("{finding}"));
     ensure!(findings.is_empty(), "the backup is damaged, so nothing was changed");
     Ok(())
 }
 
-const UNFINISHED: &str = "the revert is unfinished; run it again";
+const UNFINISHED: &str = "the revert is unfinished; run it again. Damaged keys need a whole revert with --bucket, \
+                          and damaged shards need `leasehold accept-loss` first";
 
 impl Revert {
+    async fn cluster_in(&self, bucket: &BucketUrl) -> Result<Source> {
+        let ours: String = self.client.call(Method::POST, &["data", "fingerprint"], json!({})).await?;
+        ensure!(Source::fingerprint_of(&bucket.open()?).await? == ours, "{bucket} is another cluster's");
+        Source::cluster(bucket.open()?).await
+    }
+
+    /// A damaged partition takes no write, so it first becomes the backup's. Its keys are still put
+    /// back afterwards, since the files of its large values may be gone.
+    async fn replace_damaged(&self, bucket: &BucketUrl, backed_up: &Objects) -> Result<()> {
+        let (cluster, copies) = (self.cluster_in(bucket).await?, tempfile::tempdir_in(self.scratch.path())?);
+        let (_, findings) =
+            cluster.write_objects(self.live.wanted(None), copies.path(), async |_, _| Ok(())).await?;
+        for finding in findings {
+            let Finding::Object(Damage { object: key, .. }) = finding else { anyhow::bail!("{finding}") };
+            let (alarm_ms, paths) =
+                backed_up.get(&key.id).map(|(it, paths)| (it.alarm_ms, paths.clone())).unwrap_or_default();
+            let partition = Upload { key, name: None, alarm_ms, replace: true, index_bytes: 0 };
+            upload(&self.client, partition, by_suffix(paths), Default::default()).await?;
+        }
+        Ok(())
+    }
+
     async fn objects(&self, which: &Which, bucket: Option<BucketUrl>) -> Result<()> {
         let only = which.resolve(&self.old)?;
         let read = self.backup.write_objects(self.old.wanted(only), self.scratch.path(), async |_, _| Ok(()));
@@ -121,19 +150,13 @@ impl Revert {
         ensure_sound(&findings)?;
         ensure!(only.is_none() || !objects.is_empty(), "the backup has no such object");
         let mut newer = match self.live.kind {
-            Kind::D1 => BTreeSet::from([self.live.signer().sign(leasehold_model::ObjectId([0; 32]))]),
+            Kind::D1 => BTreeSet::from([self.live.signer().sign(ObjectId([0; 32]))]),
             _ if only.is_some() => BTreeSet::new(),
             _ => {
                 let bucket =
                     bucket.context("name the cluster's bucket with --bucket, to revert a whole class")?;
-                let cluster = Source::cluster(bucket.open()?).await?;
-                let ours: String =
-                    self.client.call(Method::POST, &["data", "fingerprint"], json!({})).await?;
-                ensure!(
-                    Source::fingerprint_of(&bucket.open()?).await? == ours,
-                    "{bucket} is another cluster's"
-                );
-                cluster.object_ids(self.live.wanted(None)).await?
+                let cluster = self.cluster_in(&bucket).await?;
+                cluster.object_ids(self.live.wanted(None)).await.context(UNFINISHED)?
             }
         };
 
@@ -148,7 +171,7 @@ impl Revert {
                 println!("{old} becomes {id}");
             }
             newer.remove(&id);
-            let files = Vec::from_iter(paths.into_iter().map(|path| (suffix_of(&path).to_owned(), path)));
+            let files = by_suffix(paths);
             jobs.push((
                 Upload { key: key(id), name, alarm_ms, replace: true, index_bytes: 0 },
                 files,
@@ -168,7 +191,7 @@ impl Revert {
         sends.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await.context(UNFINISHED)
     }
 
-    async fn keys(&self, only: Option<&str>) -> Result<()> {
+    async fn keys(&self, only: Option<&str>, bucket: Option<BucketUrl>) -> Result<()> {
         let (old, kept) = (self.old.id, RefCell::new(HashSet::new()));
         let is_wanted = |stored: &StoredKey| only.is_none_or(|only| only == stored.key);
         let check = async |stored: StoredKey| {
@@ -187,6 +210,9 @@ impl Revert {
         ensure_sound(&findings)?;
         let kept = kept.take();
         ensure!(only.is_none() || !kept.is_empty(), "the backup has no such key");
+        if let Some(bucket) = bucket.filter(|_| only.is_none()) {
+            self.replace_damaged(&bucket, &partitions).await.context(UNFINISHED)?;
+        }
 
         let put = async |stored: StoredKey| if is_wanted(&stored) { self.put(stored).await } else { Ok(()) };
         let paths = partitions.values().flat_map(|(_, paths)| paths);

@@ -37,6 +37,8 @@ pub enum Finding {
     Shards(Vec<ShardId>, Arc<str>),
     /// One copy of a manifest is bad. If the other is sound, no object is harmed.
     Copy(Arc<str>),
+    /// A part of a pack could not be copied. Objects that need it have findings of their own.
+    Part(Arc<str>),
 }
 
 /// Findings, each with the shard that would have to be read to see it again.
@@ -52,6 +54,7 @@ impl fmt::Display for Finding {
                 _ => write!(f, "every object in {} shards is damaged: {cause}", shards.len()),
             },
             Self::Copy(cause) => write!(f, "one of two copies is damaged: {cause}"),
+            Self::Part(cause) => write!(f, "a part of a pack is left out: {cause}"),
         }
     }
 }
@@ -74,11 +77,13 @@ impl Fault {
 pub struct Portion {
     files: Files,
     holdings: Holdings,
+    /// In a copy, what it lacks.
+    left_out: Problems,
 }
 
 impl Portion {
     pub(super) fn new(files: &Files, holdings: Holdings, faults: Faults) -> Result<Self, Fault> {
-        let mut portion = Self { files: files.clone(), holdings };
+        let mut portion = Self { files: files.clone(), holdings, left_out: Problems::new() };
         let causes = faults.iter().map(|(shard, fault)| Ok((*shard, Fault::clone(fault).damage()?)));
         portion.bar(causes.collect::<Result<_, Fault>>()?);
         Ok(portion)
@@ -112,7 +117,7 @@ impl Portion {
         sound: impl AsyncFn(ObjectInfo, Vec<PathBuf>) -> Result<(), Fault>,
     ) -> Result<Problems, Fault> {
         let places = BTreeSet::from_iter(self.holdings.places());
-        let mut problems = self.losses(&places);
+        let mut problems = [self.losses(&places), self.left_out.clone()].concat();
         let places = places.into_iter().filter(|(_, key)| wanted(key));
         let mut chains = places.map(|place| (place, self.holdings.chain(&place)));
         while let batch @ [_, ..] = &read_ahead(&self.files, &mut chains).await[..] {
@@ -150,8 +155,8 @@ impl Portion {
     }
 
     /// Makes an estate in `target` that needs no other bucket, and returns it with the portion as it
-    /// lies there. Packs keep their keys, and a part that `has` is not copied again. A shard whose
-    /// pack can't be read is barred in the copy.
+    /// lies there. Packs keep their keys, and a part that `has` is not copied again. A part that
+    /// can't be read is left out, and a shard whose index lay there is barred in the copy.
     pub async fn copy_to(
         mut self,
         target: &Bucket,
@@ -159,7 +164,7 @@ impl Portion {
     ) -> Result<(Estate, Self), Fault> {
         let env = &self.files.env;
         let there = Files::new(env.clone(), Buckets::new(target.clone()));
-        let mut causes = BTreeMap::new();
+        let (mut causes, mut left_out) = (BTreeMap::new(), Problems::new());
         // The newest packs are the first to be merged and swept.
         for layer in self.holdings.manifest.layers.iter_mut().rev() {
             let Pack { id, spans, entries } = &*layer.pack;
@@ -168,12 +173,22 @@ impl Portion {
             let copies = stream::iter(parts).map(async |part| {
                 let _turn = PART_TURNS.acquire().await;
                 let range = part * PART_BYTES..layer.pack.total_bytes().min((part + 1) * PART_BYTES);
-                there.write(target, id.key(part), self.files.read_uncached(id, range).await?).await;
-                Ok::<_, Fault>(())
+                match self.files.read_uncached(id, range.clone()).await {
+                    Ok(content) => there.write(target, id.key(part), content).await,
+                    Err(fault) => return Ok(Some((range, fault.damage()?))),
+                }
+                Ok::<_, Fault>(None)
             });
-            if let Err(fault) = copies.buffer_unordered(PARTS_AT_ONCE).try_collect::<()>().await {
-                let cause = fault.damage()?;
-                causes.extend(layer.shards.iter().map(|shard| (shard, cause.clone())));
+            let outcomes: Vec<_> = copies.buffer_unordered(PARTS_AT_ONCE).try_collect().await?;
+            for (range, cause) in outcomes.into_iter().flatten() {
+                left_out.extend(layer.shards.iter().map(|shard| (shard, Finding::Part(cause.clone()))));
+                for span in
+                    spans.iter().filter(|span| span.bytes.start < range.end && range.start < span.bytes.end)
+                {
+                    let indexed =
+                        layer.shards.iter().filter(|shard| (span.first..=span.last).contains(shard));
+                    causes.extend(indexed.map(|shard| (shard, cause.clone())));
+                }
             }
             let id = Arc::new(FileId { bucket: None, ..FileId::clone(id) });
             let pack = Arc::new(Pack { id, spans: spans.clone(), entries: entries.clone() });
@@ -189,6 +204,6 @@ impl Portion {
         there.write_manifest(target, &id, holdings.manifest.to_frame()).await;
         // A new cache, so that what is read next really comes from the target.
         let files = Files::new(there.env, there.buckets);
-        Ok((Estate::new(&id, &holdings.manifest), Self { files, holdings }))
+        Ok((Estate::new(&id, &holdings.manifest), Self { files, holdings, left_out }))
     }
 }

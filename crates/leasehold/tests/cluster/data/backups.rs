@@ -183,6 +183,8 @@ async fn damage_to_any_kind_of_file_is_found() {
     let url = format!("file://{}", bucket.display());
     let verify = ["verify", "--bucket", &url, "--secret", &"5ec4e7".repeat(11)[..64]];
     succeeds(offline(minio, &verify).await, "Sound");
+    let place = scratch.join("own");
+    succeeds(offline(minio, &["backup", text(&place), "--bucket", &url]).await, "Backup 1");
 
     for kind in ["bodies/", "versions/", "functions/", ".manifest", ".pack"] {
         let is_of_kind = |file: &std::path::PathBuf| text(file).contains(kind);
