@@ -6,7 +6,7 @@
 import { dump } from "./dump.js";
 import { SqlFile } from "./files.js";
 import { UnenforcedKeys, checkDeferredKeys, hasDeferredKeys, switched } from "./keys.js";
-import { removeRollbacks, withRollback } from "./rollbacks.js";
+import { beginRewrite, removeRollbacks } from "./rollbacks.js";
 import { rowsOf, split, withParameters, withoutRollback } from "./statements.js";
 
 /** @typedef {{ sql: string, params?: unknown[] | null }} Query */
@@ -57,8 +57,9 @@ export class Database {
     this.#sql = ctx.storage.sql;
     this.#mayDefer = hasDeferredKeys(this.#sql);
     new SqlFile(ctx.storage).discard();
+    const old = beginRewrite(ctx.storage);
     // If this fails it is undone, and the database serves as it was.
-    if (withRollback(this.#sql).length > 0) this.#reserve(this.#withKeysOff(() => ctx.storage.transactionSync(() => removeRollbacks(this.#sql))));
+    if (old.length > 0) this.#reserve(this.#withKeysOff(() => ctx.storage.transactionSync(() => removeRollbacks(ctx.storage, old))));
   }
 
   /** @param {Request} request */

@@ -5,8 +5,11 @@ import { withoutRollback } from "./statements.js";
 
 /** @typedef {import("./dump.js").Definition} Definition */
 
-/** In a larger database a table's copy could outlast the limit on a query, so only triggers are rewritten. */
-const LARGEST_BYTES = 256 << 20;
+/** Queries wait for the copy, so a table beyond these limits stays as it is. Rows in a random order cost far more than bytes. */
+const LARGEST_BYTES = 64 << 20;
+const MOST_ROWS = 50_000;
+/** A key that is saved before a rewrite, and deleted with it. If one was killed, the next would be too. */
+const BEGUN = "rewriting";
 const OLD = "leasehold table being rewritten";
 
 /** @param {string} name */
@@ -21,20 +24,36 @@ const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
 const schema = (sql, condition, ...values) =>
   /** @type {any} */ (sql.exec(`SELECT * FROM sqlite_schema WHERE ${condition} ORDER BY rowid`, ...values).toArray());
 
-/** @param {SqlStorage} sql */
-export function withRollback(sql) {
+/**
+ * The definitions to rewrite now. If there are tables among them, that is noted.
+ * @param {DurableObjectStorage} storage
+ */
+export function beginRewrite({ sql, kv }) {
   const suspects = schema(sql, "sql LIKE '%rollback%' AND sql NOT LIKE 'CREATE VIRTUAL%'");
-  return suspects.filter((it) => withoutRollback(it.sql) !== it.sql && (it.type === "trigger" || sql.databaseSize <= LARGEST_BYTES));
+  let rowsLeft = MOST_ROWS;
+  const chosen = suspects.filter((it) => {
+    if (withoutRollback(it.sql) === it.sql) return false;
+    if (it.type === "trigger") return true;
+    if (sql.databaseSize > LARGEST_BYTES || kv.get(BEGUN)) return false;
+    const rows = Number(sql.exec(`SELECT count(*) AS n FROM (SELECT 1 FROM ${quoted(it.name)} LIMIT ?)`, rowsLeft + 1).one().n);
+    if (rows > rowsLeft) return false;
+    rowsLeft -= rows;
+    return true;
+  });
+  if (chosen.some(({ type }) => type === "table")) kv.put(BEGUN, true);
+  return chosen;
 }
 
 /**
  * It must run in a transaction, with foreign keys off.
- * @param {SqlStorage} sql
+ * @param {DurableObjectStorage} storage
+ * @param {Definition[]} chosen
  */
-export function removeRollbacks(sql) {
+export function removeRollbacks({ sql, kv }, chosen) {
   // Triggers fire in an order that depends on their age, so all are made again.
   const triggers = schema(sql, "type = 'trigger'");
-  const tables = withRollback(sql).filter(({ type }) => type === "table");
+  const tables = chosen.filter(({ type }) => type === "table");
+  if (tables.length > 0) kv.delete(BEGUN);
   for (const { name } of triggers) sql.exec(`DROP TRIGGER ${quoted(name)}`);
   // So that a rename leaves other tables' references, and views, as they are.
   sql.exec("PRAGMA legacy_alter_table = ON");

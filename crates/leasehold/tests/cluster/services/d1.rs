@@ -92,16 +92,33 @@ async fn a_killed_process_loses_no_row_and_fails_only_the_query_that_it_had() {
     assert_eq!(shop.run(0, "d1Audit", json!([])).await, json!([1, 2, 3]));
 }
 
-#[tokio::test]
-async fn a_rollback_that_an_earlier_release_stored_fails_only_its_own_query() {
+fn old_database() -> Script {
     let mut script = Script::new("old", include_str!("d1_old.js")).object("OLD", "Old");
     for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../services/glue")).unwrap() {
         let file = file.unwrap();
         script =
             script.module(file.file_name().to_str().unwrap(), &std::fs::read_to_string(file.path()).unwrap());
     }
+    script
+}
+
+#[tokio::test]
+async fn a_table_is_not_rebuilt_if_that_would_take_long_or_was_killed_before() {
+    let many = format!("INSERT INTO codes {ENDLESS} SELECT hex(randomblob(8)) FROM n LIMIT 50000");
+    let unchanged = "SELECT name FROM sqlite_schema WHERE sql LIKE '%rollback%' AND sql NOT LIKE '%abort%' ORDER BY 1";
+    for (script, left) in [
+        (old_database().var("MORE_SQL", many), json!([["codes"]])),
+        (old_database().var("SAVED_KEY", "rewriting"), json!([["codes"], ["holds"], ["seats"]])),
+    ] {
+        let cluster = Cluster::start(1).await;
+        assert_eq!(cluster.deploy(script).await.post("/", unchanged).await.ok().json(), left);
+    }
+}
+
+#[tokio::test]
+async fn a_rollback_that_an_earlier_release_stored_fails_only_its_own_query() {
     let cluster = Cluster::start(1).await;
-    let app = cluster.deploy(script).await;
+    let app = cluster.deploy(old_database()).await;
     let sql = async |text: &'static str| app.post("/", text).await.ok().json();
     for (statement, error) in [
         ("INSERT INTO seats (name) VALUES ('a')", "UNIQUE constraint failed: seats.name"),

@@ -15,8 +15,11 @@ const OLD = `
   INSERT INTO codes VALUES ('x')`;
 
 export class Old extends Database {
-  constructor(ctx) {
-    if (ctx.storage.sql.exec("SELECT 1 FROM sqlite_schema WHERE name = 'seats'").toArray().length === 0) ctx.storage.sql.exec(OLD);
+  constructor(ctx, env) {
+    if (ctx.storage.sql.exec("SELECT 1 FROM sqlite_schema WHERE name = 'seats'").toArray().length === 0) {
+      ctx.storage.sql.exec(`${OLD}; ${env.MORE_SQL ?? "SELECT 1"}`);
+      if (env.SAVED_KEY) ctx.storage.kv.put(env.SAVED_KEY, true);
+    }
     super(ctx);
   }
 }
