@@ -20,7 +20,7 @@ A handler may run for 15 minutes, and its queue may move or fail over meanwhile.
 The runner renews and settles through the ordinary call path, so it needn't know who owns the queue. A lease is one row for the
 whole batch, and messages are never rewritten.
 
-A lapsed lease costs no attempt. Otherwise a queue with `max_retries = 0` would drop a message whose node died before the handler
+A lease runs only while the queue [could hear of it](bugs/batch-leases-ran-out-unheard.md). A lapsed lease costs no attempt. Otherwise a queue with `max_retries = 0` would drop a message whose node died before the handler
 began, which breaks "delivered at least once". The price: a message that kills its *node* would come back for ever. One that only
 kills its process does count.
 
@@ -37,7 +37,7 @@ run while the heir repeated it, and a drain killed runs without waiting for them
 | Every output waits for a saved commit of the schedule | Repeated; a finished run only if its last output fell within one put of the fault | A put for each of a run's requests |
 | **The run's row names an incarnation, and its output passes that node's gate** | Repeated, once that node is sealed | A process for each run, since a gate belongs to a process |
 
-Only the third was built. Handlers that throw were already retried, so they had to bear a repeat anyway. What remains is the
+Only the third was built. The gate alone [was not enough](bugs/cron-run-outlives-its-seal.md): it is asked again at each write, and covers service bindings. Handlers that throw were already retried, so they had to bear a repeat anyway. What remains is the
 window that alarms have too: a run that ends after its node lost the store, and before that node's lease is over, can't save its
 end and is repeated. While releases 0.1 and 0.2 share a cluster, a run whose shard moves from one to the other has the old guarantee.
 
