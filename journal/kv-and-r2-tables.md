@@ -101,7 +101,7 @@ everything, so the first half is easy to reproduce, and the test does.
 It adds no round trip, and a cut can't separate a request from its news. A binding's call can't be traced to its request, so the
 answer names every key of the tenant that was written on that node meanwhile. Past 64 keys it names the namespace. A node's first
 request to another says "anything", since the sender may have restarted; a property test with restarts holds that in place.
-What the answer's headers can't name is a write made after them, by a streamed body or `waitUntil`.
+A write made after the answer's headers [is told separately](bugs/kv-write-after-headers.md).
 
 ## Deleting a bucket
 

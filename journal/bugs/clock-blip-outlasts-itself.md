@@ -9,7 +9,8 @@ was silent for an hour.
 until the clock was right again.
 
 **Fix.** The services' clock (`model/src/env/witnessed.rs`) runs on by the steady clock after a jump of 2 s or more. It then writes an empty file under `probes/`,
-reads the time that the store gave it, and follows the jump only if that brings it nearer to the store's.
+reads the time that the store gave it, and follows the jump only if that brings it nearer to the store's. The API has the same clock, since its sweep shuts out
+old uploads for good by the time of day. That lead was read and not reproduced.
 
 | Option | Why not |
 | --- | --- |

@@ -5,7 +5,7 @@
 
 use axum::body::Body;
 use http::{HeaderName, HeaderValue, Request, header::TRANSFER_ENCODING};
-use leasehold_model::{FunctionId, VersionId};
+use leasehold_model::{Address, FunctionId, VersionId};
 use leasehold_runtime::CfBlob;
 use leasehold_services::KvNews;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub(crate) struct Envelope {
     pub cf: String,
     /// Missing from a node that wouldn't take news out of the answer either.
     pub kv_news: Option<KvNews>,
+    /// The sender, if it takes [late news](crate::late_news).
+    pub entry: Option<Address>,
     /// Whether it should run beside its objects. Missing from a node that wouldn't take this release's
     /// headers out of the answer.
     pub needs_objects: Option<bool>,
@@ -88,6 +90,7 @@ mod tests {
             url,
             cf: cf.into(),
             kv_news: None,
+            entry: None,
             needs_objects: None,
             is_chunked: false,
         };

@@ -17,7 +17,7 @@ use axum::{
     body::Body,
     extract::State,
     response::IntoResponse,
-    routing::{any, get},
+    routing::{any, get, post},
 };
 use http::{
     HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri, Version,
@@ -35,6 +35,7 @@ use crate::{
     Ingress,
     dispatch::RanApart,
     envelope::{Envelope, to_header},
+    late_news::{self, LateNews},
     offer::{ASK_TIMEOUT, READY_PATH, Reply, ready},
     paths::{Lessons, Need, Shape},
     refusal::Refusal,
@@ -72,7 +73,7 @@ impl Lessons {
 
 pub(crate) struct Forwarder {
     pub peers: Peers,
-    kv_writes: KvWrites,
+    pub kv_writes: KvWrites,
     /// When each node last said that it was ready.
     heard: Mutex<HashMap<Address, Instant>>,
     pub shunned: Shunned,
@@ -142,6 +143,7 @@ impl Forwarder {
         let (kv_news, told) = self.kv_writes.news_for(target.tenant.id, node);
         let envelope = Envelope {
             kv_news: Some(kv_news),
+            entry: Some(member.address().clone()),
             needs_objects: Some(need != Need::Nothing),
             is_chunked: request.headers().contains_key(TRANSFER_ENCODING),
             function: target.function,
@@ -185,7 +187,11 @@ impl Forwarder {
 impl Ingress {
     /// The receiving end, for the node's peer port.
     pub fn peer_router(self: &Arc<Self>) -> Router {
-        Router::new().route(READY_PATH, get(ready)).route(RUN_PATH, any(run)).with_state(self.clone())
+        Router::new()
+            .route(READY_PATH, get(ready))
+            .route(RUN_PATH, any(run))
+            .route(late_news::PATH, post(late_news::hear))
+            .with_state(self.clone())
     }
 
     /// A draining node takes requests while it has objects. Others see from the map that it is draining.
@@ -205,7 +211,7 @@ async fn run(
     State(ingress): State<Arc<Ingress>>,
     mut request: Request<Body>,
 ) -> Result<Response<Body>, Refusal> {
-    let Envelope { function, version, kv_news, needs_objects, .. } =
+    let Envelope { function, version, kv_news, entry, needs_objects, .. } =
         Envelope::take(&mut request).ok_or(Refusal::BadTarget)?;
     *request.version_mut() = Version::HTTP_11;
     let target = ingress.target_of(function, version).ok_or(Refusal::CodeUnavailable)?;
@@ -238,8 +244,13 @@ async fn run(
     if needs_objects.is_some() && ingress.has_drained.load(Relaxed) {
         response.headers_mut().insert(LEAVING, HeaderValue::from(1));
     }
-    if let Some(running) = running {
+    if let Some(mut running) = running {
         response.headers_mut().insert(KV_NEWS, to_header(&running.news())?);
+        if let Some(entry) = entry {
+            let more_news = Box::new(move || running.more_news());
+            response = response
+                .map(|body| LateNews::follow(body, more_news, ingress.forwarder.peers.clone(), entry));
+        }
     }
     if is_head {
         // The router would state the length of an empty body, as if it were the resource's.

@@ -12,6 +12,7 @@ mod forward;
 #[doc(hidden)]
 pub mod fuzz;
 mod homes;
+mod late_news;
 mod limits;
 mod listener;
 mod location;

@@ -103,7 +103,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         metrics: Box::new(move || scraped.render()),
     });
     let api = Api::new(leasehold_api::Parts {
-        env,
+        // It dates uploads, and shuts out old ones for good.
+        env: buckets.control().as_witness_of(&env),
         member: member.clone(),
         bucket: buckets.control().clone(),
         runtimes: runtimes.clone(),

@@ -149,6 +149,7 @@ pub struct Told<'a> {
 
 /// A request that was forwarded to this node.
 pub struct Running {
+    tenant: TenantId,
     known: Arc<Mutex<Known>>,
     began: u64,
 }
@@ -196,7 +197,15 @@ impl KvWrites {
             known.forget(&self.cache, news);
             known.ran_here.last
         };
-        Running { known, began }
+        Running { tenant, known, began }
+    }
+
+    /// Takes in the news that comes ahead of a piece of a forwarded request's answer.
+    pub fn hear_late(&self, tenant: TenantId, news: &KvNews) {
+        let known = self.of(tenant);
+        let mut known = known.lock();
+        known.forget(&self.cache, news);
+        known.came_through.add(news);
     }
 }
 
@@ -220,8 +229,15 @@ impl Told<'_> {
 
 impl Running {
     /// What to send with the answer.
-    pub fn news(self) -> KvNews {
-        self.known.lock().ran_here.since(self.began)
+    pub fn news(&mut self) -> KvNews {
+        let ran_here = &self.known.lock().ran_here;
+        ran_here.since(std::mem::replace(&mut self.began, ran_here.last))
+    }
+
+    /// What has been written since the last news, if anything.
+    pub fn more_news(&mut self) -> Option<(TenantId, KvNews)> {
+        let has_more = self.known.lock().ran_here.last > self.began;
+        has_more.then(|| (self.tenant, self.news()))
     }
 }
 

@@ -105,7 +105,8 @@ fn old_database() -> Script {
 #[tokio::test]
 async fn a_table_is_not_rebuilt_if_that_would_take_long_or_was_killed_before() {
     let many = format!("INSERT INTO codes {ENDLESS} SELECT hex(randomblob(8)) FROM n LIMIT 50000");
-    let unchanged = "SELECT name FROM sqlite_schema WHERE sql LIKE '%rollback%' AND sql NOT LIKE '%abort%' ORDER BY 1";
+    let unchanged =
+        "SELECT name FROM sqlite_schema WHERE sql LIKE '%rollback%' AND sql NOT LIKE '%abort%' ORDER BY 1";
     for (script, left) in [
         (old_database().var("MORE_SQL", many), json!([["codes"]])),
         (old_database().var("SAVED_KEY", "rewriting"), json!([["codes"], ["holds"], ["seats"]])),

@@ -82,6 +82,33 @@ async fn a_read_follows_a_write_through_its_node_wherever_either_is_forwarded() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_read_follows_a_write_that_a_forwarded_request_makes_while_it_streams() {
+    const STREAMER: &str = "export default { fetch(request, { KV }) {
+        const { readable, writable } = new TextEncoderStream(), writer = writable.getWriter();
+        writer.write('begun ').then(() => scheduler.wait(100))
+            .then(() => KV.put('price', new URL(request.url).pathname.slice(1)))
+            .then(() => writer.write('written')).then(() => scheduler.wait(5000)).then(() => writer.close());
+        return new Response(readable);
+    } }";
+    let mut shop = Shop::start(1).await;
+    shop.fleet.add_node(Launch::default().env("LEASEHOLD_REGION", "far")).await.ready().await;
+    let kv = json!({"type": "kv_namespace", "name": "KV", "namespace_id": shop.kv});
+    let (writer, reader) =
+        (shop.fleet.deploy(Script::new("streamer", STREAMER).binding(kv)).await.via(1), shop.app(1));
+    // A socket is never forwarded, so the reader stays on the far node.
+    Reply::to(reader.request(Method::GET, "/").header("upgrade", "websocket")).await;
+
+    let read = async || attempt(&reader, "call", json!(["KV", "get", "price"])).await.unwrap();
+    for price in 0..8 {
+        read().await;
+        let mut response = writer.request(Method::GET, &format!("/{price}")).send().await.unwrap();
+        while !response.chunk().await.unwrap().unwrap().ends_with(b"n") {}
+        assert_eq!(read().await, price.to_string());
+    }
+    assert!(shop.metric("leasehold_requests_forwarded_total").await[1] > 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keys_and_messages_expire_under_an_owner_that_never_saw_them_written() {
     let mut shop = Shop::start(1).await;
     let retention = json!({"settings": {"message_retention_period": 60}});

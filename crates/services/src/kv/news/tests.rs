@@ -27,7 +27,7 @@ async fn through<T>(nodes: &[KvWrites], (entry, runner): (usize, usize), work: i
     }
     let address = Address::from(&*runner.to_string());
     let (news, told) = nodes[entry].news_for(TENANT, &address);
-    let running = nodes[runner].hear(TENANT, &sent(news));
+    let mut running = nodes[runner].hear(TENANT, &sent(news));
     let done = work.await;
     told.answered(Some(sent(running.news())));
     done
