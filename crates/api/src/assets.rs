@@ -10,19 +10,37 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use leasehold_assets::{Declared, Part, Upload};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
     Api,
-    auth::{Call, Ticket, active, bearer},
+    auth::{Call, Caller, Ticket, bearer},
     envelope::{ApiError, Field, Form, Json, Reply, Result, check_name, ok},
 };
 
 /// Room for 100,000 paths, or for the largest file in base64.
 const MAX_BODY_BYTES: usize = 48 << 20;
 
-impl Ticket for Upload {
+#[derive(Serialize, Deserialize)]
+pub struct Uploading {
+    #[serde(flatten)]
+    upload: Upload,
+    /// Release 0.2.1 names none.
+    caller: Option<Caller>,
+}
+
+impl Api {
+    pub(crate) fn asset_upload(&self, ticket: &str) -> Result<Upload> {
+        let (Uploading { upload, caller }, _) = self.redeem(ticket)?;
+        caller
+            .unwrap_or(Caller::Grant(upload.tenant))
+            .check_still_acts_for(&self.member.catalog(), upload.tenant)?;
+        Ok(upload)
+    }
+}
+
+impl Ticket for Uploading {
     const PURPOSE: &str = "asset upload";
     const LIFETIME: Duration = Duration::from_secs(3600);
 }
@@ -47,14 +65,13 @@ async fn begin(call: Call, Json(session): Json<Session>) -> Reply {
         None => None,
     };
     let (upload, batches) = call.assets.begin(call.tenant.id, name, base, session.manifest).await?;
-    ok(json!({ "jwt": call.issue(&upload), "buckets": batches }))
+    ok(json!({ "jwt": call.hand_out(&Uploading { upload, caller: Some(call.caller) }), "buckets": batches }))
 }
 
 /// The upload's ticket is the only credential that comes with the files.
 async fn receive(State(api): State<Api>, request: Request) -> Reply {
     let ticket = bearer(request.headers()).to_owned();
-    let upload: Upload = api.redeem(&ticket)?;
-    active(&api.member.catalog(), upload.tenant)?;
+    let upload = api.asset_upload(&ticket)?;
     let _turn = api.upload_turn(upload.tenant).await?;
     let Form(fields) = Form::read(request).await?;
     let parts = api.env.offload(|| fields.into_iter().map(decode).collect::<Result<_>>()).await?;

@@ -73,7 +73,16 @@ fn require_any<S: Clone + Send + Sync + 'static, const N: usize>(
     }))
 }
 
-/// Something that a client carries between requests and can neither read nor forge.
+/// In seconds since 1970.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Expiry(pub u64);
+
+impl Expiry {
+    const NEVER: Self = Self(u64::MAX);
+}
+
+/// Something that a client carries between requests and can neither read nor forge. One that a
+/// [`Call`] hands out names its [`Caller`], and opens nothing that the caller no longer could.
 pub trait Ticket: Serialize + DeserializeOwned {
     const PURPOSE: &str;
     const LIFETIME: Duration;
@@ -89,19 +98,40 @@ impl Ticket for DeployGrant {
 
 impl Api {
     /// It is shaped like a JWT, since Wrangler reads the expiry from the middle part.
-    pub(crate) fn issue<T: Ticket>(&self, ticket: &T) -> String {
-        let expiry = self.env.wall_ms() / 1000 + T::LIFETIME.as_secs();
+    pub(crate) fn issue<T: Ticket>(&self, ticket: &T, expiry: Expiry) -> String {
         let sealed = self.secret.seal(T::PURPOSE, json!([expiry, ticket]).to_string().as_bytes());
         format!("lh.{}.{}", BASE64.encode(json!({ "exp": expiry }).to_string()), BASE64.encode(sealed))
     }
 
-    pub(crate) fn redeem<T: Ticket>(&self, text: &str) -> Result<T> {
+    pub(crate) fn full_life<T: Ticket>(&self) -> Expiry {
+        Expiry(self.env.wall_ms() / 1000 + T::LIFETIME.as_secs())
+    }
+
+    pub(crate) fn redeem<T: Ticket>(&self, text: &str) -> Result<(T, Expiry)> {
         let open = || {
             let plain = self.secret.open(T::PURPOSE, &BASE64.decode(text.rsplit('.').next()?).ok()?).ok()?;
-            let (expiry, ticket): (u64, T) = serde_json::from_slice(&plain).ok()?;
-            (self.env.wall_ms() / 1000 < expiry).then_some(ticket)
+            serde_json::from_slice(&plain).ok()
         };
-        open().ok_or_else(unauthenticated)
+        let (expiry, ticket) = open().ok_or_else(unauthenticated)?;
+        self.check_unexpired(expiry).map(|()| (ticket, expiry))
+    }
+
+    pub(crate) fn check_unexpired(&self, expiry: Expiry) -> Result<()> {
+        ensure(self.env.wall_ms() / 1000 < expiry.0, unauthenticated)
+    }
+
+    /// The caller, and when its credential ends.
+    fn authenticate(&self, headers: &HeaderMap) -> Result<(Caller, Expiry)> {
+        let (token, catalog) = (bearer(headers), self.member.catalog());
+        let digest = hash(token);
+        let (caller, expiry) = if catalog.token(&digest).is_some() {
+            (Caller::Token(digest), Expiry::NEVER)
+        } else if digest == hash(&self.secret.operator_token()) {
+            return Ok((Caller::Operator, Expiry::NEVER));
+        } else {
+            self.redeem(token).map(|(DeployGrant(tenant), expiry)| (Caller::Grant(tenant), expiry))?
+        };
+        caller.tenant(&catalog, "").map(|_| (caller, expiry))
     }
 }
 
@@ -118,7 +148,7 @@ impl Caller {
         let named = account.parse().ok().filter(|id| catalog.revision(*id) > 0);
         let own = match self {
             Self::Token(hash) => catalog.token(&hash).ok_or_else(unauthenticated)?.tenant,
-            Self::Grant(tenant) => return active(catalog, tenant),
+            Self::Grant(tenant) => tenant,
             Self::Operator => {
                 let why = "with the operator's token, account_id must be one from `leasehold tenant list`";
                 let unknown =
@@ -131,9 +161,14 @@ impl Caller {
         })?;
         active(catalog, own)
     }
+
+    /// For a ticket that was handed out earlier. Not even the operator's opens a suspended tenant.
+    pub fn check_still_acts_for(self, catalog: &Catalog, tenant: TenantId) -> Result<()> {
+        self.tenant(catalog, &tenant.to_string()).and_then(|_| active(catalog, tenant)).map(drop)
+    }
 }
 
-pub fn active(catalog: &Catalog, tenant: TenantId) -> Result<Arc<Tenant>> {
+fn active(catalog: &Catalog, tenant: TenantId) -> Result<Arc<Tenant>> {
     let tenant = catalog.tenant(tenant).ok_or_else(unauthenticated)?;
     ensure(!tenant.suspended, || ApiError::forbidden(format!("the tenant {} is suspended", tenant.name)))?;
     Ok(tenant.clone())
@@ -143,15 +178,7 @@ impl FromRequestParts<Api> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
-        let token = bearer(&parts.headers);
-        let digest = hash(token);
-        if api.member.catalog().token(&digest).is_some() {
-            Ok(Self::Token(digest))
-        } else if digest == hash(&api.secret.operator_token()) {
-            Ok(Self::Operator)
-        } else {
-            api.redeem(token).map(|DeployGrant(tenant)| Self::Grant(tenant))
-        }
+        api.authenticate(&parts.headers).map(|(caller, _)| caller)
     }
 }
 
@@ -159,6 +186,7 @@ impl FromRequestParts<Api> for Caller {
 pub struct Call {
     api: Api,
     pub caller: Caller,
+    expiry: Expiry,
     pub tenant: Arc<Tenant>,
     /// The catalog as it was when the request arrived.
     pub catalog: Arc<Catalog>,
@@ -179,7 +207,7 @@ impl FromRequestParts<Api> for Call {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
-        let caller = Caller::from_request_parts(parts, api).await?;
+        let (caller, expiry) = api.authenticate(&parts.headers)?;
         let Path::<HashMap<String, String>>(params) = parts.extract().await.map_err(ApiError::invalid)?;
         let query = url::form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
         let catalog = api.member.catalog();
@@ -189,6 +217,7 @@ impl FromRequestParts<Api> for Call {
         Ok(Self {
             api: api.clone(),
             caller,
+            expiry,
             tenant,
             catalog,
             is_wrangler,
@@ -199,6 +228,15 @@ impl FromRequestParts<Api> for Call {
 }
 
 impl Call {
+    /// When a ticket that this call hands out must end.
+    pub fn life_of<T: Ticket>(&self) -> Expiry {
+        self.full_life::<T>().min(self.expiry)
+    }
+
+    pub fn hand_out<T: Ticket>(&self, ticket: &T) -> String {
+        self.issue(ticket, self.life_of::<T>())
+    }
+
     pub fn param(&self, name: &str) -> &str {
         self.params.get(name).map_or("", String::as_str)
     }
@@ -227,12 +265,17 @@ impl Call {
 
     /// The page of a list that the query asks for, or all of it.
     pub fn page(&self, items: impl IntoIterator<Item = Value>) -> Reply {
+        self.page_of(items, Value::clone)
+    }
+
+    /// Describes only the items on that page.
+    pub fn page_of<T>(&self, items: impl IntoIterator<Item = T>, describe: impl Fn(&T) -> Value) -> Reply {
         let items: Vec<_> = items.into_iter().collect();
         let number = |name| self.query(name)?.parse::<usize>().ok().filter(|number| *number > 0);
         let (page, per_page) =
             (number("page").unwrap_or(1), number("per_page").unwrap_or(items.len().max(1)));
         let shown = items.chunks(per_page).nth(page - 1).unwrap_or_default();
-        let mut reply = ok(shown)?;
+        let mut reply = ok(Vec::from_iter(shown.iter().map(describe)))?;
         reply["result_info"] = json!({
             "page": page,
             "per_page": per_page,

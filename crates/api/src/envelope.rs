@@ -10,11 +10,15 @@ use axum::{
 use bytes::Bytes;
 use http::StatusCode;
 use leasehold_assets::AssetError;
+use leasehold_model::Env;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
 pub type Result<T> = std::result::Result<T, ApiError>;
 pub type Reply = Result<axum::Json<Value>>;
+
+/// The error code for a file that the bucket has, and that is not as it was written.
+pub const DAMAGED: u32 = 10036;
 
 /// A 4xx status changed nothing and needs a different request. A 5xx may be tried again.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -57,6 +61,10 @@ impl ApiError {
     pub fn unavailable(message: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, 10013, message)
     }
+
+    pub fn damaged(message: impl Display) -> Self {
+        Self { code: DAMAGED, ..Self::unavailable(message) }
+    }
 }
 
 impl IntoResponse for ApiError {
@@ -74,6 +82,7 @@ impl From<AssetError> for ApiError {
     fn from(error: AssetError) -> Self {
         match error {
             AssetError::Invalid(why) => Self::invalid(why),
+            AssetError::Damaged { .. } => Self::damaged(error),
             other => Self::unavailable(other),
         }
     }
@@ -103,19 +112,34 @@ pub fn ok_but(result: impl Serialize, warning: Option<&String>) -> Reply {
 }
 
 pub fn parse<T: DeserializeOwned>(what: &str, text: &[u8]) -> Result<T> {
-    serde_json::from_slice(text).map_err(|error| ApiError::invalid(format!("{what} is not valid: {error}")))
+    serde_json::from_slice(text)
+        .map_err(|error| ApiError::invalid(format!("{what} is not valid: {}", unquoted(&error))))
+}
+
+/// Megabytes of JSON would hold up the node's other work.
+pub async fn parse_aside<T: DeserializeOwned + Send + 'static>(what: &'static str, text: Bytes) -> Result<T> {
+    Env::system().offload(move || parse(what, &text)).await
+}
+
+/// Serde quotes a value of the wrong type, and that may be a secret.
+pub fn unquoted(error: &serde_json::Error) -> String {
+    let text = error.to_string();
+    match text.strip_prefix("invalid type: ").and_then(|rest| rest.rsplit_once(", expected ")) {
+        Some((_, expected)) => format!("a value has the wrong type: expected {expected}"),
+        None => text,
+    }
 }
 
 /// A JSON body. Wrangler often sends one with no content type.
 pub struct Json<T>(pub T);
 
-impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
+impl<S: Send + Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Json<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
         let body = Bytes::from_request(request, state).await;
         let body = body.map_err(|error| ApiError::new(error.status(), 10021, error.body_text()))?;
-        parse("the request's body", &body).map(Self)
+        parse_aside("the request's body", body).await.map(Self)
     }
 }
 

@@ -6,7 +6,7 @@ use leasehold_model::{
     record::{Record, wrap},
 };
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::{
     change::Draft,
@@ -24,7 +24,7 @@ pub fn metadata(input: &[u8]) {
     #[derive(Default, Deserialize)]
     #[serde(default)]
     struct Metadata {
-        bindings: Vec<Value>,
+        bindings: Vec<Box<RawValue>>,
         migrations: Option<Migrations>,
         exports: Exports,
     }
@@ -34,7 +34,10 @@ pub fn metadata(input: &[u8]) {
     let mut draft = Draft::new(Catalog::default(), function.tenant, 0);
     draft.push(Edit::PutFunction(function.clone()));
     let mut classes = Editor::new(&env, &mut draft, &function);
-    if metadata.migrations.is_none_or(|migrations| classes.migrate(&migrations, &mut None).is_ok()) {
+    if metadata
+        .migrations
+        .is_none_or(|migrations| classes.migrate(&migrations, &mut History::default()).is_ok())
+    {
         let _ = classes.reconcile(&metadata.exports);
     }
 }

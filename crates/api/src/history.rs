@@ -6,6 +6,8 @@
 //! revision of its tenant. So the histories name every version in the bucket, and one that the
 //! catalog has passed without taking up is garbage for good.
 
+mod damage;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,15 +15,15 @@ use leasehold_bucket::{BucketError, persist};
 use leasehold_model::{
     FunctionId, NamespaceId, TenantId, VersionId,
     catalog::{Catalog, Function},
-    record::Record,
-    version::Version,
+    record::{Record, Unreadable},
+    version::{Binding, Version},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Api,
     change::Draft,
-    envelope::{ApiError, Result, parse_id},
+    envelope::{ApiError, DAMAGED, Result, ensure, parse_id},
 };
 
 /// Besides those that a kept deployment names.
@@ -44,6 +46,12 @@ pub struct History {
     pub deployments: Vec<Deployment>,
     pub migration_tag: Option<String>,
     pub tags: Vec<String>,
+    /// From when a damaged history is rebuilt until an upload says which migrations have been made.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub migration_tag_is_lost: bool,
+    /// It stands in for a file that was not found. That proves nothing, so it is never stored.
+    #[serde(skip)]
+    pub is_stand_in: bool,
 }
 
 impl Record for History {
@@ -63,6 +71,34 @@ pub struct Uploaded {
     /// What its bindings lead to.
     pub namespaces: Vec<NamespaceId>,
     pub services: Vec<String>,
+    /// Their names. Release 0.2.1 kept none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secrets: Option<Vec<String>>,
+}
+
+impl Uploaded {
+    pub(crate) fn new(
+        version: &Version,
+        number: u64,
+        annotations: Annotations,
+        handlers: Vec<String>,
+    ) -> Self {
+        let service = |binding: &Binding| match binding {
+            Binding::Service { function, .. } => Some(function.clone()),
+            _ => None,
+        };
+        Self {
+            id: version.id,
+            number,
+            created_ms: version.created_ms,
+            annotations,
+            handlers,
+            assets: version.assets.as_ref().map(|assets| assets.manifest.clone()),
+            namespaces: version.bindings.values().filter_map(Binding::namespace).collect(),
+            services: version.bindings.values().filter_map(service).collect(),
+            secrets: Some(version.secrets().map(|(name, _)| name.to_owned()).collect()),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,7 +111,7 @@ pub struct Deployment {
 }
 
 impl Deployment {
-    fn has(&self, version: VersionId) -> bool {
+    pub(crate) fn has(&self, version: VersionId) -> bool {
         self.versions.iter().any(|(id, _)| *id == version)
     }
 }
@@ -134,32 +170,60 @@ impl Api {
     }
 
     pub(crate) async fn read_history(&self, key: &str) -> Result<Arc<History>> {
-        let load = async {
-            let bytes = self.store(|| self.bucket.get(key)).await?;
-            History::decode(&bytes)
-                .map(Arc::new)
-                .map_err(|why| ApiError::unavailable(format!("{key}: {why}")))
+        let load = || {
+            let (api, key) = (self.clone(), key.to_owned());
+            async move {
+                let bytes = api.store(|| api.bucket.get(&key)).await?;
+                History::decode(&bytes).map(Arc::new).map_err(|why| match why {
+                    Unreadable::Damaged(_) => ApiError::damaged(format!("{key}: {why}")),
+                    Unreadable::TooNew(_) => ApiError::unavailable(format!("{key}: {why}")),
+                })
+            }
         };
         self.histories.get_or_load(&key.to_owned(), load).await
     }
 
-    pub(crate) async fn history(&self, function: &Function) -> Result<Arc<History>> {
+    /// Exactly the file that `function` names. Only this may decide that something is garbage.
+    pub(crate) async fn stored_history(&self, function: &Function) -> Result<Arc<History>> {
         match key(function) {
             Some(key) => self.read_history(&key).await,
             None => Ok(Arc::default()),
         }
     }
 
-    /// Every function of a tenant, with its history.
+    /// A function's history, the next one if a deploy has just replaced it, or what remains of it.
+    /// A draft that was given the next one can't commit, since its tenant has changed.
+    pub(crate) async fn history(&self, function: &Function) -> Result<Arc<History>> {
+        let mut newer: Option<Arc<Function>> = None;
+        loop {
+            let function = newer.as_deref().unwrap_or(function);
+            let error = match self.stored_history(function).await {
+                Err(error) if matches!(error.code, REPLACED | DAMAGED) => error,
+                other => return other,
+            };
+            match self.member.catalog().function(function.id) {
+                None => return Err(error),
+                Some(now) if now.history != function.history => newer = Some(now.clone()),
+                Some(_) => return self.remains(function, error.code == REPLACED).await.map(Arc::new),
+            }
+        }
+    }
+
+    /// Every function of a tenant, with its history. One that has been deleted meanwhile may be left out.
     pub(crate) async fn histories_of(
         &self,
         catalog: &Catalog,
         tenant: TenantId,
     ) -> Result<Vec<(Arc<Function>, Arc<History>)>> {
         let functions: Vec<_> = catalog.functions_of(tenant).cloned().collect();
-        let read =
-            |function: Arc<Function>| async move { Ok((function.clone(), self.history(&function).await?)) };
-        stream::iter(functions).map(read).buffered(16).try_collect().await
+        let read = |function: Arc<Function>| async move {
+            match self.history(&function).await {
+                Err(_) if self.member.catalog().function(function.id).is_none() => Ok(None),
+                history => history.map(|history| Some((function, history))),
+            }
+        };
+        let all: Vec<_> = stream::iter(functions).map(read).buffered(16).try_collect().await?;
+        Ok(all.into_iter().flatten().collect())
     }
 
     pub(crate) async fn version(&self, id: VersionId) -> Result<Arc<Version>> {
@@ -173,6 +237,13 @@ impl Api {
         mut function: Function,
         mut history: History,
     ) -> Result<()> {
+        ensure(!history.is_stand_in, || {
+            let key = key(&function).unwrap_or_default();
+            ApiError::damaged(format!(
+                "this Worker's history, {key}, is not in the bucket. The operator can put it back, \
+                 or put an empty file there to give up the versions that don't serve"
+            ))
+        })?;
         let serving = function.primary_version();
         history.prune();
         let name = format!("{}-{:016x}", draft.catalog.revision(draft.tenant), self.env.random());
@@ -211,6 +282,7 @@ mod tests {
             assets: Some("assets/manifest".into()),
             namespaces: vec![NamespaceId([7; 16])],
             services: vec!["other".into()],
+            secrets: None,
         };
         let versions = vec![(VersionId([1; 16]), 100.0)];
         History {
@@ -218,6 +290,7 @@ mod tests {
             deployments: vec![Deployment { id: [9; 16], created_ms: 6, versions, annotations }],
             migration_tag: Some("v1".into()),
             tags: vec!["team:a".into()],
+            ..History::default()
         }
     }
 

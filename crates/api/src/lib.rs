@@ -17,6 +17,7 @@ mod history;
 mod resources;
 mod revert;
 mod routes;
+mod silence;
 mod sweep;
 mod tail;
 mod tenants;
@@ -26,7 +27,7 @@ use std::{collections::HashMap, ops::Deref, sync::Arc};
 use axum::{
     Router,
     extract::{Request, State},
-    middleware::{Next, from_fn_with_state},
+    middleware::{Next, from_fn_with_state, map_request},
     response::Response,
     routing::post,
 };
@@ -47,7 +48,7 @@ pub use crate::{
     envelope::{ApiError, Reply, ok},
     history::{History, key as history_key},
     revert::PutBack,
-    tenants::{Grant, NewToken, TenantChange, TenantInfo, TokenInfo},
+    tenants::{Grant, NewToken, TenantChange, TenantInfo, TokenInfo, domains::parse_base_domain},
 };
 
 /// The tenant that `leasehold dev` makes.
@@ -102,10 +103,15 @@ impl Api {
 
     /// For the admin port: `/client/v4`, and the signed URLs of D1's imports and exports.
     pub fn router(&self) -> Router {
-        let endpoints = endpoints(&self.secret).route_layer(from_fn_with_state(self.clone(), once_caught_up));
+        let once_caught_up = from_fn_with_state(self.clone(), once_caught_up);
+        let endpoints = endpoints(&self.secret).route_layer(once_caught_up.clone());
+        let transfers = (self.services.public_router())
+            .route_layer(from_fn_with_state(self.clone(), resources::transfers::require_ticket))
+            .route_layer(once_caught_up);
         Router::new()
             .nest("/client/v4", endpoints.with_state(self.clone()))
-            .merge(self.services.public_router())
+            .merge(transfers)
+            .layer(map_request(silence::limit))
     }
 
     /// For the peer port.

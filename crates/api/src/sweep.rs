@@ -10,16 +10,17 @@ use std::{
     time::Duration,
 };
 
-use leasehold_assets::{Stored, Upload};
+use leasehold_assets::Stored;
 use leasehold_model::{
     TenantId,
-    catalog::{Catalog, Edit, Tenant},
+    catalog::{Catalog, Edit, Function, Tenant},
 };
 
 use crate::{
     Api,
+    assets::Uploading,
     auth::Ticket,
-    envelope::{ApiError, Result},
+    envelope::{ApiError, DAMAGED, Result},
     history,
 };
 
@@ -52,10 +53,14 @@ impl Api {
 
     pub(crate) async fn try_sweep(&self, tenant: TenantId) -> Result<bool> {
         let folder = history::folder(tenant);
+        let mut damage = Ok(());
         for file in self.store(|| self.bucket.list(&folder)).await? {
-            self.retire(&file.key).await?;
+            match self.retire(&file.key).await {
+                Err(error) if error.code == DAMAGED => damage = Err(error),
+                other => other?,
+            }
         }
-        self.sweep_assets(tenant).await
+        damage.and(self.sweep_assets(tenant).await)
     }
 
     /// What fails here is left to the next sweep.
@@ -84,7 +89,7 @@ impl Api {
             return Ok(());
         }
         let current = match function {
-            Some(function) => self.history(function).await?,
+            Some(function) => self.stored_history(function).await?,
             None => Default::default(),
         };
         let old = match self.read_history(key).await {
@@ -103,7 +108,7 @@ impl Api {
     async fn sweep_assets(&self, tenant: TenantId) -> Result<bool> {
         let stored = self.assets.stored(tenant).await?;
         let unused = self.unused(&self.member.catalog(), tenant, stored).await?;
-        let expired_ms = self.env.wall_ms().saturating_sub(2 * Upload::LIFETIME.as_millis() as u64);
+        let expired_ms = self.env.wall_ms().saturating_sub(2 * Uploading::LIFETIME.as_millis() as u64);
         let Some(newest_ms) = unused.iter().map(|file| file.started_ms).max() else { return Ok(true) };
         if unused.iter().any(|file| file.started_ms < expired_ms) {
             self.fence_uploads(tenant, expired_ms).await?;
@@ -142,16 +147,25 @@ impl Api {
         let mut unused = Vec::new();
         for (name, mut files) in by_function {
             if let Some(function) = catalog.function_named(tenant, &name) {
-                let history = self.history(function).await?;
-                let manifests: BTreeSet<_> =
-                    history.versions.iter().filter_map(|kept| kept.assets.clone()).collect();
-                for manifest in manifests {
-                    let needed = self.assets.needed_by(&manifest).await?;
-                    files.retain(|file| !needed.contains(file.key.as_str()));
+                match self.leave_out_needed(function, &mut files).await {
+                    Err(error) if error.code == DAMAGED => {
+                        tracing::warn!(%tenant, function = name, %error, "all of a function's assets stay");
+                        continue;
+                    }
+                    other => other?,
                 }
             }
             unused.extend(files);
         }
         Ok(unused)
+    }
+
+    async fn leave_out_needed(&self, function: &Function, files: &mut Vec<Stored>) -> Result<()> {
+        let history = self.stored_history(function).await?;
+        for manifest in BTreeSet::from_iter(history.versions.iter().filter_map(|kept| kept.assets.clone())) {
+            let needed = self.assets.needed_by(&manifest).await?;
+            files.retain(|file| !needed.contains(file.kept_for()));
+        }
+        Ok(())
     }
 }

@@ -26,7 +26,7 @@ use tokio_util::{
 
 use crate::{
     Api,
-    auth::{Call, Caller, Ticket},
+    auth::{Call, Caller, Expiry, Ticket},
     envelope::{ApiError, Json, Reply, Result, ok, parse_id, time},
     functions::ignored,
 };
@@ -114,7 +114,7 @@ async fn create(call: Call, uri: Uri, headers: HeaderMap, Json(NewTail { filters
     {
         return Err(ApiError::unsupported("`--ip self`; give the address"));
     }
-    let ticket = call.issue(&Tail {
+    let ticket = call.hand_out(&Tail {
         caller: call.caller,
         tenant: call.tenant.id,
         function: call.function()?.id,
@@ -130,12 +130,13 @@ async fn create(call: Call, uri: Uri, headers: HeaderMap, Json(NewTail { filters
     ok(json!({
         "id": hex::encode(call.env.random_bytes::<16>()),
         "url": format!("{scheme}://{host}/client/v4/tails/{ticket}"),
-        "expires_at": time(call.env.wall_ms() + Tail::LIFETIME.as_millis() as u64),
+        "expires_at": time(call.life_of::<Tail>().0 * 1000),
     }))
 }
 
 impl Tail {
-    async fn allowed(&self, api: &Api) -> Result<()> {
+    async fn allowed(&self, api: &Api, expiry: Expiry) -> Result<()> {
+        api.check_unexpired(expiry)?;
         api.member.catch_up().await.map_err(ApiError::unavailable)?;
         self.caller.tenant(&api.member.catalog(), &self.tenant.to_string()).map(drop)
     }
@@ -146,18 +147,18 @@ pub async fn connect(
     Path(ticket): Path<String>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response> {
-    let tail: Tail = api.redeem(&ticket)?;
-    tail.allowed(&api).await?;
+    let (tail, expiry) = api.redeem::<Tail>(&ticket)?;
+    tail.allowed(&api, expiry).await?;
     let place = api.tail_place(tail.tenant)?;
     // Wrangler's first frame is not masked, although the protocol says that it must be.
     let upgrade = upgrade.protocols(["trace-v1"]).accept_unmasked_frames(true).max_message_size(1 << 16);
     Ok(upgrade.on_upgrade(async move |socket| {
-        _ = api.env.timeout(Tail::LIFETIME, relay(&api, &tail, socket)).await;
+        relay(&api, &tail, expiry, socket).await;
         drop(place);
     }))
 }
 
-async fn relay(api: &Api, tail: &Tail, mut socket: WebSocket) {
+async fn relay(api: &Api, tail: &Tail, expiry: Expiry, mut socket: WebSocket) {
     let (sender, mut events) = mpsc::channel(BACKLOG);
     if let Some(event) = warning(api, tail.function).await {
         _ = sender.try_send(event.to_string());
@@ -168,7 +169,7 @@ async fn relay(api: &Api, tail: &Tail, mut socket: WebSocket) {
     loop {
         tokio::select! {
             _ = review.tick() => {
-                if tail.allowed(api).await.is_err() || api.member.catalog().function(tail.function).is_none() {
+                if tail.allowed(api, expiry).await.is_err() || api.member.catalog().function(tail.function).is_none() {
                     break;
                 }
                 while tasks.try_join_next().is_some() {}

@@ -228,7 +228,8 @@ async fn revoke_token(State(api): State<Api>, Path((name, token)): Path<(String,
 async fn grant(State(api): State<Api>, Path(name): Path<String>) -> Reply {
     let tenant = named(&api.member.catalog(), &name)?;
     let domain = format!("{}.{}", tenant.name, api.base_domain);
-    ok(Grant { account_id: tenant.id, token: api.issue(&DeployGrant(tenant.id)), domain })
+    let token = api.issue(&DeployGrant(tenant.id), api.full_life::<DeployGrant>());
+    ok(Grant { account_id: tenant.id, token, domain })
 }
 
 /// Makes a function answer for every host that nothing else claims.

@@ -2,6 +2,7 @@
 //! Cloudflare's routing rules, without starting the function.
 
 mod check;
+mod content;
 #[doc(hidden)]
 pub mod fuzz;
 mod html;
@@ -17,7 +18,6 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, persist};
 use leasehold_model::{Env, LoadingLru, Shares, TenantId, record::Record};
-use xxhash_rust::xxh3::xxh3_64;
 
 pub use crate::{
     check::PackContents,
@@ -25,10 +25,7 @@ pub use crate::{
     serve::Routed,
     upload::{Declared, Part, Stored, Upload},
 };
-use crate::{
-    manifest::{File, Manifest},
-    site::Site,
-};
+use crate::{manifest::Manifest, site::Site};
 
 /// How long a request waits for a store that is down.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -44,8 +41,12 @@ pub enum AssetError {
     Unavailable,
     #[error("{key} can't be read: {why}")]
     Damaged { key: String, why: String },
+    #[error("the tenant is suspended or deleted")]
+    Barred,
 }
 
+/// A pack's key, and some of its bytes.
+type Place = (Arc<str>, Range<u64>);
 type Cache<K, V> = Arc<LoadingLru<K, V, AssetError>>;
 
 #[derive(Clone)]
@@ -53,11 +54,12 @@ pub struct Assets {
     env: Env,
     bucket: Bucket,
     sites: Cache<String, Arc<Site>>,
-    /// By pack, offset and length.
-    contents: Cache<(Arc<str>, u64, u64), Bytes>,
+    /// Small files, and the chunks of large ones.
+    contents: Cache<Place, Bytes>,
     /// Parts of packs that were read for one small file. A page asks for its neighbours next.
-    stretches: Cache<(Arc<str>, Range<u64>), Bytes>,
+    stretches: Cache<Place, Bytes>,
     reads: Shares,
+    is_served: Arc<dyn Fn(TenantId) -> bool + Send + Sync>,
 }
 
 impl Assets {
@@ -71,50 +73,24 @@ impl Assets {
             contents: Arc::new(LoadingLru::new(cache_bytes / 2, Bytes::len)),
             stretches: Arc::new(LoadingLru::new(cache_bytes / 8, Bytes::len)),
             reads: Shares::new(CONCURRENT_READS),
+            is_served: Arc::new(|_| true),
         }
     }
 
+    /// Downloads in progress are cut once `is_served` no longer holds for their tenant.
+    pub fn only_for(self, is_served: impl Fn(TenantId) -> bool + Send + Sync + 'static) -> Self {
+        Self { is_served: Arc::new(is_served), ..self }
+    }
+
     async fn site(&self, key: &str) -> Result<Arc<Site>, AssetError> {
-        let load = async {
-            let manifest: Manifest = self.read(key).await?;
-            Ok(Arc::new(self.env.offload(|| Site::new(manifest)).await))
+        let load = || {
+            let (assets, key) = (self.clone(), key.to_owned());
+            async move {
+                let manifest: Manifest = assets.read(&key).await?;
+                Ok(Arc::new(assets.env.offload(|| Site::new(manifest)).await))
+            }
         };
         self.sites.get_or_load(&key.to_owned(), load).await
-    }
-
-    async fn content(&self, tenant: TenantId, site: &Site, file: &File) -> Result<Bytes, AssetError> {
-        let load = async {
-            let whole = file.offset..file.offset.saturating_add(file.length);
-            let content = match site.stretch_around(file) {
-                Some(stretch) => {
-                    let (key, skipped) = ((file.pack.clone(), stretch.clone()), whole.start - stretch.start);
-                    let read = self.stretches.get_or_load(&key, self.read_range(tenant, &file.pack, stretch));
-                    let bytes = read.await?;
-                    let content =
-                        bytes.get(skipped as usize..).and_then(|rest| rest.get(..file.length as usize));
-                    Bytes::copy_from_slice(content.unwrap_or_default())
-                }
-                None => self.read_range(tenant, &file.pack, whole).await?,
-            };
-            if xxh3_64(&content) != file.checksum {
-                // The pack may be put right.
-                site.stretch_around(file)
-                    .inspect(|stretch| self.stretches.remove(&(file.pack.clone(), stretch.clone())));
-                return Err(AssetError::Damaged { key: file.pack.to_string(), why: "wrong checksum".into() });
-            }
-            Ok(content)
-        };
-        let place = (file.pack.clone(), file.offset, file.length);
-        self.contents.get_or_load(&place, load).await
-    }
-
-    async fn read_range(&self, tenant: TenantId, pack: &str, range: Range<u64>) -> Result<Bytes, AssetError> {
-        let read = || async {
-            let _turn = self.reads.wait(tenant, 1).await;
-            self.bucket.get_range(pack, range.clone()).await
-        };
-        // A slice of the store's buffer could keep much more alive than a cache counts.
-        self.ask(pack, read).await.map(|bytes| Bytes::copy_from_slice(&bytes))
     }
 
     async fn read<T: Record + Send + 'static>(&self, key: &str) -> Result<T, AssetError> {

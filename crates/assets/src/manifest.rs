@@ -6,10 +6,11 @@
 //! | --- | --- |
 //! | `plan` | The paths that the upload declared, and the files that were already stored |
 //! | `<random>.pack` | The files of one upload request, end to end |
+//! | `<random>.pack.damaged` | Nothing. A node found a wrong checksum in that pack |
 //! | `<random>.<count>.receipt` | Where each file lies in that pack, and its checksum |
 //! | `<random>.manifest` | A [`Manifest`] |
 //!
-//! All but packs are [`Record`]s. A pack is read only through a [`File`], which holds the checksum.
+//! Plans, receipts and manifests are [`Record`]s. A pack is read only through a [`File`], which holds the checksum.
 
 use std::{collections::BTreeMap, sync::Arc};
 

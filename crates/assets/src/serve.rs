@@ -1,6 +1,9 @@
 //! Turns a site's decision into an HTTP response.
 
-use axum::{body::Body, response::IntoResponse};
+use axum::{
+    body::{Body, HttpBody},
+    response::IntoResponse,
+};
 use http::{HeaderValue, Method, Request, Response, StatusCode, header, request::Parts};
 use leasehold_model::version::{Code, Version};
 use url::Url;
@@ -96,7 +99,10 @@ impl Assets {
         } else if head.method == Method::HEAD {
             (status, [(header::CONTENT_LENGTH, file.length)]).into_response()
         } else {
-            (status, Body::from(self.content(version.tenant, site, file).await?)).into_response()
+            let content = self.content(version.tenant, site, file).await?;
+            let length =
+                content.size_hint().exact().is_none().then_some([(header::CONTENT_LENGTH, file.length)]);
+            (status, length, content).into_response()
         };
         let shared =
             !head.headers.contains_key(header::AUTHORIZATION) && !head.headers.contains_key(header::RANGE);

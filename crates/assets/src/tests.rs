@@ -8,8 +8,12 @@ use leasehold_model::{
 };
 use proptest::prelude::*;
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
+use crate::manifest::File;
+
+mod contents;
 
 const TENANT: TenantId = TenantId([1; 16]);
 

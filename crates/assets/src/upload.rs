@@ -2,7 +2,7 @@
 //! may reach a different node, and it asks only for files that the last version lacks.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     AssetError, Assets,
+    content::damage_mark,
     manifest::{Config, File, MAX_PATH_BYTES, Manifest, WorkerFirst},
     rules::{Headers, MAX_HEADER_LINES},
 };
@@ -57,6 +58,13 @@ pub struct Stored {
     pub key: String,
     pub function: String,
     pub started_ms: u64,
+}
+
+impl Stored {
+    /// The key that a manifest must need for this to stay. A mark of damage stays with its pack.
+    pub fn kept_for(&self) -> &str {
+        self.key.strip_suffix(&damage_mark("")).unwrap_or(&self.key)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -150,10 +158,8 @@ impl Assets {
             paths.values().map(|file| (file.hash.as_str(), file.size)).collect();
         let mut reused = Vec::new();
         if let Some(base) = &base {
-            let site = self.site(base).await?;
-            reused.extend(
-                site.manifest.files.values().filter(|file| missing.remove(&*file.hash).is_some()).cloned(),
-            );
+            let reusable = self.reusable(tenant, function, base).await?;
+            reused.extend(reusable.into_iter().filter(|file| missing.remove(&*file.hash).is_some()));
         }
         let upload = Upload {
             tenant,
@@ -164,8 +170,29 @@ impl Assets {
             missing: missing.len(),
         };
         let batches = batches(missing);
-        self.write(&upload.key("plan"), Plan { paths, reused }.encode()).await?;
+        self.write(&upload.key("plan"), self.env.offload(|| Plan { paths, reused }.encode()).await).await?;
         Ok((upload, batches))
+    }
+
+    /// A manifest's files, less those that may be lost or damaged. They are sent again, so a deploy mends them.
+    async fn reusable(
+        &self,
+        tenant: TenantId,
+        function: &str,
+        manifest: &str,
+    ) -> Result<Vec<File>, AssetError> {
+        let site = match self.site(manifest).await {
+            Err(AssetError::Damaged { .. }) => return Ok(Vec::new()),
+            site => site?,
+        };
+        let folder = format!("assets/{tenant}/{function}/");
+        let listed = self.ask(&folder, || self.bucket.list(&folder)).await?;
+        let sizes: HashMap<_, _> = listed.into_iter().map(|listed| (listed.key, listed.size)).collect();
+        let is_sound = move |file: &&File| {
+            sizes.get(&*file.pack).is_some_and(|size| *size >= file.offset.saturating_add(file.length))
+                && !sizes.contains_key(&damage_mark(&file.pack))
+        };
+        Ok(self.env.offload(move || site.manifest.files.values().filter(is_sound).cloned().collect()).await)
     }
 
     /// Stores some files, and says whether all have now arrived.
@@ -191,7 +218,7 @@ impl Assets {
 
     /// Writes the manifest, and returns its key.
     pub async fn finish(&self, upload: &Upload, config: Config) -> Result<String, AssetError> {
-        check_rules(&config)?;
+        let config = self.env.offload(|| check_rules(&config).map(|()| config)).await?;
         let Plan { paths, reused } = self.read(&upload.key("plan")).await?;
         let mut by_hash = self.received(self.receipts(upload).await?).await?;
         by_hash.extend(reused.into_iter().map(|file| (file.hash.clone(), file)));
@@ -205,7 +232,7 @@ impl Assets {
             files.insert(path, file.clone());
         }
         let key = upload.key(&format!("{:016x}.manifest", self.env.random()));
-        self.write(&key, Manifest { config, files }.encode()).await?;
+        self.write(&key, self.env.offload(|| Manifest { config, files }.encode()).await).await?;
         Ok(key)
     }
 

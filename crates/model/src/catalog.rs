@@ -2,6 +2,7 @@
 //! a copy. A clone is a cheap snapshot.
 
 mod hosts;
+mod namespaces;
 mod paths;
 mod records;
 mod routes;
@@ -10,17 +11,20 @@ mod tests;
 
 use std::{borrow::Cow, sync::Arc};
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use self::routes::Routes;
 pub use self::{
     hosts::{Domain, Domains, Hosts, MAX_HOST_BYTES},
     paths::respelt,
     records::{Consumer, Detail, Function, Limits, Namespace, QueueSettings, Tenant, Token},
     routes::{Route, Scheme},
 };
-use crate::{Digest, FunctionId, NamespaceId, TenantId};
+use self::{namespaces::Namespaces, routes::Routes};
+use crate::{
+    Digest, FunctionId, NamespaceId, TenantId,
+    version::{Binding, Version},
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Edit {
@@ -64,13 +68,12 @@ pub enum Conflict {
 pub struct Catalog {
     tenants: OrdMap<TenantId, Arc<Tenant>>,
     functions: OrdMap<FunctionId, Arc<Function>>,
-    namespaces: OrdMap<NamespaceId, Arc<Namespace>>,
+    namespaces: Namespaces,
     routes: Routes,
     tokens: OrdMap<Digest, Token>,
     revisions: OrdMap<TenantId, u64>,
     tenant_names: OrdMap<String, TenantId>,
     function_names: OrdMap<(TenantId, String), FunctionId>,
-    tenant_namespaces: OrdSet<(TenantId, NamespaceId)>,
 }
 
 impl Catalog {
@@ -106,18 +109,43 @@ impl Catalog {
     }
 
     pub fn namespace(&self, id: NamespaceId) -> Option<&Arc<Namespace>> {
-        self.namespaces.get(&id)
+        self.namespaces.get(id)
     }
 
     pub fn namespaces(&self) -> impl Iterator<Item = &Arc<Namespace>> {
-        self.namespaces.values()
+        self.namespaces.all()
     }
 
     pub fn namespaces_of(&self, tenant: TenantId) -> impl Iterator<Item = &Arc<Namespace>> {
-        self.tenant_namespaces
-            .range((tenant, NamespaceId([0; 16]))..)
-            .take_while(move |(owner, _)| *owner == tenant)
-            .filter_map(|(_, id)| self.namespace(*id))
+        self.namespaces.of_tenant(tenant)
+    }
+
+    pub fn namespace_count(&self, tenant: TenantId) -> usize {
+        self.namespaces.count(tenant)
+    }
+
+    /// Those of any kind that have this name or alias.
+    pub fn namespaces_called(
+        &self,
+        tenant: TenantId,
+        name: &str,
+    ) -> impl Iterator<Item = &Arc<Namespace>> + use<'_> {
+        self.namespaces.called(tenant, name)
+    }
+
+    /// A function's classes, and the queues that it consumes.
+    pub fn namespaces_run_by(&self, function: FunctionId) -> impl Iterator<Item = &Arc<Namespace>> {
+        self.namespaces.of_function(function)
+    }
+
+    /// What one of a version's bindings leads to. A bucket is bound by name, so one that is deleted
+    /// and made again takes the old one's place.
+    pub fn bound(&self, version: &Version, binding: &Binding) -> Option<&Arc<Namespace>> {
+        let id = binding.namespace()?;
+        self.namespace(id).or_else(|| {
+            let mut namesakes = self.namespaces_called(version.tenant, version.bucket_names.get(&id)?);
+            namesakes.find(|namesake| namesake.detail == Detail::R2)
+        })
     }
 
     /// The groups that may hold a tenant's objects. Only a Durable Object can have a jurisdiction.
@@ -233,10 +261,7 @@ impl Catalog {
                 self.function_names.insert((function.tenant, function.name.clone()), function.id);
                 self.functions.insert(function.id, function.into());
             }
-            Edit::PutNamespace(namespace) => {
-                self.tenant_namespaces.insert((namespace.tenant, namespace.id));
-                self.namespaces.insert(namespace.id, namespace.into());
-            }
+            Edit::PutNamespace(namespace) => self.namespaces.insert(namespace),
             Edit::PutRoute(route) => self.routes.insert(route),
             Edit::PutToken(token) => drop(self.tokens.insert(token.hash, token)),
             Edit::DeleteTenant(id) => {
@@ -249,11 +274,7 @@ impl Catalog {
                     self.function_names.remove(&(old.tenant, old.name.clone()));
                 }
             }
-            Edit::DeleteNamespace(id) => {
-                if let Some(old) = self.namespaces.remove(&id) {
-                    self.tenant_namespaces.remove(&(old.tenant, id));
-                }
-            }
+            Edit::DeleteNamespace(id) => self.namespaces.remove(id),
             Edit::DeleteRoute { host, path, scheme } => self.routes.remove(scheme, Hosts(&host), &path),
             Edit::DeleteToken(hash) => drop(self.tokens.remove(&hash)),
         }
@@ -271,7 +292,7 @@ impl From<Catalog> for Records {
     fn from(catalog: Catalog) -> Self {
         let edits = (catalog.tenants.values().map(|t| Edit::PutTenant(Tenant::clone(t))))
             .chain(catalog.functions.values().map(|f| Edit::PutFunction(Function::clone(f))))
-            .chain(catalog.namespaces.values().map(|n| Edit::PutNamespace(Namespace::clone(n))))
+            .chain(catalog.namespaces.all().map(|n| Edit::PutNamespace(Namespace::clone(n))))
             .chain(catalog.routes.all().map(|r| Edit::PutRoute(Route::clone(r))))
             .chain(catalog.tokens.values().cloned().map(Edit::PutToken))
             .collect();

@@ -25,6 +25,9 @@ pub struct Version {
     pub assets: Option<Assets>,
     /// CPU time for one request, if the function sets its own limit.
     pub cpu_ms: Option<u32>,
+    /// Of the R2 buckets that it binds. Release 0.2.1 kept none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub bucket_names: BTreeMap<NamespaceId, String>,
 }
 
 impl Version {
@@ -44,7 +47,16 @@ impl Version {
             classes: BTreeMap::new(),
             assets: None,
             cpu_ms: None,
+            bucket_names: BTreeMap::new(),
         }
+    }
+
+    /// Each one's name and text.
+    pub fn secrets(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.bindings.iter().filter_map(|(name, binding)| match binding {
+            Binding::Secret(text) => Some((name.as_str(), text.as_str())),
+            _ => None,
+        })
     }
 }
 

@@ -84,6 +84,7 @@ fn version(tenant: &Tenant, namespace: NamespaceId) -> Version {
         classes: BTreeMap::from([("Probe".into(), Class { namespace, sql: true })]),
         assets: None,
         cpu_ms: None,
+        bucket_names: Default::default(),
     }
 }
 

@@ -84,26 +84,27 @@ impl Versions {
     }
 
     async fn read(&self, id: VersionId) -> Result<Arc<Version>, VersionError> {
-        let read = async {
-            if let Some(neighbours) = &self.neighbours
-                && let Some(file) = neighbours.file(id).await
-                && let Ok(version) = self.decode(id, file).await
-            {
-                counter!("leasehold_runtime_code_reads_total", "from" => "node").increment(1);
-                return Ok(version);
-            }
-            self.read_bucket(id).await
-        };
-        self.cache.get_or_load(&id, read).await
+        self.cache.get_or_load(&id, || self.clone().read_nearest(id)).await
+    }
+
+    async fn read_nearest(self, id: VersionId) -> Result<Arc<Version>, VersionError> {
+        if let Some(neighbours) = &self.neighbours
+            && let Some(file) = neighbours.file(id).await
+            && let Ok(version) = self.decode(id, file).await
+        {
+            counter!("leasehold_runtime_code_reads_total", "from" => "node").increment(1);
+            return Ok(version);
+        }
+        self.read_bucket(id).await
     }
 
     /// The version as it is stored, for another node.
     pub async fn file(&self, id: VersionId) -> Result<Bytes, VersionError> {
-        let version = self.cache.get_or_load(&id, self.read_bucket(id)).await?;
+        let version = self.cache.get_or_load(&id, || self.clone().read_bucket(id)).await?;
         Ok(self.encode(version).await)
     }
 
-    async fn read_bucket(&self, id: VersionId) -> Result<Arc<Version>, VersionError> {
+    async fn read_bucket(self, id: VersionId) -> Result<Arc<Version>, VersionError> {
         let key = key(id);
         let read = || async {
             let _turn = self.reads.acquire().await;

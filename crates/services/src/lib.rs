@@ -142,7 +142,8 @@ impl Services {
                 let scope = (requester.tenant, namespace.as_str());
                 return self.0.rate_limits.binding(scope, *limit, *period_seconds, &mut body).await;
             }
-            let (tenant, namespace) = self.find(requester.tenant, binding.namespace())?;
+            let bound = self.0.node.member.catalog().bound(&requester.version, binding).map(|it| it.id);
+            let (tenant, namespace) = self.find(requester.tenant, bound)?;
             let table = table(&tenant, &namespace);
             match binding {
                 Binding::Kv(_) => self.0.kv.binding(&table, &request, &mut body).await,

@@ -1,7 +1,10 @@
 //! Durable Object classes, changed by tagged migrations or by declared `exports`. Objects are
 //! stored under their class's id, so a rename or a transfer moves no data.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use http::StatusCode;
 use leasehold_model::{
@@ -14,8 +17,12 @@ use serde::Deserialize;
 use crate::{
     change::Draft,
     envelope::{ApiError, Result, ensure},
+    history::History,
     resources,
 };
+
+/// In one upload. They are drafted in one go, on a thread that the node's other work needs.
+const MAX_CHANGES: usize = 2000;
 
 #[derive(Deserialize)]
 pub struct Migrations {
@@ -36,6 +43,35 @@ struct Step {
     renamed_classes: Vec<Move>,
     transferred_classes: Vec<Move>,
     deleted_classes: Vec<String>,
+}
+
+impl Migrations {
+    fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.steps.iter().chain([&self.only])
+    }
+
+    /// What the steps would give a function that had no classes.
+    fn classes_left(&self) -> BTreeSet<&String> {
+        let mut names = BTreeSet::<&String>::new();
+        for step in self.steps() {
+            names.retain(|name| !step.deleted_classes.contains(name));
+            for Move { from, to, .. } in &step.renamed_classes {
+                names.remove(from);
+                names.insert(to);
+            }
+            names.extend(step.transferred_classes.iter().map(|moved| &moved.to));
+            names.extend(step.new_classes.iter().chain(&step.new_sqlite_classes));
+        }
+        names
+    }
+}
+
+impl Step {
+    /// An empty step counts as one.
+    fn changes(&self) -> usize {
+        let named = self.new_classes.len() + self.new_sqlite_classes.len() + self.deleted_classes.len();
+        (named + self.renamed_classes.len() + self.transferred_classes.len()).max(1)
+    }
 }
 
 #[derive(Deserialize)]
@@ -77,15 +113,17 @@ pub fn owned<'a>(
     catalog: &'a Catalog,
     owner: &Function,
 ) -> impl Iterator<Item = (&'a Arc<Namespace>, bool)> + use<'a> {
-    let id = owner.id;
-    catalog.namespaces_of(owner.tenant).filter_map(move |class| match class.detail {
-        Detail::Durable { function, sql } if function == id => Some((class, sql)),
+    catalog.namespaces_run_by(owner.id).filter_map(|class| match class.detail {
+        Detail::Durable { sql, .. } => Some((class, sql)),
         _ => None,
     })
 }
 
 pub fn find(catalog: &Catalog, owner: &Function, name: &str) -> Option<Arc<Namespace>> {
-    owned(catalog, owner).map(|(class, _)| class).find(|class| class.name == name).cloned()
+    let mut namesakes = catalog.namespaces_called(owner.tenant, name);
+    namesakes
+        .find(|it| matches!(it.detail, Detail::Durable { function, .. } if function == owner.id))
+        .cloned()
 }
 
 fn has_sql(class: &Namespace) -> bool {
@@ -94,6 +132,10 @@ fn has_sql(class: &Namespace) -> bool {
 
 fn refused(why: String) -> ApiError {
     ApiError::refused(10074, why)
+}
+
+fn too_many_changes() -> ApiError {
+    refused(format!("an upload may make {MAX_CHANGES} changes to classes at most"))
 }
 
 #[derive(Default)]
@@ -118,13 +160,27 @@ impl<'a> Editor<'a> {
         Self { env, draft, function, outcome: Outcome::default() }
     }
 
-    pub fn migrate(&mut self, migrations: &Migrations, tag: &mut Option<String>) -> Result<()> {
-        ensure(migrations.old_tag == *tag, || {
-            let [from, at] = [&migrations.old_tag, &*tag].map(|tag| tag.as_deref().unwrap_or_default());
+    pub fn migrate(&mut self, migrations: &Migrations, history: &mut History) -> Result<()> {
+        let Migrations { old_tag, new_tag, .. } = migrations;
+        ensure(new_tag.as_ref().is_none_or(|tag| tag.len() <= 256), || {
+            refused("the tag is too long".into())
+        })?;
+        let changes = migrations.steps().map(Step::changes).sum::<usize>();
+        ensure(changes <= MAX_CHANGES, too_many_changes)?;
+        if std::mem::take(&mut history.migration_tag_is_lost) {
+            history.migration_tag = self.recover_tag(migrations)?;
+        }
+        let tag = std::mem::replace(&mut history.migration_tag, new_tag.clone());
+        // An upload whose answer was lost comes again. Wrangler too takes equal tags for equal migrations.
+        if tag.is_some() && tag == *new_tag && tag != *old_tag {
+            return Ok(());
+        }
+        ensure(*old_tag == tag, || {
+            let [from, at] = [old_tag, &tag].map(|tag| tag.as_deref().unwrap_or_default());
             let why = format!("the migrations start from the tag {from:?}, but the Worker is at {at:?}");
             ApiError::new(StatusCode::PRECONDITION_FAILED, 10079, why)
         })?;
-        for step in migrations.steps.iter().chain([&migrations.only]) {
+        for step in migrations.steps() {
             for name in &step.deleted_classes {
                 self.delete(self.existing(self.function, name)?);
             }
@@ -137,16 +193,30 @@ impl<'a> Editor<'a> {
             step.new_classes.iter().try_for_each(|name| self.create(name, false))?;
             step.new_sqlite_classes.iter().try_for_each(|name| self.create(name, true))?;
         }
-        ensure(migrations.new_tag.as_ref().is_none_or(|tag| tag.len() <= 256), || {
-            refused("the tag is too long".into())
-        })?;
-        tag.clone_from(&migrations.new_tag);
         Ok(())
+    }
+
+    /// Wrangler sends every migration to a Worker that shows no tag. To make them again could delete
+    /// objects, so they count as made if they end in the classes that there are.
+    fn recover_tag(&self, migrations: &Migrations) -> Result<Option<String>> {
+        let classes =
+            BTreeSet::from_iter(owned(&self.draft.catalog, self.function).map(|(class, _)| &class.name));
+        if migrations.old_tag.is_some() || classes.is_empty() {
+            return Ok(migrations.old_tag.clone());
+        }
+        ensure(migrations.classes_left() == classes, || {
+            refused(
+                "this Worker's history was damaged; deploy once with just the migrations that it already had"
+                    .into(),
+            )
+        })?;
+        Ok(migrations.new_tag.clone())
     }
 
     /// Makes the classes as `exports` declares them. What is already so is left alone.
     pub fn reconcile(&mut self, exports: &Exports) -> Result<()> {
         let mut entries: Vec<_> = exports.iter().filter(|(_, export)| export.r#type != "worker").collect();
+        ensure(entries.len() <= MAX_CHANGES, too_many_changes)?;
         entries.sort_by_key(|(_, export)| export.state);
         for (name, export) in entries {
             ensure(export.r#type == "durable-object", || {

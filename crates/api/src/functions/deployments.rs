@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use leasehold_model::{
     VersionId,
     catalog::{Catalog, Function},
-    version::{Binding, Version},
+    version::Version,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{classes, release::annotate};
+use super::{bindings::is_dangling, classes, release::annotate};
 use crate::{
     auth::Call,
     envelope::{ApiError, Json, Reply, Result, ensure, ok, time, uuid},
@@ -67,7 +67,7 @@ pub async fn create(call: Call, Json(mut new): Json<NewDeployment>) -> Reply {
             check_fit(&draft.catalog, &function, &version)?;
             let going_back = history.deployed().all(|deployed| deployed.number > uploaded.number);
             if let Some(serving) = function.primary_version().filter(|_| going_back && !call.forced()) {
-                check_secrets(&version, &*call.version(serving).await?)?;
+                check_secrets(&version, call.version_if_sound(serving).await?.as_deref())?;
             }
             versions.push((version.id, share.percentage));
         }
@@ -94,22 +94,21 @@ fn check_fit(catalog: &Catalog, function: &Function, version: &Version) -> Resul
             unfit(format!("it is from before the migration that made the class {:?}", class.name))
         })?;
     }
-    let bound = version.bindings.iter().filter_map(|(name, binding)| Some((name, binding.namespace()?)));
-    let hosted = version.classes.iter().map(|(name, class)| (name, class.namespace));
-    match bound.chain(hosted).find(|(_, id)| catalog.namespace(*id).is_none()) {
+    let bound = version.bindings.iter().map(|(name, binding)| (name, is_dangling(catalog, version, binding)));
+    let hosted =
+        version.classes.iter().map(|(name, class)| (name, catalog.namespace(class.namespace).is_none()));
+    match bound.chain(hosted).find(|(_, is_gone)| *is_gone) {
         Some((name, _)) => Err(unfit(format!("what it calls {name:?} has been deleted"))),
         None => Ok(()),
     }
 }
 
 /// Going back brings old secrets back. Wrangler asks its user about that, and then insists.
-fn check_secrets(old: &Version, serving: &Version) -> Result<()> {
-    let changed: BTreeSet<_> = (old.bindings.iter().chain(&serving.bindings))
-        .filter(|(name, binding)| {
-            matches!(binding, Binding::Secret(_)) && old.bindings.get(*name) != serving.bindings.get(*name)
-        })
-        .map(|(name, _)| name.as_str())
-        .collect();
+/// If the version that serves can't be read, any of them may have changed.
+fn check_secrets(old: &Version, serving: Option<&Version>) -> Result<()> {
+    let [old, serving] =
+        [Some(old), serving].map(|it| BTreeSet::from_iter(it.into_iter().flat_map(Version::secrets)));
+    let changed: BTreeSet<_> = old.symmetric_difference(&serving).map(|(name, _)| *name).collect();
     ensure(changed.is_empty(), || {
         ApiError::refused(
             10220,

@@ -4,14 +4,14 @@ use axum::response::{IntoResponse, Response};
 use http::header::CONTENT_TYPE;
 use leasehold_model::{
     catalog::{Catalog, Detail, Function},
-    version::{Code, Module, Version},
+    version::{Binding, Code, Module, Version},
 };
 use serde_json::{Value, json};
 
 use super::{bindings, upload::MODULE_TYPES};
 use crate::{
     auth::Call,
-    envelope::{ApiError, Reply, Result, ok, time, uuid},
+    envelope::{ApiError, Reply, Result, ok, ok_but, time, uuid},
     history::{History, Uploaded},
 };
 
@@ -112,13 +112,20 @@ pub async fn versions(call: Call) -> Reply {
 pub async fn version(call: Call) -> Reply {
     let history = call.history(call.function()?).await?;
     let uploaded = history.version(call.param("version"))?;
-    ok(in_full(&call.catalog, &*call.version(uploaded.id).await?, uploaded))
+    match call.version_if_sound(uploaded.id).await? {
+        Some(version) => ok(in_full(&call.catalog, &version, uploaded)),
+        // Wrangler asks about the version that serves before it rolls back.
+        None => ok_but(in_brief(uploaded), Some(&"This version's code and bindings can't be read.".into())),
+    }
 }
 
 pub async fn settings(call: Call) -> Reply {
     let version = call.latest_version().await?;
     let mut settings = runtime(&version);
-    settings["bindings"] = json!(bindings::describe(&call.catalog, &version));
+    // Wrangler would inherit a binding that it saw here, where it should make the resource again.
+    let is_usable = |(_, binding): &(_, &Binding)| !bindings::is_dangling(&call.catalog, &version, binding);
+    let shown = bindings::describe(&call.catalog, &version).into_iter().zip(version.bindings.values());
+    settings["bindings"] = shown.filter(is_usable).map(|(shown, _)| shown).collect();
     ok(settings)
 }
 

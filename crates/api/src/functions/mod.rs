@@ -6,6 +6,8 @@ mod deployments;
 mod describe;
 pub mod ignored;
 mod lacking;
+mod masking;
+mod predecessor;
 mod release;
 mod remove;
 mod settings;

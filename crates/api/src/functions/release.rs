@@ -2,13 +2,16 @@
 //! migrations, its new resources and its deployment are one transaction. So a version that is
 //! refused changes nothing, and the old one goes on serving.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use leasehold_assets::Upload;
 use leasehold_model::{
     FunctionId, VersionId,
     catalog::Function,
-    version::{self, Binding, Code, Version},
+    version::{self, Code, Version},
 };
 use leasehold_runtime::{Exports, RunError};
 use tokio::sync::OwnedSemaphorePermit;
@@ -16,7 +19,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::{
     bindings::{self, Declared, Keep},
     classes::{self, Migrations},
-    remove::users_of,
+    masking::mask,
+    predecessor::predecessor,
 };
 use crate::{
     auth::Call,
@@ -112,10 +116,7 @@ async fn build(call: &Call, recipe: &Recipe, draft: &mut Draft) -> Result<(Funct
         _ => draft.function(call.param("function"))?,
     };
     let mut history = History::clone(&*call.history(&function).await?);
-    let latest = match history.versions.first() {
-        Some(latest) => Some(call.version(latest.id).await?),
-        None => None,
-    };
+    let latest = predecessor(call, recipe, &history).await?;
     let mut version = match (&recipe.program, &latest) {
         (Some(program), _) => {
             with_program(call, program, recipe.deploy, draft, &function, &mut history).await?
@@ -135,6 +136,7 @@ async fn build(call: &Call, recipe: &Recipe, draft: &mut Draft) -> Result<(Funct
     version.tag = recipe.annotations.get("workers/tag").cloned().unwrap_or_default();
     version.assets = assets(&recipe.files, draft, &history)?.map(|manifest| version::Assets { manifest });
     version.bindings = bindings::resolve(call, draft, recipe, &version, latest.as_deref())?;
+    version.bucket_names = bindings::bucket_names(&draft.catalog, &version, latest.as_deref());
     Ok((function, history, version))
 }
 
@@ -165,7 +167,7 @@ async fn with_program(
     })?;
     let mut classes = classes::Editor::new(&call.env, draft, function);
     if let Some(migrations) = &program.migrations {
-        classes.migrate(migrations, &mut history.migration_tag)?;
+        classes.migrate(migrations, history)?;
     }
     classes.reconcile(&program.exports)?;
     let outcome = classes.finish();
@@ -175,14 +177,15 @@ async fn with_program(
             "a version that changes Durable Object classes must go out with `wrangler deploy`",
         )
     })?;
-    for class in &outcome.deleted {
-        let users = users_of(call, &draft.catalog, |version| version.namespaces.contains(&class.id)).await?;
-        if let Some(user) = users.iter().find(|user| user.id != function.id) {
-            let why = format!(
-                "the class {:?} can't be deleted while the Worker {:?} binds it",
-                class.name, user.name
-            );
-            return Err(ApiError::refused(10061, why));
+    if !outcome.deleted.is_empty() {
+        let deleted: HashMap<_, _> = outcome.deleted.iter().map(|class| (class.id, &class.name)).collect();
+        for (user, history) in call.histories_of(&draft.catalog, draft.tenant).await? {
+            let mut bound = history.deployed().flat_map(|version| &version.namespaces);
+            if let Some(class) = bound.find_map(|id| deleted.get(id)).filter(|_| user.id != function.id) {
+                let why =
+                    format!("the class {class:?} can't be deleted while the Worker {:?} binds it", user.name);
+                return Err(ApiError::refused(10061, why));
+            }
         }
     }
     for (class, heir) in &outcome.given_away {
@@ -213,6 +216,7 @@ async fn with_program(
         classes: outcome.hosted,
         assets: None,
         cpu_ms: program.cpu_ms,
+        bucket_names: BTreeMap::new(),
     })
 }
 
@@ -234,10 +238,17 @@ async fn start(call: &Call, version: Version) -> Result<Exports> {
     if matches!(version.code, Code::None) {
         return Ok(Exports::default());
     }
-    call.runtimes.check(&call.tenant, Arc::new(version)).await.map_err(|error| match error {
-        RunError::Script(text) => ApiError::invalid(text),
-        other => ApiError::unavailable(other),
-    })
+    let version = Arc::new(version);
+    let mut refusal = match call.runtimes.check(&call.tenant, version.clone()).await {
+        Ok(exports) => return Ok(exports),
+        Err(RunError::Script(text)) => ApiError::invalid(text),
+        Err(other) => ApiError::unavailable(other),
+    };
+    let masked = move || {
+        refusal.message = mask(&refusal.message, version.secrets().map(|(_, text)| text));
+        refusal
+    };
+    Err(call.env.offload(masked).await)
 }
 
 fn check_classes(version: &Version, exports: &Exports) -> Result<()> {
@@ -254,18 +265,11 @@ fn check_classes(version: &Version, exports: &Exports) -> Result<()> {
 }
 
 fn summary(version: &Version, history: &History, recipe: &Recipe, exports: &Exports) -> Uploaded {
-    let service = |binding: &Binding| match binding {
-        Binding::Service { function, .. } => Some(function.clone()),
-        _ => None,
-    };
-    Uploaded {
-        id: version.id,
-        number: history.versions.first().map_or(1, |latest| latest.number + 1),
-        created_ms: version.created_ms,
-        annotations: recipe.annotations.clone(),
-        handlers: exports.handlers.iter().take(16).cloned().collect(),
-        assets: version.assets.as_ref().map(|assets| assets.manifest.clone()),
-        namespaces: version.bindings.values().filter_map(Binding::namespace).collect(),
-        services: version.bindings.values().filter_map(service).collect(),
-    }
+    let number = history.versions.first().map_or(1, |latest| latest.number + 1);
+    Uploaded::new(
+        version,
+        number,
+        recipe.annotations.clone(),
+        exports.handlers.iter().take(16).cloned().collect(),
+    )
 }

@@ -1,6 +1,9 @@
 //! Deleting a function, and finding out what would break.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use leasehold_model::catalog::{Catalog, Detail, Edit, Function, Namespace, QueueSettings};
 use serde_json::json;
@@ -34,13 +37,19 @@ async fn dependents(
     catalog: &Catalog,
     function: &Function,
 ) -> Result<Vec<(String, Option<String>)>> {
+    let owned: HashMap<_, _> =
+        classes::owned(catalog, function).map(|(class, _)| (class.id, class)).collect();
     let mut found = Vec::new();
     for (other, history) in call.histories_of(catalog, function.tenant).await? {
         for version in history.deployed().filter(|_| other.id != function.id) {
             found.extend(version.services.contains(&function.name).then(|| (other.name.clone(), None)));
-            let bound =
-                classes::owned(catalog, function).filter(|(class, _)| version.namespaces.contains(&class.id));
-            found.extend(bound.map(|(class, _)| (other.name.clone(), Some(class.name.clone()))));
+            let bound = BTreeSet::from_iter(version.namespaces.iter().filter(|id| owned.contains_key(id)));
+            found.extend(
+                bound
+                    .into_iter()
+                    .map(|id| owned[id])
+                    .map(|class| (other.name.clone(), Some(class.name.clone()))),
+            );
         }
     }
     Ok(found)
@@ -78,10 +87,8 @@ pub fn remove(draft: &mut Draft, function: &Function) {
     let catalog = draft.catalog.clone();
     catalog.routes_of(function.id).for_each(|route| draft.push(routes::deletion(route)));
     classes::owned(&catalog, function).for_each(|(class, _)| draft.push(Edit::DeleteNamespace(class.id)));
-    for queue in catalog.namespaces_of(function.tenant) {
-        if let Detail::Queue(settings) = &queue.detail
-            && settings.consumer.as_ref().is_some_and(|consumer| consumer.function == function.id)
-        {
+    for queue in catalog.namespaces_run_by(function.id) {
+        if let Detail::Queue(settings) = &queue.detail {
             let detail = Detail::Queue(QueueSettings { consumer: None, ..settings.clone() });
             draft.put_namespace(Namespace { detail, ..Namespace::clone(queue) });
         }

@@ -1,15 +1,21 @@
 //! Changes to a function that bring no new code. A change to a secret makes a new version, and the
 //! others don't.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use axum::extract::Request;
 use leasehold_model::{
     catalog::Function,
     version::{Binding, Version},
 };
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
 
 use super::{
     bindings::{self, Declared, Keep, SECRET},
@@ -48,29 +54,31 @@ async fn amend(
     release(call, recipe, call.upload_turn(call.tenant.id).await?).await
 }
 
-/// Sets some bindings, and removes those that are `null`.
+fn written(value: impl Serialize) -> Box<RawValue> {
+    to_raw_value(&value).expect("its keys are strings")
+}
+
+/// Sets some bindings, and removes the secrets that are `null`.
 async fn merge(
     call: &Call,
-    patch: BTreeMap<String, Value>,
+    patch: BTreeMap<String, Option<Box<RawValue>>>,
     annotations: Annotations,
     deploy: bool,
 ) -> Result<Released> {
-    let (mut set, mut removed) = (BTreeMap::new(), Vec::new());
+    let (mut set, mut removed) = (BTreeMap::new(), BTreeSet::new());
     for (name, value) in patch {
-        if value.is_null() {
-            removed.push(name);
-        } else {
+        if let Some(value) = value {
             let binding = bindings::parse(&name, &value, &mut Form(Vec::new()))?;
             set.insert(name, binding);
+        } else {
+            removed.insert(name);
         }
     }
     amend(call, set, Keep::AllBut(removed), annotations, deploy).await
 }
 
 fn secret_names(version: &Version) -> Vec<Value> {
-    (version.bindings.iter().filter(|(_, binding)| matches!(binding, Binding::Secret(_))))
-        .map(|(name, _)| json!({ "name": name, "type": SECRET }))
-        .collect()
+    version.secrets().map(|(name, _)| json!({ "name": name, "type": SECRET })).collect()
 }
 
 pub async fn secrets(call: Call) -> Reply {
@@ -81,7 +89,7 @@ pub async fn put_secret(call: Call, Json(secret): Json<Value>) -> Reply {
     let name = secret["name"].as_str().unwrap_or_default().to_owned();
     let binding = json!({ "type": SECRET, "text": secret["text"] });
     ensure(binding["text"].is_string(), || ApiError::invalid("a secret's text must be a string"))?;
-    merge(&call, [(name.clone(), binding)].into(), Annotations::new(), true).await?;
+    merge(&call, [(name.clone(), Some(written(binding)))].into(), Annotations::new(), true).await?;
     ok(json!({ "name": name, "type": SECRET }))
 }
 
@@ -90,14 +98,14 @@ pub async fn delete_secret(call: Call) -> Reply {
     ensure(matches!(call.latest_version().await?.bindings.get(name), Some(Binding::Secret(_))), || {
         ApiError::missing(10056, format!("this Worker has no secret {name:?}"))
     })?;
-    merge(&call, [(name.to_owned(), Value::Null)].into(), Annotations::new(), true).await?;
+    merge(&call, [(name.to_owned(), None)].into(), Annotations::new(), true).await?;
     ok(())
 }
 
 #[derive(Deserialize)]
 pub struct Patch {
     #[serde(alias = "secrets")]
-    env: BTreeMap<String, Value>,
+    env: BTreeMap<String, Option<Box<RawValue>>>,
     #[serde(default)]
     annotations: Annotations,
 }
@@ -116,17 +124,20 @@ pub async fn patch_bindings(call: Call, request: Request) -> Reply {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Settings {
-        bindings: Vec<serde_json::Map<String, Value>>,
+        bindings: Vec<BTreeMap<String, Box<RawValue>>>,
     }
     let mut form = Form::read(request).await?;
     let settings: Settings = parse("the settings", &form.take("settings")?.content)?;
-    let declared = settings.bindings.into_iter().map(|binding| match binding.len() {
-        ..=2 => json!({ "name": binding.get("name"), "type": "inherit" }),
-        _ => Value::Object(binding),
+    let declared = settings.bindings.into_iter().map(|mut binding| {
+        if binding.len() <= 2 {
+            binding.retain(|field, _| field == "name");
+            binding.insert("type".into(), written("inherit"));
+        }
+        written(binding)
     });
     let bindings = bindings::parse_all(declared.collect(), &mut form)?;
     let Released { version, .. } =
-        amend(&call, bindings, Keep::Types(Vec::new()), Annotations::new(), true).await?;
+        amend(&call, bindings, Keep::Types(BTreeSet::new()), Annotations::new(), true).await?;
     ok(json!({ "bindings": bindings::describe(&call.catalog, &version) }))
 }
 

@@ -1,10 +1,12 @@
 //! Reads Wrangler's upload form. What it asks for and can't have is refused by name.
 
+use std::collections::BTreeSet;
+
 use axum::{extract::Request, http::header::USER_AGENT};
-use leasehold_assets::{Config, Upload};
+use leasehold_assets::Config;
 use leasehold_model::version::{Code, Module, ModuleKind};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::RawValue};
 
 use super::{
     bindings::{self, Keep},
@@ -14,7 +16,7 @@ use super::{
 };
 use crate::{
     auth::Call,
-    envelope::{ApiError, Field, Form, Reply, Result, check_name, ensure, ok_but, parse, uuid},
+    envelope::{ApiError, Field, Form, Reply, Result, check_name, ensure, ok_but, parse_aside, uuid},
     history::Annotations,
 };
 
@@ -41,8 +43,8 @@ struct Metadata {
     body_part: Option<String>,
     compatibility_date: Option<String>,
     compatibility_flags: Vec<String>,
-    bindings: Vec<Value>,
-    keep_bindings: Option<Vec<String>>,
+    bindings: Vec<Box<RawValue>>,
+    keep_bindings: Option<BTreeSet<String>>,
     migrations: Option<Migrations>,
     exports: Exports,
     assets: Option<AssetsMetadata>,
@@ -114,9 +116,11 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
     ensure(text.len() <= MAX_METADATA_BYTES, || {
         ApiError::invalid(format!("{what} is over {} MiB", MAX_METADATA_BYTES >> 20))
     })?;
-    let metadata: Metadata = parse(what, &text)?;
-    let settings: ignored::Settings = parse(what, &text)?;
-    let bindings = bindings::parse_all(metadata.bindings, &mut form)?;
+    let metadata: Metadata = parse_aside(what, text.clone()).await?;
+    let settings: ignored::Settings = parse_aside(what, text).await?;
+    let written = metadata.bindings;
+    let read = move || bindings::parse_all(written, &mut form).map(|bindings| (bindings, form));
+    let (bindings, mut form) = call.env.offload(read).await?;
     let warning = settings.warning(&bindings, call.runtimes.has_collector());
     let mut annotations =
         release::annotate(metadata.annotations, if deploy { "upload" } else { "version_upload" })?;
@@ -128,6 +132,10 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
     ] {
         ensure(used.as_ref().is_none_or(Vec::is_empty), || ApiError::unsupported(name))?;
     }
+    // With one of these, workerd fetches an interpreter from the internet as it starts.
+    if let Some(flag) = metadata.compatibility_flags.iter().find(|flag| flag.starts_with("python")) {
+        return Err(ApiError::unsupported(format!("Python Workers, which the flag {flag:?} is for")));
+    }
     let code = match (&metadata.main_module, &metadata.body_part) {
         (Some(main), _) => modules(form.take(main)?, form)?,
         (None, Some(body)) => Code::ServiceWorker(bindings::text(form.take(body)?)?),
@@ -136,7 +144,7 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
     };
     let files = match metadata.assets {
         Some(AssetsMetadata { jwt, config }) => {
-            let upload = (call.redeem::<Upload>(&jwt).ok())
+            let upload = (call.asset_upload(&jwt).ok())
                 .filter(|upload| upload.tenant == call.tenant.id && upload.function == call.param("function"))
                 .ok_or_else(|| {
                     ApiError::invalid("the asset upload has expired, or was for another Worker")
@@ -158,7 +166,7 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
         }),
         bindings,
         // Secrets outlive a deploy that doesn't mention them.
-        keep: Keep::Types(metadata.keep_bindings.unwrap_or_else(|| vec![bindings::SECRET.into()])),
+        keep: Keep::Types(metadata.keep_bindings.unwrap_or_else(|| [bindings::SECRET.into()].into())),
         files,
         annotations,
         deploy,

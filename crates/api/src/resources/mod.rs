@@ -3,6 +3,7 @@
 
 mod queues;
 mod stores;
+pub mod transfers;
 pub mod usage;
 
 use std::sync::Arc;
@@ -46,13 +47,16 @@ pub fn router() -> Router<Api> {
 
 /// `depth` is how many segments come before the resource's own.
 fn data(kind: Kind, depth: usize) -> MethodRouter<Api> {
-    any(async move |call: Call, request: Request| -> Result<Response> {
+    any(async move |call: Call, mut request: Request| -> Result<Response> {
         refuse_jurisdiction(
             request.headers().get("cf-r2-jurisdiction").and_then(|value| value.to_str().ok()),
         )?;
         let resource = call.resource(kind)?;
         // From the URI itself, since a key must reach the service still escaped.
         let rest = request.uri().path().splitn(depth + 3, '/').last().unwrap_or_default().to_owned();
+        if kind == Kind::D1 {
+            transfers::add_ticket(&call, resource.id, request.uri_mut())?;
+        }
         Ok(call.services.data_api(resource, &rest, request).await)
     })
 }
@@ -73,16 +77,9 @@ pub fn refuse_jurisdiction(jurisdiction: Option<&str>) -> Result<()> {
     })
 }
 
-fn alias(resource: &Namespace) -> Option<&str> {
-    match &resource.detail {
-        Detail::Kv { alias } | Detail::D1 { alias } => alias.as_deref(),
-        _ => None,
-    }
-}
-
 /// The id by which the tenant knows a resource.
 pub fn public_id(resource: &Namespace) -> String {
-    match (alias(resource), resource.detail.kind()) {
+    match (resource.detail.alias(), resource.detail.kind()) {
         (Some(alias), _) => alias.to_owned(),
         (None, Kind::D1) => uuid(resource.id.0),
         (None, _) => resource.id.to_string(),
@@ -96,9 +93,11 @@ fn all(catalog: &Catalog, tenant: TenantId, kind: Kind) -> impl Iterator<Item = 
 /// Finds one of a tenant's resources by its id, by an id from elsewhere, or by its name.
 fn find(catalog: &Catalog, tenant: TenantId, kind: Kind, reference: &str) -> Result<Arc<Namespace>> {
     let by_id = parse_id(reference).and_then(|id| catalog.namespace(id));
+    let called =
+        || catalog.namespaces_called(tenant, reference).filter(|resource| resource.detail.kind() == kind);
     let found = (by_id.filter(|resource| resource.tenant == tenant && resource.detail.kind() == kind))
-        .or_else(|| all(catalog, tenant, kind).find(|resource| alias(resource) == Some(reference)))
-        .or_else(|| all(catalog, tenant, kind).find(|resource| resource.name == reference));
+        .or_else(|| called().find(|resource| resource.detail.alias() == Some(reference)))
+        .or_else(|| called().next());
     let (what, code, _) = words(kind);
     found.cloned().ok_or_else(|| ApiError::missing(code, format!("this account has no {what} {reference:?}")))
 }
@@ -128,7 +127,7 @@ impl Call {
 }
 
 pub fn check_room(draft: &Draft) -> Result<()> {
-    ensure(draft.catalog.namespaces_of(draft.tenant).count() < MAX_PER_TENANT, || {
+    ensure(draft.catalog.namespace_count(draft.tenant) < MAX_PER_TENANT, || {
         ApiError::invalid(format!(
             "an account may have {MAX_PER_TENANT} classes, namespaces, buckets, databases and queues"
         ))
@@ -137,11 +136,8 @@ pub fn check_room(draft: &Draft) -> Result<()> {
 
 /// For a deploy that takes a function's `queue` handler away.
 pub fn check_consumes_nothing(draft: &Draft, function: &Function) -> Result<()> {
-    let feeds = |queue: &&Arc<Namespace>| match &queue.detail {
-        Detail::Queue(settings) => settings.consumer.as_ref().is_some_and(|it| it.function == function.id),
-        _ => false,
-    };
-    all(&draft.catalog, draft.tenant, Kind::Queue).find(feeds).map_or(Ok(()), |queue| {
+    let mut run = draft.catalog.namespaces_run_by(function.id);
+    run.find(|it| it.detail.kind() == Kind::Queue).map_or(Ok(()), |queue| {
         let (queue, function) = (&queue.name, &function.name);
         let why = format!(
             "Queue handler is missing, and this Worker is the consumer of {queue:?}; \
@@ -201,4 +197,41 @@ pub fn named_by_config(
         _ => (reference, Detail::Queue(QueueSettings::default())),
     };
     Ok(create(call, draft, name, detail)?.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use leasehold_model::catalog::Edit;
+
+    use super::*;
+
+    /// The quickest of several tries, which other work on the machine can't lengthen much.
+    fn time_to_bind_one_of(count: u128) -> Duration {
+        let mut draft = Draft::new(Catalog::default(), TenantId([1; 16]), 0);
+        for number in 0..count {
+            let (id, name) = (NamespaceId(number.to_be_bytes()), format!("bucket-{number}"));
+            draft.push(Edit::PutNamespace(Namespace {
+                id,
+                tenant: draft.tenant,
+                name,
+                created_ms: 0,
+                detail: Detail::R2,
+            }));
+        }
+        let once = |_| {
+            let start = Instant::now();
+            find(&draft.catalog, draft.tenant, Kind::R2, &format!("bucket-{}", count - 1)).unwrap();
+            check_room(&draft).unwrap();
+            start.elapsed()
+        };
+        (0..200).map(once).min().unwrap()
+    }
+
+    #[test]
+    fn a_binding_costs_about_the_same_however_many_resources_there_are() {
+        let (few, many) = (time_to_bind_one_of(10), time_to_bind_one_of(9_999));
+        assert!(many < 30 * few, "{few:?} among 10, and {many:?} among 9,999");
+    }
 }

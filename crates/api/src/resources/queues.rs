@@ -1,26 +1,29 @@
 //! Queues, their settings and their consumers. A queue has one consumer at most.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use axum::{
     Router,
     routing::{get, put},
 };
 use leasehold_model::{
-    Kind,
-    catalog::{Catalog, Consumer, Detail, Edit, Function, Namespace, QueueSettings},
+    Kind, NamespaceId,
+    catalog::{Catalog, Consumer, Detail, Edit, Namespace, QueueSettings},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{all, check_free, create, find, named_by_config};
+use super::{all, check_free, create, find};
 use crate::{
     Api,
     auth::Call,
     change::Draft,
     envelope::{ApiError, Json, Reply, Result, ensure, ok, time},
     functions::users_of,
-    history::History,
 };
 
 pub const MAX_DELAY_SECONDS: u32 = 86_400;
@@ -71,11 +74,27 @@ fn describe_consumers(catalog: &Catalog, queue: &Namespace) -> Vec<Value> {
     settings_of(queue).consumer.map(describe).into_iter().collect()
 }
 
-fn describe(catalog: &Catalog, functions: &[(Arc<Function>, Arc<History>)], queue: &Namespace) -> Value {
-    let producers: Vec<_> = (functions.iter())
-        .filter(|(_, history)| history.deployed().any(|version| version.namespaces.contains(&queue.id)))
-        .map(|(function, _)| json!({ "type": "worker", "script": function.name }))
-        .collect();
+/// The names of the functions that bind each resource.
+type Binders = HashMap<NamespaceId, BTreeSet<Arc<str>>>;
+
+async fn binders(call: &Call, catalog: &Catalog) -> Result<Binders> {
+    let functions = call.histories_of(catalog, call.tenant.id).await?;
+    let index = move || {
+        let mut binders = Binders::new();
+        for (function, history) in functions {
+            let name = Arc::<str>::from(&*function.name);
+            for id in history.deployed().flat_map(|version| &version.namespaces) {
+                binders.entry(*id).or_default().insert(name.clone());
+            }
+        }
+        binders
+    };
+    Ok(call.env.offload(index).await)
+}
+
+fn describe(catalog: &Catalog, binders: &Binders, queue: &Namespace) -> Value {
+    let names = binders.get(&queue.id).into_iter().flatten();
+    let producers: Vec<_> = names.map(|name| json!({ "type": "worker", "script": name })).collect();
     let (settings, consumers) = (settings_of(queue), describe_consumers(catalog, queue));
     json!({
         "queue_id": queue.id,
@@ -96,7 +115,7 @@ fn describe(catalog: &Catalog, functions: &[(Arc<Function>, Arc<History>)], queu
 
 async fn reply(call: &Call, queue: &Namespace) -> Reply {
     let catalog = call.member.catalog();
-    ok(describe(&catalog, &call.histories_of(&catalog, call.tenant.id).await?, queue))
+    ok(describe(&catalog, &binders(call, &catalog).await?, queue))
 }
 
 async fn list(call: Call) -> Reply {
@@ -104,10 +123,11 @@ async fn list(call: Call) -> Reply {
     let names: Vec<_> = call.queries("name").collect();
     call.provision(Kind::Queue, &names).await?;
     let catalog = call.member.catalog();
-    let functions = call.histories_of(&catalog, call.tenant.id).await?;
-    let queues = call.resources(Kind::Queue);
-    let wanted = queues.iter().filter(|queue| names.is_empty() || names.contains(&queue.name.as_str()));
-    call.page(wanted.map(|queue| describe(&catalog, &functions, queue)))
+    let binders = binders(&call, &catalog).await?;
+    let (names, mut queues) = (BTreeSet::from_iter(names), call.resources(Kind::Queue));
+    queues.retain(|queue| names.is_empty() || names.contains(queue.name.as_str()));
+    let env = call.env.clone();
+    env.offload(move || call.page_of(queues, |queue| describe(&catalog, &binders, queue))).await
 }
 
 async fn show(call: Call) -> Reply {
@@ -246,7 +266,11 @@ async fn set_consumer(call: Call, Json(body): Json<ConsumerBody>) -> Reply {
             Some(name) if name == queue.name => {
                 return Err(ApiError::invalid("a queue can't take its own dead letters"));
             }
-            Some(name) => Some(named_by_config(&call, draft, Kind::Queue, name, name)?),
+            // As on Cloudflare, one that is missing is made, whatever the token.
+            Some(name) => Some(match find(&draft.catalog, draft.tenant, Kind::Queue, name) {
+                Ok(found) => found.id,
+                Err(_) => create(&call, draft, name, Detail::Queue(QueueSettings::default()))?.id,
+            }),
             None => None,
         };
         setting("max_concurrency", given.max_concurrency, 1..=250, 1)?;

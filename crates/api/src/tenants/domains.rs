@@ -36,9 +36,6 @@ pub fn parse_hosts(pattern: &str, base_domain: &str) -> std::result::Result<Stri
     let Ok(url::Host::Domain(domain)) = url::Host::parse(&pattern[wildcard.len()..]) else {
         return Err("it must start with a host name, with no port");
     };
-    let is_label = |label: &str| {
-        !label.is_empty() && label.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_".contains(&b))
-    };
     check(domain.len() <= MAX_HOST_BYTES, "its host is too long")?;
     check(domain.split('.').all(is_label), "a host may have a wildcard only at its start")?;
     check(psl::suffix_str(&domain) != Some(&domain), "its host is a public suffix, which many owners share")?;
@@ -46,6 +43,20 @@ pub fn parse_hosts(pattern: &str, base_domain: &str) -> std::result::Result<Stri
     let base = format!("*{}", base_domain.to_ascii_lowercase());
     check(!Hosts(&base).overlaps(Hosts(&hosts)), "it overlaps the cluster's own domain")?;
     Ok(hosts)
+}
+
+/// The name in the form that requests are matched in: lower case, Punycode and no final dot.
+pub fn parse_base_domain(text: &str) -> std::result::Result<String, &'static str> {
+    match url::Host::parse(text.strip_suffix('.').unwrap_or(text)) {
+        Ok(url::Host::Domain(name)) if name.len() <= MAX_HOST_BYTES && name.split('.').all(is_label) => {
+            Ok(name)
+        }
+        _ => Err("it must be a host name such as apps.example.com, with no scheme, port or wildcard"),
+    }
+}
+
+fn is_label(label: &str) -> bool {
+    !label.is_empty() && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
 }
 
 fn parse_grant(pattern: &str, base_domain: &str) -> Result<String> {
@@ -164,4 +175,23 @@ async fn revoke(State(api): State<Api>, Path((name, pattern)): Path<(String, Str
     let lost = revoked.await?;
     tracing::info!(tenant = name, hosts, routes = lost.len(), "domain revoked");
     ok(lost)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_base_domain_is_a_host_name_and_no_spelling_of_it_can_be_claimed() {
+        for spelling in ["Edge.Bücher.de", "edge.xn--bcher-kva.de."] {
+            let base = parse_base_domain(spelling).unwrap();
+            assert_eq!(base, "edge.xn--bcher-kva.de");
+            assert!(parse_hosts("shop.acme.edge.bücher.de", &base).is_err());
+        }
+        for malformed in
+            ["", ".example.com", "*.example.com", "https://example.com", "example.com:8787", "10.0.0.1"]
+        {
+            assert!(parse_base_domain(malformed).is_err(), "{malformed}");
+        }
+    }
 }

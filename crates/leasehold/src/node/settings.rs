@@ -41,7 +41,8 @@ pub struct Arguments {
     #[arg(long, env = "LEASEHOLD_JURISDICTION", value_delimiter = ',', value_parser = jurisdiction)]
     pub jurisdiction: Vec<Jurisdiction>,
     /// Functions answer at FUNCTION.TENANT.DOMAIN
-    #[arg(long, env = "LEASEHOLD_BASE_DOMAIN", value_name = "DOMAIN", default_value = "localhost")]
+    #[arg(long, env = "LEASEHOLD_BASE_DOMAIN", value_name = "DOMAIN", default_value = "localhost",
+        value_parser = leasehold_api::parse_base_domain)]
     pub base_domain: String,
     /// A proxy whose X-Forwarded-For and X-Forwarded-Proto are believed; may be repeated
     #[arg(long, env = "LEASEHOLD_TRUSTED_PROXY", value_name = "CIDR", value_delimiter = ',')]

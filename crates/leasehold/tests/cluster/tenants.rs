@@ -1,5 +1,9 @@
 //! Tenants and their tokens, and what one tenant can't reach of another's.
 
+mod credentials;
+mod mending;
+mod uploads;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, future::join_all};
@@ -151,7 +155,8 @@ async fn nothing_reaches_another_tenant() {
     send(&owner, &format!("PUT /storage/kv/namespaces/{kv}/values/key"), json!("private")).await.ok();
     let grants = client().post(format!("{}/operator/tenants/other/grants", other.api_url));
     let grant = api_result(grants.bearer_auth(&cluster.account.api_token)).await.unwrap();
-    let granted = Account { api_token: text(&grant["token"]), ..owner.clone() };
+    let granted = Account { api_token: text(&grant["token"]), ..other.clone() };
+    assert_eq!(status(&Account { account_id: owner.account_id.clone(), ..granted.clone() }).await, 403);
     let binding = json!({ "name": "X", "type": "kv_namespace", "namespace_id": kv });
     granted
         .upload(&client(), &Script::new("mine", &answering("await env.X.get('key')")).binding(binding))

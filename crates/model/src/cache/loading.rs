@@ -1,26 +1,33 @@
 //! An [`Lru`] of values that are slow to load. Callers that miss at the same time share one load,
 //! and its failure too, so that none waits out the timeouts of those before it.
+//!
+//! A load is a task of its own. If it ran inside a caller, callers that give up sooner than it takes
+//! would each begin it again, and it would never end.
 
-use std::{
-    collections::HashMap,
-    hash::Hash,
-    sync::{Arc, Weak},
+use std::{collections::HashMap, hash::Hash, sync::Arc};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
 };
-
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use super::Lru;
 
-type Load<V, E> = OnceCell<Result<V, E>>;
+type Load<V, E> = Shared<BoxFuture<'static, Result<V, E>>>;
 
 pub struct LoadingLru<K, V, E> {
     values: Lru<K, V>,
     weigh: fn(&V) -> usize,
-    loads: Mutex<HashMap<K, Weak<Load<V, E>>>>,
+    loads: Mutex<HashMap<K, Load<V, E>>>,
 }
 
-impl<K: Hash + Eq + Clone, V: Clone, E: Clone> LoadingLru<K, V, E> {
+impl<K, V, E> LoadingLru<K, V, E>
+where
+    K: Hash + Eq + Clone + Send + Sync + 'static,
+    V: Clone + Send + Sync + 'static,
+    E: Clone + Send + Sync + 'static,
+{
     pub fn new(budget: usize, weigh: fn(&V) -> usize) -> Self {
         Self { values: Lru::new(budget), weigh, loads: Mutex::default() }
     }
@@ -38,48 +45,44 @@ impl<K: Hash + Eq + Clone, V: Clone, E: Clone> LoadingLru<K, V, E> {
         self.values.remove(key);
     }
 
-    /// A failure is not kept. If the caller that is loading is dropped, one that waits takes over.
-    pub async fn get_or_load(&self, key: &K, load: impl Future<Output = Result<V, E>>) -> Result<V, E> {
+    /// A failure is not kept. Nothing cancels a load, so it must have a time limit of its own.
+    pub async fn get_or_load<F>(self: &Arc<Self>, key: &K, load: impl FnOnce() -> F) -> Result<V, E>
+    where
+        F: Future<Output = Result<V, E>> + Send + 'static,
+    {
         if let Some(value) = self.get(key) {
             return Ok(value);
         }
-        // Declared before `shared`, so that it is dropped after it.
-        let _leaving = Leaving { loads: &self.loads, key };
-        let shared = {
+        let running = {
             let mut loads = self.loads.lock();
-            let running = loads.get(key).and_then(Weak::upgrade).filter(|load| !load.initialized());
-            let shared = running.unwrap_or_default();
-            loads.insert(key.clone(), Arc::downgrade(&shared));
-            shared
-        };
-        let load = || async {
-            match self.get(key) {
-                Some(value) => Ok(value),
-                None => load.await.inspect(|value| self.insert(key.clone(), value.clone())),
+            // A load may have ended since the first look.
+            if let Some(value) = self.get(key) {
+                return Ok(value);
             }
+            loads.entry(key.clone()).or_insert_with(|| self.start(key.clone(), load())).clone()
         };
-        shared.get_or_init(load).await.clone()
+        running.await
     }
-}
 
-/// Forgets a key's load when its last caller has gone.
-struct Leaving<'a, K: Hash + Eq, T> {
-    loads: &'a Mutex<HashMap<K, Weak<T>>>,
-    key: &'a K,
-}
-
-impl<K: Hash + Eq, T> Drop for Leaving<'_, K, T> {
-    fn drop(&mut self) {
-        let mut loads = self.loads.lock();
-        if loads.get(self.key).is_some_and(|load| load.strong_count() == 0) {
-            loads.remove(self.key);
-        }
+    fn start(
+        self: &Arc<Self>,
+        key: K,
+        load: impl Future<Output = Result<V, E>> + Send + 'static,
+    ) -> Load<V, E> {
+        let cache = self.clone();
+        let keep = move |outcome: &Result<V, E>| {
+            outcome.iter().for_each(|value| cache.insert(key.clone(), value.clone()));
+            cache.loads.lock().remove(&key);
+        };
+        let load = load.inspect(keep).boxed().shared();
+        tokio::spawn(load.clone());
+        load
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{future::pending, time::Duration};
+    use std::time::Duration;
 
     use tokio::{
         join,
@@ -97,8 +100,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn callers_share_a_load_and_only_a_success_is_kept() {
-        let cache = LoadingLru::new(1 << 20, |_| 1);
-        let get = |outcome| cache.get_or_load(&"key", slowly(outcome));
+        let cache = Arc::new(LoadingLru::new(1 << 20, |_| 1));
+        let get = |outcome| cache.get_or_load(&"key", move || slowly(outcome));
         assert_eq!(join!(get(Err(1)), get(Ok(2))), (Err(1), Err(1)));
         assert_eq!(join!(get(Ok(3)), get(Ok(4))), (Ok(3), Ok(3)));
         assert_eq!(get(Ok(5)).await, Ok(3));
@@ -106,11 +109,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_dropped_load_is_taken_over_or_forgotten() {
-        let cache = LoadingLru::new(1 << 20, |_| 1);
-        let abandon = |key| timeout(SECOND, cache.get_or_load(key, pending()));
-        assert_eq!(join!(abandon(&"key"), cache.get_or_load(&"key", slowly(Ok(1)))).1, Ok(1));
-        assert!(abandon(&"other").await.is_err());
+    async fn a_load_ends_although_every_caller_gives_up_sooner() {
+        let cache = Arc::new(LoadingLru::new(1 << 20, |_| 1));
+        let ask = |number| timeout(SECOND / 1000, cache.get_or_load(&"key", move || slowly(Ok(number))));
+        for number in 0..=250 {
+            assert!(ask(number).await.is_err());
+        }
+        sleep(SECOND).await;
         assert!(cache.loads.lock().is_empty());
+        assert_eq!(ask(255).await, Ok(Ok(0)));
     }
 }

@@ -1,6 +1,6 @@
 //! The one cache. It has a budget in bytes, and drops what was used longest ago.
 //!
-//! It reads no clock and has no thread, so a simulated run that uses it can be replayed.
+//! [`Lru`] reads no clock and has no thread, so a simulated run that uses it can be replayed.
 
 mod loading;
 

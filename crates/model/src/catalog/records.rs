@@ -142,6 +142,22 @@ impl Detail {
             Self::D1 { .. } => Kind::D1,
         }
     }
+
+    pub fn alias(&self) -> Option<&str> {
+        match self {
+            Self::Kv { alias } | Self::D1 { alias } => alias.as_deref(),
+            _ => None,
+        }
+    }
+
+    /// A class's function, or a queue's consumer.
+    pub fn function(&self) -> Option<FunctionId> {
+        match self {
+            Self::Durable { function, .. } => Some(*function),
+            Self::Queue(settings) => Some(settings.consumer.as_ref()?.function),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

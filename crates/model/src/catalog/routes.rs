@@ -58,11 +58,11 @@ impl Route {
         self.scheme.zip(scheme).is_none_or(|(own, other)| own == other)
     }
 
-    /// Among routes on one domain the highest wins: a route before a custom domain, a plain host
-    /// before a wildcard, then the longest path, then an exact one.
+    /// Among routes on one domain the highest wins: a route before a custom domain, then the longest
+    /// path, then an exact one, then a plain host before a wildcard.
     fn rank(&self) -> impl Ord + use<> {
         let path = self.path.trim_end_matches('*');
-        (!self.custom_domain, !self.hosts().has_subdomains(), path.len(), path == self.path, self.host.len())
+        (!self.custom_domain, path.len(), path == self.path, !self.hosts().has_subdomains(), self.host.len())
     }
 }
 

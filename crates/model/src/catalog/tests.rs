@@ -150,3 +150,42 @@ fn a_catalog_reads_back_with_its_indexes() {
     let read: Catalog = serde_json::from_slice(&serde_json::to_vec(&catalog).unwrap()).unwrap();
     assert_eq!(read, catalog);
 }
+
+#[test]
+fn on_one_domain_a_longer_path_beats_a_plain_host() {
+    let mut catalog = two_tenants();
+    commit(&mut catalog, A, ["x.com/*", "*x.com/*", "*x.com/api/*"].map(|it| route(A, it)).into()).unwrap();
+    for (path, expected) in [("/api/seats", "*x.com/api/*"), ("/about", "x.com/*")] {
+        assert_eq!(catalog.route(Scheme::Http, "x.com", path).unwrap().to_string(), expected);
+    }
+}
+
+#[test]
+fn the_indexes_of_namespaces_follow_renames_transfers_and_deletions() {
+    let (mut catalog, tenant) = (two_tenants(), TenantId([A; 16]));
+    let before = catalog.clone();
+    let put = |id, name: &str, detail| {
+        Edit::PutNamespace(Namespace {
+            id: NamespaceId([id; 16]),
+            tenant,
+            name: name.into(),
+            created_ms: 0,
+            detail,
+        })
+    };
+    let class_of = |function| Detail::Durable { function: FunctionId([function; 16]), sql: true };
+    for edit in [
+        put(1, "Old", class_of(7)),
+        put(2, "New", Detail::Kv { alias: Some("abroad".into()) }),
+        put(1, "New", class_of(8)),
+    ] {
+        catalog.apply(edit);
+    }
+    let called = |name| Vec::from_iter(catalog.namespaces_called(tenant, name).map(|found| found.id.0[0]));
+    assert_eq!(["Old", "New", "abroad"].map(called), [vec![], vec![1, 2], vec![2]]);
+    assert_eq!([7, 8].map(|id| catalog.namespaces_run_by(FunctionId([id; 16])).count()), [0, 1]);
+    assert_eq!(catalog.namespaces_called(TenantId([B; 16]), "New").count(), 0);
+    assert_eq!(catalog.namespace_count(tenant), 2);
+    (1..=2).for_each(|id| catalog.apply(Edit::DeleteNamespace(NamespaceId([id; 16]))));
+    assert_eq!(catalog, before);
+}

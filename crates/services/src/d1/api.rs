@@ -135,16 +135,17 @@ impl D1 {
     }
 }
 
-/// Where a file is, at the address that this request came to.
+/// Where a file is, at the address that this request came to. The query is the API's ticket for its caller.
 fn url(request: &Parts, database: &Table, file: &str) -> Result<String> {
     let header = |name| wire::header(&request.headers, name);
     let host = header("host").or(request.uri.authority().map(|authority| authority.as_str()));
     let host = host.ok_or_else(|| Error::bad("The request has no Host header."))?;
     let is_secure = header("x-forwarded-proto").or(request.uri.scheme_str()) == Some("https");
     Ok(format!(
-        "{}://{host}/transfer/{}/{file}",
+        "{}://{host}/transfer/{}/{file}?{}",
         if is_secure { "https" } else { "http" },
-        database.namespace
+        database.namespace,
+        request.uri.query().unwrap_or_default()
     ))
 }
 

@@ -110,6 +110,7 @@ pub fn database_code(database: &Namespace) -> Version {
         assets: None,
         // For imports and exports. The owner ends a query long before.
         cpu_ms: Some(TRANSFER_TIME.as_millis() as u32),
+        bucket_names: Default::default(),
     }
 }
 

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::{Project, on_both_releases};
 
-on_both_releases!(stores, queues, a_config_from_elsewhere);
+on_both_releases!(stores, queues, a_config_from_elsewhere, made_again);
 
 async fn stores(project: Project) {
     for command in ["kv namespace create cache", "r2 bucket create files", "d1 create orders"] {
@@ -121,4 +121,18 @@ async fn a_config_from_elsewhere(project: Project) {
     );
     assert!(project.run("queues list").await.contains("lost"));
     assert_eq!(project.json("d1 list --json").await[0]["name"], "orders");
+}
+
+/// A config that names no id has Wrangler make the namespace.
+async fn made_again(project: Project) {
+    project.answer("await env.KV.get('a')");
+    for _ in 0..2 {
+        project.configure("shop", json!({ "kv_namespaces": [{ "binding": "KV" }] }));
+        project.run("deploy").await;
+        assert_eq!(project.served("shop").await, "null");
+        let listed = project.json("kv namespace list").await;
+        project
+            .run(&format!("kv namespace delete --namespace-id {}", listed[0]["id"].as_str().unwrap()))
+            .await;
+    }
 }

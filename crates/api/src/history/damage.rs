@@ -1,0 +1,53 @@
+//! Carries on past a history or a version that can't be read, so that a deploy can mend its
+//! function, and the tenant's other functions are not held up.
+
+use std::sync::Arc;
+
+use leasehold_model::{Kind, VersionId, catalog::Function, version::Version};
+use leasehold_runtime::VersionError;
+
+use super::{Annotations, Deployment, History, Uploaded, key};
+use crate::{
+    Api,
+    envelope::{ApiError, Result},
+};
+
+impl Api {
+    /// `None` if its file is damaged or was not found.
+    pub(crate) async fn version_if_sound(&self, id: VersionId) -> Result<Option<Arc<Version>>> {
+        match self.runtimes.versions().get(id).await {
+            Ok(version) => Ok(Some(version)),
+            Err(VersionError::Corrupt(_) | VersionError::NotFound(_)) => Ok(None),
+            Err(other) => Err(ApiError::unavailable(other)),
+        }
+    }
+
+    /// A history of just the versions that serve, which the catalog names.
+    pub(super) async fn remains(&self, function: &Function, is_stand_in: bool) -> Result<History> {
+        tracing::warn!(key = key(function), "a function's history can't be read");
+        let mut serving = Vec::new();
+        for (id, _) in &function.deployment {
+            serving.push(self.version(*id).await?);
+        }
+        serving.sort_by_key(|version| version.created_ms);
+        let consumes =
+            self.member.catalog().namespaces_run_by(function.id).any(|it| it.detail.kind() == Kind::Queue);
+        let handlers = Vec::from_iter(consumes.then(|| "queue".to_owned()));
+        let versions = (serving.iter().enumerate().rev()).map(|(index, version)| {
+            Uploaded::new(version, index as u64 + 1, Annotations::new(), handlers.clone())
+        });
+        let deployment = Deployment {
+            id: function.id.0,
+            created_ms: function.modified_ms,
+            versions: function.deployment.clone(),
+            annotations: Annotations::new(),
+        };
+        Ok(History {
+            versions: versions.collect(),
+            deployments: vec![deployment],
+            migration_tag_is_lost: true,
+            is_stand_in,
+            ..History::default()
+        })
+    }
+}
