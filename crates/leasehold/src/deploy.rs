@@ -21,17 +21,20 @@ use crate::cluster_file::{ClusterFile, Target};
 /// The last is where build tools such as Vite tell Wrangler about the config that they wrote.
 const CONFIGS: [&str; 4] =
     ["wrangler.jsonc", "wrangler.json", "wrangler.toml", ".wrangler/deploy/config.json"];
-/// Other credentials, which Wrangler would prefer or a build has no business with.
-const WITHHELD: [&str; 9] = [
+/// How the names begin of variables that hold other credentials or lead to them. Wrangler would
+/// prefer some, and a build has no business with any.
+const WITHHELD: [&str; 11] = [
     "CLOUDFLARE_API_KEY",
     "CLOUDFLARE_EMAIL",
     "CF_API_KEY",
     "CF_EMAIL",
     "CF_API_BASE_URL",
-    "LEASEHOLD_SECRET",
+    "LEASEHOLD_",
     "AWS_ACCESS_KEY_ID",
     "AWS_SECRET_ACCESS_KEY",
     "AWS_SESSION_TOKEN",
+    "AWS_CONTAINER_",
+    "AWS_WEB_IDENTITY_TOKEN_FILE",
 ];
 
 #[derive(clap::Args)]
@@ -73,6 +76,16 @@ pub async fn deploy_project(cluster: &ClusterFile, project: &Path, tenant: &str)
     Ok(deploy(cluster, project, tenant, arguments).await?.context("Wrangler deployed nothing")?.function)
 }
 
+/// Node, for running a project's own code.
+fn node_in(folder: &Path) -> Command {
+    let is_withheld =
+        |name: &OsString| WITHHELD.iter().any(|start| name.to_string_lossy().starts_with(start));
+    let mut node = Command::new("node");
+    node.env_clear().envs(std::env::vars_os().filter(|(name, _)| !is_withheld(name)));
+    node.current_dir(folder).stdin(Stdio::null()).kill_on_drop(true);
+    node
+}
+
 struct Deployed {
     function: String,
     host: String,
@@ -110,17 +123,8 @@ async fn deploy(
     let databases = databases::ids(&client, &account).await?;
     let invocation = [vec![wrangler.clone().into()], arguments.clone()].concat();
 
-    let mut command = Command::new("node");
-    command
-        .arg(wrangler)
-        .arg("deploy")
-        .args(arguments)
-        .current_dir(&folder)
-        .stdin(Stdio::null())
-        .kill_on_drop(true);
-    for name in WITHHELD {
-        command.env_remove(name);
-    }
+    let mut command = node_in(&folder);
+    command.arg(wrangler).arg("deploy").args(arguments);
     // As under `npm run` or `npx`, a build command finds the programs of the project's packages.
     // PATH has no way to name a folder with a colon in it.
     let programs = (folder.ancestors().map(|folder| folder.join("node_modules/.bin")))

@@ -7,7 +7,6 @@ use leasehold_api::Client;
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::process::Command;
 
 /// Prints the config's databases as the project's own Wrangler reads them, on its last line.
 const READ_CONFIG: &str = "
@@ -41,12 +40,7 @@ pub async fn name_new(
     if new.is_empty() {
         return Ok(());
     }
-    let mut node = Command::new("node");
-    node.args(["--eval", READ_CONFIG, "--"]).args(wrangler).current_dir(folder);
-    for name in super::WITHHELD {
-        node.env_remove(name);
-    }
-    let output = node.kill_on_drop(true).output().await?;
+    let output = super::node_in(folder).args(["--eval", READ_CONFIG, "--"]).args(wrangler).output().await?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let printed = String::from_utf8(output.stdout)?;
     for database in serde_json::from_str::<Vec<Configured>>(printed.lines().last().context("no answer")?)? {
