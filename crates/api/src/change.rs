@@ -203,7 +203,8 @@ impl Api {
     }
 
     pub(crate) async fn spread<T>(&self, saved: Saved<T>) -> Result<T> {
-        self.member.everywhere(saved.version, saved.groups).await.map_err(|_| {
+        let (version, member) = (saved.version, &self.member);
+        tokio::try_join!(member.everywhere(version, saved.groups), member.mark(version)).map_err(|_| {
             ApiError::unavailable("the change is saved, but a node that is out of reach may not have it yet")
         })?;
         self.retire_soon(saved.replaced);

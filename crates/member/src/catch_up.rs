@@ -25,6 +25,12 @@ impl Awaited {
 }
 
 impl Member {
+    /// Whether [`Self::catch_up`] would return at once.
+    pub(super) fn is_caught_up(&self) -> bool {
+        let Awaited { since, until } = *self.shared.awaited.borrow();
+        self.shared.env.lease_now() < until && *self.shared.applied.borrow() >= since
+    }
+
     /// Waits until [`Self::catalog`] has every change that was confirmed before this call. That
     /// takes no message while the lease holds.
     pub async fn catch_up(&self) -> Result<(), Unavailable> {

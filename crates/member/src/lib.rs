@@ -8,6 +8,7 @@ mod catch_up;
 mod follow;
 mod life;
 mod link;
+mod missed;
 mod peers;
 mod ready;
 mod renew;
@@ -39,8 +40,11 @@ use leasehold_storage::Storage;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::{catch_up::Awaited, link::Link, peers::Peers, shards::Holder, workload::StorageOnly};
+use self::{
+    catch_up::Awaited, link::Link, missed::Marks, peers::Peers, shards::Holder, workload::StorageOnly,
+};
 pub use self::{
+    missed::OutOfDate,
     requests::{CommitError, Unavailable},
     route::{Miss, NotHere, Owner, RouteError},
     workload::{Heirs, Workload},
@@ -106,6 +110,7 @@ struct Shared {
     /// The view and the catalog are at least this new.
     applied: watch::Sender<StateVersion>,
     awaited: watch::Sender<Awaited>,
+    marks: Marks,
     storage: watch::Sender<Option<Storage>>,
     inheriting: watch::Sender<BTreeSet<GroupId>>,
     /// Whether the node should go on serving, or drain.
@@ -150,6 +155,7 @@ impl Member {
             catalog_version: Mutex::default(),
             applied: watch::Sender::default(),
             awaited: watch::Sender::default(),
+            marks: Marks::default(),
             storage: watch::Sender::default(),
             inheriting: watch::Sender::default(),
             wish: watch::Sender::new(Intent::Serve),
