@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use leasehold_testbed::{
-    Fleet, Launch, Minio, Script, Treatment, cores, eventually, exchange, printed, reqwest::Method, succeeds,
+    Fleet, Launch, Minio, Script, Treatment, cores, eventually, exchange, expected_failure, printed, reqwest::Method, succeeds,
 };
 use serde_json::{Value, json};
 
@@ -112,6 +112,23 @@ async fn the_logs_of_a_jurisdiction_that_loses_all_its_nodes_wait_unread() {
     }
     let [written, read] = &*logs.lock().unwrap();
     assert!(written.len() >= 2 && written.is_disjoint(read), "{written:?} {read:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ordinary_objects_fail_over_when_a_jurisdiction_loses_all_its_nodes() {
+    let mut fleet = Fleet::start_with(1, vec![Launch::default().env("LEASEHOLD_JURISDICTION", "eu")]).await;
+    let app = fleet.deploy(tallies()).await;
+    for path in ["/a?in=eu&count=3", "/a?count=1"] {
+        app.get_when_served(path).await;
+    }
+    fleet.nodes[0].destroy();
+    fleet.add_node(Launch::default()).await.ready().await;
+    expected_failure("is still away", async {
+        let app = fleet.app("tallies");
+        let answer = tokio::time::timeout(Duration::from_secs(15), app.get_when_served("/a")).await;
+        assert_eq!(answer.expect("an object with no jurisdiction is still away").json(), 1);
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
