@@ -8,7 +8,8 @@ use std::{
 
 use futures::future::join_all;
 use leasehold_testbed::{
-    Fleet, Launch, Minio, Script, Treatment, cores, eventually, exchange, expected_failure, printed, reqwest::Method, succeeds,
+    Fleet, Launch, Minio, Script, Treatment, cores, eventually, exchange, expected_failure, printed,
+    reqwest::Method, succeeds,
 };
 use serde_json::{Value, json};
 

@@ -2,7 +2,7 @@
 
 use std::{fs, process::Command};
 
-use leasehold_testbed::{Child, Fleet, Launch, Minio, Scratch, Script, eventually, tools};
+use leasehold_testbed::{Child, Fleet, Launch, Minio, Scratch, Script, Signal, eventually, tools};
 
 const COUNTER: &str = r#"
 export class Counter {
@@ -66,4 +66,16 @@ async fn a_failover_needs_no_line_of_any_log() {
             assert_eq!(app.get_when_served(path).await.json(), 1);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hang_up_stops_a_process_unless_it_runs_under_nohup() {
+    let fleet = Fleet::start_with(
+        1,
+        vec![Launch::inside(&["nohup"]), Launch::inside(&["env", "--default-signal=HUP"])],
+    )
+    .await;
+    fleet.nodes.iter().for_each(|node| node.process.signal(Signal::HUP));
+    fleet.nodes[1].ended().await;
+    assert!(!fs::read_to_string(&fleet.nodes[0].log).unwrap().contains("draining; a second signal"));
 }
