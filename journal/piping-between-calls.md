@@ -11,7 +11,7 @@ answer says "take it from that other question". The switch keeps each call's que
 | Option | Result |
 | --- | --- |
 | A new connection for a `fetch` with a stream as its body (5889432) | Worked in handlers. An object's connections close only when they are collected, so it can't have one for each call. It also missed a body inside a `Request` |
-| Put an identity stream in between | Not built. It loses the length, and a `Request`'s body can't be told from a string's, which a redirect must be able to send again |
+| Put an identity stream in between | It loses the length, and a `Request`'s body can't be told from a string's, which a redirect must be able to send again. [Built later](bugs/cut-bodies.md), for another reason |
 | Let the switch serve substreams itself | Not built. Every proxied response asks for one, so paths that work would change |
 | **Let the switch carry the tail calls** (`switch/bridge.rs`) | Chosen. It does nothing on a connection that has had none |
 

@@ -59,9 +59,8 @@ then ran last. The node now remembers for an hour that it gave up, and fails suc
 The proxy rethrows in JavaScript. workerd makes that flag from a `broken.` prefix in its own description of an error, and a thrown
 error's description always starts with `jsg.`, so we had written it off. From compatibility date 2026-04-21 an error's own properties
 travel too, but turning that on for older code would change what its other errors look like. The way in is that workerd *assigns*
-`remote` to the caller's copy, and the proxy is always in the caller's isolate. So `Error.prototype` has a setter for as long as such an
-error is on its way, which knows the error by its message. Another remote error with the same message in that same moment could take
-the flag in its place.
+`remote` to the caller's copy, and the proxy is always in the caller's isolate. So `Error.prototype` has a setter, which knows
+such an error by [a mark on its message](bugs/reset-flag-on-wrong-error.md).
 
 ## What stays different
 
@@ -70,7 +69,6 @@ the flag in its place.
 | A stub works on after its object is reset | workerd's stub holds one instance. Ours holds an address, and breaking it would mean watching every call's result, which stops pipelining, or keeping state in the node for stubs whose end it never sees |
 | A class from `ctx.exports` can't be passed | Its token has no methods to ask it by, and a facet must run in the process that holds it |
 | No props or `request.cf` through assets | The asset router speaks HTTP, and props can only be given over the debug port. It would take an HTTP client over Cap'n Proto in the node |
-| A method read before a `fetch` and called after it | Its run was fixed when it was read |
 
 A stub and its proxy first had the same number, so that calls through both stood in one queue. But each has a route of its own. When the
 proxy was used inside the stub's own process, 15 s after its last use, the node gave up on all earlier lanes of that number, among them the

@@ -87,7 +87,7 @@ function openGateway() {
 export const canUseGateway = () => isGatewayOpen || openGateway();
 
 /**
- * A remote method or property. It may be called any number of times, or never.
+ * A remote method or property, to be used at once: its lane may end with the stub's next call.
  * @param {Route} route
  * @param {string} key
  */

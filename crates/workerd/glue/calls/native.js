@@ -3,7 +3,7 @@
 // The node allows them only once every output of the process waits for all of its commits, since it
 // no longer sees which object has heard from which. Each call chooses anew, so a stub outlives a grant.
 
-import { apply, sealed } from "leasehold:primordials";
+import { sealed } from "leasehold:primordials";
 import { isObjectRunning } from "leasehold:ways";
 
 /**
@@ -99,33 +99,4 @@ export function callNatively(grant, route, kind, call) {
   if (grant.calls++ === 0) called.add(grant);
   result.then(finish, fail);
   return result;
-}
-
-/**
- * A remote method or property whose way is chosen when it is used, since the grant may end before that.
- * @param {Route} route
- * @param {string[]} path
- * @param {(route: Route, key: string) => any} relayed
- * @returns {Function}
- */
-export function nativeProperty(route, path, relayed) {
-  /** @param {(property: any) => any} act */
-  const use = (act) => {
-    const follow = (/** @type {any} */ property) => {
-      for (let i = 1; i < path.length; i++) property = property[path[i]];
-      return act(property);
-    };
-    const grant = nativeGrant(route, "rpc");
-    return grant ? callNatively(grant, route, "rpc", (stub) => follow(stub[path[0]])) : follow(relayed(route, path[0]));
-  };
-  return new Proxy(() => {}, {
-    apply: (_, __, args) => use((property) => apply(property, undefined, args)),
-    get(target, key) {
-      if (key === "then" || key === "catch" || key === "finally") {
-        return (/** @type {unknown[]} */ ...args) => use((property) => property.then((/** @type {unknown} */ value) => value))[key](...args);
-      }
-      if (typeof key !== "string" || key in Object.prototype) return Reflect.get(Object.prototype, key, target);
-      return nativeProperty(route, [...path, key], relayed);
-    },
-  });
 }

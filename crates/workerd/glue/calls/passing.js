@@ -8,6 +8,7 @@ import current from "cloudflare-internal:env";
 import workers from "cloudflare-internal:workers";
 import { alone, send } from "leasehold:lanes";
 import { apply, defineProperty, getOwnPropertyDescriptor, sealed } from "leasehold:primordials";
+import "leasehold:requests";
 import { rethrow } from "leasehold:resets";
 import { NOTHING, claimExports, proxyStub } from "leasehold:stubs";
 import { fetcher, fitsGateway, gateway, keepingUrl } from "leasehold:ways";

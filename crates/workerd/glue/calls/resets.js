@@ -2,39 +2,40 @@
 //
 // Of an error that JavaScript throws, workerd passes on the message, `retryable` and `overloaded`.
 // It then assigns `remote` to the caller's copy, which is the one moment at which the glue can get
-// at that. So while such an error is on its way, and only then, `Error.prototype` has a setter.
+// at that. So the proxy ends the message with an invisible mark, and a setter trades the mark for the flag.
 
-import { defineProperty, deleteProperty } from "leasehold:primordials";
+import { defineProperty } from "leasehold:primordials";
 
-/** An error arrives within the same turn of the event loop, or else its caller has gone. */
-const TRAVEL_MS = 1000;
+/** By whether the error came with `remote`. */
+const MARKS = ["\u2063\u2060", "\u2063\u2064"];
 
-const { now } = Date;
 const { prototype } = Error;
 
-/** @type {{ message: unknown, remote: unknown, thrown: number }[]} */
-let travelling = [];
-
-const forgetLost = () => (travelling = travelling.filter(({ thrown }) => now() - thrown < TRAVEL_MS));
+/**
+ * @param {Error} error
+ * @param {Record<string, unknown>} fields
+ */
+function define(error, fields, enumerable = true) {
+  for (const [name, value] of Object.entries(fields)) defineProperty(error, name, { value, writable: true, enumerable, configurable: true });
+}
 
 /**
  * @this {Error}
  * @param {unknown} remote
  */
 function arrive(remote) {
-  const index = forgetLost().findIndex(({ message }) => message === this.message);
-  const [original] = index < 0 ? [] : travelling.splice(index, 1);
-  if (travelling.length === 0) deleteProperty(prototype, "remote");
-  const flags = { ...((!original || !!original.remote) && { remote }), ...(original && { durableObjectReset: true }) };
-  for (const [name, value] of Object.entries(flags)) {
-    defineProperty(this, name, { value, writable: true, enumerable: true, configurable: true });
-  }
+  const { message, stack } = this;
+  const mark = MARKS.find((it) => `${message}`.endsWith(it));
+  if (mark !== MARKS[0]) define(this, { remote });
+  if (!mark) return;
+  define(this, { durableObjectReset: true });
+  define(this, { message: message.slice(0, -mark.length), stack: stack?.replaceAll(mark, "") }, false);
 }
 
 /** @param {any} error */
 export function rethrow(error) {
   if (error?.durableObjectReset === true && defineProperty(prototype, "remote", { set: arrive, configurable: true })) {
-    forgetLost().push({ message: error.message, remote: error.remote, thrown: now() });
+    define(error, { message: error.message + MARKS[error.remote ? 1 : 0] }, false);
   }
   throw error;
 }

@@ -4,9 +4,10 @@
 // workerd does all the serializing, so values, streams, callbacks and errors behave as they do
 // natively. The glue only chooses the connection.
 
+import { withWholeBodies } from "leasehold:bodies";
 import { DEPTH_PROPERTY, currentDepth, findDepthWith, withDepth } from "leasehold:depth";
 import { addressOf, remoteProperty, send } from "leasehold:lanes";
-import { callNatively, nativeGrant, nativeProperty } from "leasehold:native";
+import { callNatively, nativeGrant } from "leasehold:native";
 import { pack, sendPacked } from "leasehold:packing";
 import { apply, defineProperty, deleteProperty, getPrototypeOf, setPrototypeOf } from "leasehold:primordials";
 import { callOn, fetcher, fitsGateway, gateway, keepingUrl, openWays } from "leasehold:ways";
@@ -47,8 +48,11 @@ export function connectStubs(bindings) {
   for (const { name, prototype } of [Fetcher, DurableObject]) {
     defineProperty(prototype, Symbol.toStringTag, { value: name, configurable: true });
   }
-  // `fetch`, and whatever else a native stub has under this compatibility date.
   const native = getPrototypeOf(bindings.gateway);
+  let scope = globalThis;
+  while (!Object.hasOwn(scope, "fetch")) scope = getPrototypeOf(scope);
+  for (const holder of [native, scope]) holder.fetch = withWholeBodies(holder.fetch);
+  // `fetch`, and whatever else a native stub has under this compatibility date.
   for (const key of Object.getOwnPropertyNames(native)) {
     if (key === "constructor") continue;
     const method = native[key];
@@ -125,11 +129,39 @@ function serviceAddress(route) {
 function remote(route, key) {
   if (!route.stub) return (fitsGateway(key) ? gateway : fetcher)(serviceAddress(route))?.[key];
   callsOnObjects++;
-  const depth = currentDepth();
-  if (depth && fitsGateway(key)) return remoteProperty(route, DEPTH_PROPERTY)?.[`at ${depth}`][key];
   // Compatibility dates from before RPC have no remote properties.
-  const isNative = nativeGrant(route, "rpc") && (hasRpc ??= gateway(key) !== undefined);
-  return isNative ? nativeProperty(route, [key], remoteProperty) : remoteProperty(route, key);
+  if (!(hasRpc ??= gateway("any") !== undefined)) return undefined;
+  const depth = fitsGateway(key) ? currentDepth() : 0;
+  return lateProperty(depth ? [DEPTH_PROPERTY, `at ${depth}`, key] : [key], (first, act) => {
+    const grant = nativeGrant(route, "rpc");
+    return grant && !depth ? callNatively(grant, route, "rpc", (stub) => act(stub[first])) : act(remoteProperty(route, first));
+  });
+}
+
+/**
+ * A remote method or property whose way and lane are chosen each time that it is used. It may be kept for long, and
+ * other calls on its stub may come between.
+ * @param {string[]} path
+ * @param {(first: string, act: (property: any) => any) => any} reach Acts on the stub's property of that name.
+ * @returns {Function}
+ */
+function lateProperty(path, reach) {
+  /** @param {(property: any) => any} act */
+  const use = (act) =>
+    reach(path[0], (property) => {
+      for (let i = 1; i < path.length; i++) property = property[path[i]];
+      return act(property);
+    });
+  return new Proxy(() => {}, {
+    apply: (_, __, args) => use((property) => apply(property, undefined, args)),
+    get(target, key) {
+      if (key === "then" || key === "catch" || key === "finally") {
+        return (/** @type {unknown[]} */ ...args) => use((property) => property.then((/** @type {unknown} */ value) => value))[key](...args);
+      }
+      if (typeof key !== "string" || key in Object.prototype) return Reflect.get(Object.prototype, key, target);
+      return lateProperty([...path, key], reach);
+    },
+  });
 }
 
 /**

@@ -59,3 +59,12 @@ declare module "cloudflare-internal:env" {
   };
   export default current;
 }
+
+declare module "cloudflare-internal:filesystem" {
+  const files: {
+    stat(path: URL, options: object): object | null;
+    readAll(path: URL): Uint8Array<ArrayBuffer>;
+    writeAll(path: URL, data: ArrayBufferView, options: { exclusive: boolean; append: boolean }): number;
+  };
+  export default files;
+}

@@ -6,7 +6,7 @@
 import { apply, defineProperty, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
 
 /** Connections that are remembered at once. When there are more, all are forgotten. */
-const MAX_CONNECTIONS = 4096;
+const MAX_CONNECTIONS = 16_384;
 /** The longest WebSocket event timeout that workerd accepts. Tags lie just below it. */
 const LAST_TAG = 604_800_000;
 const TAGS = 1_000_000;
@@ -37,6 +37,19 @@ const standIns = sealed(/** @type {Map<number, number>} */ (new Map()));
 const lastUsed = sealed(/** @type {WeakMap<object, DebugPortClient>} */ (new WeakMap()));
 /** The tag or timeout of the object that is running, or 0 outside of one. */
 let runningObject = () => 0;
+/** The number of the request that is running, or 0 if that can't be known. */
+let runningRequest = () => 0;
+
+/**
+ * Whose connection a call takes. Requests have the negative numbers.
+ * @param {boolean} isProxy A proxy is no object, and workerd logs an error if it is asked which is running.
+ */
+const runningOwner = (isProxy) => (isProxy ? 0 : runningObject() || -runningRequest());
+
+/** @param {() => number} read */
+export function tellRequestsApartWith(read) {
+  runningRequest = read;
+}
 
 /** @param {number} timeout */
 const isTag = (timeout) => timeout < LAST_TAG && timeout >= LAST_TAG - TAGS;
@@ -69,17 +82,17 @@ export function fitsGateway(key) {
 /**
  * A native stub for `address`.
  *
- * A connection belongs to the request or object that opened it, and only closes with it. An
- * object lives long, so it must keep to one. So must a route, whose calls would otherwise race.
+ * A connection belongs to the request or object that opened it, and only closes with it. Either
+ * may live long, so it must keep to one. So must a route, whose calls would otherwise race.
  * @param {string} address
  * @param {object} [route]
- * @param {boolean} isProxy A proxy is no object, and workerd logs an error if it is asked which is running.
+ * @param {boolean} isProxy
  * @returns {any}
  */
 export function fetcher(address, route, isProxy = false) {
   const again = route && through(lastUsed.get(route), address);
   if (again) return again;
-  const owner = isProxy ? 0 : runningObject();
+  const owner = runningOwner(isProxy);
   let connection = connections.get(owner);
   let stub = through(connection, address);
   if (!connection || !stub) {
@@ -98,7 +111,7 @@ export function fetcher(address, route, isProxy = false) {
 function remember(owner, connection) {
   if (connections.size >= MAX_CONNECTIONS) connections.clear();
   connections.set(owner, connection);
-  if (owner === 0 || isTag(owner)) return;
+  if (owner <= 0 || isTag(owner)) return;
   if (untagged.size >= MAX_CONNECTIONS) untagged.clear();
   const sharing = untagged.get(owner) ?? sealed(new Map());
   sharing.set(connection, clock());
@@ -131,7 +144,7 @@ export function callOn(address, call, route, isProxy = false) {
   const result = call(fetcher(address, route, isProxy));
   if (!result.then) return result;
   return result.then(undefined, (/** @type {{ retryable?: boolean } | undefined} */ error) => {
-    if (error?.retryable) forgetIfBroken(isProxy ? 0 : runningObject(), route);
+    if (error?.retryable) forgetIfBroken(runningOwner(isProxy), route);
     throw error;
   });
 }

@@ -30,9 +30,10 @@ const HOST_MODULE: &str = "leasehold:host";
 const STUBS_MODULE: &str = "leasehold:stubs";
 const NAMESPACES_MODULE: &str = "leasehold:namespaces";
 /// Each imports only those before it.
-const CALLER_MODULES: [(&str, &str); 9] = [
+const CALLER_MODULES: [(&str, &str); 10] = [
     ("leasehold:primordials", include_str!("../../glue/calls/primordials.js")),
     ("leasehold:digest", include_str!("../../glue/calls/digest.js")),
+    ("leasehold:bodies", include_str!("../../glue/calls/bodies.js")),
     ("leasehold:depth", include_str!("../../glue/calls/depth.js")),
     ("leasehold:ways", include_str!("../../glue/calls/ways.js")),
     ("leasehold:lanes", include_str!("../../glue/calls/lanes.js")),
@@ -42,7 +43,8 @@ const CALLER_MODULES: [(&str, &str); 9] = [
     (NAMESPACES_MODULE, include_str!("../../glue/calls/namespaces.js")),
 ];
 /// What only modules use.
-const CALLEE_MODULES: [(&str, &str); 9] = [
+const CALLEE_MODULES: [(&str, &str); 10] = [
+    ("leasehold:requests", include_str!("../../glue/calls/requests.js")),
     ("leasehold:resets", include_str!("../../glue/calls/resets.js")),
     ("leasehold:passing", include_str!("../../glue/calls/passing.js")),
     (ENTRY_MODULE, include_str!("../../glue/calls/entry.js")),

@@ -1,6 +1,6 @@
 // One call's body piped into another call, with nothing in between.
 
-import { outcome } from "../runner.js";
+import { differs, outcome } from "../runner.js";
 import { chunks, digest, remote } from "./classes.js";
 
 /** What an object does for each last part of a URL's path. */
@@ -60,6 +60,10 @@ export default {
   pipedThroughAnEcho: piped(["stream", "echo", "digest"]),
   pipedThroughEchoes: piped(["via-stream", "echo", "via-echo", "digest"]),
   pipedThroughEchoesWithALength: piped(["sized", "echo", "echo", "digest"], asRequest),
-  pipedSourceThatBreaks: piped(["via-broken", "digest"], undefined, async (run) => "threw" in (await outcome(run))),
+  // Stock workerd takes the part that arrived for the whole body.
+  pipedSourceThatBreaks: differs(
+    [[true, true, true], [true, true, true], true],
+    piped(["via-broken", "digest"], undefined, async (run) => "threw" in (await outcome(run))),
+  ),
   pipedIntoARefusal: piped(["via-endless", "refuse"], undefined, (run) => outcome(run).then(() => "it ends")),
 };

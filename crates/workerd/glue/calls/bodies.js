@@ -1,0 +1,97 @@
+// Whoever reads a request's body sees all of it, or an error.
+//
+// When the stream that a `fetch` is sending fails, workerd only drops the pipe that it was filling. The receiver
+// takes that for the body's end, or waits for ever if it is in another process. What does reach a receiver as an error
+// is the cancelling of its request. So the glue reads such a stream itself, and cancels the `fetch` if that fails.
+
+import { apply } from "leasehold:primordials";
+
+/** Up to this length a body is watched through a copy, which holds whatever the receiver has yet to read. */
+const MOST_COPIED_BYTES = 1 << 20;
+/** Why workerd aborts the signal of a request that a handler was given. */
+const CLIENT_LEFT = "The client has disconnected";
+
+// A service-worker script's own declarations may hide these names.
+/** @type {{ AbortController: typeof AbortController, FixedLengthStream: typeof FixedLengthStream, IdentityTransformStream: typeof IdentityTransformStream, ReadableStream: typeof ReadableStream, Request: typeof Request }} */
+const builtIns = /** @type {any} */ (globalThis);
+const { AbortController: Canceller, FixedLengthStream: SizedPipe, IdentityTransformStream: PlainPipe } = builtIns;
+const { ReadableStream: BodyStream, Request: SentRequest } = builtIns;
+/** What `console.log` reads a stream's length by. There is no other way to learn it. */
+const LENGTH = Object.getOwnPropertySymbols(BodyStream.prototype).find(({ description }) => description === "length");
+const obeysClients = Cloudflare.compatibilityFlags.request_signal_passthrough;
+
+/**
+ * A `fetch` that is cancelled if its body's stream fails.
+ * @template {Function} Fetch
+ * @param {Fetch} fetch
+ */
+export const withWholeBodies = (fetch) => new Proxy(fetch, { apply: (_, receiver, args) => apply(fetch, receiver, watched(args)) });
+
+/** @param {any[]} args Those of a `fetch`. */
+function watched(args) {
+  const [input, init] = args;
+  const given = init?.body;
+  const body = given === undefined && input instanceof SentRequest ? input.body : given;
+  if (!(body instanceof BodyStream) || body.locked) return args;
+  const length = /** @type {bigint | undefined} */ (LENGTH && Reflect.get(body, LENGTH));
+  let request;
+  try {
+    request = new SentRequest(input, init);
+  } catch {
+    // A native `fetch` has its own words for what is wrong.
+    return args;
+  }
+  const canceller = following(request.signal);
+  const [{ signal }, cancel] = [canceller, (/** @type {unknown} */ error) => canceller.abort(error)];
+  // A request's body looks the same if it was made from a string, which a redirect must be able to send again.
+  const mayBeSentAgain = (given === undefined || init instanceof SentRequest) && request.redirect === "follow";
+  // No new body can be given to a `GET`.
+  if ((mayBeSentAgain && Number(length) <= MOST_COPIED_BYTES) || request.method === "GET" || request.method === "HEAD") {
+    readToEnd(request.clone().body).catch(cancel);
+    return [request, { signal }];
+  }
+  const { readable, writable } = length === undefined ? new PlainPipe() : new SizedPipe(length);
+  copy(request.body, writable).catch(cancel);
+  return [request, { body: readable, signal }];
+}
+
+/**
+ * A controller that aborts whenever a `fetch` would obey `signal`.
+ * @param {AbortSignal} signal
+ */
+function following(signal) {
+  const canceller = new Canceller();
+  const follow = () => {
+    if (obeysClients || signal.reason?.message !== CLIENT_LEFT) canceller.abort(signal.reason);
+  };
+  if (signal.aborted) follow();
+  else signal.addEventListener("abort", follow);
+  return canceller;
+}
+
+/** @param {ReadableStream | null} source */
+async function readToEnd(source) {
+  const reader = source?.getReader();
+  while (reader && !(await reader.read()).done);
+}
+
+/**
+ * Fails only if `source` does, and then leaves `sink` open. A receiver may stop reading and still answer.
+ * @param {ReadableStream | null} source
+ * @param {WritableStream} sink
+ */
+async function copy(source, sink) {
+  if (!source) return;
+  const [reader, writer] = [source.getReader(), sink.getWriter()];
+  for (let next = await reader.read(); !next.done; next = await reader.read()) {
+    const { value } = next;
+    const isBytes = ArrayBuffer.isView(value) || value instanceof ArrayBuffer || typeof value === "string";
+    if (!isBytes) throw new TypeError("This ReadableStream did not return bytes.");
+    try {
+      await writer.write(value);
+    } catch (error) {
+      return reader.cancel(error).catch(() => {});
+    }
+  }
+  await writer.close().catch(() => {});
+}

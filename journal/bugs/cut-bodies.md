@@ -1,0 +1,42 @@
+# A cut request body was read as whole, or never ended
+
+**Found by** model testers of the call path: a client's upload that broke off replaced a confirmed KV or R2 value, or hung in a second object until
+1,100 such calls had locked it. A later model tester showed the same with an outside server and a `ctx.exports` entrypoint as the reader.
+
+## Cause
+
+It is workerd's. A `fetch` pumps its body into a pipe. If the source fails, the pump only drops the pipe, and a dropped pipe of unknown length is a clean end.
+Over Cap'n Proto that becomes a real `end` call. With a known length the sender notices, swallows the error, and sends nothing: it holds the body only as
+a pipelined capability, whose release is no message. So the node has nothing to see in either case.
+
+We ran 11 sources against 8 readers, from a handler and from an object. Stock workerd reads a client's cut upload as an error. But it too reads a failed
+`ReadableStream`, a failed response and a failed RPC stream as whole, even on its own network. In a cluster a move or a death makes such failures routine.
+KV, the cache, RPC arguments and responses to clients were already right.
+
+## Fix
+
+The one thing that reaches a reader as an error is the cancelling of its request. `glue/calls/bodies.js` wraps the global `fetch` and that of every stub.
+It copies a stream body through a pipe of its own, and aborts the `fetch` if *reading* fails. A failed *write* only means that the receiver has answered early.
+
+[piping-between-calls.md](../piping-between-calls.md) had turned such a pipe down for two reasons:
+
+- **It loses the length,** which R2 needs. The length can be read through the symbol that `console.log` uses.
+- **A `Request`'s string body looks like a stream,** and a redirect must be able to send it again. We found no way to tell them apart. A body that may be
+  one, up to 1 MiB, is sent as it is while the glue reads a clone. Its length is known, so the reader can't be fooled, and only needs to be told.
+
+The signal of a request that a handler was given must not be followed without `request_signal_passthrough`, and nothing says which signal that is. It is known by its reason.
+
+The copy also means that workerd no longer joins a response to a request on one connection. So the order behind the empty body in that older file can't arise
+between fetches, and no test forces it.
+
+## Cost
+
+- Each chunk of a streamed request body passes through JavaScript. Not measured.
+- A `Request` made from a string or buffer of over 1 MiB can't follow a redirect other than 303, and throws. Passing the body in the options still can.
+- A service-worker script with no stubs has no glue, and keeps workerd's behaviour for outside servers.
+
+## Tests
+
+`calls::ends::an_upload_arrives_whole_with_its_length_or_fails_if_its_client_breaks_off`, `a_body_whose_source_fails_fails_its_reader_and_its_sender` and
+`a_body_whose_source_fails_is_not_ended_for_a_server_outside`. A cancelled call also gives back its place among its tenant's calls on service bindings.
+The differential case `pipedSourceThatBreaks` had passed because both sides were wrong alike. It now records the difference.
