@@ -32,6 +32,15 @@ impl<S> Held<S> {
         Self { place: Place::Lent(lent), _permit: None }
     }
 
+    /// Wraps the connection, unless it has been lent.
+    pub fn map<T>(self, wrap: impl FnOnce(S) -> T) -> Held<T> {
+        let place = match self.place {
+            Place::Own(stream) => Place::Own(wrap(stream)),
+            Place::Lent(lent) => Place::Lent(lent),
+        };
+        Held { place, _permit: self._permit }
+    }
+
     pub fn is_lent(&self) -> bool {
         matches!(self.place, Place::Lent(_))
     }

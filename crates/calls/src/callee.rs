@@ -31,7 +31,7 @@ const LINGER: Duration = Duration::from_millis(500);
 
 /// Serves the calls of one peer.
 pub async fn serve(node: Arc<CallsNode>, stream: impl AsyncRead + AsyncWrite) {
-    let trunk = Arc::new(Trunk::default());
+    let trunk = Trunk::new(node.backlogs.clone());
     let arrive =
         |line, epoch, call| leasehold_tasks::spawn(answer(node.clone(), trunk.clone(), line, epoch, call));
     if let Err(error) = trunk.serve(stream, Some(&arrive)).await {

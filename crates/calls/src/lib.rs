@@ -10,6 +10,7 @@
 //! that says it didn't run, and whatever goes wrong reaches the caller as an error on that call.
 
 mod address;
+mod backlog;
 mod callee;
 mod caller;
 mod collecting;
@@ -27,6 +28,7 @@ mod pipe;
 mod service;
 mod switch;
 mod trunk;
+mod undelivered;
 mod wire;
 
 use std::sync::Arc;
@@ -43,6 +45,7 @@ use tokio::{
 };
 
 use crate::{
+    backlog::Backlogs,
     collecting::Tickets,
     destination::DestinationSigner,
     links::{Switches, Trunks},
@@ -59,6 +62,7 @@ struct CallsNode {
     objects: Objects,
     runtimes: Runtimes,
     assets: Assets,
+    backlogs: Arc<Backlogs>,
     signer: DestinationSigner,
     orders: Orders,
     switches: Switches,
@@ -69,12 +73,14 @@ struct CallsNode {
 
 impl Calls {
     pub fn new(member: Member, peers: Peers, objects: Objects, runtimes: Runtimes, assets: Assets) -> Self {
-        let (switches, trunks) = (Switches::default(), Trunks::new(peers));
+        let backlogs = Arc::new(Backlogs::new(member.clone()));
+        let (switches, trunks) = (Switches::default(), Trunks::new(peers, backlogs.clone()));
         Self(Arc::new(CallsNode {
             member,
             objects,
             runtimes,
             assets,
+            backlogs,
             signer: DestinationSigner::default(),
             orders: Orders::default(),
             tickets: Tickets::default(),

@@ -9,7 +9,7 @@ use std::{
     future::pending,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
@@ -23,11 +23,11 @@ use leasehold_runtime::Gate;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{failure::Failure, outbox::Outbox, passing::StubTranslator, wire};
+use crate::{
+    backlog::Backlog, failure::Failure, outbox::Outbox, passing::StubTranslator, undelivered::Undelivered,
+    wire,
+};
 
-/// What the lines of one connection may have waiting. Past it, a line that is already behind
-/// fails as overloaded.
-const BACKLOG_BYTES: usize = 256 << 20;
 /// How many of a line's batches wait at the gate side by side. Later ones merge.
 const GATED_BATCHES: usize = 8;
 
@@ -63,11 +63,7 @@ pub enum Verdict {
     NotHere(Epoch),
 }
 
-/// The bytes that wait in the inboxes of one connection.
-#[derive(Clone, Default)]
-pub struct Backlog(Arc<AtomicUsize>);
-
-/// Whole frames. They count toward their connection's backlog until dropped.
+/// Whole frames. They count toward their tenant's backlog until dropped.
 pub struct Batch {
     pub frames: BytesMut,
     pub progress: Progress,
@@ -85,15 +81,15 @@ impl Batch {
 
     fn replace(&mut self, frames: Option<BytesMut>) {
         if let Some(frames) = frames {
-            self.backlog.0.fetch_add(frames.len(), Relaxed);
-            self.backlog.0.fetch_sub(std::mem::replace(&mut self.frames, frames).len(), Relaxed);
+            self.backlog.add(frames.len());
+            self.backlog.remove(std::mem::replace(&mut self.frames, frames).len());
         }
     }
 }
 
 impl Drop for Batch {
     fn drop(&mut self) {
-        self.backlog.0.fetch_sub(self.frames.len(), Relaxed);
+        self.backlog.remove(self.frames.len());
     }
 }
 
@@ -118,10 +114,10 @@ impl Inbox {
     /// Adds frames without waking the line, so that those of one read travel together.
     pub fn push(&self, frames: &[u8], progress: Progress) -> Result<(), Failure> {
         let batch = &mut self.mail.lock().batch;
-        if !batch.frames.is_empty() && batch.backlog.0.load(Relaxed) > BACKLOG_BYTES {
+        if !batch.backlog.admits(batch.frames.len() + frames.len()) {
             return Err(Failure::BACKLOG);
         }
-        batch.backlog.0.fetch_add(frames.len(), Relaxed);
+        batch.backlog.add(frames.len());
         batch.frames.extend_from_slice(frames);
         batch.progress = batch.progress.max(progress);
         Ok(())
@@ -176,6 +172,13 @@ impl Release {
     pub async fn wait(&self) -> Result<(), Failure> {
         self.0.clone().await
     }
+}
+
+/// Whose frames are being forwarded.
+#[derive(Clone, Copy)]
+enum Side<'a> {
+    Caller(&'a Undelivered),
+    Callee(&'a Undelivered),
 }
 
 /// One end of a line. Dropping it ends the line.
@@ -257,12 +260,22 @@ impl Line {
         Ok(())
     }
 
-    async fn hand_over(&self, batch: &mut Batch, to: &Self) -> Result<(), Failure> {
+    async fn hand_over(&self, batch: &mut Batch, to: &Self, side: Side<'_>) -> Result<(), Failure> {
         self.export(batch).await?;
         if let Some(translator) = to.carrier.translator() {
             batch.replace(translator.import(&batch.frames).await?);
         }
-        to.send(&mut batch.frames).await;
+        let mut frames = &mut batch.frames[..];
+        match side {
+            Side::Callee(undelivered) => undelivered.note_callees(frames, batch.progress),
+            Side::Caller(undelivered) => {
+                while let Some(early) = undelivered.note_callers(frames) {
+                    to.send(frames.split_off_mut(..early).unwrap_or_default()).await;
+                    undelivered.delivered().await;
+                }
+            }
+        }
+        to.send(frames).await;
         Ok(())
     }
 
@@ -284,7 +297,7 @@ impl Line {
     ///
     /// A batch joins the gate as soon as it is read. Were it to wait for the one before it, it
     /// would also have to wait for every commit made meanwhile.
-    pub async fn forward(&self, to: &Self, mut sent: impl FnMut(Progress)) -> Failure {
+    async fn forward(&self, to: &Self, side: Side<'_>, mut sent: impl FnMut(Progress)) -> Failure {
         let mut held: VecDeque<(Batch, MaybeDone<_>)> = VecDeque::new();
         let mut end = None;
         loop {
@@ -300,7 +313,7 @@ impl Line {
                     let (Some((mut batch, _)), Some(Ok(()))) = (held.pop_front(), passed) else {
                         return Failure::RESET;
                     };
-                    if let Err(failure) = self.hand_over(&mut batch, to).await {
+                    if let Err(failure) = self.hand_over(&mut batch, to, side).await {
                         return failure;
                     }
                     sent(batch.progress);
@@ -322,10 +335,16 @@ impl Line {
 
     /// Joins a caller's line to its callee's until either ends, and says why it did.
     pub async fn join(&self, callee: &Self, answered: impl FnMut(Progress)) -> Failure {
+        let undelivered = Undelivered::default();
+        let inward = async {
+            let failure = self.forward(callee, Side::Caller(&undelivered), |_| ()).await;
+            undelivered.delivered().await;
+            failure
+        };
         tokio::select! {
             biased;
-            failure = callee.forward(self, answered) => failure,
-            failure = self.forward(callee, |_| ()) => failure,
+            failure = callee.forward(self, Side::Callee(&undelivered), answered) => failure,
+            failure = inward => failure,
         }
     }
 }

@@ -13,7 +13,7 @@ use leasehold_peer::Peers;
 use leasehold_runtime::ProcessId;
 use parking_lot::Mutex;
 
-use crate::{CallsNode, passing::StubTranslator, switch::Switch, trunk::Trunk};
+use crate::{CallsNode, backlog::Backlogs, passing::StubTranslator, switch::Switch, trunk::Trunk};
 
 #[derive(Default)]
 pub struct Switches(Mutex<HashMap<ProcessId, Arc<Switch>>>);
@@ -42,12 +42,13 @@ type Dialling = Shared<BoxFuture<'static, Option<Arc<Trunk>>>>;
 
 pub struct Trunks {
     peers: Peers,
+    backlogs: Arc<Backlogs>,
     dialled: Arc<Mutex<HashMap<Address, Dialling>>>,
 }
 
 impl Trunks {
-    pub fn new(peers: Peers) -> Self {
-        Self { peers, dialled: Arc::default() }
+    pub fn new(peers: Peers, backlogs: Arc<Backlogs>) -> Self {
+        Self { peers, backlogs, dialled: Arc::default() }
     }
 
     /// Waits until the peer has answered, so that a call to a dead node is known not to have run.
@@ -59,11 +60,12 @@ impl Trunks {
 
     fn dial(&self, address: &Address) -> Dialling {
         let (peers, dialled, address) = (self.peers.clone(), self.dialled.clone(), address.clone());
+        let backlogs = self.backlogs.clone();
         let (connected, dialling) = tokio::sync::oneshot::channel();
         leasehold_tasks::spawn(async move {
             match peers.stream(&address).await {
                 Ok(stream) => {
-                    let trunk = Arc::new(Trunk::default());
+                    let trunk = Trunk::new(backlogs);
                     let _ = connected.send(trunk.clone());
                     if let Err(error) = trunk.serve(stream, None).await {
                         tracing::info!(%address, %error, "lost the connection for calls to a peer");

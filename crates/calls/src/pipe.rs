@@ -8,8 +8,9 @@ use std::sync::{
 use leasehold_runtime::Gate;
 
 use crate::{
+    backlog::Backlog,
     failure::Failure,
-    line::{Backlog, Carrier, Inbox, Line, LineId, Progress},
+    line::{Carrier, Inbox, Line, LineId, Progress},
     outbox::Outbox,
     passing::StubTranslator,
 };

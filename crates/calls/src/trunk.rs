@@ -21,8 +21,9 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use crate::{
+    backlog::Backlogs,
     failure::Failure,
-    line::{Backlog, Carrier, Inbox, Line, LineId, Progress, Verdict},
+    line::{Carrier, Inbox, Line, LineId, Progress, Verdict},
     outbox::{Outbox, Urgency},
     passing::StubTranslator,
 };
@@ -74,11 +75,10 @@ enum Record<Call> {
     Close(LineId, Option<Failure>),
 }
 
-#[derive(Default)]
 pub struct Trunk {
     lines: Mutex<Lines>,
     outbox: Outbox,
-    backlog: Backlog,
+    backlogs: Arc<Backlogs>,
     silent_beats: AtomicU32,
 }
 
@@ -90,10 +90,19 @@ struct Lines {
 }
 
 impl Trunk {
+    pub fn new(backlogs: Arc<Backlogs>) -> Arc<Self> {
+        Arc::new(Self {
+            lines: Mutex::default(),
+            outbox: Outbox::default(),
+            backlogs,
+            silent_beats: 0.into(),
+        })
+    }
+
     /// Sends a call with its first frames. `None` if the trunk has closed, and nothing was sent.
     pub async fn open(self: &Arc<Self>, epoch: Epoch, call: &ObjectCall, frames: &[u8]) -> Option<Line> {
         self.outbox.room().await;
-        let line = self.add(None)?;
+        let line = self.add(None, call)?;
         self.write(&Record::Open(line.id, epoch, call), frames);
         Some(line)
     }
@@ -105,13 +114,13 @@ impl Trunk {
         }
     }
 
-    fn add(self: &Arc<Self>, id: Option<LineId>) -> Option<Line> {
+    fn add(self: &Arc<Self>, id: Option<LineId>, call: &ObjectCall) -> Option<Line> {
+        let inbox = Inbox::new(&self.backlogs.of_namespace(call.key().namespace));
         let mut lines = self.lines.lock();
         if lines.is_closed {
             return None;
         }
         let id = id.unwrap_or(lines.last + 1);
-        let inbox = Inbox::new(&self.backlog);
         lines.last = id;
         lines.inboxes.insert(id, inbox.clone());
         Some(Line::new(id, self.clone(), inbox, None))
@@ -217,7 +226,7 @@ impl Trunk {
         match record {
             Record::Beat => {}
             Record::Open(id, epoch, call) => {
-                if let Some((arrive, line)) = arrive.zip(self.add(Some(id))) {
+                if let Some((arrive, line)) = arrive.zip(self.add(Some(id), &call)) {
                     push(id);
                     arrive(line, epoch, call);
                 }

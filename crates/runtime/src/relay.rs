@@ -14,7 +14,7 @@ use http::{
 };
 use http_body::{Frame, SizeHint};
 use hyper::{body::Incoming, upgrade::OnUpgrade};
-use leasehold_streams::{drained, pipe::splice};
+use leasehold_streams::{drained, websocket::splice};
 
 use crate::{
     Booking, Request, Response, RunError, config::CF_HEADER, connections::Connection, output::Exceptions,

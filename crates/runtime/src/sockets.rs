@@ -20,7 +20,7 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use leasehold_annex::{Held, Purpose, Turn, descriptor_limit};
 use leasehold_outbound::Egress;
-use leasehold_streams::{Braked, MOST_HEADERS, drained};
+use leasehold_streams::{Braked, MOST_HEADERS, Resetting, drained};
 use tokio::{
     net::{UnixListener, UnixStream},
     sync::{Semaphore, mpsc},
@@ -38,9 +38,11 @@ use crate::{
     tail::LONGEST_EVENT,
 };
 
-/// The connections that one process may have open on each socket. More wait to be accepted, so
-/// that one function can't use up the node's descriptors.
-const MOST_CONNECTIONS: usize = 8192;
+/// The connections that one process may have open on a socket, so that one function can't use up the node's
+/// descriptors. Each call on a binding is one, and takes two descriptors in a process that exits when it has none left.
+fn most_connections() -> usize {
+    (descriptor_limit() / 4).min(16_384)
+}
 
 /// Each WebSocket that a function passes on to an object keeps a connection to the stub socket.
 fn most_stub_connections() -> usize {
@@ -99,16 +101,19 @@ impl Listeners {
         let for_stubs = sockets.clone();
         let serve_stub = move |it| for_stubs.clone().serve_stub(it);
         tokio::join!(
-            accept(node, MOST_CONNECTIONS, Purpose::Request, move |it| sockets.clone().serve_http(it)),
+            accept(node, most_connections(), Purpose::Request, move |it| sockets.clone().serve_http(it)),
             accept(stub, most_stub_connections(), Purpose::Lasting, serve_stub.clone()),
             // It must not break with an annex, since workerd reorders calls while it connects again.
-            accept(gateway, MOST_CONNECTIONS, Purpose::Kept, serve_stub),
+            accept(gateway, most_connections(), Purpose::Kept, serve_stub),
         );
     }
 }
 
 /// Connections are lent side by side, as many as have a [`Turn`]. They may be served out of order,
 /// which no call relies on: those that must keep their order say so themselves.
+///
+/// One past `most` is closed, which fails its call. Left to wait, it would still take the process's descriptors,
+/// and those ahead of it may last for ever.
 async fn accept<F>(
     listener: UnixListener,
     most: usize,
@@ -118,9 +123,13 @@ async fn accept<F>(
     F: Future<Output = ()> + Send + 'static,
 {
     let room = Arc::new(Semaphore::new(most));
-    while let Ok(permit) = room.clone().acquire_owned().await {
+    loop {
         match listener.accept().await {
             Ok((stream, _)) => {
+                let Ok(permit) = room.clone().try_acquire_owned() else {
+                    metrics::counter!("leasehold_process_connections_refused_total").increment(1);
+                    continue;
+                };
                 let (turn, serve) = (Turn::wait().await, serve.clone());
                 tokio::spawn(async move {
                     if let Ok(stream) = turn.hold(stream, purpose).await {
@@ -154,7 +163,7 @@ impl Sockets {
         // What comes in on a socket is a new event, as the answer to a request is not.
         let is_socket = Arc::new(AtomicBool::new(false));
         let (events, counts) = (self.events.clone(), is_socket.clone());
-        let stream = InspectWriter::new(stream, move |_| {
+        let stream = InspectWriter::new(stream.map(Resetting::new), move |_| {
             if counts.load(Relaxed) {
                 events.add();
             }

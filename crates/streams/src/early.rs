@@ -19,8 +19,8 @@ use http_body_util::{BodyExt, Limited};
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-/// More than sockets buffer. A sender with more to send knows that its connection isn't free.
-const DRAIN_BYTES: usize = 1 << 20;
+/// The largest upload. Many clients read no answer until they have sent all of theirs.
+const DRAIN_BYTES: usize = 100 << 20;
 const DRAIN_TIME: Duration = Duration::from_secs(10);
 
 /// A request body whose rest is read if it is dropped early. hyper would close its connection

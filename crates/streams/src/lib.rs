@@ -3,9 +3,12 @@
 mod brake;
 mod early;
 pub mod pipe;
+mod resetting;
+pub mod websocket;
 
 pub use brake::{Brake, Braked, Hold};
 pub use early::{AnswerFirst, drained};
+pub use resetting::Resetting;
 
 /// Cloudflare allows 128 KB of headers, however many they are.
 pub const MOST_HEADERS: usize = 1024;

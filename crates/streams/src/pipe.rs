@@ -9,7 +9,7 @@ use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 
-const BUFFER_BYTES: usize = 8 << 10;
+pub(crate) const BUFFER_BYTES: usize = 8 << 10;
 
 /// Joins two upgraded connections until both have ended.
 pub async fn splice(one: OnUpgrade, other: OnUpgrade) {
@@ -27,8 +27,12 @@ pub async fn join(one: impl AsyncRead + AsyncWrite, other: impl AsyncRead + Asyn
 
 /// Passes the end of `from` on too.
 pub async fn carry_to_end(from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) -> io::Result<()> {
-    carry(from, &mut to).await?;
-    to.shutdown().await
+    match carry(from, &mut to).await {
+        // Many servers end TLS with no `close_notify`, and that is no reset.
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => to.shutdown().await.and(Err(error)),
+        Err(error) => Err(error),
+        Ok(()) => to.shutdown().await,
+    }
 }
 
 pub async fn carry(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) -> io::Result<()> {

@@ -44,7 +44,12 @@ pub struct Switch {
 impl Switch {
     /// A switch for a connection that a process made for its stubs.
     pub fn for_caller(translator: StubTranslator) -> Arc<Self> {
-        Arc::new(Self { state: Mutex::default(), outbox: Outbox::default(), translator })
+        let table = Table::new(translator.node.backlogs.of(translator.version.tenant));
+        Arc::new(Self {
+            state: Mutex::new((table, Bridge::default())),
+            outbox: Outbox::default(),
+            translator,
+        })
     }
 
     /// A switch for a process's debug port.
@@ -54,9 +59,12 @@ impl Switch {
         switch
     }
 
-    /// A caller's first frames, as [`Self::dial`] must be given them.
+    /// A caller's first frames, as [`Self::dial`] must be given them. They wait here, counted in their
+    /// backlog, while the process is not reading.
     pub async fn import(&self, frames: &[u8]) -> Result<BytesMut, Failure> {
-        Ok(self.translator.import(frames).await?.unwrap_or_else(|| frames.into()))
+        let imported = self.translator.import(frames).await?;
+        self.outbox.room().await;
+        Ok(imported.unwrap_or_else(|| frames.into()))
     }
 
     pub async fn ping(&self) {
@@ -132,6 +140,8 @@ impl Switch {
     ) -> Result<(), Malformed> {
         self.edit_with_bridge(|table, bridge, out| {
             while let Some(frame) = frames.pop()? {
+                let mut shortened = wire::shorten_exception(frame);
+                let frame = shortened.as_deref_mut().unwrap_or(frame);
                 let mut message = Message::parse(frame)?;
                 if bridge.admit(table, &mut message, frame, out)? {
                     take(table, &message, frame, out)?;

@@ -8,8 +8,9 @@ use smallvec::SmallVec;
 
 use super::ledger::{End, Index, Ledger, Stray, bounce};
 use crate::{
+    backlog::Backlog,
     failure::Failure,
-    line::{Backlog, Inbox, LineId, Progress},
+    line::{Inbox, LineId, Progress},
     wire::{
         Frames, Malformed, Message, Reference, build,
         workerd::{self, Recipient},
@@ -84,6 +85,10 @@ pub struct Table {
 }
 
 impl Table {
+    pub fn new(backlog: Backlog) -> Self {
+        Self { backlog, ..Self::default() }
+    }
+
     /// Opens a line on which the process is the caller.
     pub fn open(&mut self) -> Result<(LineId, Arc<Inbox>), Failure> {
         if self.is_disconnected {

@@ -1,6 +1,34 @@
 //! Changes to a frame that go beyond its ids. It must be parsed again afterwards.
 
-use super::{Malformed, pointer::Struct};
+use bytes::BytesMut;
+
+use super::{
+    Malformed,
+    build::{self, Refusal},
+    message::tag,
+    pointer::Struct,
+};
+use crate::failure::Failure;
+
+/// workerd sends an error of any size, with its message three times over. But its receiver drops the connection, with
+/// all the calls on it, once it has read 64 MiB of one frame, and it reads some parts again.
+const MOST_EXCEPTION_BYTES: usize = 16 << 20;
+const TOO_LARGE: Failure = Failure::permanent("The call threw an error that is too large to pass on.");
+
+/// What is sent in place of a frame, if that holds an exception which no process could be given.
+pub fn shorten_exception(frame: &[u8]) -> Option<BytesMut> {
+    const EXCEPTION: u16 = 1;
+    let root = (frame.len() > MOST_EXCEPTION_BYTES).then(|| Struct::root(frame))??;
+    let (body, mut out) = (root.child(0)?, BytesMut::new());
+    match root.u16(0) {
+        tag::RETURN if body.u16(6) == EXCEPTION => {
+            build::refusal(&mut out, body.u32(0), Refusal::Exception(&TOO_LARGE));
+        }
+        tag::RESOLVE if body.u16(4) == EXCEPTION => build::broken_promise(&mut out, body.u32(0), &TOO_LARGE),
+        _ => return None,
+    }
+    Some(out)
+}
 
 /// Overwrites a field of the frame's `Call` or `Return`.
 fn put<const N: usize>(frame: &mut [u8], offset: usize, bytes: [u8; N]) -> Result<(), Malformed> {

@@ -13,7 +13,7 @@ mod pointer;
 pub mod values;
 pub mod workerd;
 
-pub use edit::{export_in_place, make_plain_call, readdress_answer};
+pub use edit::{export_in_place, make_plain_call, readdress_answer, shorten_exception};
 pub use message::{
     Call, Cap, Id, Message, Reference, Return, call_of, cancels_event, messages, only_tidy_up,
 };

@@ -1,6 +1,8 @@
 //! The call path where stock workerd can't be the oracle: moves, failures, scale and tenants.
 
+mod ends;
 mod sockets;
+mod stubs;
 mod workerd;
 
 use std::{cell::Cell, time::Duration};

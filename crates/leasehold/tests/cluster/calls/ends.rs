@@ -1,0 +1,153 @@
+//! Bodies, tunnels and sockets that break. Their reader sees all that was sent, or an error.
+
+use leasehold_testbed::{Fleet, Launch};
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
+
+use super::*;
+
+const SINKS: [&str; 5] = ["object", "request", "answered", "service", "loopback"];
+const CHUNKED: &str = "transfer-encoding: chunked\r\n\r\n5\r\nfirst\r\n";
+const SIZED: &str = "content-length: 10\r\n\r\nfirst";
+
+async fn boxes(nodes: usize) -> (Fleet, App) {
+    let fleet =
+        Fleet::start_with(1, vec![Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", 0); nodes]).await;
+    let inner = json!({ "type": "service", "name": "INNER", "service": "ends", "entrypoint": "Inner" });
+    let script = Script::new("ends", include_str!("ends.js")).object("BOXES", "Box").binding(inner);
+    let app = fleet.deploy(script).await;
+    app.get_when_served("/seen").await;
+    (fleet, app)
+}
+
+async fn seen_once(app: &App, name: &str, is_reached: impl Fn(&str) -> bool) -> String {
+    let seen = async || Some(app.get_when_served(&format!("/seen?name={name}")).await.text());
+    eventually(&format!("{name} has got further"), async || seen().await.filter(|it| is_reached(it))).await
+}
+
+async fn outcome(app: &App, name: &str) -> String {
+    seen_once(app, name, |it| it != "nothing" && !it.starts_with("begun")).await
+}
+
+async fn begin_upload(app: &App, query: &str, rest: &str) -> TcpStream {
+    let mut client = TcpStream::connect(app.address()).await.unwrap();
+    let request = format!("PUT /send?{query} HTTP/1.1\r\nhost: {}\r\n{rest}", app.host);
+    client.write_all(request.as_bytes()).await.unwrap();
+    client
+}
+
+#[tokio::test]
+async fn an_upload_arrives_whole_with_its_length_or_fails_if_its_client_breaks_off() {
+    let (_fleet, app) = boxes(2).await;
+    let uploads = [
+        (CHUNKED, "5\r\n half\r\n0\r\n\r\n", "read first half of null"),
+        (SIZED, " half", "read first half of 10"),
+        (CHUNKED, "", "threw"),
+        (SIZED, "", "threw"),
+    ];
+    for (round, (start, rest, expected)) in uploads.into_iter().enumerate() {
+        let ways = SINKS.into_iter().flat_map(|to| [(to, ""), (to, "inObject")]);
+        join_all(ways.map(async |(to, place)| {
+            let name = format!("{to}-{place}-{round}");
+            let mut client =
+                begin_upload(&app, &format!("name={name}&from=client&to={to}&{place}"), start).await;
+            seen_once(&app, &name, |it| it == "begun first").await;
+            client.write_all(rest.as_bytes()).await.unwrap();
+            let _kept = (!rest.is_empty()).then_some(client);
+            assert_eq!(outcome(&app, &name).await, expected, "{name}");
+        }))
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_body_whose_source_fails_fails_its_reader_and_its_sender() {
+    let (_fleet, app) = boxes(2).await;
+    for from in ["stream", "sized", "response", "rpc"] {
+        let ways = SINKS.into_iter().flat_map(|to| [(to, ""), (to, "inObject")]);
+        join_all(ways.map(async |(to, place)| {
+            let name = format!("{from}-{to}-{place}");
+            let reply = app.get(&format!("/send?name={name}&from={from}&to={to}&{place}")).await;
+            assert_eq!((reply.status.as_u16(), &*outcome(&app, &name).await), (500, "threw"), "{name}");
+        }))
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_body_whose_source_fails_is_not_ended_for_a_server_outside() {
+    let (fleet, app) = boxes(1).await;
+    let server = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let query = format!("name=both&from=stream&to=outside&outside=http://{}/", server.local_addr().unwrap());
+    let _sender = begin_upload(&app, &query, "\r\n").await;
+    let (mut connection, mut received) = (server.accept().await.unwrap().0, Vec::new());
+    while !received.ends_with(b"first\r\n") {
+        received.push(connection.read_u8().await.unwrap());
+    }
+    // The stream fails once an object of its name has had five bytes.
+    let _trigger = begin_upload(&app, "name=both&from=client&to=object", CHUNKED).await;
+    assert!(connection.read_u8().await.is_err(), "the body was given its last chunk");
+}
+
+#[tokio::test]
+async fn an_upload_fails_if_the_node_that_it_came_in_at_dies() {
+    let (fleet, app) = boxes(2).await;
+    let names = Vec::from_iter((0..16).map(|index| format!("file-{index}")));
+    let begin = async |name: &String| {
+        let client = begin_upload(&app.via(1), &format!("name={name}&from=client&to=object"), CHUNKED).await;
+        seen_once(&app, name, |it| it == "begun first").await;
+        client
+    };
+    let _clients = join_all(names.iter().map(begin)).await;
+    fleet.nodes[1].kill();
+    // The objects of that node died with it, and never saw an end.
+    let seen = async || join_all(names.iter().map(|name| seen_once(&app, name, |_| true))).await;
+    let has_ends = |seen: &Vec<String>| seen.iter().any(|it| it != "begun first");
+    let seen = eventually("some have ended", async || Some(seen().await).filter(has_ends)).await;
+    assert!(seen.iter().all(|it| it == "threw" || it == "begun first"), "{seen:?}");
+}
+
+#[tokio::test]
+async fn a_tcp_connection_that_is_reset_is_not_read_as_ended() {
+    let (fleet, app) = boxes(1).await;
+    let server = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let path = format!("/tcp?to={}", server.local_addr().unwrap());
+    for (linger, expected) in [(None, "read first"), (Some(Duration::ZERO), "threw")] {
+        let answer = async {
+            let (mut connection, _) = server.accept().await.unwrap();
+            connection.write_all(b"first").await.unwrap();
+            // A reset that comes sooner may fail the connecting, which is an error anyway.
+            sleep(Duration::from_millis(300)).await;
+            SockRef::from(&connection).set_linger(linger).unwrap();
+        };
+        assert_eq!(tokio::join!(app.get(&path), answer).0.ok().text(), expected);
+    }
+}
+
+#[tokio::test]
+async fn an_object_gets_every_message_of_a_client_that_leaves_without_a_close_frame() {
+    let (_fleet, app) = boxes(2).await;
+    // The longer ones are more than a process sends ahead.
+    join_all((0..8).zip([126_u16, 20_000].into_iter().cycle()).map(async |(name, bytes)| {
+        let mut socket = app.websocket(&format!("/socket?name={name}")).await;
+        let frame = [&b"\x81\xfe"[..], &bytes.to_be_bytes(), &[0; 4], &vec![b'x'; bytes.into()]].concat();
+        socket.get_mut().write_all(&frame.repeat(20)).await.unwrap();
+        drop(socket);
+        assert_eq!(outcome(&app, &name.to_string()).await, "closed after 20");
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn a_client_that_sends_all_of_a_large_upload_before_it_reads_gets_an_early_answer() {
+    let (_fleet, app) = boxes(1).await;
+    let mut client = TcpStream::connect(app.address()).await.unwrap();
+    let (body, mut status) = (vec![0; 30 << 20], [0; 12]);
+    let head = format!("PUT /seen HTTP/1.1\r\nhost: {}\r\ncontent-length: {}\r\n\r\n", app.host, body.len());
+    client.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+    client.read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200");
+}

@@ -1,0 +1,125 @@
+// /CASE runs one case in a handler, and gives its result as JSON.
+
+import { DurableObject, WorkerEntrypoint } from "cloudflare:workers";
+
+export class Desk extends DurableObject {
+  log = [];
+  gate = Promise.withResolvers();
+
+  fetch({ url }) {
+    return Response.json(this.add(new URL(url).pathname));
+  }
+
+  add(entry) {
+    this.log.push(entry);
+    return [...this.log];
+  }
+
+  wait() {
+    this.add("waiting");
+    return this.gate.promise;
+  }
+
+  release() {
+    this.gate.resolve("released");
+  }
+
+  fail(length) {
+    throw new Error("x".repeat(length));
+  }
+
+  reset() {
+    this.ctx.abort("the same words");
+  }
+
+  /** The flags of errors that have the same message, and of which every second one comes of a reset. */
+  tellApart(stubs) {
+    const flags = ({ message, durableObjectReset }) => [message, durableObjectReset ?? false];
+    return Promise.all(stubs.map((stub, index) => (index % 2 ? stub.reset() : stub.mimic()).catch(flags)));
+  }
+
+  mimic() {
+    throw new Error("the same words");
+  }
+
+  take(bytes) {
+    return bytes.byteLength;
+  }
+
+  async stream() {
+    const { readable, writable } = new IdentityTransformStream();
+    void writable.getWriter().write(new Uint8Array(1));
+    void scheduler.wait(60_000);
+    return readable;
+  }
+}
+
+export class Inner extends WorkerEntrypoint {
+  fetch() {
+    return new Response("1");
+  }
+
+  nothing() {}
+}
+
+const cases = {
+  async keptMethod(desk) {
+    const stub = desk("kept");
+    await stub.add("opened");
+    await stub.add("through the gateway");
+    const { add } = stub;
+    const early = [stub.fetch("http://desk/fetched", { signal: new AbortController().signal }), add("kept")];
+    const [, before] = await Promise.all(early);
+    // The node no longer waits for the first calls by then.
+    await scheduler.wait(15_500);
+    await stub.add("fresh");
+    return [before, await add("kept again").then((log) => log.at(-1), String)];
+  },
+
+  async largeError(desk, length) {
+    const other = desk(`beside ${length}`);
+    await other.add("opened");
+    const waiting = other.wait().catch(String);
+    await other.add("after");
+    const error = await desk("thrower").fail(Number(length)).catch(({ message }) => message.slice(0, 100));
+    await other.release();
+    return [error, await waiting];
+  },
+
+  resets: (desk) => desk("judge").tellApart(Array.from({ length: 8 }, (_, index) => desk(`judged ${index}`))),
+
+  /** Each request takes turns with the others, and then stays until it is released. */
+  async overlap(desk, _, env) {
+    for (let i = 0; i < 100; i++) await (await env.INNER.fetch("http://inner/")).text();
+    return desk("overlap").wait();
+  },
+
+  waiting: async (desk) => (await desk("overlap").add("asked")).filter((it) => it === "waiting").length,
+  release: async (desk) => (await desk("overlap").release()) ?? null,
+
+  /** Makes large calls, without waiting for them, until one fails. */
+  async flood(desk, _, env) {
+    const bytes = new ArrayBuffer(8 << 20);
+    let failure;
+    for (let sent = 0; sent < 64 && !failure; sent++) {
+      desk("overlap").take(bytes).catch(({ overloaded, message }) => (failure = { overloaded, message }));
+      // This follows on the same connection, so the bytes don't pile up in this process.
+      await env.INNER.nothing();
+    }
+    return failure ?? null;
+  },
+
+  async cutStream(desk) {
+    const reader = (await desk("streamer").stream()).getReader();
+    await reader.read();
+    await desk("overlap").add("waiting");
+    return reader.read().then(() => "ended", ({ retryable }) => retryable ?? false);
+  },
+};
+
+export default {
+  async fetch({ url }, env) {
+    const [, name, argument] = new URL(url).pathname.split("/");
+    return Response.json(await cases[name]((id) => env.DESKS.getByName(id), argument, env));
+  },
+};

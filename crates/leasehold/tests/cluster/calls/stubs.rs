@@ -1,0 +1,91 @@
+//! Calls that share a stub, a connection or a node, and must not harm each other.
+
+use leasehold_testbed::{Dev, Process, expected_failure};
+
+use super::*;
+
+async fn desks() -> (Cluster, App) {
+    let cluster = Dev::nodes(1).env("LEASEHOLD_TOGETHER_PERCENT", "0").start().await;
+    let inner = json!({ "type": "service", "name": "INNER", "service": "desks", "entrypoint": "Inner" });
+    let script = Script::new("desks", include_str!("stubs.js")).object("DESKS", "Desk").binding(inner);
+    let app = cluster.deploy(script).await;
+    (cluster, app)
+}
+
+async fn until_waiting(app: &App, count: usize) {
+    eventually("they wait", async || (app.get("/waiting").await.ok().json() == count).then_some(())).await;
+}
+
+/// The process of the objects that have been called so far.
+fn host(cluster: &Cluster) -> Process {
+    let is_ring = |file: &std::path::PathBuf| file.to_string_lossy().contains("memfd:capture");
+    let mut runtimes = cluster.node(0).process.runtimes().into_iter();
+    runtimes.find(|it| it.open_files().iter().any(is_ring)).expect("a process that hosts objects")
+}
+
+#[tokio::test]
+async fn a_method_that_is_kept_keeps_its_order_and_goes_on_working() {
+    let (_cluster, app) = desks().await;
+    let early = ["opened", "through the gateway", "/fetched", "kept"];
+    assert_eq!(app.get("/keptMethod").await.ok().json(), json!([early, "kept again"]));
+}
+
+#[tokio::test]
+async fn an_error_that_is_too_large_fails_only_its_own_call() {
+    let (_cluster, app) = desks().await;
+    assert_eq!(app.get("/largeError/5000000").await.ok().json(), json!(["x".repeat(100), "released"]));
+    let refusal = "The call threw an error that is too large to pass on.";
+    assert_eq!(app.get("/largeError/20000000").await.ok().json(), json!([refusal, "released"]));
+}
+
+#[tokio::test]
+async fn only_the_error_of_a_reset_is_marked_as_one_on_a_passed_stub() {
+    let (_cluster, app) = desks().await;
+    let expected = Vec::from_iter((0..8).map(|index| json!(["the same words", index % 2 == 1])));
+    assert_eq!(app.get("/resets").await.ok().json(), json!(expected));
+}
+
+#[tokio::test]
+async fn requests_that_overlap_keep_to_one_connection_each() {
+    let (cluster, app) = desks().await;
+    until_waiting(&app, 0).await;
+    let node = cluster.node(0).process;
+    let before = node.descriptors();
+    let measure = async {
+        until_waiting(&app, 10).await;
+        let during = node.descriptors();
+        app.get("/release").await.ok();
+        during
+    };
+    let (replies, during) = tokio::join!(join_all((0..10).map(|_| app.get("/overlap"))), measure);
+    replies.into_iter().for_each(|reply| drop(reply.ok()));
+    assert!(during < before + 150, "from {before} descriptors to {during}");
+}
+
+#[tokio::test]
+async fn calls_to_a_process_that_reads_nothing_are_refused_before_they_fill_the_node() {
+    let (cluster, app) = desks().await;
+    until_waiting(&app, 0).await;
+    let host = host(&cluster);
+    host.pause();
+    let refusal = app.get("/flood").await.ok().json();
+    host.resume();
+    assert_eq!(
+        refusal,
+        json!({ "overloaded": true, "message": "Too many calls or too much data are queued." })
+    );
+    app.get_when_served("/waiting").await;
+}
+
+/// workerd makes this error itself when the stream's sender is gone, and has no way to be told why.
+#[tokio::test]
+async fn an_rpc_stream_whose_object_is_lost_fails_as_retryable() {
+    let (cluster, app) = desks().await;
+    let cut = async {
+        until_waiting(&app, 1).await;
+        host(&cluster).kill();
+    };
+    let retryable = tokio::join!(app.get("/cutStream"), cut).0.ok().json();
+    assert_ne!(retryable, "ended");
+    expected_failure("is not retryable", async { assert_eq!(retryable, true, "it is not retryable") }).await;
+}

@@ -1,0 +1,142 @@
+//! Joins a client's WebSocket to a process, and delivers every message that the client sent before it left.
+//!
+//! If a process reads messages and the end of their connection together, it ends the request before it has passed
+//! them on to their object. So a client that leaves with no Close frame is followed by a ping, and the process sees
+//! the end only once it has answered that.
+
+use std::{io, time::Duration};
+
+use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::TokioIo;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split},
+    time::timeout,
+};
+use tokio_util::{io::InspectReader, sync::CancellationToken};
+
+use crate::pipe::{BUFFER_BYTES, carry};
+
+/// Opcodes. Those below the first are for messages.
+const CLOSE: u8 = 8;
+const PONG: u8 = 10;
+/// With a mask of zeroes. Its answer is known by its length.
+const PING: &[u8] = b"\x89\x93\0\0\0\0the client has left";
+const PING_LENGTH: u64 = 19;
+const PATIENCE: Duration = Duration::from_secs(10);
+/// No ping can follow a frame that was cut short, so the messages before it are only given some time.
+const PAUSE: Duration = Duration::from_secs(1);
+
+pub async fn splice(client: OnUpgrade, process: OnUpgrade) {
+    if let Ok((client, process)) = tokio::try_join!(client, process) {
+        // An error is one side going away, which the other learns when it is dropped.
+        let _ = join(TokioIo::new(client), TokioIo::new(process)).await;
+    }
+}
+
+async fn join(client: impl AsyncRead + AsyncWrite, process: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+    let ((from_client, mut to_client), (mut from_process, mut to_process)) = (split(client), split(process));
+    let caught_up = CancellationToken::new();
+    let inward = async {
+        let (mut frames, mut is_owed) = (Frames::default(), false);
+        let mut note = |opcode, _| is_owed = opcode < CLOSE || (is_owed && opcode != CLOSE);
+        let from_client = InspectReader::new(from_client, |bytes| frames.follow(bytes, &mut note));
+        let carried = carry(from_client, &mut to_process).await;
+        if is_owed {
+            if frames.is_between() {
+                to_process.write_all(PING).await?;
+                to_process.flush().await?;
+            }
+            let _ = timeout(if frames.is_between() { PATIENCE } else { PAUSE }, caught_up.cancelled()).await;
+        }
+        carried?;
+        to_process.shutdown().await
+    };
+    let outward = async {
+        let (mut frames, mut buffer) = (Frames::default(), Vec::with_capacity(BUFFER_BYTES));
+        // A client that can't be written to may still have messages on their way in.
+        let mut written = Ok(());
+        while from_process.read_buf(&mut buffer).await? > 0 {
+            frames.follow(&buffer, |opcode, length| {
+                if (opcode, length) == (PONG, PING_LENGTH) {
+                    caught_up.cancel();
+                }
+            });
+            if written.is_ok() {
+                written = async { to_client.write_all(&buffer).await.and(to_client.flush().await) }.await;
+            }
+            buffer.clear();
+        }
+        caught_up.cancel();
+        written?;
+        to_client.shutdown().await
+    };
+    tokio::try_join!(inward, outward).map(drop)
+}
+
+/// Finds where frames begin in one direction of a WebSocket.
+#[derive(Default)]
+struct Frames {
+    header: Vec<u8>,
+    payload_left: u64,
+}
+
+impl Frames {
+    /// `begun` is given each frame's opcode and the length of its payload.
+    fn follow(&mut self, mut bytes: &[u8], mut begun: impl FnMut(u8, u64)) {
+        loop {
+            let skipped = self.payload_left.min(bytes.len() as u64);
+            self.payload_left -= skipped;
+            let Some((byte, rest)) = bytes[skipped as usize..].split_first() else { return };
+            bytes = rest;
+            self.header.push(*byte);
+            if let Some(length) = payload_length(&self.header) {
+                begun(self.header[0] & 0x0f, length);
+                self.payload_left = length;
+                self.header.clear();
+            }
+        }
+    }
+
+    fn is_between(&self) -> bool {
+        self.header.is_empty() && self.payload_left == 0
+    }
+}
+
+/// `None` until the header is whole.
+fn payload_length(header: &[u8]) -> Option<u64> {
+    let [_, second, rest @ ..] = header else { return None };
+    let (short, mask_bytes) = (second & 0x7f, if second & 0x80 == 0 { 0 } else { 4 });
+    let length_bytes = match short {
+        126 => 2,
+        127 => 8,
+        _ => 0,
+    };
+    let long = rest.get(..length_bytes).filter(|_| rest.len() == length_bytes + mask_bytes)?;
+    Some(if long.is_empty() {
+        short.into()
+    } else {
+        long.iter().fold(0, |sum, it| sum << 8 | u64::from(*it))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_are_found_however_their_bytes_arrive() {
+        let medium = [&b"\x82\xfe\x01\x00mask"[..], &[0x88; 256]].concat();
+        let long = [&b"\x81\x7f\0\0\0\0\0\x01\0\x01"[..], &[0x88; 65_537]].concat();
+        let bytes = [PING, &medium, b"\x80\0", &long, b"\x88\x80mask"].concat();
+        for step in [1, 3, 1000, bytes.len()] {
+            let (mut frames, mut seen) = (Frames::default(), Vec::new());
+            bytes
+                .chunks(step)
+                .for_each(|chunk| frames.follow(chunk, |opcode, length| seen.push((opcode, length))));
+            assert_eq!(seen, [(9, PING_LENGTH), (2, 256), (0, 0), (1, 65_537), (CLOSE, 0)]);
+            assert!(frames.is_between());
+            frames.follow(&PING[..10], |_, _| ());
+            assert!(!frames.is_between());
+        }
+    }
+}
