@@ -6,7 +6,7 @@ use leasehold_control::{
     state::StateVersion,
     timing::LONG_POLL,
     watch::until,
-    wire::{Reply, Request},
+    wire::{Renewal, Reply, Request},
 };
 use leasehold_model::{Tick, flaw};
 
@@ -19,6 +19,11 @@ const MAX_UNLOGGED: usize = 4096;
 impl Leadership {
     pub async fn answer(&self, request: Request) -> Reply {
         match request {
+            Request::Renew(Renewal { applied, .. }) | Request::Follow { have: Some(applied), .. }
+                if self.is_behind(applied) =>
+            {
+                Reply::NotLeader
+            }
             Request::Renew(renewal) => {
                 self.core.lock().lengths.hear(&renewal);
                 let (reply, slot) = self.decide(|leader, now| leader.renew(now, renewal));

@@ -8,8 +8,9 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use leasehold_bucket::{BucketError, BucketUrl};
 use leasehold_control::{
-    test_write,
-    timing::{LEASE, LONG_POLL},
+    StateVersion, test_write,
+    timing::{HEARTBEAT, LEASE, LONG_POLL},
+    watch::until,
     wire::Request,
 };
 use leasehold_log::{Deposed, SealedLog};
@@ -21,6 +22,7 @@ use super::{
     Shared,
     leadership::{Leadership, save_snapshot},
     pinger::{Pinger, Reading},
+    reached,
     recover::roots,
     settling::settle_node,
     stored::{Base, SNAPSHOTS, snapshot_keys},
@@ -44,6 +46,7 @@ pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: V
     let _announcer = leadership.env.task(announce(leadership.clone(), shared.transport.clone()));
     let _hand_over_watcher =
         leadership.env.task(watch_hand_overs(leadership.clone(), shared.transport.clone()));
+    let _marker = leadership.env.task(mark_progress(leadership.clone()));
     let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, sealed));
     let _sweeper =
         leadership.env.task(sweep_forever(leadership.clone(), shared.transport.clone(), config.sweep_every));
@@ -115,6 +118,16 @@ async fn watch_hand_overs(leadership: Arc<Leadership>, transport: Arc<dyn Transp
         if core.wants_successor {
             leadership.wanted.notify_one();
         }
+    }
+}
+
+async fn mark_progress(leadership: Arc<Leadership>) {
+    let mut marked = StateVersion::default();
+    loop {
+        until(&leadership.feed, |feed| feed.version > marked).await;
+        marked = leadership.feed.borrow().version;
+        reached::write(&leadership.env, leadership.buckets.control(), marked).await;
+        leadership.env.sleep(HEARTBEAT).await;
     }
 }
 

@@ -22,7 +22,7 @@ use leasehold_model::{Address, Slot, Tick, flaw, record::Record};
 use super::{
     Shared,
     pinger::Pinger,
-    stored::{Entry, log_of},
+    stored::{Entry, has_begun, log_of},
 };
 
 /// How long a leader's log may stand still.
@@ -201,6 +201,14 @@ impl<'a> Standby<'a> {
         let Shared { env, config, .. } = self.shared;
         let claim = Claim { term: self.term.next(), id: env.random(), address: config.address.clone() };
         let (key, bytes) = (claim.term.claim_key(), claim.encode());
+        // A term whose claim is lost must not be won again: two leaders would share its log.
+        if has_begun(env, self.bucket, claim.term).await {
+            if hedged(env, 0, || self.bucket.get(&key)).await.is_err() {
+                tracing::error!(key, "a control file is missing; going by its term's log");
+                self.enter(claim.term, false);
+            }
+            return None;
+        }
         // A refusal is no answer: it may be of this claim's own first copy, or a 409 that left the
         // term unclaimed. Moving on from an unclaimed term would leave a gap that nodes can't cross.
         let attempt = async || match self.bucket.create(&key, bytes.clone()).await {

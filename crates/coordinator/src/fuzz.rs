@@ -7,7 +7,7 @@ use leasehold_control::{
 };
 use leasehold_model::record::{Record, wrap};
 
-use crate::stored::Entry;
+use crate::{reached::Reached, stored::Entry};
 
 /// Takes the input as a record, and as the body of a sound one. What is read must survive being stored.
 fn read<T: Record>(input: &[u8]) -> Option<T> {
@@ -20,6 +20,7 @@ pub fn records(input: &[u8]) {
     read::<State>(input);
     read::<Entry>(input);
     read::<Claim>(input);
+    read::<Reached>(input);
     read::<Request>(input);
     read::<Reply>(input);
     if let Some(batch) = read::<Batch>(input) {

@@ -21,6 +21,7 @@ use super::{
     election::Sighting,
     feed::Feed,
     lengths::Lengths,
+    reached,
     recover::{self, Recovered},
     stored::{Base, Entry, log_of, snapshot_keys},
 };
@@ -39,6 +40,8 @@ pub(super) struct Leadership {
     /// The newest version that every node has applied.
     pub everywhere: watch::Sender<StateVersion>,
     pub is_over: watch::Sender<bool>,
+    /// A version that a node has applied and this leader doesn't have.
+    pub missed: watch::Sender<Option<StateVersion>>,
     /// Asks for a slot sooner than the next heartbeat.
     pub wanted: Notify,
 }
@@ -95,6 +98,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
         feed: watch::Sender::new(feed),
         everywhere: watch::Sender::default(),
         is_over: watch::Sender::default(),
+        missed: watch::Sender::default(),
         wanted: Notify::new(),
     });
     shared.leadership.send_replace(Some(leadership.clone()));
@@ -102,6 +106,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
     let resigns = tokio::select! {
         biased;
         Deposed = leadership.publish_saved() => false,
+        () = until(&leadership.missed, Option::is_some) => false,
         Deposed = leadership.write_slots() => false,
         () = leadership.wind_down(shared) => true,
         () = duties::run(&leadership, shared, sealed) => true,
@@ -114,6 +119,10 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
         let _ = env.timeout(Duration::from_secs(1), leadership.writer.saved(slot)).await;
     }
     leadership.is_over.send_replace(true);
+    let missed = *leadership.missed.borrow();
+    if let Some(missed) = missed {
+        reached::write(env, bucket, missed).await;
+    }
 }
 
 /// An unreadable state keeps the term for a while, in case the file is put back. Giving it up at
@@ -191,6 +200,14 @@ impl Leadership {
             }
         };
         let _ = self.env.timeout(LONGEST_MOVE, moved).await;
+    }
+
+    /// Whether a node is ahead of this leader, which then stops: it has a successor, or the store has lost entries.
+    pub fn is_behind(&self, applied: StateVersion) -> bool {
+        if applied > self.core.lock().leader.state().version {
+            update(&self.missed, Some(applied));
+        }
+        self.missed.borrow().is_some()
     }
 
     pub fn note_applied(&self) {

@@ -19,6 +19,7 @@ mod leader;
 mod leadership;
 mod lengths;
 mod pinger;
+mod reached;
 mod recover;
 mod seed;
 mod settling;

@@ -5,7 +5,8 @@
 //! that counts: every leader who could still answer a node is then fenced, and the end of each log
 //! is used by exactly one term that counts.
 //!
-//! A cluster starts from nothing only if nothing in the bucket shows that it had a state before.
+//! No state counts that is older than one that the cluster is known to have [reached](crate::reached). It starts from
+//! nothing only if nothing else in the bucket shows that it had a state before, either.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,10 +14,10 @@ use futures::{StreamExt, stream};
 use leasehold_bucket::Bucket;
 use leasehold_control::{
     Node,
-    state::{Batch, Map, State},
+    state::{Batch, Map, State, StateVersion},
     term::{self, Term},
 };
-use leasehold_log::{Log, ReadError, SealedLog, hedged};
+use leasehold_log::{Log, MAX_WINDOW, ReadError, SealedLog, hedged};
 use leasehold_model::{
     Env, GroupId, Incarnation, Slot,
     catalog::Catalog,
@@ -28,7 +29,8 @@ use leasehold_storage::{Assignment, Roots};
 use super::{
     feed::Feed,
     lengths::Lengths,
-    stored::{Entry, SNAPSHOTS, log_of, snapshot_keys},
+    reached::{self, REACHED},
+    stored::{Entry, SNAPSHOTS, has_begun, log_of, snapshot_keys},
 };
 
 const READS_AT_ONCE: usize = 128;
@@ -58,6 +60,21 @@ pub(super) struct Recovered {
 }
 
 pub(super) async fn take_over(env: &Env, bucket: &Bucket, term: Term) -> Result<Recovered, Unrecoverable> {
+    let (reached, recovered) = futures::join!(reached::read(env, bucket), seal_and_replay(env, bucket, term));
+    let recovered = recovered?;
+    require_reached(recovered.state.version, reached).map(|()| recovered)
+}
+
+fn require_reached(found: StateVersion, reached: StateVersion) -> Result<(), Unrecoverable> {
+    (found >= reached).then_some(()).ok_or_else(|| {
+        let (found, reached) = (found.0, reached.0);
+        Unrecoverable(format!(
+            "control/logs/ ends at version {found}, though {REACHED} shows that {reached} was saved"
+        ))
+    })
+}
+
+async fn seal_and_replay(env: &Env, bucket: &Bucket, term: Term) -> Result<Recovered, Unrecoverable> {
     let mut sealed = Vec::new();
     for earlier in (1..term.0).rev().map(Term) {
         let log = log_of(env, bucket, earlier);
@@ -93,7 +110,12 @@ async fn replay(
     log: &Log,
     end: Slot,
 ) -> Result<Option<Recovered>, Unrecoverable> {
-    let Some((last_slot, last @ Entry { base: Some(base), .. })) = last_entry(log, end).await? else {
+    let (beyond, last) = futures::join!(end_beyond(log, end), last_entry(log, end));
+    let last = match beyond {
+        Some(beyond) => last_entry(log, beyond).await,
+        None => last,
+    };
+    let Some((last_slot, last @ Entry { base: Some(base), .. })) = last? else {
         // Only a term that counts is ever trimmed.
         let is_cut_short = log.has_signposts().await;
         return if is_cut_short {
@@ -134,15 +156,33 @@ async fn replay(
             feed.push(batch.after, state.version, bytes);
         }
         if !damage.is_empty() {
-            let damage = damage.join("; ");
+            let (damaged, damage) = (damage.len(), damage.join("; "));
             if version != Some(state.version) {
                 return Err(Unrecoverable(damage));
             }
-            tracing::error!(damage, "control files can't be read; the others hold all that they did");
+            // A leader that dies with puts in flight may leave the one gap.
+            if damaged > usize::from(beyond.is_some()) {
+                tracing::error!(damage, "control files can't be read; the others hold all that they did");
+            }
         }
         Ok(Some(Recovered { state, resignations, silences, lengths, feed, sealed: Vec::new() }))
     })
     .await
+}
+
+/// Where the entries end that follow the log's first free slot, if any do.
+///
+/// That slot's put may never have landed, or may have been confirmed and then lost: entries that were sent while it was
+/// in flight don't say. So they count. If they were never confirmed, that is as if the leader had died a moment later.
+async fn end_beyond(log: &Log, end: Slot) -> Option<Slot> {
+    let has_entry = async |slot| log.payload(Slot(slot)).await.is_ok();
+    // A log that is being read as it grows has no gap there.
+    let (false, true) = futures::join!(has_entry(end.0), has_entry(end.0 + 1)) else { return None };
+    let mut beyond = end.0 + 2;
+    while beyond < end.0 + MAX_WINDOW as u64 && has_entry(beyond).await {
+        beyond += 1;
+    }
+    Some(Slot(beyond))
 }
 
 /// The very last entry may be passed over. It is a heartbeat, an echo, or a batch that has no echo
@@ -224,11 +264,18 @@ pub async fn read_saved(env: &Env, bucket: &Bucket) -> Result<Option<Saved>, Unr
 }
 
 async fn read_once(env: &Env, bucket: &Bucket) -> Result<Option<Saved>, Unrecoverable> {
-    let newest = hedged(env, 0, || term::newer_than(bucket, Term::default())).await.ok().flatten();
-    for term in (1..=newest.map_or(0, |(term, _)| term.0)).rev().map(Term) {
+    let claimed = hedged(env, 0, || term::newer_than(bucket, Term::default()));
+    // Read first, since a running leader raises it.
+    let reached = reached::read(env, bucket).await;
+    let mut newest = claimed.await.ok().flatten().map(|(term, _)| term).unwrap_or_default();
+    while has_begun(env, bucket, newest.next()).await {
+        newest = newest.next();
+    }
+    for term in (1..=newest.0).rev().map(Term) {
         let log = log_of(env, bucket, term);
         let end = log.current_end().await;
         if let Some(Recovered { state, lengths, .. }) = replay(env, bucket, term, &log, end).await? {
+            require_reached(state.version, reached)?;
             let homes = state.map.homes.clone().into_iter().collect();
             return Ok(Some(Saved {
                 homes,
@@ -237,7 +284,8 @@ async fn read_once(env: &Env, bucket: &Bucket) -> Result<Option<Saved>, Unrecove
             }));
         }
     }
-    require_unused(env, bucket).await.map(|()| None)
+    require_unused(env, bucket).await?;
+    require_reached(StateVersion::default(), reached).map(|()| None)
 }
 
 /// Everything that makes a node's file count.

@@ -6,6 +6,7 @@
 //! | `control/logs/<term>/<slot>` | `LHce` | An [`Entry`], inside a segment of the fenced log |
 //! | `control/snapshots/<term>-<version>` | `LHcs` | The whole [`State`](leasehold_control::state::State) |
 //! | `control/snapshots/<term>-<version>-copy` | `LHcs` | The same bytes |
+//! | `control/reached` | `LHcv` | A version that is [known to be saved](crate::reached) |
 //!
 //! No one file is needed. A snapshot is written twice, and so is a batch: the entry after it echoes
 //! it, and nothing is acted on until both are saved.
@@ -15,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_bucket::Bucket;
 use leasehold_control::{settlement::SharedLengths, state::StateVersion, term::Term};
-use leasehold_log::Log;
+use leasehold_log::{Log, ReadError};
 use leasehold_model::{Env, Incarnation, Slot, record::Record};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +66,11 @@ impl Record for Entry {
 
 pub(super) fn log_of(env: &Env, bucket: &Bucket, term: Term) -> Log {
     Log::new(env.clone(), bucket.clone(), &format!("control/logs/{term}"))
+}
+
+/// Whether anyone has written to a term's log. Its first slot is never deleted, so this holds though the claim is lost.
+pub(super) async fn has_begun(env: &Env, bucket: &Bucket, term: Term) -> bool {
+    !matches!(log_of(env, bucket, term).read(Slot(0)).await, Err(ReadError::Missing { .. }))
 }
 
 /// A snapshot and its copy. Keys sort by age.

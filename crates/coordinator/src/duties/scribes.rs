@@ -81,7 +81,9 @@ pub(super) async fn sweep_shared(
     let mut listed = Vec::new();
     for url in known.log_buckets.iter().cloned().map(Some).chain([None]).collect::<Vec<_>>() {
         let bucket = leadership.buckets.named(url.as_ref())?;
-        listed.extend(Storage::list_shared(&bucket).await?.into_iter().map(|files| (bucket.clone(), files)));
+        // The sweep has reported a bucket that can't be listed.
+        let files = Storage::list_shared(&bucket).await.into_iter().flatten();
+        listed.extend(files.map(|files| (bucket.clone(), files)));
     }
     let map = saved_map(leadership).await?;
     listed.retain(|(_, (scribe, _))| !map.nodes.contains_key(scribe));
