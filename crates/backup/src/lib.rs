@@ -27,7 +27,7 @@ mod walk;
 
 use std::time::Duration;
 
-use leasehold_bucket::{BucketError, identity::SECRET_CHECK, persist};
+use leasehold_bucket::{BucketError, identity::SECRET_CHECK, persist_for};
 use leasehold_model::Env;
 
 pub use crate::{
@@ -42,13 +42,9 @@ const FILES_AT_ONCE: usize = 16;
 const STORE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Rides out a brief fault of the store. A longer one is reported with its last cause.
-async fn patiently<T, F>(mut request: impl FnMut() -> F) -> Result<T, BucketError>
+async fn patiently<T, F>(request: impl FnMut() -> F) -> Result<T, BucketError>
 where
     F: Future<Output = Result<T, BucketError>>,
 {
-    let env = Env::system();
-    match env.timeout(STORE_PATIENCE, persist(&env, &mut request)).await {
-        Ok(answer) => answer,
-        Err(_) => request().await,
-    }
+    persist_for(&Env::system(), STORE_PATIENCE, request).await
 }

@@ -9,6 +9,7 @@ pub mod identity;
 mod location;
 mod memory;
 mod probe;
+mod progress;
 mod retry;
 mod s3;
 mod store;
@@ -17,7 +18,8 @@ pub use buckets::Buckets;
 pub use location::{BucketUrl, OpenError};
 pub use memory::MemoryStore;
 pub use probe::{ProbeError, probe};
-pub use retry::{Backoff, persist};
+pub use progress::Progress;
+pub use retry::{Backoff, persist, persist_for};
 pub use store::{Bucket, BucketError, Listed, Store};
 
 #[cfg(test)]

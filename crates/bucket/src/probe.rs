@@ -72,7 +72,7 @@ where
 
 /// Whether at most one racer won, and a latecomer was told that the key is taken.
 async fn race(env: &Env, bucket: &Bucket, key: String) -> Result<bool, BucketError> {
-    let enter = |racer: u8| bucket.create(&key, Bytes::from(vec![racer]));
+    let enter = |racer: u8| bucket.create(&key, Bytes::from(vec![racer; 2]));
     let answers = join_all((0..RACERS).map(enter)).await;
     let winners: Vec<u8> = (0..).zip(&answers).filter(|(_, answer)| answer.is_ok()).map(|(i, _)| i).collect();
     let winner = match winners[..] {
@@ -86,7 +86,8 @@ async fn race(env: &Env, bucket: &Bucket, key: String) -> Result<bool, BucketErr
             answer => answer.map(|()| false),
         }
     };
-    Ok(patiently(env, is_refused).await? && bucket.get(&key).await?[..] == [winner])
+    // A range, since a store that can't serve those would otherwise show it only at a failover.
+    Ok(patiently(env, is_refused).await? && bucket.get_range(&key, 1..2).await?[..] == [winner])
 }
 
 /// Some stores report a delete that they didn't make.

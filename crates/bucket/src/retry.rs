@@ -1,10 +1,11 @@
 //! The pauses between tries, and waiting out a store that is down.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
+use futures::future::{Either, select};
 use leasehold_model::Env;
 
-use crate::BucketError;
+use crate::{BucketError, Progress};
 
 /// Pauses that double, up to a limit.
 pub struct Backoff {
@@ -42,7 +43,7 @@ impl Backoff {
 }
 
 /// Repeats a request until the store answers, so the error is never `Unavailable`.
-/// It has no time limit; a caller that has one wraps it in [`Env::timeout`].
+/// It has no time limit; [`persist_for`] has one.
 pub async fn persist<T, F>(env: &Env, mut request: impl FnMut() -> F) -> Result<T, BucketError>
 where
     F: Future<Output = Result<T, BucketError>>,
@@ -60,5 +61,30 @@ where
             answer => return answer,
         }
         backoff.wait(env).await;
+    }
+}
+
+/// Like [`persist`], but gives up after `patience`. An attempt that is under way then goes on for as long as it moves.
+pub async fn persist_for<T, F>(
+    env: &Env,
+    patience: Duration,
+    mut request: impl FnMut() -> F,
+) -> Result<T, BucketError>
+where
+    F: Future<Output = Result<T, BucketError>>,
+{
+    let (mut timer, progress, mut backoff) = (env.sleep(patience), Progress::new(env), Backoff::default());
+    let mut failure = BucketError::Unavailable("it does not answer".into());
+    loop {
+        match select(pin!(progress.watch(request())), &mut timer).await {
+            Either::Left((Err(outage @ BucketError::Unavailable(_)), _)) => failure = outage,
+            Either::Left((answer, _)) => return answer,
+            Either::Right(((), attempt)) => {
+                return progress.wait(env.now(), patience, attempt).await.unwrap_or(Err(failure));
+            }
+        }
+        if let Either::Right(_) = select(pin!(backoff.wait(env)), &mut timer).await {
+            return Err(failure);
+        }
     }
 }

@@ -1,12 +1,16 @@
 //! An S3-compatible store.
 
 mod address;
+mod connection;
+mod exchange;
+#[cfg(test)]
+mod exchange_tests;
 mod keys;
 mod session;
 #[cfg(test)]
 mod tests;
 
-use std::{error::Error, ops::Range, sync::Arc, time::Duration};
+use std::{error::Error, ops::Range};
 
 pub(crate) use address::{Service, parameter};
 use bytes::Bytes;
@@ -15,18 +19,15 @@ use leasehold_model::look_up;
 use object_store::{
     ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder},
-    client::{HttpClient, HttpConnector, ReqwestConnector},
+    client::{HttpClient, HttpConnector},
     path::Path,
     prefix::PrefixStore,
 };
 use tokio::sync::OnceCell;
 use url::Url;
 
-use self::session::Sessions;
+use self::{connection::CONNECT_TIMEOUT, exchange::Exchanger, session::Sessions};
 use crate::{BucketError, Listed, OpenError, Store};
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct S3Store {
     files: PrefixStore<AmazonS3>,
@@ -53,35 +54,35 @@ impl HttpConnector for Through {
 
 impl S3Store {
     pub(crate) fn from_environment(url: &Url) -> Result<Self, OpenError> {
-        Self::new(url, &environment, AmazonS3Builder::new())
+        Self::new(url, &environment, None)
     }
 
-    fn new(url: &Url, variable: Variables<'_>, builder: AmazonS3Builder) -> Result<Self, OpenError> {
+    /// A `stand_in` gets every request, for the store and for keys.
+    fn new(url: &Url, variable: Variables<'_>, stand_in: Option<HttpClient>) -> Result<Self, OpenError> {
         let service = Service::with(url, variable);
         let address = service.address_of(url).map_err(OpenError)?;
-        let client = ClientOptions::new()
-            .with_allow_http(true)
-            .with_dns_resolver(Arc::new(address::Names))
-            .with_connect_timeout(CONNECT_TIMEOUT)
-            .with_timeout(REQUEST_TIMEOUT);
-        let builder = builder
+        let client = ClientOptions::new().with_allow_http(true).with_connect_timeout(CONNECT_TIMEOUT);
+        let builder = (stand_in.clone().into_iter().map(Through))
+            .fold(AmazonS3Builder::new(), AmazonS3Builder::with_http_connector)
             .with_bucket_name(url.host_str().unwrap_or_default())
             .with_region(&service.region)
             // To the library this means only that the endpoint names the bucket already.
             .with_virtual_hosted_style_request(true)
             .with_endpoint(address.base.as_str().trim_end_matches('/'))
-            .with_client_options(client.clone())
+            .with_client_options(client)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         let keys =
             keys::provider(builder.clone(), variable).map_err(|why| OpenError(format!("{url} {why}")))?;
         let unusable = |error: &dyn Error| OpenError(format!("{url}: {error}"));
-        let mut builder = builder.with_credentials(keys.clone());
+        let builder = builder.with_credentials(keys.clone()).with_skip_signature(address.is_express);
+        let mut http = match stand_in {
+            Some(http) => http,
+            None => HttpClient::new(Exchanger::to(address.base.as_str()).map_err(|error| unusable(&*error))?),
+        };
         if address.is_express {
-            let http = ReqwestConnector::default().connect(&client).map_err(|error| unusable(&error))?;
-            let sessions = HttpClient::new(Sessions::new(http, keys, &address.base, service.region));
-            builder = builder.with_skip_signature(true).with_http_connector(Through(sessions));
+            http = HttpClient::new(Sessions::new(http, keys, &address.base, service.region));
         }
-        let store = builder.build();
+        let store = builder.with_http_connector(Through(http)).build();
         let prefix = Path::from_url_path(url.path()).map_err(|error| unusable(&error))?;
         let files = PrefixStore::new(store.map_err(|error| unusable(&error))?, prefix);
         Ok(Self {

@@ -1,10 +1,11 @@
 //! No single request may hold up a log or a failover. One that goes unanswered, as on a pooled
-//! connection that has died, is sent again beside itself, and the first answer counts.
+//! connection that has died, is sent again beside itself, and the first answer counts. One whose bytes
+//! are still moving gets no copy, which would only share its link.
 
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use leasehold_bucket::{BucketError, persist};
+use leasehold_bucket::{BucketError, Progress, persist};
 use leasehold_model::Env;
 
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
@@ -24,9 +25,12 @@ where
 /// One try, whose failure is left to the caller.
 pub async fn first_answer<F: Future>(env: &Env, bytes: u64, request: impl Fn() -> F) -> F::Output {
     let patience = FIRST_PATIENCE + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+    let progress = Progress::new(env);
+    let request = || progress.watch(request());
     let mut copies = FuturesUnordered::from_iter([request()]);
     for extra in 0..EXTRA_COPIES {
-        match env.timeout(patience * 3_u32.pow(extra), copies.select_next_some()).await {
+        let patience = patience * 3_u32.pow(extra);
+        match progress.wait(env.now() + patience, patience, copies.select_next_some()).await {
             Ok(answer) => return answer,
             Err(_) => copies.push(request()),
         }

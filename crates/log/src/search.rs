@@ -5,6 +5,8 @@
 //! slot short of the end, one of the next multiples of 1, 2, 4, 8 and so on holds a segment.
 //! A signpost loses its payload, so that nothing which was deleted lingers in it.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use leasehold_bucket::Backoff;
 use leasehold_model::{Slot, flaw};
@@ -23,6 +25,10 @@ pub(crate) const SIGNPOST: &[u8] = b"trimmed";
 const LISTED_AT_ONCE: usize = 8;
 /// How many bits of the last slot's number one round of reads finds.
 const DOUBLINGS: u32 = 4;
+/// How often a slot must be "not found" to end a log. It is the likelier to be true if no later one has been seen.
+const READS_BELOW_LAST: u32 = 20;
+const READS_OF_FIRST: u32 = 3;
+const BETWEEN_READS: Duration = Duration::from_millis(100);
 
 /// A segment, as far as its header tells.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,8 +78,20 @@ impl Log {
     pub async fn current_end(&self) -> Slot {
         let last = self.search(self.last_listed().await).await;
         let floor = last.saved_through.max(self.reported);
-        let occupants = join_all((floor.0..=last.slot.0).map(|slot| self.content(Slot(slot)))).await;
+        let reads = if last == Found::default() { READS_OF_FIRST } else { READS_BELOW_LAST };
+        let occupants = join_all((floor.0..=last.slot.0).map(|slot| self.insist(Slot(slot), reads))).await;
         Slot(floor.0 + occupants.into_iter().map_while(|content| content?.segment()).count() as u64)
+    }
+
+    /// A reader can't prove that a slot is free, as a sealer does, so it asks several times.
+    async fn insist(&self, slot: Slot, reads: u32) -> Option<SlotContent> {
+        for _ in 1..reads {
+            if let Some(content) = self.content(slot).await {
+                return Some(content);
+            }
+            self.env.sleep(BETWEEN_READS).await;
+        }
+        self.content(slot).await
     }
 
     /// A segment after `from`, in one round trip. Asking again from there comes to the last one in as

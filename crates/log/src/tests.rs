@@ -113,6 +113,22 @@ async fn three_lost_answers_in_a_row_stall_a_log_for_under_two_seconds() {
     assert!((1500..2000).contains(&start.elapsed().as_millis()), "{:?}", start.elapsed());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_store_that_was_quick_may_lose_five() {
+    let moody = Moody { inner: Arc::default(), dice: 0.into(), silences: 0.into(), lies: false };
+    let moody = Arc::new(moody);
+    let writer =
+        Log::new(Env::paused(0), Bucket::new(BucketUrl::memory("moody"), moody.clone()), "log").writer(1);
+    for _ in 0..20 {
+        writer.saved(writer.append("segment".into())).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    moody.silences.store(5, Ordering::Relaxed);
+    let start = tokio::time::Instant::now();
+    writer.saved(writer.append("segment".into())).await.unwrap();
+    assert!(start.elapsed() < Duration::from_secs(2), "{:?}", start.elapsed());
+}
+
 fn quiet_log() -> (Bucket, Log) {
     let bucket = Bucket::in_memory();
     (bucket.clone(), Log::new(Env::system(), bucket, "log"))
@@ -165,6 +181,49 @@ async fn a_trimmed_log_is_sealed_at_its_end_though_listings_are_blank_and_reads_
         let sealed = liar.into_log().seal().await;
         assert_eq!(sealed.end(), Slot(length));
         assert_eq!(sealed.read(Slot(length - 1)).await.unwrap(), "segment");
+    }
+}
+
+/// Says of one read that its file is not there.
+struct Forgetful {
+    inner: Bucket,
+    reads_before: AtomicU64,
+}
+
+#[async_trait::async_trait]
+impl Store for Forgetful {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        if self.reads_before.fetch_sub(1, Ordering::Relaxed) == 0 {
+            return Err(BucketError::NotFound);
+        }
+        self.inner.get_range(key, range.unwrap_or(0..u64::MAX)).await
+    }
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
+        self.inner.list(prefix).await
+    }
+    async fn put(&self, _: &str, _: Bytes) -> Result<(), BucketError> {
+        unreachable!("a reader writes nothing")
+    }
+    async fn create(&self, _: &str, _: Bytes) -> Result<(), BucketError> {
+        unreachable!("a reader writes nothing")
+    }
+    async fn delete(&self, _: Vec<String>) -> Result<(), BucketError> {
+        unreachable!("a reader writes nothing")
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_stray_not_found_shortens_a_log_for_its_reader() {
+    let (bucket, log) = quiet_log();
+    let writer = log.writer(3);
+    for burst in [1, 3, 2] {
+        let slots = Vec::from_iter((0..burst).map(|_| writer.append("segment".into())));
+        writer.saved(slots[burst - 1]).await.unwrap();
+        for reads_before in 0..100 {
+            let store = Arc::new(Forgetful { inner: bucket.clone(), reads_before: reads_before.into() });
+            let reader = Log::new(Env::paused(0), Bucket::new(bucket.url().clone(), store), "log");
+            assert_eq!(reader.current_end().await, writer.next_slot(), "read {reads_before}");
+        }
     }
 }
 

@@ -33,7 +33,9 @@ pub const MAX_WINDOW: usize = 64;
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
 /// How many of those times each further attempt waits. A node is dismissed once its log has stalled
 /// for 2 s, and a few lost answers must not be enough for that.
-const HEDGE_WAITS: [u32; 5] = [1, 1, 1, 4, 8];
+const HEDGE_WAITS: &[f64] = &[1.0, 1.0, 1.0, 4.0, 8.0];
+/// A store that has just been quick can bear two more attempts in that time.
+const QUICK_HEDGE_WAITS: &[f64] = &[1.0, 1.0, 1.0, 0.3, 0.3, 4.0, 8.0];
 
 /// The log was sealed, or another writer took the slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,7 +48,7 @@ pub struct Progress {
     pub saved_through: Slot,
     /// The slot `saved_through` is not ours, so nothing more will be saved.
     pub deposed: bool,
-    /// When the slot `saved_through` was first sent, if an attempt has failed or is overdue.
+    /// When the slot `saved_through` was first sent or last seen to move, if an attempt has failed or is overdue.
     pub failing_since: Option<Tick>,
 }
 
@@ -201,6 +203,16 @@ impl LogWriter {
 }
 
 impl Shared {
+    /// A put that is on its way over a narrow link is not failing.
+    fn note_movement(&self, slot: Slot, at: Tick) {
+        {
+            let mut state = self.state.lock();
+            let Some(index) = slot.0.checked_sub(state.saved_through.0) else { return };
+            state.sent[index as usize].at = at;
+        }
+        self.record(slot, Outcome::Pending);
+    }
+
     fn record(&self, slot: Slot, outcome: Outcome) {
         let mut state = self.state.lock();
         let Some(index) = slot.0.checked_sub(state.saved_through.0) else { return };
@@ -230,8 +242,9 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     let (env, key, first_sent) = (&log.env, log.key(slot), log.env.now());
     let transfer = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
     let patience = HEDGE_AFTER + transfer;
+    let (movement, mut moved_at) = (leasehold_bucket::Progress::new(env), Tick::default());
     let send = || async {
-        let (began, answer) = (env.now(), attempt(&log, &key, &bytes).await);
+        let (began, answer) = (env.now(), movement.watch(attempt(&log, &key, &bytes)).await);
         if let (Ok(_), Some(shared)) = (&answer, writer.upgrade()) {
             shared.state.lock().pace.answered((env.now() - began).saturating_sub(transfer));
         }
@@ -239,6 +252,7 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     };
     let mut attempts = FuturesUnordered::from_iter([send()]);
     let late_after = writer.upgrade()?.state.lock().pace.late_after();
+    let waits = if writer.upgrade()?.state.lock().pace.is_quick() { QUICK_HEDGE_WAITS } else { HEDGE_WAITS };
     let early =
         late_after.into_iter().flat_map(|late| [(late + transfer, false), (2 * late + transfer, true)]);
     let mut early = early.filter(|(after, _)| *after < patience).peekable();
@@ -264,6 +278,14 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
                 }
                 backoff.wait(env).await;
             }
+            // Once the store has refused it, to send it is no sign that it will be saved.
+            Err(_) if !reported && movement.moved_at() > moved_at => {
+                moved_at = movement.moved_at();
+                shared.note_movement(slot, moved_at);
+                early.by_ref().for_each(drop);
+                overdue_at = moved_at + patience;
+                continue;
+            }
             Err(_) => {
                 if let Some((_, is_very_late)) = early.next() {
                     if attempts.len() == 1 && shared.state.lock().pace.allows_copy(is_very_late) {
@@ -274,7 +296,7 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
                 }
                 shared.record(slot, Outcome::Failing);
                 // Attempts on dead connections must not keep a fresh one from being made.
-                if attempts.len() >= HEDGE_WAITS.len() {
+                if attempts.len() >= waits.len() {
                     attempts.clear();
                 }
             }
@@ -282,7 +304,7 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
         early.by_ref().for_each(drop);
         resends += 1;
         attempts.push(send());
-        overdue_at = env.now() + patience * HEDGE_WAITS[attempts.len().min(HEDGE_WAITS.len()) - 1];
+        overdue_at = env.now() + patience.mul_f64(waits[attempts.len().min(waits.len()) - 1]);
     }
     // To cancel a request closes its connection, and would hide how slow the store can be.
     env.timeout(patience, attempts.count()).await.ok().map(drop)

@@ -1,7 +1,8 @@
 //! The address at which a bucket's requests go.
 
+use std::{io, net::SocketAddr};
+
 use leasehold_model::{Env, look_up};
-use object_store::client::{DnsFuture, DnsResolver};
 use url::Url;
 
 use super::{Variables, environment};
@@ -74,17 +75,9 @@ impl Service {
 }
 
 /// The time allowed for a connection includes its lookup, so that must not wait for a name server.
-#[derive(Debug)]
-pub(super) struct Names;
-
-impl DnsResolver for Names {
-    fn resolve(&self, host: &str) -> DnsFuture {
-        let host = host.to_owned();
-        Box::pin(async move {
-            let mut addresses = look_up(&host).await?;
-            // Spreads connections over the store's servers.
-            addresses.sort_by_cached_key(|_| Env::system().random());
-            Ok(addresses)
-        })
-    }
+pub(super) async fn addresses_of(host: String) -> io::Result<Vec<SocketAddr>> {
+    let mut addresses = Vec::from_iter(look_up(&host).await?.into_iter().map(|ip| SocketAddr::new(ip, 0)));
+    // Spreads connections over the store's servers.
+    addresses.sort_by_cached_key(|_| Env::system().random());
+    Ok(addresses)
 }

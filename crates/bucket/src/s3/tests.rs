@@ -1,6 +1,8 @@
 //! Every request here is answered inside the process, and every address given is on loopback.
 
-use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use std::{sync::Arc, time::Duration};
+
+use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
 use parking_lot::Mutex;
 
 use super::*;
@@ -16,12 +18,6 @@ struct State {
     key: Option<&'static str>,
     asked: Vec<String>,
     signed_with: String,
-}
-
-impl HttpConnector for Mock {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.clone()))
-    }
 }
 
 #[async_trait::async_trait]
@@ -75,7 +71,7 @@ fn open(mock: &Mock, query: &str, variables: &[(&str, &str)]) -> Result<S3Store,
     let variable =
         |name: &str| variables.iter().chain(&services).find(|it| it.0 == name).map(|it| it.1.to_owned());
     let url = format!("s3://shop/p{query}").parse().unwrap();
-    S3Store::new(&url, &variable, AmazonS3Builder::new().with_http_connector(mock.clone()))
+    S3Store::new(&url, &variable, Some(HttpClient::new(mock.clone())))
 }
 
 const FIXED_KEYS: [(&str, &str); 2] = [("AWS_ACCESS_KEY_ID", "fixed"), ("AWS_SECRET_ACCESS_KEY", "s")];

@@ -18,6 +18,7 @@ const COPY_COST: u32 = 10;
 const MOST_CREDIT: u32 = 8 * COPY_COST;
 /// Kept for puts that are very late. A tenth of all puts pass the p90, and would use up everything.
 const RESERVE: u32 = 3 * COPY_COST;
+const QUICK_PUT: Duration = Duration::from_millis(100);
 const FIRST_GAP: Duration = Duration::from_millis(10);
 const LONGEST_GAP: Duration = Duration::from_millis(250);
 
@@ -61,6 +62,10 @@ impl Pace {
 
     pub fn median(&self) -> Duration {
         self.median
+    }
+
+    pub fn is_quick(&self) -> bool {
+        self.samples.len() >= FEWEST_SAMPLES && self.median < QUICK_PUT
     }
 
     /// A quarter of a put's time adds little to it. One quick put shows that a slow spell is over.

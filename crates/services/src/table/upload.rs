@@ -169,9 +169,7 @@ impl Tables {
     where
         F: Future<Output = Result<T, BucketError>>,
     {
-        let env = &self.node.env;
-        let answer = env.timeout(STORE_PATIENCE, leasehold_bucket::persist(env, request)).await;
-        answer.unwrap_or_else(|timed_out| Err(BucketError::Unavailable(timed_out.to_string())))
+        leasehold_bucket::persist_for(&self.node.env, STORE_PATIENCE, request).await
     }
 }
 

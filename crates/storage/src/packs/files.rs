@@ -5,9 +5,9 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use leasehold_bucket::{Bucket, BucketError, Buckets};
-use leasehold_log::hedged;
-use leasehold_model::Env;
+use leasehold_bucket::{Bucket, BucketError, Buckets, Progress, persist_for};
+use leasehold_log::{first_answer, hedged};
+use leasehold_model::{Env, TimedOut};
 use tokio::sync::Semaphore;
 
 use super::{
@@ -30,12 +30,15 @@ pub struct Files {
     pub buckets: Buckets,
     cache: Arc<Cache>,
     reads: Arc<Semaphore>,
+    /// When any read last moved or was answered.
+    answers: Progress,
     missing: Option<Arc<Missing>>,
 }
 
 impl Files {
     pub fn new(env: Env, buckets: Buckets) -> Self {
         Self {
+            answers: Progress::new(&env),
             env,
             buckets,
             cache: Arc::default(),
@@ -77,12 +80,22 @@ impl Files {
             }
         };
         let read = || async {
-            let _turn = self.reads.acquire().await;
-            hedged(&self.env, bytes, request).await
+            // The queue may be long, so a read waits for as long as those before it are being answered.
+            let (env, mut since) = (&self.env, self.env.now());
+            let _turn = self.answers.wait(since + READ_PATIENCE, READ_PATIENCE, self.reads.acquire()).await?;
+            since = since.max(self.answers.moved_at());
+            let patience = READ_PATIENCE.saturating_sub(env.now() - since).max(READ_PATIENCE / 10);
+            let answer =
+                self.answers.watch(persist_for(env, patience, || first_answer(env, bytes, request))).await;
+            if let Err(BucketError::Unavailable(_)) = answer {
+                return Err(TimedOut);
+            }
+            self.answers.note();
+            Ok(answer)
         };
         let mut misses = 0;
         loop {
-            let Ok(answer) = self.env.timeout(READ_PATIENCE, read()).await else {
+            let Ok(answer) = read().await else {
                 return Err(Fault::Unavailable(format!("the store did not answer a read of {key}")));
             };
             misses += 1;
