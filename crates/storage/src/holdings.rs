@@ -49,6 +49,10 @@ impl Holdings {
         self.manifest.epochs.get(&shard) == Some(&epoch)
     }
 
+    pub fn has(&self, layer: &Layer) -> bool {
+        self.manifest.layers.iter().any(|held| Arc::ptr_eq(&held.pack, &layer.pack))
+    }
+
     /// Those of `shards` that are held at just these epochs.
     pub fn held(&self, shards: impl IntoIterator<Item = (ShardId, Epoch)>) -> Epochs {
         shards.into_iter().filter(|(shard, epoch)| self.holds(*shard, *epoch)).collect()

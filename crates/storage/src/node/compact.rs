@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use leasehold_bucket::BucketUrl;
 use leasehold_model::{NamespaceId, Tick};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -30,7 +31,7 @@ pub const SMALL_MERGE_BYTES: u64 = 64 << 20;
 const QUARANTINE: Duration = Duration::from_secs(600);
 /// Looking for overwritten and deleted data walks every index, so it is done once in so many folds.
 const SURVEY_FOLDS: u32 = 8;
-/// Packs are rewritten just to erase a deleted namespace at no more than this rate, on average.
+/// Packs are rewritten just to erase a deleted namespace, or to let a borrowed one go, at no more than this rate, on average.
 const ERASE_BYTES_PER_SECOND: u64 = 4 << 20;
 /// What a patch takes beyond the bytes of its files.
 const PATCH_OVERHEAD_BYTES: u64 = 256;
@@ -54,6 +55,7 @@ struct View {
     layers: Vec<Layer>,
     unavailable: BTreeSet<FileId>,
     forgotten: BTreeSet<NamespaceId>,
+    bucket: BucketUrl,
 }
 
 impl View {
@@ -64,7 +66,7 @@ impl View {
         damaged.lock().retain(|_, since| node.env.now() - *since < QUARANTINE);
         unavailable.extend(damaged.lock().keys().cloned());
         let layers = node.holdings.read().manifest.layers.clone();
-        Self { layers, unavailable, forgotten: forgotten.lock().clone() }
+        Self { layers, unavailable, forgotten: forgotten.lock().clone(), bucket: node.bucket.url().clone() }
     }
 
     fn is_free(&self, layer: &Layer) -> bool {
@@ -96,7 +98,14 @@ impl View {
         })
     }
 
-    /// Finds a pack of at most `limit` live bytes that holds some of a deleted namespace. The newest
+    /// Whether this node would otherwise keep alive what it has no use for: a log bucket that may be retired, or
+    /// other owners' shards, whose deletions it can't see.
+    fn is_borrowed(&self, layer: &Layer) -> bool {
+        let Candidate { live, stored, .. } = self.candidate(layer);
+        live < stored || layer.pack.id.bucket.as_ref().is_some_and(|bucket| *bucket != self.bucket)
+    }
+
+    /// Finds a pack of at most `limit` live bytes that holds some of a deleted namespace, or else is borrowed. The newest
     /// goes first, so that what is left of an object is always the start of its history.
     fn erasable(&self, limit: u64) -> Option<(Range<usize>, u64)> {
         let is_tainted = |layer: &Layer| {
@@ -104,8 +113,9 @@ impl View {
             places
                 .any(|(shard, key)| self.forgotten.contains(&key.namespace) && layer.shards.contains(*shard))
         };
-        let mut layers = self.layers.iter().enumerate().rev().filter(|_| !self.forgotten.is_empty());
-        let (index, layer) = layers.find(|(_, layer)| self.is_free(layer) && is_tainted(layer))?;
+        let layers = || self.layers.iter().enumerate().rev().filter(|(_, layer)| self.is_free(layer));
+        let tainted = layers().find(|(_, layer)| !self.forgotten.is_empty() && is_tainted(layer));
+        let (index, layer) = tainted.or_else(|| layers().find(|(_, layer)| self.is_borrowed(layer)))?;
         let live = self.candidate(layer).live;
         (live <= limit).then_some((index..index + 1, live))
     }
@@ -148,7 +158,7 @@ pub async fn compact(node: Arc<StorageNode>, limit: u64) {
     }
 }
 
-/// Rewrites the packs that still hold some of a deleted namespace, however little that frees.
+/// Rewrites the packs that still hold some of a deleted namespace or are borrowed, however little that frees.
 /// `paid_through` is the time up to which the rate has been spent.
 async fn erase(node: &StorageNode, paid_through: &mut Tick) {
     loop {
@@ -181,18 +191,19 @@ async fn merge(node: &StorageNode, view: &View, window: Range<usize>) -> bool {
     }
     let result = merged.map(|merged| node.holdings.write().replace(inputs, merged));
     inputs.iter().for_each(|input| node.files.forget(&input.pack.id));
-    node.compaction.busy.lock().retain(|id| inputs.iter().all(|input| *input.pack.id != *id));
+    release(node, inputs);
     result.inspect_err(|cause| tracing::error!(%cause, "could not merge packs")).is_ok()
 }
 
 /// Fails if the other worker has taken or merged one of the inputs since they were picked.
-fn claim(node: &StorageNode, inputs: &[Layer]) -> bool {
+pub fn claim(node: &StorageNode, inputs: &[Layer]) -> bool {
     let mut busy = node.compaction.busy.lock();
     let holdings = node.holdings.read();
-    let free = inputs.iter().all(|input| {
-        !busy.contains(&input.pack.id)
-            && holdings.manifest.layers.iter().any(|layer| Arc::ptr_eq(&layer.pack, &input.pack))
-    });
+    let free = inputs.iter().all(|input| !busy.contains(&input.pack.id) && holdings.has(input));
     busy.extend(inputs.iter().filter(|_| free).map(|input| FileId::clone(&input.pack.id)));
     free
+}
+
+pub fn release(node: &StorageNode, inputs: &[Layer]) {
+    node.compaction.busy.lock().retain(|id| inputs.iter().all(|input| *input.pack.id != *id));
 }

@@ -21,7 +21,7 @@ use leasehold_model::{Epoch, ShardId, flaw};
 
 use super::{
     StorageNode,
-    grants::{GrantTable, Phase, Shard},
+    grants::{Phase, Shard},
 };
 use crate::{
     Assignment, Estate, EstateId, Fault,
@@ -196,32 +196,6 @@ impl StorageNode {
         self.let_go(gone);
     }
 
-    /// Returns how many shards were hit.
-    pub(super) async fn accept_losses(&self) -> usize {
-        let forgiven = self.grants.update(|grants| {
-            let is_damaged = |phase: &Phase| matches!(phase, Phase::Unreadable(fault) if matches!(**fault, Fault::Damaged(_)));
-            let damaged = grants.shards.iter_mut().filter(|(_, held)| is_damaged(&held.phase));
-            Epochs::from_iter(damaged.map(|(shard, held)| {
-                held.phase = Phase::Forgiven;
-                (*shard, held.epoch)
-            }))
-        });
-        let adopted =
-            |grants: &mut GrantTable| forgiven.keys().all(|shard| !grants.shards[shard].phase.is_pending());
-        self.grants.wait_for(|grants| adopted(grants).then_some(())).await;
-
-        let mut shards = forgiven;
-        {
-            let manifest = &self.holdings.read().manifest;
-            shards
-                .extend(manifest.losses.iter().filter_map(|loss| manifest.epochs.get_key_value(&loss.shard)));
-        }
-        let count = shards.len();
-        let slot = self.outbox.push(Record::AcceptLoss(shards, None), 0);
-        self.backlog_until(|backlog| backlog.applied_through > slot).await;
-        count
-    }
-
     fn let_go(&self, shards: Epochs) {
         if !shards.is_empty() {
             self.alarms.remove(|place| shards.contains_key(&place.0));
@@ -231,7 +205,7 @@ impl StorageNode {
 }
 
 impl Phase {
-    fn is_pending(&self) -> bool {
+    pub(super) fn is_pending(&self) -> bool {
         matches!(self, Self::Adopting | Self::Unreadable(_) | Self::Forgiven)
     }
 }

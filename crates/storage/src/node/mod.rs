@@ -17,6 +17,7 @@ mod fold;
 mod gate;
 mod grants;
 mod handover;
+mod losses;
 mod object;
 mod outbox;
 mod pins;

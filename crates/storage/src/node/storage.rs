@@ -278,7 +278,7 @@ impl Storage {
         OpenObject::new(Hold::take(&self.node, (shard, key), true).await?, &Chain::default())
     }
 
-    /// Serves again, from what can still be read, the shards and objects that a damaged log or index
+    /// Serves again, from what can still be read, the shards and objects that a damaged log or pack
     /// has barred. That breaks a promise, so only an operator asks for it. It returns how many
     /// shards were hit.
     pub async fn accept_losses(&self) -> Result<usize, Deposed> {

@@ -72,6 +72,13 @@ impl Chain {
         }
         Ok(links.to_vec())
     }
+
+    /// The longest start of it that has no link missing.
+    pub fn before_gap(&self) -> Self {
+        let start = |finished| Self { links: self.links[..finished].to_vec(), finished };
+        let ends = (1..=self.finished).rev().filter(|end| !self.links[end - 1].step.unfinished);
+        ends.map(start).find(|chain| chain.to_restore().is_ok()).unwrap_or_default()
+    }
 }
 
 impl Extend<Link> for Chain {

@@ -7,11 +7,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     sync::Arc,
+    time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
-use leasehold_bucket::{BucketUrl, Buckets};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, select},
+    stream,
+};
+use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, identity::SECRET_CHECK, persist_for};
+use leasehold_log::first_answer;
 use leasehold_model::{Env, Incarnation, ShardId};
 use parking_lot::Mutex;
 
@@ -29,6 +36,8 @@ use crate::{
 /// Each holds one node's index and the tail of its log in memory.
 const PORTIONS_AT_ONCE: usize = 8;
 const MOST_READS: usize = 20;
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+const LONGEST_OUTAGE: Duration = Duration::from_secs(30);
 
 /// Shards, each with its owner.
 type Owned = Vec<(Option<Incarnation>, Assignment)>;
@@ -127,8 +136,12 @@ impl Archive {
         let mut problems = Problems::new();
         while !shards.is_empty() {
             let visits = stream::iter(origins(std::mem::take(&mut shards))).map(async |origin| {
-                let mut found = self.check_copies(&origin).await?;
-                let (portion, elsewhere) = self.load(origin).await?;
+                let bucket = match &origin {
+                    Origin::Owner(owner, _) => self.files.buckets.named(self.homes.lock().get(owner))?,
+                    Origin::Estate(id, _) => self.files.buckets.named(id.0.bucket.as_ref())?,
+                };
+                let load = async { Ok((self.check_copies(&origin).await?, self.load(origin).await?)) };
+                let (mut found, (portion, elsewhere)) = self.unless_down(&bucket, load).await?;
                 found.extend(visit(portion).await?);
                 Ok::<_, Fault>((found, elsewhere))
             });
@@ -141,9 +154,29 @@ impl Archive {
         Ok(problems)
     }
 
+    /// Reads of a log wait out any outage, which is no way for a command to report one.
+    async fn unless_down<T>(
+        &self,
+        bucket: &Bucket,
+        work: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<T, Fault> {
+        let env = &self.files.env;
+        let outage = async {
+            loop {
+                env.sleep(LOOK_EVERY).await;
+                let look = || first_answer(env, 0, || bucket.get(SECRET_CHECK));
+                if let Err(cause @ BucketError::Unavailable(_)) = persist_for(env, LONGEST_OUTAGE, look).await
+                {
+                    return Err(Fault::Unavailable(format!("can't read {}: {cause}", bucket.url())));
+                }
+            }
+        };
+        select(pin!(work), pin!(outage)).await.factor_first().0
+    }
+
     async fn latest_shards(&self) -> Result<Option<Owned>, Fault> {
         let Some(latest) = &self.latest else { return Ok(None) };
-        let roots = latest().await?;
+        let roots = self.unless_down(self.files.buckets.control(), latest()).await?;
         self.homes.lock().extend(roots.incarnations);
         Ok(Some(roots.shards))
     }

@@ -77,7 +77,9 @@ impl Home {
         for slots in [last].into_iter().chain(earlier.rchunks(POINTER_SEARCH_SLOTS)) {
             let entries = join_all(slots.iter().map(|slot| self.log.read(*slot))).await;
             for (slot, entry) in slots.iter().zip(entries).rev() {
-                let Entry::Segment { saved_through, payload } = entry? else { continue };
+                // An idle node would never write past a damaged segment.
+                let entry = if let Err(ReadError::Damaged { .. }) = entry { continue } else { entry? };
+                let Entry::Segment { saved_through, payload } = entry else { continue };
                 saved = saved.max(saved_through);
                 if *slot <= saved {
                     return Ok(self.decode(*slot, Ok(payload))?.checkpoint);

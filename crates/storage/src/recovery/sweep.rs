@@ -81,7 +81,13 @@ pub async fn sweep<F: Future<Output = Option<Roots>>>(
     let mut listings = Vec::new();
     for url in BTreeSet::from_iter(urls.chain([buckets.control().url()])) {
         let bucket = buckets.open(url).map_err(Fault::from)?;
-        listings.push((bucket.list(STATE_PREFIX).await?, bucket));
+        // A listing only finds garbage, so a log bucket that is down or was retired need not stop the rest.
+        match bucket.list(STATE_PREFIX).await {
+            Err(cause) if url != buckets.control().url() => {
+                tracing::warn!(%url, %cause, "a log bucket can't be listed, so it is not swept");
+            }
+            listing => listings.push((listing?, bucket)),
+        }
     }
 
     let Roots { incarnations: live, unread_logs, .. } = roots().await.ok_or(SweepError::NotLeader)?;

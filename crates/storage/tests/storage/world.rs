@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Store};
+use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Progress, Store};
 use leasehold_model::{Env, Epoch, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick};
 use leasehold_storage::{
     Archive, Assignment, Change, Estate, Finding, OpenError, OpenObject, Options, Portion, Roots, Storage,
@@ -22,6 +22,7 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(20);
+pub const PACKET_BYTES: usize = 4 << 10;
 const SEAL_BYTES: usize = 40;
 pub const NAMESPACE: NamespaceId = NamespaceId([1; 16]);
 
@@ -49,6 +50,8 @@ pub struct Weather {
     pub unconditional: AtomicBool,
     /// While this is set, it collects all that is read.
     pub tap: Mutex<Option<Vec<Bytes>>>,
+    /// The time that all transfers share for each [`PACKET_BYTES`], with zero for no limit.
+    pub packet_time: tokio::sync::Mutex<Duration>,
     pub gets: AtomicU64,
     pub writes: AtomicU64,
     pub written_bytes: AtomicU64,
@@ -71,6 +74,17 @@ impl Weather {
         self.leg().await.and(answer)
     }
 
+    async fn carry(&self, content: &Bytes) {
+        for _ in 0..content.len() / PACKET_BYTES {
+            let link = self.packet_time.lock().await;
+            if link.is_zero() {
+                return;
+            }
+            sleep(*link).await;
+            Progress::current().iter().for_each(Progress::note);
+        }
+    }
+
     fn count(&self, content: &Bytes) {
         self.writes.fetch_add(1, Relaxed);
         self.written_bytes.fetch_add(content.len() as u64, Relaxed);
@@ -85,17 +99,20 @@ impl Store for Weather {
             return self.pass(async { Err(BucketError::NotFound) }).await;
         }
         let bytes = self.pass(self.files.get(key, range)).await?;
+        self.carry(&bytes).await;
         self.tap.lock().iter_mut().for_each(|tap| tap.push(bytes.clone()));
         Ok(bytes)
     }
 
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
         self.count(&content);
+        self.carry(&content).await;
         self.pass(self.files.put(key, content)).await
     }
 
     async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
         self.count(&content);
+        self.carry(&content).await;
         if content.len() > SEAL_BYTES
             && self.cut_off.lock().is_some_and(|node| key.contains(&node.to_string()))
         {
@@ -161,6 +178,7 @@ impl World {
             hidden: None.into(),
             unconditional: false.into(),
             tap: Mutex::default(),
+            packet_time: Default::default(),
             gets,
             writes,
             written_bytes,
@@ -178,7 +196,12 @@ impl World {
     }
 
     pub fn join_unleased(&self) -> TestNode {
-        let (id, bucket) = (Incarnation::random(&self.env), self.buckets.control().clone());
+        self.join_logging_to(self.buckets.control().clone())
+    }
+
+    /// It has no lease, and [`Self::roots`] places it in the control bucket.
+    pub fn join_logging_to(&self, bucket: Bucket) -> TestNode {
+        let id = Incarnation::random(&self.env);
         let storage =
             Storage::start(self.env.clone(), self.buckets.clone(), bucket, id, self.options.clone());
         self.map.lock().live.push(TestNode { id, storage: storage.clone() });

@@ -1,0 +1,60 @@
+//! Files are lost while their node lives.
+
+use leasehold_bucket::Store;
+use tokio::time::sleep;
+
+use crate::{
+    damage::{assert_damaged, flip, populate},
+    world::*,
+};
+
+#[tokio::test(start_paused = true)]
+async fn accepting_the_loss_of_a_live_nodes_pack_serves_what_is_left_and_bars_nothing_later() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    let [only_there, ends_there, passes_through, starts_there, elsewhere] =
+        [0, 1, 2, 3, 4].map(|it| place(0, it));
+    let mut packs = Vec::new();
+    for (content, places) in [
+        (b"first", &[ends_there, passes_through][..]),
+        (b"lost!", &[only_there, ends_there, passes_through, starts_there]),
+        (b"third", &[passes_through, starts_there, elsewhere]),
+    ] {
+        let earlier = world.keys("state/").await;
+        for place in places {
+            node.write(*place, content).await;
+        }
+        sleep(seconds(5)).await;
+        packs.extend(world.keys("state/").await.into_iter().find(|key| !earlier.contains(key)));
+    }
+    // The cache empties.
+    sleep(seconds(60)).await;
+    world.store.files.delete(vec![packs[1].clone()]).await.unwrap();
+    assert_damaged(&node, only_there, &packs[1]).await;
+
+    assert_eq!(node.storage.accept_losses().await, Ok(1));
+    let check = async |node: &TestNode| {
+        let left = [(only_there, ""), (ends_there, "first"), (passes_through, "first"), (starts_there, "")];
+        for (place, content) in left.into_iter().chain([(elsewhere, "third")]) {
+            assert_eq!(node.read(place).await, content.as_bytes());
+        }
+    };
+    check(&node).await;
+    let heir = world.fail_over(&node).await;
+    check(&heir).await;
+    assert_eq!(heir.storage.accept_losses().await, Ok(0));
+    assert_eq!(world.findings().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_last_segment_of_a_quiet_node_does_not_stop_the_sweep() {
+    let world = World::new();
+    let (node, objects) = populate(&world).await;
+    sleep(seconds(10)).await;
+    flip(&world, &world.keys("logs/").await.pop().unwrap(), |length| length - 1).await;
+    assert!(world.sweep().await.unwrap().deleted_files > 0);
+    sleep(seconds(60)).await;
+    for (place, content) in objects {
+        assert_eq!(node.read(place).await, content);
+    }
+}

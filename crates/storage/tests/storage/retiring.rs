@@ -1,0 +1,81 @@
+//! What nobody needs any more goes: a former log bucket, and a deleted namespace in a pack that owners share.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use leasehold_bucket::{Bucket, BucketUrl, Store};
+use leasehold_model::NamespaceId;
+use leasehold_storage::{Archive, Roots, sweep};
+use tokio::time::{sleep, timeout};
+
+use crate::{damage::populate, world::*};
+
+/// Gives the world a log bucket, on the store of the world that it returns.
+fn add_log_bucket(world: &mut World) -> (World, Bucket) {
+    let elsewhere = World::new();
+    let bucket = Bucket::new(BucketUrl::memory("elsewhere"), elsewhere.store.clone());
+    world.buckets = world.buckets.clone().with(bucket.clone());
+    (elsewhere, bucket)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_log_bucket_that_is_gone_does_not_stop_the_sweep() {
+    let mut world = World::new();
+    let (elsewhere, bucket) = add_log_bucket(&mut world);
+    elsewhere.store.down.store(true, Relaxed);
+    let _node = populate(&world).await;
+    sleep(seconds(10)).await;
+    let roots = || async { Some(Roots { buckets: vec![bucket.url().clone()], ..world.roots() }) };
+    assert!(sweep(&world.env, &world.buckets, roots).await.unwrap().deleted_files > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn quiet_objects_leave_a_former_log_bucket() {
+    let mut world = World::new();
+    let (elsewhere, bucket) = add_log_bucket(&mut world);
+    let (node, heir) = (world.join_logging_to(bucket), world.join());
+    world.assign(&node, &shards(0..1));
+    node.write(place(0, 0), b"quiet").await;
+    world.hand_over(&node, &heir, &shards(0..1)).await;
+    sleep(seconds(120)).await;
+    elsewhere.store.down.store(true, Relaxed);
+    assert_eq!(heir.read(place(0, 0)).await, b"quiet");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_names_a_log_bucket_that_is_down() {
+    let mut world = World::new();
+    let (elsewhere, bucket) = add_log_bucket(&mut world);
+    let node = world.join_logging_to(bucket.clone());
+    world.assign(&node, &shards(0..1));
+    node.write(place(0, 0), b"far").await;
+    elsewhere.store.down.store(true, Relaxed);
+    let roots = Roots { incarnations: vec![(node.id, bucket.url().clone())], ..world.roots() };
+    let archive = Archive::new(world.env.clone(), world.buckets.clone(), roots);
+    let reading = timeout(seconds(60), archive.read_confirmed(|_| true, async |_| Ok(Vec::new())));
+    let error = reading.await.expect("it hangs").unwrap_err().to_string();
+    assert!(error.contains("memory:elsewhere"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_namespace_leaves_a_pack_that_another_owner_shares() {
+    let world = World::new();
+    let (node, heir, secret, kept) = (world.owner_of(2), world.join(), world.noise(64), world.noise(100_000));
+    let mut doomed = place(1, 0);
+    doomed.1.namespace = NamespaceId([2; 16]);
+    node.write(place(0, 0), &kept).await;
+    node.write(doomed, &secret).await;
+    world.hand_over(&node, &heir, &shards(1..2)).await;
+    let is_stored = async || {
+        let mut files = Vec::new();
+        for key in world.keys("state/").await {
+            files.extend(world.store.files.get(&key, None).await.unwrap());
+        }
+        files.windows(secret.len()).any(|window| window == secret)
+    };
+    assert!(is_stored().await);
+    heir.storage.forget(doomed.1.namespace);
+    sleep(seconds(45)).await;
+    world.sweep().await.unwrap();
+    assert!(!is_stored().await);
+    assert_eq!(node.read(place(0, 0)).await, kept);
+}
