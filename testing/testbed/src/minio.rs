@@ -6,10 +6,12 @@ use std::process::Command;
 
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, signer::Signer};
 use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
-use crate::{Child, Launch, Process, Scratch, client, eventually, free_address, tools};
+use crate::{Child, Launch, PATIENCE, Process, Scratch, client, eventually, free_address, tools};
 
 pub struct Minio {
     running: Mutex<(Command, Child)>,
@@ -122,6 +124,23 @@ impl Minio {
     pub async fn list(&self) -> Vec<(String, u64)> {
         let files = self.bucket().list(None).map_ok(|file| (file.location.into(), file.size));
         files.try_collect().await.expect("listing the bucket")
+    }
+
+    /// Begins a conditional put and never ends it, as a machine does that is lost meanwhile.
+    pub async fn begin_put(&self, key: &str) -> TcpStream {
+        let url = self.bucket().signed_url(http::Method::PUT, &key.into(), PATIENCE).await.expect("signing");
+        let head = format!(
+            "PUT {}?{} HTTP/1.1\r\nHost: {}\r\nIf-None-Match: *\r\nContent-Length: 60000\r\nExpect: 100-continue\r\n\r\n",
+            url.path(),
+            url.query().unwrap_or_default(),
+            self.address
+        );
+        let mut stream = TcpStream::connect(self.address).await.expect("connecting to MinIO");
+        stream.write_all(head.as_bytes()).await.expect("sending a put");
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).await.expect("an answer");
+        assert!(matches!(&status[9..], b"100" | b"412"), "{}", String::from_utf8_lossy(&status));
+        stream
     }
 
     pub async fn delete(&self, key: &str) {

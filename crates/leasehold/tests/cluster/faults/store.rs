@@ -3,8 +3,9 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use leasehold_check::apps;
 use leasehold_testbed::reqwest::StatusCode;
-use leasehold_testbed::{Cut, Fleet, Launch, STORE, StoreRequest, Treatment, Trial};
+use leasehold_testbed::{Cut, Fleet, Launch, Minio, STORE, StoreRequest, Treatment, Trial, expected_failure};
 
 async fn break_the_store(seconds: f64, fault: impl FnOnce(&Trial)) {
     // Requests pile up for as long as the store is down, and one process makes them all.
@@ -84,4 +85,36 @@ async fn puts_land_but_time_out() {
         if request.method == "PUT" { Treatment::LandInSilence } else { Treatment::Pass }
     };
     break_the_store(12.0, every(20, lost)).await;
+}
+
+/// MinIO locks the key of a conditional put until the body has come, and the seal must go in that very slot.
+async fn lose_a_machine_in_mid_put(minio: Launch) {
+    let mut fleet = Fleet::empty(Minio::start_with(&minio).await).started(1, vec![Launch::default()]).await;
+    fleet.deploy(apps::probes("probes")).await.get_when_served("/counters/back").await;
+    fleet.coordinators[0].pause();
+    fleet.nodes[0].destroy();
+    let mut keys = fleet.minio.list().await.into_iter().map(|(key, _)| key);
+    let last = keys.rfind(|key| key.starts_with("cluster/logs/")).expect("the node has a log");
+    let (log, slot) = last.rsplit_once('/').unwrap();
+    let (slot, mut puts) = (u64::from_str_radix(slot, 16).unwrap(), Vec::new());
+    // More than one, since a put may have landed after the listing.
+    for next in slot + 1..slot + 4 {
+        puts.push(fleet.minio.begin_put(&format!("{log}/{next:016x}")).await);
+    }
+    fleet.coordinators[0].resume();
+    let failover = async {
+        fleet.add_node(Launch::default()).await;
+        fleet.app("probes").get_when_served("/counters/back").await;
+    };
+    tokio::time::timeout(Duration::from_secs(15), failover).await.expect("an object stalled for over 15 s");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_is_lost_in_mid_put() {
+    lose_a_machine_in_mid_put(Launch::inside(&["env", "MINIO_IDLE_TIMEOUT=5s"])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_is_lost_in_mid_put_on_minio_with_its_default_timeout() {
+    expected_failure("stalled for over 15 s", lose_a_machine_in_mid_put(Launch::default())).await;
 }
