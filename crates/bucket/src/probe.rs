@@ -12,7 +12,8 @@ use crate::{Backoff, Bucket, BucketError, BucketUrl};
 
 const RACES: usize = 2;
 const RACERS: u8 = 8;
-/// How long a store may fail before the probe gives up on it.
+/// How long a store may go on failing before the probe gives up on it. It counts from the first failure, which on a busy
+/// machine may itself come later than this.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
@@ -61,10 +62,10 @@ async fn patiently<T, F>(env: &Env, mut attempt: impl FnMut() -> F) -> Result<T,
 where
     F: Future<Output = Result<T, BucketError>>,
 {
-    let (deadline, mut backoff) = (env.now() + PATIENCE, Backoff::default());
+    let (mut deadline, mut backoff) = (None, Backoff::default());
     loop {
         match attempt().await {
-            Err(_) if env.now() <= deadline => backoff.wait(env).await,
+            Err(_) if env.now() <= *deadline.get_or_insert(env.now() + PATIENCE) => backoff.wait(env).await,
             outcome => return outcome,
         }
     }
@@ -87,7 +88,8 @@ async fn race(env: &Env, bucket: &Bucket, key: String) -> Result<bool, BucketErr
         }
     };
     // A range, since a store that can't serve those would otherwise show it only at a failover.
-    Ok(patiently(env, is_refused).await? && bucket.get_range(&key, 1..2).await?[..] == [winner])
+    Ok(patiently(env, is_refused).await?
+        && patiently(env, || bucket.get_range(&key, 1..2)).await?[..] == [winner])
 }
 
 /// Some stores report a delete that they didn't make.

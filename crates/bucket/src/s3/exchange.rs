@@ -33,7 +33,7 @@ type Cause = Box<dyn Error + Send + Sync>;
 
 #[derive(Debug)]
 pub(super) enum Exchanger {
-    Direct(Connections<UnsyncBoxBody<Bytes, Infallible>>),
+    Direct(Box<Connections<UnsyncBoxBody<Bytes, Infallible>>>),
     /// The environment names a proxy for the store.
     Proxied(reqwest::Client),
 }
@@ -41,7 +41,7 @@ pub(super) enum Exchanger {
 impl Exchanger {
     pub fn to(store: &str) -> Result<Self, Cause> {
         if Matcher::from_env().intercept(&store.parse::<Uri>()?).is_none() {
-            return Ok(Self::Direct(pool()));
+            return Ok(Self::Direct(pool().into()));
         }
         let client = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).http1_only();
         Ok(Self::Proxied(client.connect_timeout(CONNECT_TIMEOUT).build()?))
