@@ -67,6 +67,8 @@ entries carry that on, 64 nodes to an entry. Empty segments at the end are left 
 was confirmed after the last renewal, half a second at most, can still vanish unseen. Closing that gap would put a second
 machine on every write's path.
 
+The leader's own log has the same weakness, and [a record outside it](bugs/lost-control-files.md) for the same reason.
+
 ## A store that ignores conditions
 
 A sealer writes `-sealed` before its first seal, and reads a slot before it claims it. A node with no lease reads that mark after

@@ -58,6 +58,7 @@ up to 0.9 s: 2,000 seeds.
   bytes go out beside it at 0.5, 1, 1.5 and 3.5 s. At first the waits doubled, which left out the one at 1 s. With one answer in twenty
   lost, `faults::store::puts_land_but_time_out` then once had a healthy node dismissed. Three losses in a row stall a log for 3.5 s, and 2 s is the limit.
   By arithmetic that is one slot in 8,000, and now one in 160,000. A slow store gets few extra puts from it, since the window limits a node's rate.
+  Those times count from when the put [last moved](bugs/deadlines-counted-total-time.md), and a quick store gets [two more](bugs/flaky-store-deposes-healthy-node.md).
 
 ## Wrong guesses
 
