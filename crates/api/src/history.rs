@@ -11,7 +11,7 @@ mod damage;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use leasehold_bucket::{BucketError, persist};
+use leasehold_bucket::{BucketError, persist_for};
 use leasehold_model::{
     FunctionId, NamespaceId, TenantId, VersionId,
     catalog::{Catalog, Function},
@@ -159,12 +159,12 @@ impl Api {
     where
         F: Future<Output = std::result::Result<T, BucketError>>,
     {
-        match self.env.timeout(PATIENCE, persist(&self.env, request)).await {
-            Ok(Err(BucketError::NotFound)) => Err(ApiError {
+        match persist_for(&self.env, PATIENCE, request).await {
+            Err(BucketError::NotFound) => Err(ApiError {
                 code: REPLACED,
                 ..ApiError::unavailable("the Worker changed meanwhile; try again")
             }),
-            Ok(answer) => answer.map_err(ApiError::unavailable),
+            Ok(answer) => Ok(answer),
             Err(_) => Err(ApiError::unavailable("the cluster's bucket is not answering")),
         }
     }

@@ -16,7 +16,7 @@ mod upload;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError, persist};
+use leasehold_bucket::{Bucket, BucketError, persist_for};
 use leasehold_model::{Env, LoadingLru, Shares, TenantId, record::Record};
 
 pub use crate::{
@@ -107,9 +107,10 @@ impl Assets {
     where
         F: Future<Output = Result<T, BucketError>>,
     {
-        let answer = self.env.timeout(PATIENCE, persist(&self.env, request)).await;
-        (answer.map_err(|_| AssetError::Unavailable)?)
-            .map_err(|why| AssetError::Damaged { key: key.into(), why: why.to_string() })
+        persist_for(&self.env, PATIENCE, request).await.map_err(|why| match why {
+            BucketError::Unavailable(_) => AssetError::Unavailable,
+            _ => AssetError::Damaged { key: key.into(), why: why.to_string() },
+        })
     }
 }
 

@@ -14,7 +14,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError, persist};
+use leasehold_bucket::{Bucket, BucketError, persist_for};
 use leasehold_model::{
     Env, LoadingLru, VersionId,
     version::{Binding, Code, Version},
@@ -147,13 +147,11 @@ async fn patiently<T, F>(id: VersionId, attempt: impl FnMut() -> F) -> Result<T,
 where
     F: Future<Output = Result<T, BucketError>>,
 {
-    let env = Env::system();
-    match env.timeout(STORE_PATIENCE, persist(&env, attempt)).await {
-        Ok(Ok(value)) => Ok(value),
-        Ok(Err(BucketError::NotFound)) => Err(VersionError::NotFound(id)),
-        Ok(Err(error)) => Err(VersionError::Unavailable(error.to_string())),
-        Err(timeout) => Err(VersionError::Unavailable(timeout.to_string())),
-    }
+    persist_for(&Env::system(), STORE_PATIENCE, attempt).await.map_err(|error| match error {
+        BucketError::NotFound => VersionError::NotFound(id),
+        // The cause names the bucket, and this may reach a tenant.
+        _ => VersionError::Unavailable("timed out".into()),
+    })
 }
 
 fn key(id: VersionId) -> String {
