@@ -17,13 +17,16 @@ every step of a binding's request or of the start of a call on an object. It let
 the last second. An heir waits 1.5 s before it repeats a run, which makes that second safe; without it no cron could run while no coordinator
 leads. Callees get processes of their own, keyed by the runner's incarnation and behind the same gate.
 
-We first meant to give each run its own callee processes, ending with it. That would have cut the callees' `waitUntil` work short.
+We first meant to give each run its own callee processes, ending with it. That would have cut the callees' `waitUntil` work short. The first fix
+cut it all the same, in a drain, whose hand-over closes the gate; a model tester of the fixes found that. Waiting for that work first would have added 30 s to a drain.
+Instead the fence is lifted once a draining node has saved the end of its last run (`a_drain_lets_a_finished_runs_callee_finish_its_later_work`).
 
 **Test.** `services::cron_fence::a_paused_run_sends_nothing_more_by_a_slow_dial_or_a_service_binding`. CI's failure needs the pause to fall
 within a dial, which on loopback takes well under a millisecond. The test's server has a full accept queue, so the dial lasts until the node
-has been paused. Before the fix it failed 3 runs of 3, each time by both ways; after it, none of 3.
+has been paused. Before the fix it failed 3 runs of 3, each time by both ways; after it, none of 3. CI's own test showed no overlap in 4 runs before the fix or
+8 after, so it proves nothing either way. Half of those runs, on both builds, failed on a machine with a load of over 200, in their set-up or with a store that had stopped answering.
 
-**Cost.** A repeated run starts 1.5 s later. A function that crons call has one more process, and its output waits for the node's gate.
+**Cost.** A repeated run starts 1.5 s later. A function that crons call has one more process, and its output waits for the node's gate. Its `waitUntil` work is cut if the node is deposed.
 
 **What no check on the sender can stop.** Bytes that the kernel already has, or a pause in the instant between the check and the write. For a
 call within the cluster, or to a route's origin, that instant includes the hand-over to the connection's own task. What has reached an object, or

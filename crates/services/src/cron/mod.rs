@@ -26,7 +26,7 @@ use tokio_util::task::TaskTracker;
 
 use self::{
     expression::Expression,
-    fence::{Fence, HEIRS_WAIT},
+    fence::{Fence, HEIRS_WAIT, Retired},
     schedule::{Claim, Finish, Offer, Run, Schedule},
 };
 
@@ -45,12 +45,19 @@ pub(crate) struct Crons {
     /// The offers that this node is working on. The same one comes again and again meanwhile.
     taken: Arc<Mutex<HashSet<(ObjectKey, Run)>>>,
     runs: TaskTracker,
+    retired: Retired,
 }
 
 impl Crons {
     pub fn start(node: &NativeNode, runtimes: Runtimes) -> Self {
         let (schedules, jobs) = Native::start(node);
-        let crons = Self { schedules, runtimes, taken: Arc::default(), runs: TaskTracker::new() };
+        let crons = Self {
+            schedules,
+            runtimes,
+            taken: Arc::default(),
+            runs: TaskTracker::new(),
+            retired: Retired::default(),
+        };
         jobs.run_with(crons.clone(), Self::consider);
         crons.schedules.follow_catalog(Self::configured);
         crons
@@ -76,6 +83,12 @@ impl Crons {
     pub async fn finish(&self) {
         self.runs.close();
         self.runs.wait().await;
+        // A run that has begun returns with no saved end only if its node is deposed.
+        if let Some((me, storage)) = self.schedules.node().member.incarnation()
+            && !storage.is_deposed()
+        {
+            _ = self.retired.set(me);
+        }
     }
 
     async fn consider(self, place: Place, Offer { run, runner }: Offer) {
@@ -107,7 +120,7 @@ impl Crons {
         let retry = loop {
             let Some((tenant, version)) = wanted() else { break false };
             let is_current = || wanted().is_some_and(|(_, now)| now == version);
-            let gate = Arc::new(Fence::new(node.env.clone(), me, storage.clone()));
+            let gate = Arc::new(Fence::new(node.env.clone(), me, storage.clone(), self.retired.clone()));
             let ran = tokio::select! {
                 biased;
                 () = storage.deposed() => return,

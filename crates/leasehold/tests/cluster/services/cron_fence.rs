@@ -7,7 +7,7 @@ use std::{
 };
 
 use axum::{Router, extract::Path, routing::get};
-use leasehold_testbed::{Fleet, Member, Script, api_result, client, eventually, reqwest::Method};
+use leasehold_testbed::{Fleet, Member, Script, Signal, api_result, client, eventually, reqwest::Method};
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::{
@@ -59,6 +59,16 @@ fn is_dialling(node: &Member, to: SocketAddr) -> bool {
     })
 }
 
+/// Deploys `nightly` with a binding to `jobs`, to run once, in the next minute.
+async fn schedule(fleet: &Fleet, nightly: Script) {
+    let account = fleet.account().await;
+    let nightly = nightly.binding(json!({"type": "service", "name": "JOBS", "service": "jobs"}));
+    account.upload(&client(), &nightly).await.unwrap();
+    let minute = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10) / 60 + 1;
+    let request = account.request(&client(), Method::PUT, "/workers/scripts/nightly/schedules");
+    api_result(request.json(&json!([{"cron": format!("{} * * * *", minute % 60)}]))).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_paused_run_sends_nothing_more_by_a_slow_dial_or_a_service_binding() {
     let fleet = Fleet::start(1, 2).await;
@@ -70,12 +80,7 @@ async fn a_paused_run_sends_nothing_more_by_a_slow_dial_or_a_service_binding() {
         .await;
     listen(quick, &heard);
     let nightly = Script::new("nightly", NIGHTLY).var("SLOW", format!("http://{slow_address}"));
-    let account = fleet.account().await;
-    let nightly = nightly.binding(json!({"type": "service", "name": "JOBS", "service": "jobs"}));
-    account.upload(&client(), &nightly).await.unwrap();
-    let minute = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10) / 60 + 1;
-    let request = account.request(&client(), Method::PUT, "/workers/scripts/nightly/schedules");
-    api_result(request.json(&json!([{"cron": format!("{} * * * *", minute % 60)}]))).await.unwrap();
+    schedule(&fleet, nightly).await;
 
     let old = eventually("the run has begun", async || Some(heard.lock().first()?.1.clone())).await;
     let dialling = async || fleet.nodes.iter().find(|node| is_dialling(node, slow_address));
@@ -93,4 +98,28 @@ async fn a_paused_run_sends_nothing_more_by_a_slow_dial_or_a_service_binding() {
     let late: Vec<_> =
         heard.iter().skip_while(|(_, run)| *run == old).filter(|(_, run)| *run == old).collect();
     assert!(late.is_empty(), "the old run went on beside its heir: {late:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_lets_a_finished_runs_callee_finish_its_later_work() {
+    const LATER: &str = "export default { fetch(_, env, ctx) {
+        ctx.waitUntil((async () => {
+            for (let step = 0; step < 8; step++) await fetch(`${env.QUICK}/later/${step}`), await scheduler.wait(1000);
+        })());
+        return new Response();
+    } }";
+    let fleet = Fleet::start(1, 2).await;
+    let (quick, heard) = (TcpListener::bind((fleet.outside, 0)).await.unwrap(), Heard::default());
+    fleet
+        .deploy(Script::new("jobs", LATER).var("QUICK", format!("http://{}", quick.local_addr().unwrap())))
+        .await;
+    listen(quick, &heard);
+    let nightly = "export default { scheduled: (_, env) => env.JOBS.fetch('http://jobs/') }";
+    schedule(&fleet, Script::new("nightly", nightly)).await;
+
+    eventually("the work has begun", async || heard.lock().first().map(drop)).await;
+    let runner = fleet.nodes.iter().max_by_key(|node| node.runtimes().len()).unwrap();
+    runner.signal(Signal::TERM);
+    runner.ended().await;
+    assert_eq!(heard.lock().len(), 8, "{heard:?}");
 }
