@@ -37,6 +37,9 @@ with the operator's token an old provider's config could not be aimed at a tenan
 missing", so that no config parser is needed: Wrangler's own look-ups and bindings name the resources. Creating them for every
 token was rejected, because a mistyped id would then give an empty namespace in place of an error.
 
+**A node that a change can't wait for finds out from the bucket.** Each change leaves a mark there, and a node with no lease looks
+before it runs a request. [The bug](bugs/old-code-on-cut-off-node.md) has the alternatives.
+
 ## Measured
 
 `leasehold dev` with 3 nodes and a folder as the bucket, dev profile, on a shared 32-core machine at a load average of 100 to 118.

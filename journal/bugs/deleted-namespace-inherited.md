@@ -1,19 +1,19 @@
-# A config could not get its KV namespace back
+# A config never deployed again once its KV namespace was deleted
 
 ## How it showed
 
-Found by a model tester, once and with no script. Once a KV namespace that a deploy had made was deleted, that config never
-deployed to a working Worker again.
+Found by a model tester, once and with no script. After a KV namespace that a deploy had made was deleted, each later deploy of
+that config failed with "what it calls KV has been deleted".
 
 ## Cause
 
-For a binding with no id, Wrangler asks for the Worker's settings, and inherits any binding of that name and type in place of
-making a namespace. The settings still listed the dead one.
+I first looked at `leasehold deploy`'s aliases, which were sound. For a binding with no id, Wrangler asks for the Worker's
+settings, and inherits any binding of that name and type in place of making a namespace. The settings still listed the dead one,
+and a version that binds something deleted can't be deployed.
 
 ## Fix
 
-The settings leave out bindings whose resource has been deleted, so Wrangler makes it again. This is the one way that I found to
-the report's symptom.
+The settings leave out bindings whose resource has been deleted, so Wrangler makes it again.
 
 ## Test
 

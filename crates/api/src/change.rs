@@ -8,7 +8,7 @@ use leasehold_bucket::Backoff;
 use leasehold_control::StateVersion;
 use leasehold_member::CommitError;
 use leasehold_model::{
-    GroupId, TenantId,
+    GroupId, Kind, TenantId,
     catalog::{Catalog, Conflict, Edit, Function, Namespace, Tenant, Transaction},
 };
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
@@ -101,6 +101,8 @@ pub struct Saved<T> {
     version: StateVersion,
     /// Where the tenant's objects may be.
     groups: Vec<GroupId>,
+    /// The tenant, if it had classes, whose objects may have sockets open to old code.
+    with_objects: Option<TenantId>,
     replaced: Vec<String>,
 }
 
@@ -173,6 +175,8 @@ impl Api {
             let draft = self.draft(tenant);
             let before = draft.catalog.clone();
             let (revision, groups) = (before.revision(tenant), before.groups_of(tenant));
+            let with_objects =
+                before.namespaces_of(tenant).any(|it| it.detail.kind() == Kind::Durable).then_some(tenant);
             let (draft, value) = match attempt(draft).await {
                 Ok(drafted) => drafted,
                 // The files that it read may have been replaced meanwhile.
@@ -182,7 +186,7 @@ impl Api {
             if draft.edits.is_empty() {
                 // This may be the retry of a change that was saved, and has yet to spread.
                 let version = self.member.catalog_version();
-                return Ok(Saved { value, version, groups, replaced: Vec::new() });
+                return Ok(Saved { value, version, groups, with_objects, replaced: Vec::new() });
             }
             // A request that was authenticated before its tenant was deleted must not revive it.
             if revision > 0 && groups.is_empty() {
@@ -190,7 +194,7 @@ impl Api {
             }
             let (replaced, written) = draft.histories(&before);
             match self.member.commit(Transaction { tenant, revision, edits: draft.edits }).await {
-                Ok(version) => return Ok(Saved { value, version, groups, replaced }),
+                Ok(version) => return Ok(Saved { value, version, groups, with_objects, replaced }),
                 Err(CommitError::Conflict(Conflict::Stale)) => self.retire_soon(written),
                 Err(CommitError::Conflict(Conflict::Taken(name))) => {
                     return Err(taken_by_another(&name));
@@ -204,9 +208,16 @@ impl Api {
 
     pub(crate) async fn spread<T>(&self, saved: Saved<T>) -> Result<T> {
         let (version, member) = (saved.version, &self.member);
-        tokio::try_join!(member.everywhere(version, saved.groups), member.mark(version)).map_err(|_| {
-            ApiError::unavailable("the change is saved, but a node that is out of reach may not have it yet")
-        })?;
+        tokio::try_join!(member.everywhere(version, saved.groups.clone()), member.mark(version)).map_err(
+            |_| {
+                ApiError::unavailable(
+                    "the change is saved, but a node that is out of reach may not have it yet",
+                )
+            },
+        )?;
+        if let Some(tenant) = saved.with_objects {
+            (self.until_old_code_is_closed)(tenant, saved.groups).await;
+        }
         self.retire_soon(saved.replaced);
         Ok(saved.value)
     }

@@ -31,11 +31,12 @@ use axum::{
     response::Response,
     routing::post,
 };
+use futures::future::BoxFuture;
 use http::{Method, Uri};
 use leasehold_assets::Assets;
 use leasehold_bucket::Bucket;
 use leasehold_member::Member;
-use leasehold_model::{Env, LoadingLru, TenantId};
+use leasehold_model::{Env, GroupId, LoadingLru, TenantId};
 use leasehold_peer::{Peers, Secret};
 use leasehold_runtime::Runtimes;
 use leasehold_services::Services;
@@ -71,7 +72,11 @@ pub struct Parts {
     pub secret: Secret,
     /// Functions answer at `<function>.<tenant>.<base_domain>`.
     pub base_domain: String,
+    pub until_old_code_is_closed: Box<AskOwners>,
 }
+
+/// Waits for the owners of a tenant's groups.
+pub type AskOwners = dyn Fn(TenantId, Vec<GroupId>) -> BoxFuture<'static, ()> + Send + Sync;
 
 #[derive(Clone)]
 pub struct Api {

@@ -157,6 +157,7 @@ impl Ingress {
                 self.admission.check(class, fingerprint)?;
             }
             self.identifier.introduce(connection, ray.clone(), &mut request)?;
+            self.member.check_up_to_date().await.map_err(|_| Refusal::OutOfDate)?;
             let (url, headers) = (request.uri(), request.headers());
             let destination = resolve(&self.member.catalog(), &self.base_domain, is_developer, url, headers)?;
             let response = match destination {

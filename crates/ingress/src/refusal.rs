@@ -25,6 +25,8 @@ pub(crate) enum Refusal {
     CodeUnavailable,
     #[error("The node that runs this function could not be reached. The request was not run; try again.")]
     NodeUnreachable,
+    #[error("This node is cut off from its cluster. The request was not run; try again.")]
+    OutOfDate,
     #[error("The node that ran this request was lost. It may have taken effect.")]
     NodeLost,
     #[error(
@@ -49,7 +51,7 @@ impl IntoResponse for Refusal {
             Self::Suspended => StatusCode::FORBIDDEN,
             Self::NodeLost | Self::OriginLost => StatusCode::BAD_GATEWAY,
             Self::Loop => StatusCode::LOOP_DETECTED,
-            Self::Overloaded { .. } | Self::CodeUnavailable | Self::NodeUnreachable => {
+            Self::Overloaded { .. } | Self::CodeUnavailable | Self::NodeUnreachable | Self::OutOfDate => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
         };

@@ -275,6 +275,13 @@ impl Member {
         nodes.get_or_init(find).clone()
     }
 
+    /// Where the nodes are that own some of a group's shards, whatever their standing.
+    pub fn owners_of(&self, group: GroupId) -> BTreeSet<Address> {
+        let map = &self.shared.view.borrow().map;
+        let owners = map.holdings.runs(Span::of_group(group)).filter_map(|(_, holding)| holding.owner);
+        owners.filter_map(|owner| Some(map.nodes.get(&owner)?.address.clone())).collect()
+    }
+
     /// The live node that owns all of a group's shards, if one does. It may be draining.
     pub fn sole_owner(&self, group: GroupId) -> Option<Arc<Node>> {
         let view = self.shared.view.borrow();

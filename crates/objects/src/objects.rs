@@ -11,7 +11,7 @@ use std::{
 use futures::future::{OptionFuture, join_all};
 use leasehold_member::Member;
 use leasehold_model::{
-    GroupId, NamespaceId, ObjectKey, ShardId, Shares,
+    GroupId, NamespaceId, ObjectKey, ShardId, Shares, TenantId,
     catalog::{Namespace, Tenant},
     version::Version,
 };
@@ -38,6 +38,7 @@ use crate::{
 
 /// How long a call waits for this node to hear of a class that its caller already knows.
 const CATALOG_LAG: Duration = Duration::from_secs(1);
+const OLD_CODE_CHECK: Duration = Duration::from_millis(20);
 /// Cloudflare doesn't give an object a longer name either.
 const MAX_NAME_BYTES: usize = 1024;
 
@@ -129,6 +130,25 @@ impl Objects {
     /// The file without which no process for objects can start.
     pub fn library(&self) -> PathBuf {
         self.node.hosts.library.clone()
+    }
+
+    /// Waits until none of a tenant's objects has a call or a socket open to code that has been replaced.
+    pub async fn until_old_code_is_closed(&self, tenant: TenantId) {
+        let mut grants = Vec::from_iter(self.node.grants.lock().values().cloned());
+        loop {
+            let catalog = self.node.member.catalog();
+            grants.retain(|grant| {
+                let class = grant.key.namespace;
+                grant.visited_version().is_some_and(|version| {
+                    catalog.namespace(class).is_none_or(|class| class.tenant == tenant)
+                        && Target::version_of(&catalog, class) != Some(version)
+                })
+            });
+            if grants.is_empty() {
+                return;
+            }
+            tokio::time::sleep(OLD_CODE_CHECK).await;
+        }
     }
 
     pub fn is_open(&self, key: &ObjectKey) -> bool {

@@ -7,6 +7,7 @@ mod disk;
 mod folder;
 mod heirs;
 mod machines;
+mod old_code;
 mod ports;
 mod runtimes;
 mod settings;
@@ -54,10 +55,13 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     // Only a node that has shown that it can run code and save its writes may be given shards.
     member.join(NodeWorkload::new(&member, process.peers.clone(), runtimes.clone(), objects.clone()));
     tokio::spawn(runtimes::stop_barred_tenants(member.clone(), runtimes.clone()));
+    tokio::spawn(old_code::stop_while_left_behind(member.clone(), runtimes.clone()));
     let registration =
         Registration::start(&process.env, process.buckets.control(), RosterEntry::node(member.config()));
     let Process { env, buckets, secret, peers, credentials, .. } = process;
-    let assets = Assets::new(buckets.control().clone(), ASSET_CACHE_BYTES);
+    let watched = member.clone();
+    let is_served = move |id| watched.catalog().tenant(id).is_some_and(|tenant| !tenant.suspended);
+    let assets = Assets::new(buckets.control().clone(), ASSET_CACHE_BYTES).only_for(is_served);
     let calls = Calls::new(member.clone(), peers.clone(), objects.clone(), runtimes.clone(), assets.clone());
     let services = Services::new(
         member.clone(),
@@ -102,7 +106,11 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         data_dir: settings.data.clone(),
         metrics: Box::new(move || scraped.render()),
     });
+    let asker = (member.clone(), peers.clone());
     let api = Api::new(leasehold_api::Parts {
+        until_old_code_is_closed: Box::new(move |tenant, groups| {
+            old_code::until_closed(asker.0.clone(), asker.1.clone(), tenant, groups).boxed()
+        }),
         // It dates uploads, and shuts out old ones for good.
         env: buckets.control().as_witness_of(&env),
         member: member.clone(),
@@ -124,6 +132,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         .merge(ingress.peer_router())
         .merge(code::peer_router(runtimes.versions().clone()))
         .merge(heirs::peer_router(objects.clone()))
+        .merge(old_code::peer_router(objects.clone()))
         .merge(services.router())
         .merge(api.peer_router())
         .merge(console.peer_router())

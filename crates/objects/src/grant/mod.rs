@@ -59,6 +59,8 @@ pub struct Grant {
 
 struct State {
     phase: Phase,
+    /// What it runs, from when it serves until it has left that process.
+    version: Option<VersionId>,
     /// Callers that wait for a phase or are in flight.
     admission: Admission,
     in_flight: usize,
@@ -126,6 +128,7 @@ impl Grant {
     pub fn new(shard: ShardId, key: ObjectKey, name: Option<&str>, share: Share) -> Arc<Self> {
         let state = State {
             phase: Phase::Opening,
+            version: None,
             admission: Admission::default(),
             in_flight: 0,
             is_crowded: false,
@@ -225,6 +228,12 @@ impl Grant {
         (is_idle && matches!(state.phase, Phase::Serving(_))).then_some(state.visited)
     }
 
+    /// The version that a call, a socket or a stream of its is open to.
+    pub fn visited_version(&self) -> Option<VersionId> {
+        let state = self.state.lock();
+        state.version.filter(|_| state.visits > 0)
+    }
+
     pub fn is_leaving(&self) -> bool {
         matches!(self.state.lock().phase, Phase::Leaving)
     }
@@ -282,6 +291,11 @@ impl Grant {
             // These were so of the process that it has left.
             (state.is_crowded, state.has_native_calls) = (false, false);
         }
+        state.version = match &phase {
+            Phase::Serving(at) => Some(at.host().version.id),
+            Phase::Leaving => state.version,
+            _ => None,
+        };
         state.phase = phase;
         drop(state);
         self.phase_changed.notify_waiters();

@@ -2,9 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use futures::join;
+use futures::{StreamExt, join};
 use leasehold_testbed::{
-    Account, Cut, Fleet, Reply, STORE, Script, api_result, client, eventually, reqwest::Method,
+    Account, Cut, Fleet, Launch, Minio, PATIENCE, Reply, STORE, Script, api_result, client, eventually,
+    expected_failure, reqwest::Method, succeeds,
 };
 use serde_json::json;
 
@@ -70,6 +71,70 @@ async fn it_accepts_no_revoked_token_and_confirms_no_change() {
 
     fleet.network.heal();
     assert_eq!(read_code().await, 401);
+}
+
+/// Answers with `text`, and says it again and again on a WebSocket.
+fn saying(text: &str) -> Script {
+    let code = "export default { fetch(request, { TEXT }) {
+        if (!request.headers.has('upgrade')) return new Response(TEXT);
+        const [client, server] = Object.values(new WebSocketPair());
+        server.accept();
+        setInterval(() => server.send(TEXT), 100);
+        return new Response(null, { status: 101, webSocket: client });
+    } }";
+    Script::new("app", code).var("TEXT", text)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_serves_until_it_has_missed_a_change_and_then_ends_its_sockets() {
+    let fleet = Fleet::start(1, 3).await;
+    let app = fleet.deploy(saying("old")).await;
+    let mut socket = app.websocket("/").await;
+    cut_off_the_first(&fleet);
+    eventually("the node is expired", async || (fleet.expiries() > 0).then_some(())).await;
+    assert_eq!(app.get("/").await.ok().text(), "old");
+
+    fleet.deploy(saying("new")).await;
+    assert_eq!(app.get("/").await.status, 503);
+    succeeds(fleet.run(&["tenant", "suspend", "dev"]).await, "");
+    let closed = async { while let Some(Ok(_)) = socket.next().await {} };
+    tokio::time::timeout(PATIENCE, closed).await.expect("the socket is still open");
+
+    succeeds(fleet.run(&["tenant", "resume", "dev"]).await, "");
+    fleet.network.heal();
+    assert_eq!(app.get_when_served("/").await.text(), "new");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_runs_no_old_code_when_it_has_lost_the_store_too() {
+    let fleet = Fleet::start(1, 3).await;
+    let app = fleet.deploy(saying("old")).await;
+    app.get("/").await.ok();
+    cut_off_the_first(&fleet);
+    fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[STORE]);
+    fleet.deploy(saying("new")).await;
+    assert_eq!(app.get("/").await.status, 503);
+}
+
+/// To these nodes it looks like an outage of the store and the coordinators, which they must serve through.
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_are_cut_off_together_run_no_old_code() {
+    let launches = ["far", "far", "near"].map(|region| Launch::default().env("LEASEHOLD_REGION", region));
+    let fleet = Fleet::empty(Minio::start().await).started(1, launches.into()).await;
+    let account = fleet.operator().tenant(&client(), "dev", Some("near")).await.unwrap();
+    let app = fleet.deploy(saying("old")).await;
+    for far in &fleet.nodes[..2] {
+        // Either may run the request, so both need the code at hand.
+        let there = Account { api_url: format!("http://{}/client/v4", far.admin), ..account.clone() };
+        Reply::to(there.request(&client(), Method::GET, "/workers/scripts/app/content/v2")).await.ok();
+    }
+    for far in &fleet.nodes[..2] {
+        fleet.network.cut(far.ip, Cut::Both, &[fleet.nodes[2].ip, fleet.coordinators[0].ip, STORE]);
+    }
+    fleet.deploy(saying("new")).await;
+    let answer = app.get("/").await.text();
+    expected_failure("old code ran", async { assert_ne!(answer, "old", "old code ran after the deploy") })
+        .await;
 }
 
 /// Does one thing to each of many entries, and answers with how many were found.

@@ -128,3 +128,22 @@ async fn a_deleted_class_leaves_the_bucket_though_its_node_dies_at_once() {
     let kept = App::new(&kept.host, fleet.addresses());
     assert_eq!(kept.get_when_served("/a/describe").await.json()["count"], 1);
 }
+
+#[tokio::test]
+async fn no_message_after_a_deploy_reaches_old_code() {
+    let (cluster, app) = start(2, things(0)).await;
+    for version in 1..=4 {
+        let mut socket = app.websocket(&format!("/{version}/socket")).await;
+        assert!(exchange(&mut socket).await.is_some());
+        // The object stays on its old code for as long as a call in flight is waited for.
+        let long_poll = async {
+            app.get(&format!("/{version}/slowly/60000")).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = long_poll => {}
+            _ = cluster.deploy(things(version).again()) => {}
+        }
+        assert_eq!(exchange(&mut socket).await, None, "old code answered a message");
+    }
+}

@@ -1,6 +1,7 @@
 //! A credential opens one tenant, and what it handed out ends with it.
 
 use leasehold_testbed::{Scratch, fails, reqwest::multipart::Form, tools};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
 
@@ -128,4 +129,31 @@ async fn no_refusal_quotes_a_secret() {
         seen += &reply.text();
     }
     assert!(!seen.contains(&SECRET[..8]) && !cluster.logs().contains(&SECRET[..8]), "{seen}");
+}
+
+#[tokio::test]
+async fn a_suspension_cuts_the_download_of_an_asset() {
+    // More than the sockets' buffers hold.
+    const BYTES: usize = 24 << 20;
+    let cluster = Cluster::start(1).await;
+    let manifest = json!({"manifest": {"/film": {"hash": "aa", "size": BYTES}}});
+    let session =
+        result(&cluster.account, "POST /workers/scripts/site/assets-upload-session", manifest).await;
+    let uploader = Account { api_token: session["jwt"].as_str().unwrap().into(), ..cluster.account.clone() };
+    let form = Form::new().text("aa", "AAAA".repeat(BYTES / 3));
+    let assets =
+        api_result(uploader.request(&client(), Method::POST, "/workers/assets/upload").multipart(form));
+    let app = cluster.deploy(hello("site").set("assets", assets.await.unwrap())).await;
+    assert_eq!(app.get("/film").await.ok().body.len(), BYTES);
+
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(1 << 16).unwrap();
+    let mut download = socket.connect(app.address()).await.unwrap();
+    let request = format!("GET /film HTTP/1.1\r\nHost: {}\r\nConnection: close\r\n\r\n", app.host);
+    download.write_all(request.as_bytes()).await.unwrap();
+    download.read_u8().await.unwrap();
+    succeed(&cluster, &["tenant", "suspend", "dev"]).await;
+    let mut rest = Vec::new();
+    _ = download.read_to_end(&mut rest).await;
+    assert!(rest.len() < BYTES, "the download went on to its end");
 }
