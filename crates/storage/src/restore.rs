@@ -68,40 +68,51 @@ impl Sink for BTreeMap<String, Vec<u8>> {
 /// Files named `<stem><suffix>`. They are removed again unless the restore is seen to succeed.
 pub struct Disk {
     stem: PathBuf,
-    files: BTreeMap<Suffix, (PathBuf, File)>,
+    paths: BTreeMap<Suffix, PathBuf>,
+    /// The last that was used. An object may have more facets than a node has descriptors.
+    open: Option<(Suffix, File)>,
     /// Dropped last. A cancelled restore must be over before the next holder uses these names.
     _guard: Box<dyn Send>,
 }
 
 impl Disk {
     pub fn new(stem: PathBuf, guard: impl Send + 'static) -> Self {
-        Self { stem, files: BTreeMap::new(), _guard: Box::new(guard) }
+        Self { stem, paths: BTreeMap::new(), open: None, _guard: Box::new(guard) }
     }
 
     /// Makes a file of zeros, to be written later.
     fn reserve(&mut self, suffix: &Suffix, length: u64) -> io::Result<File> {
         self.create(suffix, length)?;
-        self.files[suffix].1.try_clone()
+        self.file(suffix)?.try_clone()
+    }
+
+    fn file(&mut self, suffix: &Suffix) -> io::Result<&File> {
+        let open = match self.open.take().filter(|(open, _)| open == suffix) {
+            Some(open) => open,
+            None => (suffix.clone(), File::options().write(true).open(&self.paths[suffix])?),
+        };
+        Ok(&self.open.insert(open).1)
     }
 
     pub fn keep(mut self) -> Vec<PathBuf> {
-        std::mem::take(&mut self.files).into_values().map(|(path, _)| path).collect()
+        std::mem::take(&mut self.paths).into_values().collect()
     }
 }
 
 impl Drop for Disk {
     fn drop(&mut self) {
-        self.files.values().for_each(|(path, _)| drop(fs::remove_file(path)));
+        self.paths.values().for_each(|path| drop(fs::remove_file(path)));
     }
 }
 
 impl Sink for Disk {
     fn create(&mut self, suffix: &Suffix, length: u64) -> io::Result<()> {
-        if let Entry::Vacant(free) = self.files.entry(suffix.clone()) {
+        if let Entry::Vacant(free) = self.paths.entry(suffix.clone()) {
             let mut path = self.stem.clone();
             path.as_mut_os_string().push(suffix.as_str());
             let file = File::create(&path)?;
-            let file = &free.insert((path, file)).1;
+            free.insert(path);
+            let file = &self.open.insert((suffix.clone(), file)).1;
             // Under a node that runs as root, the folder belongs to the user that the object runs as.
             let folder = self.stem.parent().map(std::fs::metadata).transpose()?;
             if let Some(folder) = folder.filter(|folder| folder.uid() != 0) {
@@ -113,7 +124,7 @@ impl Sink for Disk {
     }
 
     fn write(&mut self, suffix: &Suffix, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.files[suffix].1.write_all_at(bytes, offset)
+        self.file(suffix)?.write_all_at(bytes, offset)
     }
 }
 
@@ -240,4 +251,27 @@ fn paint(patch: &Patch, image: &mut Image, sink: &mut impl Sink) -> io::Result<(
         sink.write(suffix, start, &run)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn descriptors_do_not_grow_with_an_objects_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut disk = Disk::new(folder.path().join("object"), ());
+        let suffixes =
+            Vec::from_iter((1..=100).map(|facet| Suffix::new(&format!(".{facet}.sqlite")).unwrap()));
+        for offset in 0..2 {
+            for suffix in &suffixes {
+                disk.create(suffix, 2).unwrap();
+                disk.write(suffix, offset, &[offset as u8 + 1]).unwrap();
+            }
+        }
+        let open =
+            fs::read_dir("/proc/self/fd").unwrap().filter_map(|fd| fs::read_link(fd.ok()?.path()).ok());
+        assert_eq!(open.filter(|file| file.starts_with(folder.path())).count(), 1);
+        assert_eq!(Vec::from_iter(disk.keep().iter().map(|path| fs::read(path).unwrap())), [[1, 2]; 100]);
+    }
 }
