@@ -17,7 +17,7 @@ const ALLOWED: &[c_long] = &[
     SYS_brk, SYS_madvise, SYS_membarrier, SYS_mincore, SYS_mmap, SYS_mprotect, SYS_mremap, SYS_msync, SYS_munmap,
     SYS_pkey_alloc, SYS_pkey_free, SYS_pkey_mprotect,
     // Threads and signals. No other process is in sight.
-    SYS_execve, SYS_exit, SYS_exit_group, SYS_futex, SYS_getpid, SYS_getpriority, SYS_gettid, SYS_restart_syscall,
+    SYS_execveat, SYS_exit, SYS_exit_group, SYS_futex, SYS_getpid, SYS_getpriority, SYS_gettid, SYS_restart_syscall,
     SYS_rseq, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sched_getaffinity, SYS_sched_getparam,
     SYS_sched_getscheduler, SYS_sched_yield, SYS_set_robust_list, SYS_set_tid_address, SYS_sigaltstack, SYS_tgkill,
     // Facts.

@@ -16,7 +16,7 @@ use std::{
     fs, io,
     os::{
         fd::OwnedFd,
-        unix::fs::{PermissionsExt, lchown},
+        unix::fs::{MetadataExt, PermissionsExt, lchown, symlink},
     },
     path::{Path, PathBuf},
 };
@@ -25,10 +25,13 @@ pub use child::{Child, Status};
 pub use manner::Manner;
 use rustix::process::{getegid, geteuid};
 
-use self::{spawn::Confinement, view::View};
+use self::{child::Unwatched, spawn::Confinement, view::View};
 
 /// The user and group inside the sandbox. Under a node that runs as root, outside it too.
 const NOBODY: u32 = 65534;
+
+/// The preloaded library's name in the sandbox, or else in the working folder. The loader would split its own path at a space.
+const PRELOAD: &str = "preload.so";
 
 pub struct Launch {
     pub program: PathBuf,
@@ -46,6 +49,8 @@ pub struct Launch {
 pub struct Sandbox {
     /// An empty folder, on which each process mounts its own root.
     root: PathBuf,
+    /// Kept open, since an upgrade replaces the file while the node runs.
+    program: fs::File,
     libraries: Vec<PathBuf>,
     facts: PathBuf,
     filter: seccompiler::BpfProgram,
@@ -62,6 +67,7 @@ impl Sandbox {
         let facts = facts::write(dir)?;
         Ok(Self {
             root,
+            program: fs::File::open(program)?,
             facts,
             libraries: view::libraries(program)?,
             filter: filter::compile()?,
@@ -69,17 +75,36 @@ impl Sandbox {
         })
     }
 
-    fn confine(&self, launch: &mut Launch) -> io::Result<Confinement> {
+    /// The program is run by its path while that leads to it, since older kernels would otherwise name the process by a number.
+    fn spawn(&self, launch: &Launch) -> io::Result<Unwatched> {
+        let identity = |file: fs::Metadata| (file.dev(), file.ino());
+        let own = identity(self.program.metadata()?);
+        let is_replaced = || !fs::metadata(&launch.program).is_ok_and(|found| identity(found) == own);
+        if !is_replaced() {
+            let spawned = self.confine(launch, None).and_then(|it| spawn::spawn(launch, Some(it)));
+            if spawned.is_ok() || !is_replaced() {
+                return spawned;
+            }
+        }
+        spawn::spawn(launch, Some(self.confine(launch, Some(self.program.try_clone()?.into()))?))
+    }
+
+    fn confine(&self, launch: &Launch, program: Option<OwnedFd>) -> io::Result<Confinement> {
         let mut view = View::new(&self.root);
-        for library in self.libraries.iter().chain(&launch.preload) {
+        for library in &self.libraries {
             view.show(library, library)?;
+        }
+        if let Some(preload) = &launch.preload {
+            view.show(preload, &Path::new("/").join(PRELOAD))?;
         }
         for device in ["/dev/null", "/dev/urandom"].map(Path::new) {
             view.show(device, device)?;
         }
         view.show(&self.facts, Path::new(facts::PLACE))?;
-        view.show(&launch.program, Path::new("/workerd"))?;
-        view.lend(&launch.folder, Path::new("/sockets"))?;
+        if program.is_none() {
+            view.show(&launch.program, Path::new(Confinement::PROGRAM))?;
+        }
+        view.lend(&launch.folder, Path::new(Confinement::FOLDER))?;
         if let Some(data) = &launch.data {
             view.lend(data, data)?;
         }
@@ -94,8 +119,6 @@ impl Sandbox {
 
         let mut folders: Vec<_> = self.libraries.iter().filter_map(|file| file.parent()?.to_str()).collect();
         folders.dedup();
-        launch.environment.push(("LD_LIBRARY_PATH".into(), folders.join(":")));
-        (launch.program, launch.folder) = ("/workerd".into(), "/sockets".into());
 
         // Root stays mapped while the view is built, since only it can reach some of the files.
         let map = |own: u32| match self.gives_up_root {
@@ -103,6 +126,8 @@ impl Sandbox {
             false => format!("{NOBODY} {own} 1"),
         };
         Ok(Confinement {
+            program,
+            library_path: folders.join(":"),
             users: map(geteuid().as_raw()),
             groups: map(getegid().as_raw()),
             gives_up_root: self.gives_up_root,
@@ -114,12 +139,14 @@ impl Sandbox {
 
 impl Launch {
     pub async fn start(self, sandbox: Option<std::sync::Arc<Sandbox>>) -> io::Result<Child> {
-        let mut launch = self;
-        let start = move || {
-            let confinement = sandbox.map(|sandbox| sandbox.confine(&mut launch)).transpose()?;
-            spawn::spawn(launch, confinement)
+        let start = move || match sandbox {
+            Some(sandbox) => sandbox.spawn(&self),
+            None => {
+                self.preload.iter().try_for_each(|file| symlink(file, self.folder.join(PRELOAD)))?;
+                spawn::spawn(&self, None)
+            }
         };
-        spawn::on_lasting_thread(start).await?.watch()
+        spawn::on_lasting_thread(start).await??.watch()
     }
 }
 

@@ -15,8 +15,9 @@ use std::{
         fd::{AsRawFd, FromRawFd, OwnedFd, RawFd},
         unix::net::UnixStream,
     },
+    path::Path,
     ptr,
-    sync::{Arc, LazyLock, mpsc},
+    sync::{Arc, mpsc},
     thread,
 };
 
@@ -27,7 +28,7 @@ use rustix::{
     thread::{set_no_new_privs, set_thread_groups, set_thread_res_gid, set_thread_res_uid},
 };
 
-use crate::{Launch, NOBODY, c_string, child::Unwatched, view::View};
+use crate::{Launch, NOBODY, PRELOAD, c_string, child::Unwatched, view::View};
 
 const THREADS: usize = 8;
 const STACK_BYTES: usize = 128 << 10;
@@ -39,11 +40,19 @@ const NAMESPACES: c_int = libc::CLONE_NEWUSER
     | libc::CLONE_NEWUTS;
 
 pub(super) struct Confinement {
+    /// The program, if it is not in the view.
+    pub program: Option<OwnedFd>,
+    pub library_path: String,
     pub users: String,
     pub groups: String,
     pub gives_up_root: bool,
     pub view: View,
     pub filter: seccompiler::BpfProgram,
+}
+
+impl Confinement {
+    pub const PROGRAM: &str = "/workerd";
+    pub const FOLDER: &str = "/sockets";
 }
 
 /// What the child could not do, and why.
@@ -61,30 +70,45 @@ impl<T> Step<T> for rustix::io::Result<T> {
 
 /// The kernel kills a child when the *thread* that started it ends, so children are started by
 /// threads that last as long as the node.
-pub(super) async fn on_lasting_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    type Job = Box<dyn FnOnce() + Send>;
-    static JOBS: LazyLock<mpsc::Sender<Job>> = LazyLock::new(|| {
-        let (sender, jobs) = mpsc::channel::<Job>();
-        let jobs = Arc::new(Mutex::new(jobs));
-        for _ in 0..THREADS {
-            let jobs = jobs.clone();
-            let serve = move || {
-                // A child inherits this, so none of the node's handlers runs on its small stack.
-                set_signal_mask(libc::sigfillset);
-                std::iter::from_fn(|| jobs.lock().recv().ok()).for_each(|job| job());
-            };
-            thread::Builder::new().name("launcher".into()).spawn(serve).expect("a thread can be started");
-        }
-        sender
-    });
+pub(super) async fn on_lasting_thread<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    static JOBS: Mutex<Option<mpsc::Sender<Job>>> = Mutex::new(None);
     let (done, result) = tokio::sync::oneshot::channel();
-    JOBS.send(Box::new(move || drop(done.send(work())))).expect("the launchers never end");
-    result.await.expect("the launchers finish every job")
+    {
+        let mut jobs = JOBS.lock();
+        let jobs = match &mut *jobs {
+            Some(jobs) => jobs,
+            none => none.insert(start_threads().map_err(|error| described("start a thread", error))?),
+        };
+        jobs.send(Box::new(move || drop(done.send(work())))).expect("the launchers never end");
+    }
+    Ok(result.await.expect("the launchers finish every job"))
+}
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// If one fails, those before it end as the sender is dropped.
+fn start_threads() -> io::Result<mpsc::Sender<Job>> {
+    let (sender, jobs) = mpsc::channel::<Job>();
+    let jobs = Arc::new(Mutex::new(jobs));
+    for _ in 0..THREADS {
+        let jobs = jobs.clone();
+        let serve = move || {
+            // A child inherits this, so none of the node's handlers runs on its small stack.
+            set_signal_mask(libc::sigfillset);
+            std::iter::from_fn(|| jobs.lock().recv().ok()).for_each(|job| job());
+        };
+        thread::Builder::new().name("launcher".into()).spawn(serve)?;
+    }
+    Ok(sender)
 }
 
 /// All that the child reads.
 struct Plan {
     program: CString,
+    /// If there is one, it is run in place of `program`.
+    program_file: Option<OwnedFd>,
     arguments: Vec<*const c_char>,
     environment: Vec<*const c_char>,
     folder: CString,
@@ -97,12 +121,16 @@ struct Plan {
     parent_line: RawFd,
 }
 
-pub(super) fn spawn(launch: Launch, confinement: Option<Confinement>) -> io::Result<Unwatched> {
+pub(super) fn spawn(launch: &Launch, confinement: Option<Confinement>) -> io::Result<Unwatched> {
+    let (program, folder, preload) = match confinement {
+        Some(_) => (Path::new(Confinement::PROGRAM), Path::new(Confinement::FOLDER), format!("/{PRELOAD}")),
+        None => (&*launch.program, &*launch.folder, format!("./{PRELOAD}")),
+    };
     let arguments = launch.arguments.iter().map(c_string);
-    let arguments: Vec<_> =
-        [c_string(&launch.program)].into_iter().chain(arguments).collect::<Result<_, _>>()?;
-    let preload = launch.preload.map(|path| ("LD_PRELOAD".into(), path.to_string_lossy().into()));
-    let environment = launch.environment.into_iter().chain(preload);
+    let arguments: Vec<_> = [c_string(program)].into_iter().chain(arguments).collect::<Result<_, _>>()?;
+    let preload = launch.preload.as_ref().map(|_| ("LD_PRELOAD".into(), preload));
+    let library_path = confinement.as_ref().map(|it| ("LD_LIBRARY_PATH".into(), it.library_path.clone()));
+    let environment = launch.environment.iter().cloned().chain(library_path).chain(preload);
     let environment: Vec<_> =
         environment.map(|(name, value)| c_string(format!("{name}={value}"))).collect::<Result<_, _>>()?;
     let pointers = |texts: &[CString]| texts.iter().map(|text| text.as_ptr()).chain([ptr::null()]).collect();
@@ -110,10 +138,11 @@ pub(super) fn spawn(launch: Launch, confinement: Option<Confinement>) -> io::Res
     let (mut parent_line, line) = UnixStream::pair()?;
     let line = move_up(&line.into())?;
     let plan = Plan {
-        program: c_string(&launch.program)?,
+        program: c_string(program)?,
+        program_file: confinement.as_ref().and_then(|it| it.program.as_ref()).map(move_up).transpose()?,
         arguments: pointers(&arguments),
         environment: pointers(&environment),
-        folder: c_string(&launch.folder)?,
+        folder: c_string(folder)?,
         descriptors: launch.descriptors.iter().map(move_up).collect::<Result<_, _>>()?,
         confinement,
         line: line.as_raw_fd(),
@@ -224,8 +253,13 @@ impl Plan {
             })
             .step("filter system calls")?;
         }
+        let (folder, path, flags) = match &self.program_file {
+            Some(file) => (file.as_raw_fd(), c"", libc::AT_EMPTY_PATH),
+            None => (libc::AT_FDCWD, &*self.program, 0),
+        };
+        let (arguments, environment) = (self.arguments.as_ptr(), self.environment.as_ptr());
         // SAFETY: both lists end in null, and `spawn` keeps their strings alive.
-        unsafe { libc::execve(self.program.as_ptr(), self.arguments.as_ptr(), self.environment.as_ptr()) };
+        unsafe { libc::syscall(libc::SYS_execveat, folder, path.as_ptr(), arguments, environment, flags) };
         Err(Failure("run workerd", last_errno()))
     }
 }

@@ -67,3 +67,22 @@ async fn an_ended_process_is_replaced_and_leaves_no_files() {
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     }
 }
+
+#[tokio::test]
+async fn processes_start_while_an_upgrade_replaces_the_program() {
+    let installed = tempfile::tempdir().unwrap();
+    let program = installed.path().join("workerd");
+    let bench = Bench::with(|options| {
+        fs::copy(&options.workerd, &program).unwrap();
+        options.workerd.clone_from(&program);
+    })
+    .await;
+    let starts = async || {
+        let version = bench.deploy(bench.script("export default { fetch: () => new Response('up') }")).await;
+        assert_eq!(bench.get(version, "/").await, "up");
+    };
+    fs::remove_file(&program).unwrap();
+    starts().await;
+    fs::write(&program, b"\x7fELF").unwrap();
+    starts().await;
+}
