@@ -5,7 +5,10 @@
 //! time, and the next once the process has answered a ping that followed them. That shows only that they
 //! have *started*: calls that wait for the store, a timer or each other never keep another out.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use tokio::{sync::Mutex, time::Instant};
 
@@ -22,10 +25,14 @@ const LONGEST_WAIT: Duration = Duration::from_secs(15);
 /// Once several have left, a call that has waited this long would probably finish too late for its own.
 const SHORT_WAIT: Duration = Duration::from_millis(500);
 const SEVERAL: u32 = 4;
-/// The short wait holds until no call has been dropped for this long.
+/// The short wait holds until the object has caught up, or no call has been dropped for this long.
 const REMEMBERED: Duration = Duration::from_secs(5);
 
-pub struct Pace(Mutex<State>);
+#[derive(Default)]
+pub struct Pace {
+    state: Mutex<State>,
+    has_caught_up: AtomicBool,
+}
 
 struct State {
     batch: usize,
@@ -34,18 +41,18 @@ struct State {
     last_dropped: Instant,
 }
 
-impl Default for Pace {
+impl Default for State {
     fn default() -> Self {
-        Self(Mutex::new(State {
-            batch: LEAST_BATCH,
-            given: 0,
-            callers_lost: 0,
-            last_dropped: Instant::now(),
-        }))
+        Self { batch: LEAST_BATCH, given: 0, callers_lost: 0, last_dropped: Instant::now() }
     }
 }
 
 impl Pace {
+    /// The object has no call in flight. Its next crowd owes nothing to the callers of the last, or to their calls' cost.
+    pub fn catch_up(&self) {
+        self.has_caught_up.store(true, Relaxed);
+    }
+
     /// Waits for a call's turn, and says whether to start it.
     ///
     /// Only outside callers show how patient callers are. Objects also leave in crowds when their process ends.
@@ -57,7 +64,10 @@ impl Pace {
         cpu_time: impl Fn() -> Duration,
     ) -> bool {
         let (arrived, cpu_before) = (Instant::now(), cpu_time());
-        let mut state = self.0.lock().await;
+        let mut state = self.state.lock().await;
+        if self.has_caught_up.swap(false, Relaxed) {
+            *state = State::default();
+        }
         if state.given >= state.batch {
             let sent = Instant::now();
             ping.await;
@@ -124,6 +134,18 @@ mod tests {
         };
         let started = join_all((0..120).map(call)).await;
         assert_eq!(started, [&[true; LEAST_BATCH][..], &[false; 100 - LEAST_BATCH], &[true; 20]].concat());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_patient_crowd_is_served_whole_just_after_one_that_left() {
+        let pace = Pace::default();
+        for have_left in [true, false] {
+            let call =
+                |_| pace.admit(Caller::Outside, sleep(SHORT_WAIT * 2), move || have_left, Duration::default);
+            let started = join_all((0..40).map(call)).await;
+            assert_eq!(started.contains(&false), have_left);
+            pace.catch_up();
+        }
     }
 
     #[tokio::test(start_paused = true)]

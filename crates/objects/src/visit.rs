@@ -72,6 +72,7 @@ impl Visit {
     pub(crate) fn new(grant: Arc<Grant>, placement: Arc<Placement>, calls_ahead: usize) -> Self {
         placement.host().calls.fetch_add(1, Relaxed);
         placement.host().runner.count_call();
+        placement.pace.get().filter(|_| calls_ahead == 0).inspect(|pace| pace.catch_up());
         Self {
             grant,
             placement,

@@ -86,7 +86,5 @@ async fn calls_whose_callers_have_left_are_not_started() {
         let answered = join_all((0..200).map(impatient)).await.iter().flatten().count() as u64;
         let started = app.get_when_served("/count/0/1").await.json()[0].as_u64().unwrap() - before;
         assert!(answered < 100 && started <= answered + 40, "{method} via {node}: {answered} of {started}");
-        // For 5 s after losing callers an object refuses calls early, and the next crowd would not have to leave.
-        tokio::time::sleep(Duration::from_secs(6)).await;
     }
 }
