@@ -3,6 +3,7 @@
 // User code runs only in an object that the node has granted to this process. workerd may still
 // construct others, for a stale alarm timer or a closing socket, and those are inert.
 
+import workers from "cloudflare-internal:workers";
 import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
 import { digitsWithin, fetchLocally, label, localStubs, secrets } from "leasehold:namespaces";
 import { hasHandler } from "leasehold:handlers";
@@ -233,25 +234,37 @@ async function obey({ do: order, namespace, id, name, failed }) {
   }
 }
 
-/** The entrypoint that the node posts orders to. */
-export const orders = {
-  /**
-   * @param {Request} request
-   * @param {unknown} _env
-   * @param {ExecutionContext<{ secret?: unknown, database?: boolean }>} ctx
-   */
-  async fetch(request, _env, ctx) {
-    if (ctx.props.secret !== secrets.orders) return new Response(null, { status: 403 });
-    // Only a D1 database's process, which runs no tenant's JavaScript, takes requests this way.
-    const object = ctx.props.database ? request.headers.get("leasehold-object")?.split("/") : undefined;
-    if (object) return fetchLocally(object[0], object[1], request);
-    const body = readText(request);
-    // Without this, `await` would let whatever user code put on `Promise.prototype` choose the orders.
-    defineProperty(body, "constructor", promiseConstructor);
-    /** @type {Order[]} */
-    const given = parse(await body);
-    const outcomes = [];
-    for (let i = 0; i < given.length; i++) outcomes.push(obey(given[i]));
-    return new Response(stringify([await Promise.all(outcomes), alarmsEnded, takeNativeCalls()]));
-  },
-};
+/** @typedef {ExecutionContext<{ secret?: unknown, database?: boolean }>} OrdersContext */
+
+/**
+ * @param {Request} request
+ * @param {OrdersContext} ctx
+ */
+async function takeOrders(request, ctx) {
+  if (ctx.props.secret !== secrets.orders) return new Response(null, { status: 403 });
+  // Only a D1 database's process, which runs no tenant's JavaScript, takes requests this way.
+  const object = ctx.props.database ? request.headers.get("leasehold-object")?.split("/") : undefined;
+  if (object) return fetchLocally(object[0], object[1], request);
+  const body = readText(request);
+  // Without this, `await` would let whatever user code put on `Promise.prototype` choose the orders.
+  defineProperty(body, "constructor", promiseConstructor);
+  /** @type {Order[]} */
+  const given = parse(await body);
+  const outcomes = [];
+  for (let i = 0; i < given.length; i++) outcomes.push(obey(given[i]));
+  return new Response(stringify([await Promise.all(outcomes), alarmsEnded, takeNativeCalls()]));
+}
+
+/**
+ * The entrypoint that the node posts orders to. Under one compatibility flag, only a class gets its props.
+ * Its instances have no prototype on which user code could catch them.
+ */
+class Orders extends workers.WorkerEntrypoint {
+  /** @param {OrdersContext} ctx */
+  // @ts-expect-error It returns an object of its own.
+  constructor(ctx) {
+    return { __proto__: null, fetch: (/** @type {Request} */ request) => takeOrders(request, ctx) };
+  }
+}
+
+export { Orders as orders };
