@@ -37,7 +37,7 @@ drain the ring anyway.
 turn. We infer that workerd polls before the queued commit, and the library marked the deletion as whole. Settling only at idle polls
 would hold up all of a saturated process's output after any `deleteAll()`. So the library notes SQLite's write lock, and a busy
 poll passes over an object that holds it. An idle poll never does, nor one 2 s later, since the transaction may be awaiting a request
-that the gate is holding for this very mark.
+that the gate is holding for this very mark. That was not enough for removals: see [the bug](bugs/deletion-saved-without-its-turn.md).
 
 **The library reads the alarm's time,** not the node. The node sees only changed pages, and finding `_cf_METADATA` means walking
 the schema's b-tree. The library has all the pages at the moment of the commit.

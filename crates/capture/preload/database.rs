@@ -95,11 +95,11 @@ impl Database {
         }
     }
 
-    /// Applies and publishes the log's transaction, if it has a whole one, and says whether it
-    /// published. After an error nothing has changed, and workerd resets the object.
-    pub fn commit(&mut self, disk: &mut Disk, ring: &mut Ring) -> Result<bool> {
-        let Some(transaction) = self.wal.as_mut().ok_or(EIO)?.take_transaction()? else { return Ok(false) };
-        let private = self.place.name.file == ALARM_LIST;
+    /// Applies the log's transaction, if it has a whole one, and says whether it published edits.
+    /// After an error nothing has changed, and workerd resets the object.
+    pub fn commit(&mut self, disk: &mut Disk, ring: &mut Ring) -> Result<Option<bool>> {
+        let Some(transaction) = self.wal.as_mut().ok_or(EIO)?.take_transaction()? else { return Ok(None) };
+        let private = self.place.name.file == ALARM_LIST || self.is_blank() && transaction.page_count == 1;
         if private {
             transaction.each_page(.., |index, page| self.pages.write(disk, page, offset(index)))?;
         } else {
@@ -109,7 +109,7 @@ impl Database {
             }
         }
         self.wal.as_mut().ok_or(EIO)?.confirm(transaction);
-        Ok(!private)
+        Ok(Some(!private))
     }
 
     /// Does all that needs new space, so that a full disk is met before anything is overwritten.
@@ -174,7 +174,6 @@ impl Database {
         if name.file == 0 {
             self.publish_alarm(disk, ring, transaction)?;
         }
-        ring.publish(Tag::Commit, &name, 0, &[]);
         Ok(())
     }
 

@@ -2,14 +2,13 @@
 //!
 //! `deleteAll()` closes a database, removes it and its facets, and opens a new one. Cloning a facet
 //! copies a whole tree of files. The node must take each as a whole, so such edits stay uncommitted
-//! until the object next commits a transaction or workerd's event loop next polls ([`Files::settle`]).
-//!
-//! The loop also polls after a slow turn, with work still queued. That may be the commit of writes
-//! that belong with the deletion, so such a poll passes over an object that is in a transaction.
+//! until the object next commits a transaction or workerd's event loop next polls ([`Files::settle`]),
+//! and for as long as [`Removals`] waits for the writes that belong with them.
 
 use std::{
     collections::{HashMap, HashSet, hash_map::Entry},
     ffi::c_int,
+    sync::atomic::AtomicU32,
 };
 
 use crate::{
@@ -17,6 +16,7 @@ use crate::{
     database::Database,
     name::{ALARM_LIST, FileName, Place, Role},
     pages::Disk,
+    removals::Removals,
     ring::Ring,
     sums,
     sys::{self, EBADF, EIO, ENOENT, Errno, File, Result, Stat},
@@ -42,8 +42,8 @@ struct Connection {
 enum Handle {
     Database(Connection),
     Wal(Connection),
-    /// Takes any write and reads as empty. It may belong to an object.
-    Scratch(Option<FileName>),
+    /// Takes any write and reads as empty. It may belong to a database.
+    Scratch(Option<Connection>),
 }
 
 pub struct Files {
@@ -59,6 +59,7 @@ pub struct Files {
     closed: HashSet<FileName>,
     /// Objects whose edits await a commit.
     uncommitted: HashSet<FileName>,
+    removals: Removals,
     transactions: Transactions,
     /// Databases that the node believes to be open.
     announced: HashSet<FileName>,
@@ -80,6 +81,7 @@ impl Files {
             last_inode: 0,
             closed: HashSet::new(),
             uncommitted: HashSet::new(),
+            removals: Removals::default(),
             transactions: Transactions::default(),
             announced: HashSet::new(),
             watched: HashMap::new(),
@@ -115,6 +117,7 @@ impl Files {
         };
         database.wal = None;
         self.closed.remove(&name);
+        self.removals.opened(name);
         self.last_inode += 1;
         self.databases.insert(name, (database, self.last_inode));
         Ok(self.issue(Handle::Database(Connection { name, inode: self.last_inode })))
@@ -128,15 +131,30 @@ impl Files {
     }
 
     pub fn open_scratch(&mut self, of: Option<FileName>) -> c_int {
-        self.issue(Handle::Scratch(of))
+        let connection = of.and_then(|name| Some(Connection { name, inode: self.databases.get(&name)?.1 }));
+        self.issue(Handle::Scratch(connection))
     }
 
     /// SQLite has taken or dropped the write lock in a log's index.
     pub fn set_writing(&mut self, fd: c_int, is_writing: bool) {
-        match self.handle(fd) {
-            Ok(Handle::Scratch(Some(name))) if is_writing => self.transactions.begin(fd, name.root()),
-            _ => self.transactions.end(fd, &mut self.ring),
+        let latest = match self.handle(fd) {
+            Ok(Handle::Scratch(Some(it))) if database(&mut self.databases, it).is_ok() => Some(it.name),
+            _ => None,
+        };
+        match latest {
+            Some(name) if is_writing => {
+                self.transactions.begin(fd, name.root());
+                self.removals.began(name);
+            }
+            _ => {
+                self.transactions.end(fd, &mut self.ring);
+                latest.inspect(|name| self.removals.ended(*name));
+            }
         }
+    }
+
+    pub fn polls(&self) -> &'static AtomicU32 {
+        self.ring.polls()
     }
 
     pub fn is_in_transaction(&self) -> bool {
@@ -177,6 +195,7 @@ impl Files {
             database.wal = None;
             if matches!(handle, Handle::Database(_)) {
                 self.closed.insert(connection.name);
+                self.removals.closed(connection.name);
             }
         }
         Ok(())
@@ -224,8 +243,14 @@ impl Files {
     pub fn sync(&mut self, fd: c_int) -> Result<()> {
         let Handle::Wal(connection) = self.handle(fd)? else { return Ok(()) };
         let published = database(&mut self.databases, connection)?.commit(&mut self.disk, &mut self.ring);
-        if self.unless_half_done(Some(&connection.name), published)? {
-            self.uncommitted.remove(&connection.name.root());
+        let Some(has_edits) = self.unless_half_done(Some(&connection.name), published)? else {
+            return Ok(());
+        };
+        self.removals.committed(&connection.name);
+        let object = connection.name.root();
+        if has_edits && self.removals.finish(&object) {
+            self.uncommitted.remove(&object);
+            self.ring.publish(Tag::Commit, &object, 0, &[]);
         }
         Ok(())
     }
@@ -282,13 +307,21 @@ impl Files {
         self.disk.close(&name);
         match (sys::unlink(place.folder_fd, &name.path()), held) {
             (Err(ENOENT), None) => return Err(self.missed(&name)),
-            (Err(ENOENT), Some(database)) if database.is_blank() => return Ok(()),
+            (Err(ENOENT), Some(database)) if database.is_blank() => {
+                self.removals.removed(name, false);
+                return Ok(());
+            }
             (Ok(()) | Err(ENOENT), _) => {}
             (Err(error), _) => sys::die("removing a file", error),
         }
+        self.publish_removal(name);
+        Ok(())
+    }
+
+    fn publish_removal(&mut self, name: FileName) {
         self.ring.publish(Tag::Removed, &name, 0, &[]);
         self.uncommitted.insert(name.root());
-        Ok(())
+        self.removals.removed(name, true);
     }
 
     pub fn watch(&mut self, fd: c_int, place: Place, role: Role) {
@@ -328,19 +361,20 @@ impl Files {
 
     /// Notes that a real descriptor is being closed. If it was a copy, that is now in place or lost.
     pub fn close_watched(&mut self, fd: c_int) {
-        if let Some((place, Role::Copy)) = self.watched.remove(&fd) {
-            match self.publish_whole(place) {
+        match self.watched.remove(&fd) {
+            Some((place, Role::Copy)) => match self.publish_whole(place) {
                 Ok(()) => {}
                 Err(ENOENT) if !self.uncommitted.contains(&place.name.root()) => {}
                 Err(error) => sys::die("copying a facet", error),
-            }
+            },
+            Some(_) => self.removals.closed_index(),
+            None => {}
         }
     }
 
     fn publish_whole(&mut self, place: Place) -> Result<()> {
         let file = File::open(place.folder_fd, &place.name.path(), 0)?;
-        self.ring.publish(Tag::Removed, &place.name, 0, &[]);
-        self.uncommitted.insert(place.name.root());
+        self.publish_removal(place.name);
         let sum = self.publish_pages(Tag::Added, &place.name, &file)?;
         if !self.originals.contains(&sum) {
             sys::die("the disk altered a facet's copy", EIO);
@@ -378,22 +412,28 @@ impl Files {
     /// whether it finished everything.
     pub fn settle(&mut self, is_idle: bool) -> bool {
         self.transactions.poll(is_idle, &mut self.ring);
-        for object in self.uncommitted.extract_if(|object| !self.transactions.is_open(object)) {
+        for object in self.removals.poll(is_idle) {
+            self.uncommitted.remove(&object);
+            self.ring.publish(Tag::BareRemoval, &object, 0, &[]);
+        }
+        for object in self.uncommitted.extract_if(|object| !self.removals.is_pending(object)) {
             self.ring.publish(Tag::Commit, &object, 0, &[]);
         }
-        for name in &self.closed {
+        // The node takes an object that has closed for one whose commits are whole.
+        let closed = Vec::from_iter(self.closed.extract_if(|name| !self.removals.is_pending(name)));
+        for name in &closed {
             if let Some((database, _)) = self.databases.remove(name)
                 && name.file != ALARM_LIST
             {
                 database.put_away(&mut self.disk);
             }
         }
-        for name in self.closed.drain().filter(|name| self.announced.remove(name)) {
+        for name in closed.into_iter().filter(|name| self.announced.remove(name)) {
             self.ring.publish(Tag::Closed, &name, 0, &[]);
         }
         self.originals.clear();
         self.ring.announce();
-        !self.transactions.any_open()
+        !self.transactions.any_open() && self.uncommitted.is_empty()
     }
 }
 

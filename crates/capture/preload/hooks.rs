@@ -10,7 +10,10 @@ use std::{
     cell::Cell,
     ffi::{CStr, c_char, c_int, c_long, c_uint, c_void},
     slice,
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
 };
 
 use crate::{
@@ -25,6 +28,8 @@ static FILES: Mutex<Option<Files>> = Mutex::new(None);
 thread_local! {
     /// Whether this thread has used [`FILES`] since its event loop last polled.
     static UNSETTLED: Cell<bool> = const { Cell::new(false) };
+    /// Where its polls are counted, if it is the thread that runs objects.
+    static POLLS: Cell<Option<&'static AtomicU32>> = const { Cell::new(None) };
     /// Whether it has real descriptors that [`FILES`] watches.
     static WATCHING: Cell<bool> = const { Cell::new(false) };
     /// Whether a transaction was open when it last used [`FILES`].
@@ -36,6 +41,7 @@ fn with_files<T>(work: impl FnOnce(&mut Files) -> T) -> T {
     let files = files.get_or_insert_with(Files::new);
     let result = work(files);
     UNSETTLED.set(true);
+    POLLS.set(Some(files.polls()));
     WATCHING.set(files.is_watching());
     IN_TRANSACTION.set(files.is_in_transaction());
     result
@@ -330,6 +336,9 @@ unsafe extern "C" fn sendto(
 /// When the event loop polls, no call on an object's files is half done.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn epoll_wait(fd: c_int, events: *mut c_void, capacity: c_int, timeout_ms: c_int) -> c_int {
+    if let Some(polls) = POLLS.get() {
+        polls.fetch_add(1, Relaxed);
+    }
     if UNSETTLED.get() {
         UNSETTLED.set(!with_files(|files| files.settle(timeout_ms != 0)));
     }

@@ -52,6 +52,10 @@ impl Ring {
         self.header.published.store(self.published, Release);
     }
 
+    pub fn polls(&self) -> &'static AtomicU32 {
+        &self.header.polls
+    }
+
     /// Wakes the node if it is waiting for records.
     pub fn announce(&self) {
         // Pairs with the node, which sets `listening` and then looks at `published` once more.

@@ -1,6 +1,11 @@
 //! The kernel, reached without passing through the functions that this library replaces.
 
-use std::ffi::{CStr, c_int, c_long};
+use std::{
+    ffi::{CStr, c_int, c_long},
+    fmt::Display,
+};
+
+use crate::wire::FILES_FAILED;
 
 unsafe extern "C" {
     pub fn syscall(number: c_long, ...) -> c_long;
@@ -209,7 +214,10 @@ pub fn unless_lost(error: Errno) -> Errno {
 
 /// Ends the process, because its files no longer match what it published.
 pub fn die(doing: &str, Errno(code): Errno) -> ! {
-    eprintln!("capture: {doing}: {}", std::io::Error::from_raw_os_error(code));
-    // An exit code, so that the node doesn't take this for a crash that the tenant's code caused.
-    _exit(74)
+    exit(format_args!("{doing}: {}", std::io::Error::from_raw_os_error(code)), FILES_FAILED)
+}
+
+pub fn exit(reason: impl Display, code: c_int) -> ! {
+    eprintln!("capture: {reason}");
+    _exit(code)
 }

@@ -23,7 +23,7 @@ use std::{
 use crate::{name::FileName, ring::Ring, wire::Tag};
 
 /// How long a transaction is waited for in a process that is never idle.
-const LONGEST_PASSED_OVER: Duration = Duration::from_secs(2);
+pub const LONGEST_PASSED_OVER: Duration = Duration::from_secs(2);
 
 struct Open {
     object: FileName,
@@ -53,7 +53,7 @@ impl Transactions {
         }
     }
 
-    pub fn is_open(&self, object: &FileName) -> bool {
+    fn is_open(&self, object: &FileName) -> bool {
         self.open.values().any(|open| open.object == *object)
     }
 

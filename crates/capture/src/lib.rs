@@ -14,7 +14,7 @@ mod wire;
 
 pub use record::{Edit, Event, FileId, Page, Record};
 pub use ring::{Answer, Answerer, Doorbell, Malformed, Ring};
-pub use wire::ON_DEMAND_BYTES;
+pub use wire::{FILES_FAILED, LOST_TURN, ON_DEMAND_BYTES};
 
 /// The shared library to preload. It expects [`Ring::new`]'s descriptors as numbers 3 and 4.
 pub const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/capture.so"));

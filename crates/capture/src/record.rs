@@ -43,6 +43,8 @@ pub enum Event<'a> {
     Alarm(Option<u64>),
     /// The object's edits since its last commit take effect, together.
     Commit,
+    /// They are a whole too, unless their turn ran out of memory before it could write. The library can't see that.
+    BareRemoval,
     /// While this is true, the object's output may be ahead of a commit that it depends on.
     Held(bool),
     /// The process is blocked until it has an [`Answer`](crate::Answer) that these pages are in the file.
@@ -96,8 +98,8 @@ pub(crate) struct Head {
 impl Head {
     pub fn decode(bytes: &[u8; RECORD_HEAD]) -> Option<Self> {
         use Tag::{
-            Added, Alarm, Changed, Closed, Commit, Found, Hold, Opened, Read, Release, Removed, Resized,
-            Wanted,
+            Added, Alarm, BareRemoval, Changed, Closed, Commit, Found, Hold, Opened, Read, Release, Removed,
+            Resized, Wanted,
         };
         let (tag, bytes) = bytes.split_first_chunk()?;
         let (file, bytes) = bytes.split_first_chunk()?;
@@ -105,8 +107,20 @@ impl Head {
         let (object, bytes) = bytes.split_first_chunk()?;
         let (file, value) = (u32::from_le_bytes(*file), u64::from_le_bytes(*bytes.first_chunk()?));
         let tag = [
-            Opened, Closed, Changed, Added, Resized, Removed, Alarm, Commit, Found, Read, Hold, Release,
+            Opened,
+            Closed,
+            Changed,
+            Added,
+            Resized,
+            Removed,
+            Alarm,
+            Commit,
+            Found,
+            Read,
+            Hold,
+            Release,
             Wanted,
+            BareRemoval,
         ]
         .into_iter()
         .find(|known| *known as u32 == u32::from_le_bytes(*tag))?;
@@ -149,6 +163,7 @@ impl Head {
             Tag::Removed => edit(Edit::Remove),
             Tag::Alarm => Event::Alarm((self.value != NO_ALARM).then_some(self.value / 1_000_000)),
             Tag::Commit => Event::Commit,
+            Tag::BareRemoval => Event::BareRemoval,
             Tag::Hold | Tag::Release => Event::Held(self.tag == Tag::Hold),
             Tag::Wanted => Event::Wanted { file: self.file, pages: index..(self.value >> 32) as u32 },
         };

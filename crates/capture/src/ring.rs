@@ -133,6 +133,12 @@ impl Ring {
         self.mapping.header().attached.load(Acquire) != 0
     }
 
+    /// Gives a count that changes as long as the process's event loop turns.
+    pub fn polls(&self) -> impl Fn() -> u32 + Send + Sync + use<> {
+        let mapping = self.mapping.clone();
+        move || mapping.header().polls.load(Acquire)
+    }
+
     pub fn answerer(&self) -> Answerer {
         Answerer(self.mapping.clone())
     }

@@ -31,6 +31,11 @@ pub const WHOLE_FILE: u32 = u32::MAX;
 pub const MEMORY_FD: i32 = 3;
 pub const DOORBELL_FD: i32 = 4;
 
+/// The codes with which the library ends its process. The first is no fault of the tenant's code.
+pub const FILES_FAILED: i32 = 74;
+/// An instance was reset with a removal made, and the writes of its turn not committed.
+pub const LOST_TURN: i32 = 75;
+
 #[repr(C)]
 pub struct Header {
     /// Bytes ever published. Only the library writes it.
@@ -47,6 +52,8 @@ pub struct Header {
     pub attached: AtomicU32,
     /// A futex. The library zeroes it before it asks for pages, and the node puts its answer here.
     pub answer: AtomicU32,
+    /// How often the event loop has polled. It does so after any slow turn, however many more are queued.
+    pub polls: AtomicU32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,4 +83,6 @@ pub enum Tag {
     Release,
     /// The process waits for pages. The value's low half is the index of the first, and its high half of their end.
     Wanted,
+    /// The object's edits include a removal that no write has followed.
+    BareRemoval,
 }

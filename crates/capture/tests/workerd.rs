@@ -78,7 +78,9 @@ impl Mirror {
             }
             Event::Held(_) | Event::Wanted { .. } => {}
             Event::Alarm(time) => *alarm_ms = time,
-            Event::Commit => (self.committed, self.commits) = (self.working.clone(), self.commits + 1),
+            Event::Commit | Event::BareRemoval => {
+                (self.committed, self.commits) = (self.working.clone(), self.commits + 1)
+            }
         }
     }
 }

@@ -99,8 +99,8 @@ fn pass(
         host.storage.room().await.map_err(|_| Closed)?;
         // Output can follow an operation such as `deleteAll()`, or a write, before its commit.
         let unfinished = host.drained()?.unfinished(key.as_ref());
-        if let Some(mut finished) = unfinished {
-            _ = finished.changed().await;
+        if let Some(finished) = unfinished {
+            finished.await;
             drop(host.drained()?);
         }
         saved(&host).await

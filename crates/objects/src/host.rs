@@ -17,7 +17,7 @@ use std::{
 };
 
 use futures::future::OptionFuture;
-use leasehold_capture::{Doorbell, Ring};
+use leasehold_capture::{Doorbell, LOST_TURN, Ring};
 use leasehold_model::{ObjectKey, catalog::Tenant, version::Version};
 use leasehold_runtime::{Closed, Handlers, HostStart, ObjectHost, Order, Process, Runner, Runtimes};
 use leasehold_storage::{JointGate, Storage};
@@ -54,7 +54,7 @@ pub struct Host {
     pub folder: Folder,
     pub orders: Orders,
     /// Calls in flight.
-    pub calls: AtomicUsize,
+    pub calls: Arc<AtomicUsize>,
     /// Each call that it has made on an object holds this for reading, until that call has started.
     pub unstarted_calls: Arc<RwLock<()>>,
     /// Each object whose files are worth keeping holds it once more, until they are closed.
@@ -89,6 +89,7 @@ impl Host {
         let folder = hosts.folder(&version)?;
         let (ring, doorbell, descriptors) = Ring::new()?;
         let saved = storage.gate().joint();
+        let polls = ring.polls();
         let host = Arc::new(Self {
             intake: Mutex::new(Intake::new(ring, folder.namespaces_by_inode.clone(), saved.clone())),
             runner: start.runner.clone(),
@@ -97,7 +98,7 @@ impl Host {
             storage,
             folder,
             orders: Orders::default(),
-            calls: AtomicUsize::new(0),
+            calls: Arc::default(),
             unstarted_calls: Arc::default(),
             files_to_keep: Arc::default(),
             unsettled_objects: AtomicUsize::new(0),
@@ -119,10 +120,12 @@ impl Host {
             tenant,
             settings,
             doorbell,
+            polls,
         ));
         Ok(host)
     }
 
+    #[expect(clippy::too_many_arguments, reason = "each is used by one part of the run")]
     async fn run(
         self: Arc<Self>,
         start: HostStart,
@@ -131,16 +134,20 @@ impl Host {
         tenant: Arc<Tenant>,
         settings: ObjectHost,
         doorbell: Doorbell,
+        polls: impl Fn() -> u32 + Send + Sync + 'static,
     ) {
         gauge!("leasehold_object_processes").increment(1);
         match self.spawn(start, &tenant, settings).await {
             Ok(process) => {
+                let calls = self.calls.clone();
+                process.watch_work(move || (polls(), calls.load(Relaxed) as u32));
                 _ = self.process.set(Ok(process.clone()));
                 let has_run = || self.intake().take_has_run();
                 let orders =
                     self.orders.send_grants(&process, has_run, |calls| self.count_native_calls(calls));
                 tokio::select! {
                     () = self.pump(&doorbell) => {}
+                    () = self.confirm_removals() => {}
                     failure = orders => self.fail(&format!("an order failed: {failure}")),
                     () = self.open_handlers(&runtimes, &process) => {}
                     () = self.run_until_retired(&process) => {}
@@ -152,7 +159,10 @@ impl Host {
                 // Requests may be to blame as well as objects.
                 let objects = self.runner.seats() + usize::from(self.had_requests_just_now());
                 process.exited().await;
-                if self.orders.lost_grants.load(Relaxed) || process.was_ended_by_its_code().await {
+                if self.orders.lost_grants.load(Relaxed)
+                    || process.was_ended_by_its_code().await
+                    || process.has_exited_with(LOST_TURN).await
+                {
                     _ = self.fault.set(Fault::new(process.id(), objects));
                     if self.is_enclosed() {
                         apart.keep(self.version.id);
@@ -190,6 +200,7 @@ impl Host {
         let library = settings.preload.clone();
         tokio::task::spawn_blocking(move || library::mend(&library)).await??;
         let process = start.run(tenant, self.version.clone(), settings).await?;
+        self.runner.count_afterwork().await?;
         self.intake()
             .is_attached()
             .then_some(process)
@@ -219,6 +230,19 @@ impl Host {
         }
     }
 
+    /// A turn that runs out of memory after `deleteAll()` leaves the same trace as one that ends there. But
+    /// its isolate is then replaced, so the next check fails, and the process ends with the removal unsaved.
+    async fn confirm_removals(&self) {
+        let (mut removals, mut confirmed) = (self.intake().bare_removals(), 0);
+        while let Ok(count) = removals.wait_for(|count| *count > confirmed).await.map(|count| *count) {
+            self.orders.change_grant(Order::Check).await;
+            if let Err(breach) = self.intake().confirm_removals(count) {
+                return self.breach(&breach);
+            }
+            confirmed = count;
+        }
+    }
+
     /// Carries out its [`Retirement`], and returns when it is to end.
     async fn run_until_retired(&self, process: &Process) {
         tokio::select! {
@@ -231,7 +255,7 @@ impl Host {
         let mut retirement = Retirement::new(Instant::now());
         loop {
             let remaining = Remaining {
-                requests: handlers.is_some_and(Handlers::is_working),
+                requests: handlers.is_some_and(Handlers::is_working) || self.runner.may_have_afterwork(),
                 calls: self.calls.load(Relaxed) > 0,
                 files_to_keep: Arc::strong_count(&self.files_to_keep) > 1,
             };

@@ -5,6 +5,7 @@
 //! output that may follow a lost commit never leaves.
 
 mod paging;
+mod unfinished;
 
 use std::{
     collections::HashMap,
@@ -17,7 +18,10 @@ use leasehold_model::{NamespaceId, ObjectId, ObjectKey};
 use leasehold_storage::{Change, CommitError, JointGate, OpenObject, Sighting};
 use tokio::sync::watch;
 
-use self::paging::Paging;
+use self::{
+    paging::Paging,
+    unfinished::{Ticket, Unfinished},
+};
 use crate::{
     grant::{Grant, Size},
     room::Place,
@@ -59,13 +63,12 @@ struct Residents {
     /// Whether there has been an instance since [`Intake::take_has_run`] was last called.
     has_run: bool,
     alarm_signs: u64,
-    /// How many objects are part-way through a commit.
-    unfinished: usize,
-    /// Announces each time that none has.
-    finished: watch::Sender<()>,
+    unfinished: Unfinished,
     bulk_writer: Weak<OpenObject>,
     timers: Timers<(NamespaceId, ObjectId)>,
     paging: Paging,
+    /// How many bare removals there have been.
+    bare_removals: watch::Sender<u64>,
 }
 
 /// An object that the process has open, or may open.
@@ -90,6 +93,10 @@ struct Holding {
     change: Option<Change>,
     /// Whether output was sent during a transaction that is still open.
     is_held: bool,
+    /// While it is part-way through a commit.
+    ticket: Option<Ticket>,
+    /// The number of the bare removal that `change` ends with, if it does.
+    bare_removal: Option<u64>,
     armed: bool,
     size: Size,
     /// Until its first instance has been seen.
@@ -100,7 +107,6 @@ struct Holding {
 
 impl Intake {
     pub fn new(ring: Ring, namespaces_by_folder: HashMap<u64, NamespaceId>, saved: JointGate) -> Self {
-        let finished = watch::Sender::new(());
         let residents = Residents {
             saved,
             namespaces_by_folder,
@@ -108,11 +114,11 @@ impl Intake {
             instances: 0,
             has_run: false,
             alarm_signs: 0,
-            unfinished: 0,
-            finished,
+            unfinished: Unfinished::default(),
             bulk_writer: Weak::new(),
             timers: Timers::default(),
             paging: Paging::new(ring.answerer()),
+            bare_removals: watch::Sender::new(0),
         };
         Self { ring: Some(ring), is_breached: false, residents }
     }
@@ -123,6 +129,26 @@ impl Intake {
         ring.drain(|record| self.residents.apply(record)).inspect_err(|_| self.breach())
     }
 
+    /// Counts the removals that wait for [`Self::confirm_removals`].
+    pub fn bare_removals(&self) -> watch::Receiver<u64> {
+        self.residents.bare_removals.subscribe()
+    }
+
+    /// Commits the first `count` bare removals, since the process has shown after them that it still has its isolate.
+    pub fn confirm_removals(&mut self, count: u64) -> Result<(), Breach> {
+        if self.is_closed() {
+            return Ok(());
+        }
+        let is_due = |it: &Resident| {
+            it.holding.as_ref().and_then(|it| it.bare_removal).is_some_and(|number| number <= count)
+        };
+        let keys =
+            Vec::from_iter(self.residents.by_key.iter().filter(|(_, it)| is_due(it)).map(|(key, _)| *key));
+        keys.into_iter()
+            .try_for_each(|key| self.residents.change(key, Event::Commit))
+            .inspect_err(|_| self.breach())
+    }
+
     fn breach(&mut self) {
         self.is_breached = true;
         self.close();
@@ -130,7 +156,7 @@ impl Intake {
 
     pub fn close(&mut self) {
         self.ring = None;
-        self.residents.finished.send_replace(());
+        self.residents.unfinished.close();
     }
 
     pub fn is_attached(&self) -> bool {
@@ -157,6 +183,8 @@ impl Intake {
             name,
             change: None,
             is_held: false,
+            ticket: None,
+            bare_removal: None,
             armed: false,
             place: Some(place),
             worked: Instant::now(),
@@ -248,10 +276,10 @@ impl Intake {
     }
 
     /// If the object (or any object) is part-way through a commit, what to wait on for its end.
-    pub fn unfinished(&self, key: Option<&ObjectKey>) -> Option<watch::Receiver<()>> {
-        let unfinished = |key| self.holding(key).is_some_and(Holding::is_unfinished);
-        (self.residents.unfinished > 0 && key.is_none_or(unfinished))
-            .then(|| self.residents.finished.subscribe())
+    pub fn unfinished(&self, key: Option<&ObjectKey>) -> Option<impl Future<Output = ()> + use<>> {
+        let unfinished = &self.residents.unfinished;
+        let ticket = key.map_or_else(|| unfinished.latest(), |key| self.holding(key)?.ticket);
+        ticket.map(|ticket| unfinished.through(ticket))
     }
 
     fn holding(&self, key: &ObjectKey) -> Option<&Holding> {
@@ -297,30 +325,43 @@ impl Residents {
                     self.by_key.remove(&key);
                 }
             }
-            event => {
-                let holding =
-                    self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut()).ok_or(Breach::NoGrant)?;
-                if let Event::Alarm(at_ms) = event {
-                    self.alarm_signs += 1;
-                    self.timers.set(key, at_ms, now_ms());
-                }
-                let was_unfinished = holding.is_unfinished();
-                let is_commit = matches!(event, Event::Commit);
-                holding.apply(event)?;
-                if is_commit {
-                    holding.worked = Instant::now();
-                    self.saved.include(&holding.object.gate());
-                }
-                if let Some(piece) = holding.change.as_mut().filter(|change| change.size() >= PIECE_BYTES) {
-                    holding.object.stage(std::mem::take(piece))?;
-                    self.bulk_writer = Arc::downgrade(&holding.object);
-                }
-                self.unfinished =
-                    self.unfinished + usize::from(holding.is_unfinished()) - usize::from(was_unfinished);
-                if self.unfinished == 0 && self.finished.receiver_count() > 0 {
-                    self.finished.send_replace(());
-                }
+            event => self.change(key, event)?,
+        }
+        Ok(())
+    }
+
+    fn change(&mut self, key: (NamespaceId, ObjectId), event: Event) -> Result<(), Breach> {
+        let holding = self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut()).ok_or(Breach::NoGrant)?;
+        if let Event::Alarm(at_ms) = event {
+            self.alarm_signs += 1;
+            self.timers.set(key, at_ms, now_ms());
+        }
+        match event {
+            Event::Held(_) => {}
+            Event::BareRemoval => {
+                self.bare_removals.send_modify(|count| *count += 1);
+                holding.bare_removal = Some(*self.bare_removals.borrow());
             }
+            // Any further edit is followed by its own commit, which takes in those before it.
+            _ => holding.bare_removal = None,
+        }
+        let is_commit = matches!(event, Event::Commit);
+        holding.apply(event)?;
+        if is_commit {
+            holding.worked = Instant::now();
+            self.saved.include(&holding.object.gate());
+        }
+        if let Some(piece) = holding.change.as_mut().filter(|change| change.size() >= PIECE_BYTES) {
+            holding.object.stage(std::mem::take(piece))?;
+            self.bulk_writer = Arc::downgrade(&holding.object);
+        }
+        match (holding.is_unfinished(), holding.ticket) {
+            (true, None) => holding.ticket = Some(self.unfinished.begin()),
+            (false, Some(ticket)) => {
+                holding.ticket = None;
+                self.unfinished.finish(ticket);
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -381,7 +422,7 @@ impl Holding {
                 }
             }
             Event::Opened(_) | Event::Found { .. } | Event::Read { .. } | Event::Wanted { .. } => {}
-            Event::Closed | Event::Held(_) => {}
+            Event::Closed | Event::Held(_) | Event::BareRemoval => {}
         }
         Ok(())
     }

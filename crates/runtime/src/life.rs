@@ -90,6 +90,14 @@ pub(crate) fn cpu_limit(tenant: &Tenant, version: &Version) -> Duration {
     Duration::from_millis(version.cpu_ms.unwrap_or(30_000).min(tenant.limits.cpu_ms).into())
 }
 
+fn limits(tenant: &Tenant, version: &Version, role: Role) -> Limits {
+    // workerd limits the JavaScript heap, late and loosely. This catches what gets past it.
+    // Databases and WebSockets lie outside that heap.
+    let beside_heap_mb = if role == Role::Objects { 2048 } else { 256 };
+    let memory_bytes = (3 * u64::from(tenant.limits.memory_mb) + beside_heap_mb) << 20;
+    Limits { cpu: cpu_limit(tenant, version), memory_bytes }
+}
+
 pub(crate) struct Life {
     pub id: ProcessId,
     pub version: Arc<Version>,
@@ -109,6 +117,7 @@ pub(crate) struct Life {
     pub has_afterwork: AtomicBool,
     pub events: EventCount,
     pub objects: AtomicU32,
+    pub polls_and_calls: OnceLock<Box<dyn Fn() -> (u32, u32) + Send + Sync>>,
     pub alarm_signs: AtomicU64,
     /// As of its last answer to an order. Unlike `alarm_signs`, it counts alarms that threw.
     pub alarms_ended: AtomicU32,
@@ -147,14 +156,8 @@ impl Life {
         child: Child,
         exited: CancellationToken,
     ) -> Self {
-        let Plan { role, tenant: Tenant { name, limits, .. }, traced, .. } = *plan;
-        // workerd limits the JavaScript heap, late and loosely. This catches what gets past it.
-        // Databases and WebSockets lie outside that heap.
-        let beside_heap_mb = if role == Role::Objects { 2048 } else { 256 };
-        let limits = Limits {
-            cpu: cpu_limit(plan.tenant, &version),
-            memory_bytes: (3 * u64::from(limits.memory_mb) + beside_heap_mb) << 20,
-        };
+        let Plan { role, tenant: Tenant { name, .. }, traced, .. } = *plan;
+        let limits = limits(plan.tenant, &version, role);
         let labels = [("tenant", name.clone()), ("function", version.function_name.clone())];
         Self {
             id,
@@ -172,6 +175,7 @@ impl Life {
             has_afterwork: false.into(),
             events,
             objects: 0.into(),
+            polls_and_calls: OnceLock::new(),
             alarm_signs: 0.into(),
             alarms_ended: 0.into(),
             is_traced: traced,
@@ -191,6 +195,11 @@ impl Life {
 
     pub fn is_alive(&self) -> bool {
         self.exit.get().is_none()
+    }
+
+    /// Whether it would have the same limits if it were started now.
+    pub fn has_limits_of(&self, tenant: &Tenant) -> bool {
+        self.limits == limits(tenant, &self.version, self.role)
     }
 
     pub fn kill(&self, why: Exit) {
@@ -275,15 +284,16 @@ impl Life {
         }
         let requests = self.requests.load(Relaxed);
         let alarms = self.alarm_signs.load(Relaxed) + u64::from(self.alarms_ended.load(Relaxed));
+        let (polls, calls) = self.polls_and_calls.get().map_or((0, 0), |read| read());
         Sample {
             started: self.socket.get().is_some(),
             frozen: false,
             cpu,
             memory_bytes: self.memory_bytes.load(Relaxed),
-            turns: self.turns.load(Relaxed),
+            turns: self.turns.load(Relaxed) + u64::from(polls),
             is_probed: watch.probe.is_some(),
             events: requests + self.events.0.load(Relaxed) + alarms,
-            in_flight: self.in_flight.load(Relaxed),
+            in_flight: self.in_flight.load(Relaxed) + calls,
             objects: self.objects.load(Relaxed).max(self.hosts_objects().into()),
             lingering: if self.has_afterwork.load(Relaxed) { requests } else { 0 },
         }

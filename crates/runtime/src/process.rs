@@ -89,6 +89,12 @@ impl Process {
         self.life().alarm_signs.store(alarm_signs, Relaxed);
     }
 
+    /// Lets the watchdog see how often the event loop has polled, and how many calls share it. Queued calls
+    /// may all run before any is answered, and only the polls between them tell that from a loop.
+    pub fn watch_work(&self, polls_and_calls: impl Fn() -> (u32, u32) + Send + Sync + 'static) {
+        _ = self.life().polls_and_calls.set(Box::new(polls_and_calls));
+    }
+
     /// Finishes when its objects should move to a new process, as they must to be tailed.
     pub async fn superseded(&self) {
         self.life().superseded.cancelled().await;
@@ -122,6 +128,11 @@ impl Process {
         let (exit, status) = (self.exited().await, self.life().child.wait().await);
         matches!(exit, Exit::CpuLimit | Exit::MemoryLimit)
             || OWN_SIGNALS.iter().any(|signal| status == Status::Signal(signal.as_raw()))
+    }
+
+    /// Finishes once it has ended, and says whether it exited with this code.
+    pub async fn has_exited_with(&self, code: i32) -> bool {
+        self.life().child.wait().await == Status::Code(code)
     }
 
     /// False once it has been killed or has ended.

@@ -35,6 +35,7 @@ const FROZEN_TICKS: u32 = 6;
 /// How long `waitUntil` may go on after a response.
 const AFTERWORK_TICKS: u32 = 150;
 
+#[derive(PartialEq)]
 pub(crate) struct Limits {
     pub cpu: Duration,
     pub memory_bytes: u64,
@@ -47,7 +48,7 @@ pub(crate) struct Sample {
     pub frozen: bool,
     pub cpu: Duration,
     pub memory_bytes: u64,
-    /// How often its event loop has been seen to turn: responses, and answers to probes.
+    /// How often its event loop has been seen to turn: responses, answers to probes, and its own count of polls.
     pub turns: u64,
     /// Whether a probe awaits its answer.
     pub is_probed: bool,

@@ -43,7 +43,8 @@ pub async fn start(
 }
 
 /// Refusing new requests is not enough, since a WebSocket keeps a tenant's code running. This looks
-/// every second, as a process may finish starting after the catalog has changed.
+/// every second, as a process may finish starting after the catalog has changed. New limits are
+/// applied here for the same reason.
 pub async fn stop_barred_tenants(member: Member, runtimes: Runtimes) {
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -51,5 +52,6 @@ pub async fn stop_barred_tenants(member: Member, runtimes: Runtimes) {
         let is_deleted = |id| catalog.revision(id) > 0;
         runtimes
             .stop_tenants(|id| catalog.tenant(id).map_or_else(|| is_deleted(id), |tenant| tenant.suspended));
+        runtimes.follow_limits(&catalog);
     }
 }

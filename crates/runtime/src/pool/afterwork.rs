@@ -26,7 +26,7 @@ pub(super) const AFTERWORK_TIME: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, PartialEq)]
 enum Knowledge {
     Asking,
-    /// The process had no work left after this many requests, of which so many were still open.
+    /// The process had no work left after this many arrivals, of which so many were requests that were still open.
     Finished((u64, u32)),
 }
 
@@ -48,8 +48,13 @@ impl Afterwork {
 
     /// Whether a process with no request to answer is known to have finished. If not, it is asked.
     pub fn is_finished(&self, life: &Arc<Life>) -> bool {
+        self.is_finished_after(life.requests.load(Relaxed), life)
+    }
+
+    /// The same for work that anything but a request may begin too.
+    pub fn is_finished_after(&self, arrivals: u64, life: &Arc<Life>) -> bool {
         let mut known = self.0.lock();
-        let requests = (life.requests.load(Relaxed), life.in_flight.load(Relaxed));
+        let requests = (arrivals, life.in_flight.load(Relaxed));
         if *known == Knowledge::Finished(requests) {
             return true;
         }

@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `crew`, `seats`, `handlers` | Which process gets a request, an object, or a request that could run beside objects |
 //! | `scale` | When there should be one more, or one fewer |
+//! | `limits` | Which must be replaced, since their tenant's limits have changed |
 //! | `start` | When a start has its memory and its turn |
 //! | `ledger`, `budget`, `memory` | What memory is in use, and who gives way |
 
@@ -16,6 +17,7 @@ mod budget;
 mod crew;
 mod handlers;
 mod ledger;
+mod limits;
 mod memory;
 mod reception;
 mod runner;
@@ -88,7 +90,8 @@ impl Pool {
         let working = |(_, crew): (Key, SharedCrew)| crew.lock().count_with_afterwork();
         // It doesn't stop at the first, so that all are asked at once.
         let beside_objects = self.handlers().iter().filter(|it| it.may_have_afterwork()).count();
-        beside_objects + self.crews().into_iter().map(working).sum::<usize>() > 0
+        let for_objects = self.runners().iter().filter(|it| it.may_have_afterwork()).count();
+        beside_objects + for_objects + self.crews().into_iter().map(working).sum::<usize>() > 0
     }
 
     pub async fn open_handlers(&self, process: crate::Process) -> Result<Arc<Handlers>, RunError> {

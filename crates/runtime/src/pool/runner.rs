@@ -17,7 +17,7 @@ use std::{
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
-use super::{reception::Reception, scale::Backlog, seats::Purpose};
+use super::{afterwork::Afterwork, reception::Reception, scale::Backlog, seats::Purpose};
 use crate::{Process, RunError, config::Role};
 
 pub struct Runner {
@@ -26,12 +26,15 @@ pub struct Runner {
     pub(super) process: SetOnce<Result<Process, RunError>>,
     /// A stateless process has it from its start.
     pub(super) reception: OnceLock<Arc<Reception>>,
+    /// The count of what objects have left to stateless entrypoints, which they call with no request.
+    afterwork: OnceLock<Afterwork>,
     /// Whatever looks after its objects.
     pub(super) host: OnceLock<Weak<dyn Any + Send + Sync>>,
     pub(super) purpose: OnceLock<Purpose>,
     pub(super) backlog: Backlog,
     pub(super) seats: AtomicUsize,
     pub(super) seats_ever: AtomicUsize,
+    calls_ever: AtomicUsize,
     /// Each object that has a seat here, and has yet to get its instance, holds it once more.
     expected: Arc<()>,
     instances: AtomicUsize,
@@ -52,11 +55,13 @@ impl Runner {
             added: Instant::now(),
             process: SetOnce::new(),
             reception: OnceLock::new(),
+            afterwork: OnceLock::new(),
             host: OnceLock::new(),
             purpose: OnceLock::new(),
             backlog: Backlog::of_new_process(),
             seats: 0.into(),
             seats_ever: 0.into(),
+            calls_ever: 0.into(),
             expected: Arc::default(),
             instances: 0.into(),
             most_instances: 0.into(),
@@ -92,6 +97,23 @@ impl Runner {
         self.started().is_some_and(|process| process.life().in_flight.load(Relaxed) > 0)
     }
 
+    /// Call it once a process for objects has started, before it is given any.
+    pub async fn count_afterwork(&self) -> Result<(), RunError> {
+        if let Some(process) = self.started() {
+            _ = self.afterwork.set(Afterwork::begin(process.life()).await?);
+        }
+        Ok(())
+    }
+
+    /// Whether an entrypoint that its objects have called may still be at work. If so it is asked, and a later call knows better.
+    pub fn may_have_afterwork(&self) -> bool {
+        let (Some(afterwork), Some(life)) = (self.afterwork.get(), self.started().map(Process::life)) else {
+            return false;
+        };
+        let calls = (self.calls_ever.load(Relaxed) + self.seats_ever()) as u64;
+        life.is_alive() && life.has_afterwork.load(Relaxed) && !afterwork.is_finished_after(calls, life)
+    }
+
     /// How long it has had nothing to do.
     pub(super) fn idle_time(&self) -> Option<Duration> {
         match self.hosts_objects() {
@@ -113,6 +135,7 @@ impl Runner {
     /// Counts a call on one of its objects, or a request beside them, toward its load.
     pub fn count_call(&self) {
         self.backlog.add_call();
+        self.calls_ever.fetch_add(1, Relaxed);
     }
 
     /// Keep the result until the object has its instance.

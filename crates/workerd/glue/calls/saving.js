@@ -1,6 +1,6 @@
-// Waits for saving where workerd doesn't: in `storage.sync()`, and in a pipe to a socket.
+// Waits for saving where workerd doesn't: in `storage.sync()`, in a pipe to a socket, and between `deleteAll()` and a transaction.
 
-import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys } from "leasehold:primordials";
+import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys, sealed } from "leasehold:primordials";
 
 /** Any request that the node answers itself will do, since it passes the gate first. This one asks nothing. */
 const SAVED = "http://failures.leasehold.invalid/";
@@ -95,12 +95,62 @@ function gatePipes() {
   });
 }
 
+/**
+ * The capture library must tell a turn that was lost after `deleteAll()` from a `storage.transaction()` that
+ * awaits I/O, and sees an open transaction in both. So the first after `deleteAll()` is always the turn's own.
+ * @param {any} prototype
+ */
+function endDeletionsFirst(prototype) {
+  const { deleteAll, put, transaction, transactionSync } = prototype;
+  /** @type {WeakMap<object, { isEmptied: boolean, starting: number }>} */
+  const states = sealed(new WeakMap());
+  const stateOf = (/** @type {object} */ storage) =>
+    states.get(storage) ?? /** @type {any} */ (states.set(storage, { isEmptied: false, starting: 0 }).get(storage));
+
+  /** @param {object} storage */
+  function openTurnsTransaction(storage) {
+    const state = stateOf(storage);
+    if (!state.isEmptied || state.starting === 0) return;
+    state.isEmptied = false;
+    try {
+      apply(transactionSync, storage, [
+        () => {
+          apply(put, storage, ["", 0]);
+          throw state;
+        },
+      ]);
+    } catch {
+      // That undoes the write. If the storage is broken instead, the caller's own call says so.
+    }
+  }
+
+  Object.assign(prototype, {
+    /** @param {unknown[]} args */
+    deleteAll(...args) {
+      const deleted = apply(deleteAll, this, args);
+      stateOf(this).isEmptied = true;
+      openTurnsTransaction(this);
+      return deleted;
+    },
+    /** @param {unknown[]} args */
+    transaction(...args) {
+      const [closure, state] = [args[0], stateOf(this)];
+      if (typeof closure !== "function") return apply(transaction, this, args);
+      state.starting++;
+      openTurnsTransaction(this);
+      args[0] = (/** @type {unknown} */ txn) => (state.starting--, closure(txn));
+      return apply(transaction, this, args);
+    },
+  });
+}
+
 /** @param {DurableObjectState} anyContext */
 export function waitForSaving(anyContext) {
   if (isInstalled) return;
   isInstalled = true;
   if (hasStreamConstructors) gatePipes();
   const prototype = getPrototypeOf(anyContext.storage);
+  endDeletionsFirst(prototype);
   const native = prototype.sync;
   prototype.sync = function sync() {
     return apply(native, this, []).then(async () => void (await send(SAVED)));

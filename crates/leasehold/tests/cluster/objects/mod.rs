@@ -7,9 +7,11 @@ mod large;
 mod measure;
 mod moves;
 mod overload;
+mod processes;
 mod residence;
 mod sizes;
 mod together;
+mod turns;
 
 use std::path::{Path, PathBuf};
 

@@ -72,17 +72,6 @@ export default {
     },
     async ({ act, env, name, key }) => [await outcome(() => act(true)), await env.PROBES.getByName(name).act(key)],
   ),
-  abortAfterDeleteAll: remote(
-    async ({ ctx }, step) => {
-      if (step === "read") return ctx.storage.list();
-      await ctx.storage.put("old", 1);
-      await ctx.storage.sync();
-      ctx.storage.deleteAll();
-      ctx.storage.put("new", 2);
-      ctx.abort();
-    },
-    async ({ act, env, name, key }) => [await outcome(act), await env.PROBES.getByName(name).act(key, "read")],
-  ),
   stubAfterAReset: differs(true, remote(abortOrCount, async ({ act }) => {
     await outcome(() => act(true));
     return "returned" in (await outcome(act));

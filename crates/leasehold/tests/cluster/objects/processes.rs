@@ -1,0 +1,63 @@
+//! When a process for objects starts, and when it may be ended.
+
+use leasehold_testbed::{Launch, Scratch};
+
+use super::*;
+
+fn shops() -> Script {
+    Script::new("shops", include_str!("processes.js"))
+        .set("compatibility_date", json!("2026-12-01"))
+        .object("SHOPS", "Shop")
+}
+
+#[tokio::test]
+async fn objects_run_under_the_flag_that_reuses_a_context() {
+    let flags = json!(["nonclass_entrypoint_reuses_ctx_across_invocations"]);
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(shops().set("compatibility_flags", flags.clone())).await;
+    assert_eq!([call(&app, "/a/add").await, call(&app, "/a/add").await], [1, 2]);
+}
+
+#[tokio::test]
+async fn objects_run_in_a_folder_whose_path_the_loader_would_split() {
+    let disk = Scratch::default();
+    let launch = Launch { data_dir: Some(disk.join("my projects: 1")), ..Launch::default() };
+    let fleet = Fleet::start_with(1, vec![launch]).await;
+    assert_eq!(fleet.deploy(shops()).await.get_when_served("/a/add").await.json(), 1);
+}
+
+#[tokio::test]
+async fn a_deploy_waits_for_work_that_an_object_left_to_an_entrypoint() {
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(shops()).await;
+    call(&app, "/a/sell").await;
+    cluster.deploy(shops().again()).await;
+    // Its object has left the old process by the time that this is answered.
+    app.get_when_served("/a/count").await;
+    call(&app, "/gate/add").await;
+    eventually("the receipt is sent", async || (call(&app, "/inbox/count").await == 1).then_some(())).await;
+}
+
+#[tokio::test]
+async fn each_call_of_a_burst_has_a_limit_on_processor_time_of_its_own() {
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(shops().set("limits", json!({ "cpu_ms": 1000 }))).await;
+    call(&app, "/a/compute").await;
+    call(&app, "/a/compute/24").await;
+}
+
+#[tokio::test]
+async fn new_limits_reach_processes_that_are_in_use() {
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(shops()).await;
+    call(&app, "/a/add").await;
+    assert!(app.get("/hoard").await.status.is_server_error());
+    let before = cluster.process().runtimes();
+    assert!(cluster.run(&["tenant", "limits", "dev", "--memory-mb", "512"]).await.status.success());
+    let is_replaced = async || {
+        assert_eq!(app.get_when_served("/a/count").await.json(), 1);
+        before.iter().all(|process| !process.is_running()).then_some(())
+    };
+    eventually("the processes are replaced", is_replaced).await;
+    assert_eq!([call(&app, "/hoard").await, call(&app, "/a/hoard").await], [25, 25]);
+}

@@ -1,0 +1,184 @@
+//! An object and its facets come back as some turns left them, however those turns and their process end.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use leasehold_testbed::Reply;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use reqwest::Method;
+use serde::Serialize;
+
+use super::*;
+
+const STORES: [&str; 5] = ["root", "left", "right", "original", "copy"];
+
+/// The version of each store's rows, or 0 for none.
+type State = BTreeMap<&'static str, i64>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+enum Change {
+    Write,
+    Replace,
+    ReplaceTwice,
+    DeleteFacet,
+    CloneFacet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+enum Ending {
+    Return,
+    Abort,
+    Throw,
+    Violate,
+    Heap,
+    HeapBeforeWriting,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Turn {
+    store: &'static str,
+    change: Change,
+    version: i64,
+    ending: Ending,
+    is_slow: bool,
+}
+
+impl Turn {
+    fn replaces_facets(&self) -> bool {
+        self.store == "root" && matches!(self.change, Change::Replace | Change::ReplaceTwice)
+    }
+
+    fn after(&self, mut state: State) -> State {
+        match self.change {
+            _ if self.replaces_facets() => state.values_mut().for_each(|version| *version = 0),
+            Change::DeleteFacet => _ = state.insert("copy", 0),
+            Change::CloneFacet => _ = state.insert("copy", state["original"]),
+            Change::Write | Change::Replace | Change::ReplaceTwice => {}
+        }
+        state.insert(self.store, self.version);
+        state
+    }
+}
+
+/// Turns that commute, to be run at once.
+fn random_turns(random: &mut StdRng, version: i64) -> Vec<Turn> {
+    use {Change::*, Ending::*};
+    let mut turn = |store, changes: &[Change]| Turn {
+        store,
+        change: *changes.choose(random).unwrap(),
+        version,
+        ending: match random.random_range(0..20) {
+            0 => *[Heap, HeapBeforeWriting].choose(random).unwrap(),
+            1..9 => *[Abort, Throw, Violate].choose(random).unwrap(),
+            _ => Return,
+        },
+        is_slow: random.random(),
+    };
+    let root = turn("root", &[Write, Replace, ReplaceTwice, DeleteFacet, CloneFacet]);
+    let [left, right] = ["left", "right"].map(|store| turn(store, &[Write, Replace, ReplaceTwice]));
+    match random.random_range(0..3) {
+        0 => vec![left, right],
+        1 if !root.replaces_facets() => vec![left, root, right],
+        _ => vec![root],
+    }
+}
+
+struct Rig {
+    cluster: Cluster,
+    app: App,
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let cluster = Cluster::start(1).await;
+        let script =
+            Script::new("turns", include_str!("turns.js")).set("compatibility_date", json!("2026-12-01"));
+        Self { app: cluster.deploy(script.object("ROOTS", "Root")).await, cluster }
+    }
+
+    async fn try_to(&self, call: Value) -> Option<Value> {
+        let reply = Reply::try_to(self.app.request(Method::POST, "/").body(call.to_string())).await;
+        reply.ok().filter(|reply| reply.status == 200).map(|reply| reply.json())
+    }
+
+    async fn insist(&self, call: Value) -> Value {
+        eventually(&format!("{call} succeeds"), async || self.try_to(call.clone()).await).await
+    }
+
+    async fn state(&self) -> State {
+        let versions: Vec<i64> =
+            serde_json::from_value(self.insist(json!(["versions", STORES])).await).unwrap();
+        STORES.into_iter().zip(versions).collect()
+    }
+
+    /// Gives each store rows of its own.
+    async fn fill(&self, first_version: i64) -> State {
+        let state = State::from_iter(STORES.into_iter().zip(first_version..));
+        self.insist(json!(["set", state])).await;
+        state
+    }
+
+    /// Fails unless each turn is whole or absent: whole if it was confirmed, and absent if it ended in a reset.
+    async fn check(&self, version: i64, turns: &[Turn], is_held: bool, kill_after: Option<Duration>) {
+        let mut allowed = vec![self.fill(version + 1).await];
+        let kill = async {
+            tokio::time::sleep(kill_after?).await;
+            self.cluster.process().runtimes().into_iter().for_each(|process| process.kill());
+            Some(())
+        };
+        let (confirmed, _) = tokio::join!(self.try_to(json!(["play", turns, is_held])), kill);
+        for (index, turn) in turns.iter().enumerate().filter(|(_, turn)| turn.ending == Ending::Return) {
+            let after = Vec::from_iter(allowed.iter().map(|state| turn.after(state.clone())));
+            if confirmed.as_ref().is_some_and(|confirmed| confirmed[index] == true) {
+                allowed.clear();
+            }
+            allowed.extend(after);
+        }
+        let state = self.state().await;
+        assert!(allowed.contains(&state), "a turn was split: {state:?} after {turns:?}, held: {is_held}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_turns_are_whole_or_absent_however_they_end() {
+    let (rig, mut random) = (Rig::start().await, StdRng::seed_from_u64(1));
+    for version in (10..).step_by(10).take(40) {
+        let turns = random_turns(&mut random, version);
+        let kill_after = random.random_ratio(1, 6).then(|| Duration::from_millis(random.random_range(0..60)));
+        rig.check(version, &turns, random.random(), kill_after).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_kind_of_reset_saves_a_removal_alone() {
+    use {Change::*, Ending::*};
+    let rig = Rig::start().await;
+    for (store, change) in [("root", Replace), ("root", DeleteFacet), ("root", CloneFacet), ("left", Replace)]
+    {
+        for ending in [Abort, Throw, Violate, Heap, HeapBeforeWriting] {
+            rig.check(10, &[Turn { store, change, version: 10, ending, is_slow: false }], true, None).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_awaits_beside_a_deletion_is_no_lost_turn() {
+    let rig = Rig::start().await;
+    for way in ["after", "before", "around"] {
+        rig.fill(1).await;
+        assert!(rig.try_to(json!(["wait", way, 10])).await.is_some(), "{way}");
+        let state = rig.state().await;
+        assert_eq!((state["root"], state["copy"]), (10, 0), "{way}");
+    }
+    rig.fill(1).await;
+    assert!(rig.try_to(json!(["waitInNewFacet", 10])).await.is_some());
+    assert_eq!(rig.state().await["left"], 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_may_delete_itself_and_abort() {
+    let rig = Rig::start().await;
+    rig.fill(1).await;
+    rig.try_to(json!(["destroy"])).await;
+    assert!(rig.state().await.values().all(|version| *version == 0));
+}
