@@ -57,7 +57,8 @@ impl D1 {
                 let path = if path == "raw" { "/script?resultsFormat=ROWS_AND_COLUMNS" } else { "/script" };
                 match self.call(database, Call::Query { path: path.to_owned(), body }).await? {
                     Answer::Done { json, .. } => {
-                        Ok(envelope(serde_json::from_slice::<&RawValue>(&json).map_err(Error::bad)?))
+                        let result = serde_json::from_slice::<&RawValue>(&json).map_err(Error::bad)?;
+                        self.count_until_read(database, &json, envelope(result))
                     }
                     Answer::Refused(why) => Err(Error::bad(why).code(7500)),
                 }

@@ -39,6 +39,11 @@ const BOOKMARK: &str = "x-cf-d1-session-commit-token";
 const MESSAGE_BYTES: usize = 32 << 20;
 /// The answers that a node reads from its databases at one time.
 const ANSWERS_BYTES: u64 = 256 << 20;
+/// The large answers on a node that functions and clients have yet to read.
+const UNREAD_BYTES: u64 = 256 << 20;
+const LARGE_BYTES: usize = 256 << 10;
+const UNREAD: &str =
+    "The query ran, but its result was dropped, since too many large results have yet to be read.";
 /// How long a caller waits, which is longer than the owner lets a query run.
 const QUERY_TIME: Duration = Duration::from_secs(45);
 const TRANSFER_TIME: Duration = Duration::from_secs(15 * 60);
@@ -49,6 +54,7 @@ pub(crate) struct D1 {
     objects: Objects,
     tables: Tables,
     answers: Shares,
+    unread: Shares,
     /// The databases here that are being imported into or exported.
     transfers: Arc<Mutex<Vec<Weak<NamespaceId>>>>,
 }
@@ -130,6 +136,7 @@ impl D1 {
             objects,
             tables,
             answers: Shares::new(ANSWERS_BYTES),
+            unread: Shares::new(UNREAD_BYTES),
             transfers: Arc::default(),
         }
     }
@@ -144,6 +151,15 @@ impl D1 {
         let limit = if matches!(call, Call::Query { .. }) { QUERY_TIME } else { TRANSFER_TIME };
         let routed = self.node.on_owner(CALL, place, &call, |_| self.clone().run_here(place, call.clone()));
         self.node.env.timeout(limit, routed).await.unwrap_or(Err(Failure::OutcomeUnknown))
+    }
+
+    /// Gives back the response that carries a result, unless its tenant has left too many unread.
+    fn count_until_read(&self, database: &Table, result: &[u8], response: Response) -> Result<Response> {
+        if result.len() <= LARGE_BYTES {
+            return Ok(response);
+        }
+        let share = self.unread.take(database.tenant, result.len() as u64);
+        Ok(wire::keeping(share.ok_or_else(|| Error::too_large(UNREAD))?, response))
     }
 
     /// The binding looks for an error in the body of a successful response.
@@ -162,7 +178,8 @@ impl D1 {
         match self.call(database, Call::Query { path, body: body.read_all(MESSAGE_BYTES).await? }).await? {
             Answer::Refused(why) => Err(Error::bad(why)),
             Answer::Done { json, bookmark } => {
-                let mut response = ([("content-type", "application/json")], json).into_response();
+                let response = ([("content-type", "application/json")], json.clone()).into_response();
+                let mut response = self.count_until_read(database, &json, response)?;
                 if let Some(Ok(bookmark)) = bookmark.map(HeaderValue::try_from) {
                     response.headers_mut().insert(BOOKMARK, bookmark);
                 }

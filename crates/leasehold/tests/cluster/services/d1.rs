@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use leasehold_testbed::{Cluster, Process, Script, eventually};
+use leasehold_testbed::{Cluster, Process, Script, client, eventually, reqwest::Method};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -139,4 +139,25 @@ async fn a_rollback_that_an_earlier_release_stored_fails_only_its_own_query() {
         sql("SELECT buyer, loud FROM holds, names ORDER BY 2").await,
         json!([["bob", "B"], ["bob", "D"]])
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn results_that_are_left_unread_take_bounded_memory() {
+    let shop = Shop::start(1).await;
+    let query = async || {
+        let sql = json!({"sql": format!("{ENDLESS} SELECT hex(zeroblob(500000)) FROM n LIMIT 16")});
+        let request = shop.account.request(&client(), Method::POST, "/d1/database/shop/query");
+        request.json(&sql).send().await.unwrap()
+    };
+    let mut unread = Vec::new();
+    let refusal = loop {
+        assert!(unread.len() < 20, "the node holds over 300 MB of results");
+        match query().await {
+            response if response.status().is_success() => unread.push(response),
+            refusal => break refusal.text().await.unwrap(),
+        }
+    };
+    assert!(refusal.contains("The query ran, but its result was dropped"), "{refusal}");
+    drop(unread);
+    eventually("there is room again", async || query().await.status().is_success().then_some(())).await;
 }
