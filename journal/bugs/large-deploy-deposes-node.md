@@ -17,8 +17,8 @@ The catalog indexes namespaces by name and alias, by tenant and by the function 
 of producers, off the node's threads. JSON bodies, bindings, `_headers` and manifests are parsed or encoded off them too. An
 upload may make 2,000 changes to classes.
 
-`headers-file-kills-node`, `long-host-stalls-node` and `many-routes-stall` already passed on 0.3.0. Its `_headers` has at most 100
-patterns that match in one pass, and a bound on the lines and bytes of a response, so only the parse at upload was left to move.
+`headers-file-kills-node`, `long-host-stalls-node` and `many-routes-stall` already passed on 0.3.0. What was left of the first is in
+[headers-file-never-cached](headers-file-never-cached.md).
 
 ## Test
 

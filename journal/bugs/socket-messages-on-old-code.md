@@ -21,6 +21,8 @@ once would not have been enough, since the deploy could still have been confirme
 
 `objects::deploys::no_message_after_a_deploy_reaches_old_code`, which keeps a long poll in flight.
 
+The audit's allowance of 4.4 s is gone.
+
 ## Cost, and what is left
 
 One request to each owner for every such change, on a new peer path that 0.2.1 answers with 404. A deploy now takes as long as its

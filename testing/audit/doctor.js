@@ -143,7 +143,7 @@ const FORGERIES = [
     const { last } = events.findLast((event) => event.by === "socket");
     const message = events.find((event) => event.token === last);
     events.push({ ...message, subject: "forged" });
-    supersede(events, { ...events.at(-1), start: message.start - 4400 });
+    supersede(events, events.at(-1));
   }],
   ["a transferred class loses an alarm", "alarm never ran", (events) => forget(events, "alarm", latest(events, (call) => call.subject === "transfer" && call.action === "arm"))],
   ["an old function answers in calm", "old function in calm", (events) => supersede(events, confirmed(events, "plain", "ping").find(calm(events)))],

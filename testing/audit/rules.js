@@ -8,8 +8,6 @@ import { availability, calm, overlaps, owedAfterwork, readiness } from "./timing
 /** The `cacheTtl` that the Worker reads KV with. */
 const KV_STALENESS_MS = 30_000;
 const KV_CALM_STALENESS_MS = 1000;
-/** An open WebSocket is a call in flight, which a deploy gives 0.4 s to finish. The rest is this audit's allowance for a slow process. */
-const SOCKET_GRACE_MS = 4400;
 /** A cache put returns after this long even if its node has not answered, and may land later. */
 const CACHE_PATIENCE_MS = 2000;
 /** Between the clocks of two nodes. */
@@ -161,7 +159,7 @@ function* deploys(events) {
   const answered = (call) => (call.by === "message" ? { ...call, end: frames.get(call.token)?.end, version: frames.get(call.token)?.version } : call);
   for (const call of events.filter((event) => event.type === "call" && all.has(subjectOf(event))).map(answered)) {
     const own = all.get(subjectOf(call));
-    const deploy = own.findLast(({ ok, end }) => ok && end + (call.by === "message" ? SOCKET_GRACE_MS : 0) < call.start);
+    const deploy = own.findLast(({ ok, end }) => ok && end < call.start);
     const mayServe = (other) => other.start < call.end && (!other.ok || other.start >= deploy.start);
     const isOld = (version) => deploy && version && !own.some((other) => other.version === Number(version) && mayServe(other));
     if (isOld(call.version)) yield ["old code", { call, deploy }];

@@ -10,6 +10,7 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use leasehold_assets::{Declared, Part, Upload};
+use leasehold_model::catalog::Tenant;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -57,6 +58,11 @@ struct Session {
     manifest: BTreeMap<String, Declared>,
 }
 
+/// A node whose clock was ahead may have put the sweep's fence in the future. An upload that began before it could never be deployed.
+fn stamp(tenant: &Tenant, now_ms: u64) -> u64 {
+    now_ms.max(tenant.uploads_from_ms)
+}
+
 async fn begin(call: Call, Json(session): Json<Session>) -> Reply {
     let name = call.param("function");
     check_name("Worker", name)?;
@@ -64,7 +70,9 @@ async fn begin(call: Call, Json(session): Json<Session>) -> Reply {
         Some(function) => call.history(function).await?.versions.iter().find_map(|kept| kept.assets.clone()),
         None => None,
     };
-    let (upload, batches) = call.assets.begin(call.tenant.id, name, base, session.manifest).await?;
+    let started_ms = stamp(&call.tenant, call.env.wall_ms());
+    let (upload, batches) =
+        call.assets.begin(call.tenant.id, name, started_ms, base, session.manifest).await?;
     ok(json!({ "jwt": call.hand_out(&Uploading { upload, caller: Some(call.caller) }), "buckets": batches }))
 }
 
@@ -86,4 +94,17 @@ fn decode(Field { name, content_type, content }: Field) -> Result<Part> {
         content_type: content_type.filter(|text| text != "application/null" && text.len() <= 256),
         hash: name,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use leasehold_model::{GroupId, TenantId};
+
+    use super::*;
+
+    #[test]
+    fn an_upload_never_begins_behind_the_fence() {
+        let tenant = Tenant { uploads_from_ms: 500, ..Tenant::new(TenantId([1; 16]), "acme", GroupId(0)) };
+        assert_eq!([100, 900].map(|now_ms| stamp(&tenant, now_ms)), [500, 900]);
+    }
 }

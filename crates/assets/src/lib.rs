@@ -31,6 +31,8 @@ use crate::{manifest::Manifest, site::Site};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Files that are read from the bucket at once. Further reads wait their turn.
 const CONCURRENT_READS: u64 = 44;
+/// The same for manifests, each of which may take tens of megabytes to parse.
+const CONCURRENT_SITE_LOADS: u64 = 32;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum AssetError {
@@ -59,6 +61,7 @@ pub struct Assets {
     /// Parts of packs that were read for one small file. A page asks for its neighbours next.
     stretches: Cache<Place, Bytes>,
     reads: Shares,
+    site_loads: Shares,
     is_served: Arc<dyn Fn(TenantId) -> bool + Send + Sync>,
 }
 
@@ -73,6 +76,7 @@ impl Assets {
             contents: Arc::new(LoadingLru::new(cache_bytes / 2, Bytes::len)),
             stretches: Arc::new(LoadingLru::new(cache_bytes / 8, Bytes::len)),
             reads: Shares::new(CONCURRENT_READS),
+            site_loads: Shares::new(CONCURRENT_SITE_LOADS),
             is_served: Arc::new(|_| true),
         }
     }
@@ -82,10 +86,12 @@ impl Assets {
         Self { is_served: Arc::new(is_served), ..self }
     }
 
-    async fn site(&self, key: &str) -> Result<Arc<Site>, AssetError> {
+    async fn site(&self, tenant: TenantId, key: &str) -> Result<Arc<Site>, AssetError> {
         let load = || {
             let (assets, key) = (self.clone(), key.to_owned());
             async move {
+                let turn = assets.env.timeout(PATIENCE, assets.site_loads.wait(tenant, 1)).await;
+                let _turn = turn.map_err(|_| AssetError::Unavailable)?;
                 let manifest: Manifest = assets.read(&key).await?;
                 Ok(Arc::new(assets.env.offload(|| Site::new(manifest)).await))
             }

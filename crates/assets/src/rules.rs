@@ -152,7 +152,10 @@ impl Headers {
                     break;
                 }
                 rules.push((line, Changes::default()));
-            } else if let Some((_, changes)) = rules.last_mut() {
+            } else if let Some((_, changes)) = rules.last_mut()
+                // One more shows that the rule is too long.
+                && changes.lines() <= MAX_HEADER_LINES
+            {
                 match line.split_once(':').map(|(name, value)| (name.trim(), value.trim())) {
                     Some((_, "")) => {}
                     Some((name, value)) => {

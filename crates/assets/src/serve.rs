@@ -29,7 +29,7 @@ impl Assets {
             return Routed::Served(self.fetch(version, request).await);
         }
         let (head, body) = request.into_parts();
-        let site = match self.site(&assets.manifest).await {
+        let site = match self.site(version.tenant, &assets.manifest).await {
             Ok(site) => site,
             Err(error) => return Routed::Served(failure(&error)),
         };
@@ -47,7 +47,7 @@ impl Assets {
         let (Some(assets), Some(url)) = (&version.assets, url_of(&head)) else {
             return StatusCode::NOT_FOUND.into_response();
         };
-        match self.site(&assets.manifest).await {
+        match self.site(version.tenant, &assets.manifest).await {
             Ok(site) => self.respond(version, &site, site.answer(&head.method, &url), &head, &url).await,
             Err(error) => failure(&error),
         }

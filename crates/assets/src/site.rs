@@ -29,6 +29,9 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
 /// Small files that start within the same this many bytes of a pack are read together.
 const STRETCH_BYTES: u64 = 256 << 10;
 
+/// The limits on patterns and lines bound what rules take beyond their text.
+const MOST_RULE_OVERHEAD_BYTES: usize = 24 << 20;
+
 /// The stretch that a file belongs to, if it is small.
 fn stretch_of(file: &File) -> Option<(Arc<str>, u64)> {
     (1..STRETCH_BYTES).contains(&file.length).then(|| (file.pack.clone(), file.offset / STRETCH_BYTES))
@@ -81,7 +84,8 @@ impl Site {
     pub fn rough_bytes(&self) -> usize {
         let Manifest { config, files } = &self.manifest;
         let rules: usize = [&config.headers, &config.redirects].into_iter().flatten().map(String::len).sum();
-        rules * 32 + files.iter().map(|(path, file)| 200 + path.len() + file.pack.len()).sum::<usize>()
+        (rules * 32).min(rules * 2 + MOST_RULE_OVERHEAD_BYTES)
+            + files.iter().map(|(path, file)| 200 + path.len() + file.pack.len()).sum::<usize>()
     }
 
     /// The answer to a request from outside, or `None` if it is the function's. `navigating`

@@ -41,7 +41,7 @@ struct Deployed {
 impl Deployed {
     async fn new(paths: &[&str], config: Value) -> Self {
         let assets = Assets::new(Bucket::in_memory(), 1 << 20);
-        let (upload, _) = assets.begin(TENANT, "site", None, declare(paths)).await.unwrap();
+        let (upload, _) = assets.begin(TENANT, "site", 0, None, declare(paths)).await.unwrap();
         assert!(assets.receive(&upload, paths.iter().map(|path| part(path)).collect()).await.unwrap());
         let manifest = assets.finish(&upload, serde_json::from_value(config).unwrap()).await.unwrap();
         let version = Version {
@@ -256,7 +256,7 @@ async fn rules_cannot_make_more_headers_than_a_response_may_have() {
     for (path, status) in [("/a", 200), ("/ab", 500), (&long, 500)] {
         assert_eq!(site.send(Request::get(path)).await.unwrap().status(), status);
     }
-    let (upload, _) = site.assets.begin(TENANT, "site", None, declare(&[])).await.unwrap();
+    let (upload, _) = site.assets.begin(TENANT, "site", 0, None, declare(&[])).await.unwrap();
     let config = Config { headers: Some(block("/*", 1001)), ..Config::default() };
     assert!(site.assets.finish(&upload, config).await.unwrap_err().to_string().contains("1000 lines"));
 }
@@ -275,7 +275,7 @@ async fn a_second_upload_asks_only_for_what_changed() {
     let site = Deployed::new(&["/a", "/b"], json!({})).await;
     let base = Some(site.manifest().to_owned());
     let (upload, batches) =
-        site.assets.begin(TENANT, "site", base, declare(&["/a", "/c", "/d"])).await.unwrap();
+        site.assets.begin(TENANT, "site", 0, base, declare(&["/a", "/c", "/d"])).await.unwrap();
     assert_eq!(batches.concat().len(), 2);
     for _ in 0..2 {
         assert!(!site.assets.receive(&upload, vec![part("/c")]).await.unwrap());

@@ -149,6 +149,7 @@ impl Assets {
         &self,
         tenant: TenantId,
         function: &str,
+        started_ms: u64,
         base: Option<String>,
         paths: BTreeMap<String, Declared>,
     ) -> Result<(Upload, Vec<Vec<String>>), AssetError> {
@@ -164,7 +165,7 @@ impl Assets {
         let upload = Upload {
             tenant,
             function: function.to_owned(),
-            started_ms: self.env.wall_ms(),
+            started_ms,
             base: base.filter(|_| !reused.is_empty()),
             nonce: self.env.random(),
             missing: missing.len(),
@@ -181,7 +182,7 @@ impl Assets {
         function: &str,
         manifest: &str,
     ) -> Result<Vec<File>, AssetError> {
-        let site = match self.site(manifest).await {
+        let site = match self.site(tenant, manifest).await {
             Err(AssetError::Damaged { .. }) => return Ok(Vec::new()),
             site => site?,
         };

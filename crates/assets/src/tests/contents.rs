@@ -16,7 +16,7 @@ impl Deployed {
     async fn deploy_film(&mut self, content: &Bytes) -> bool {
         let declared = [("/film".into(), Declared { hash: hash("/film"), size: content.len() as u64 })];
         let base = Some(self.manifest().to_owned());
-        let (upload, batches) = self.assets.begin(TENANT, "site", base, declared.into()).await.unwrap();
+        let (upload, batches) = self.assets.begin(TENANT, "site", 0, base, declared.into()).await.unwrap();
         if !batches.is_empty() {
             self.assets
                 .receive(&upload, vec![Part { content: content.clone(), ..part("/film") }])
@@ -85,4 +85,21 @@ async fn damage_is_never_served_as_whole_and_the_next_deploy_mends_it() {
             assert!(!site.deploy_film(&content).await, "a sound file is sent once");
         }
     }
+}
+
+#[tokio::test]
+async fn the_largest_headers_file_is_parsed_once() {
+    let rule = |number| format!("/{number}\n{}", "  x-padding: thirty characters of padding\n".repeat(990));
+    let mut site =
+        Deployed::new(&["/a.txt"], json!({"_headers": String::from_iter((0..100).map(rule))})).await;
+    site.assets = Assets::new(site.assets.bucket.clone(), 128 << 20);
+    site.expect(&[("/a.txt", "200 /a.txt")]).await;
+    site.assets.bucket.delete(vec![site.manifest().into()]).await.unwrap();
+    site.expect(&[("/a.txt", "200 /a.txt")]).await;
+}
+
+#[test]
+fn a_rule_that_is_too_long_is_not_kept_whole() {
+    let headers = crate::rules::Headers::parse(&format!("/\n{}", "a:b\n".repeat(100_000)));
+    assert_eq!(headers.longest_rule(), crate::rules::MAX_HEADER_LINES + 1);
 }
