@@ -26,6 +26,15 @@ It copies a stream body through a pipe of its own, and aborts the `fetch` if *re
 
 The signal of a request that a handler was given must not be followed without `request_signal_passthrough`, and nothing says which signal that is. It is known by its reason.
 
+## The sender that goes first
+
+We then attacked the fix, and found a hole. If the receiver answers before it has read the body, and the sender returns that answer, workerd goes on relaying it after the
+sender's object has been reset. The copy dies with the object, nothing is left to cancel, and the body ends cleanly.
+
+- On a stub, such an answer now passes through a pipe, which dies with the sender too.
+- For a server outside that wasn't enough. Once it has an answer's head, workerd writes the last chunk even when it is cancelled, on stock workerd too. So the glue ends a body
+  of unknown length with a random word, which the node requires and takes off (`streams/src/vouched.rs`).
+
 The copy also means that workerd no longer joins a response to a request on one connection. So the order behind the empty body in that older file can't arise
 between fetches, and no test forces it.
 
@@ -33,10 +42,11 @@ between fetches, and no test forces it.
 
 - Each chunk of a streamed request body passes through JavaScript. Not measured.
 - A `Request` made from a string or buffer of over 1 MiB can't follow a redirect other than 303, and throws. Passing the body in the options still can.
+- An answer that comes before a stub's body has ended has headers that can be changed.
 - A service-worker script with no stubs has no glue, and keeps workerd's behaviour for outside servers.
 
 ## Tests
 
 `calls::ends::an_upload_arrives_whole_with_its_length_or_fails_if_its_client_breaks_off`, `a_body_whose_source_fails_fails_its_reader_and_its_sender` and
-`a_body_whose_source_fails_is_not_ended_for_a_server_outside`. A cancelled call also gives back its place among its tenant's calls on service bindings.
+`a_body_whose_source_fails_is_not_ended_for_a_server_outside`, and `a_body_fails_if_its_sender_is_reset_while_the_answer_is_being_relayed`. A cancelled call also gives back its place among its tenant's calls on service bindings.
 The differential case `pipedSourceThatBreaks` had passed because both sides were wrong alike. It now records the difference.

@@ -9,4 +9,7 @@ for one frame, and dropped its one connection to the node.
 
 **Cost.** An error whose message is over about 5 MB loses its text.
 
+**Left.** From about 22 MB the *callee's* workerd refuses to send the frame, and drops its connection to the node. That fails the other calls in that process, as retryable. The node never
+sees the error, and the glue can't wrap every RPC method. `an_error_that_no_process_can_send_fails_only_its_own_call` is expected to fail.
+
 **Test.** `calls::stubs::an_error_that_is_too_large_fails_only_its_own_call`.

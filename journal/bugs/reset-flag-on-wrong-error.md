@@ -6,4 +6,5 @@
 
 **Cost.** The setter stays on `Error.prototype` once an isolate has had such an error. The proxy's own log line has the mark.
 
-**Test.** `calls::stubs::only_the_error_of_a_reset_is_marked_as_one_on_a_passed_stub`.
+**Test.** `calls::stubs::only_the_error_of_a_reset_is_marked_as_one_on_a_passed_stub`. Its first form, with four errors of each kind through passed stubs, passed on the old code.
+With a hundred of each, the others on direct stubs, it fails there.

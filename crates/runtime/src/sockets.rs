@@ -20,7 +20,7 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use leasehold_annex::{Held, Purpose, Turn, descriptor_limit};
 use leasehold_outbound::Egress;
-use leasehold_streams::{Braked, MOST_HEADERS, Resetting, drained};
+use leasehold_streams::{Braked, MOST_HEADERS, Resetting, drained, vouched};
 use tokio::{
     net::{UnixListener, UnixStream},
     sync::{Semaphore, mpsc},
@@ -193,7 +193,7 @@ impl Sockets {
                 launcher.life(requester.process).inspect(|life| life.has_afterwork.store(true, Relaxed));
                 StatusCode::NO_CONTENT.into_response()
             }
-            OUTBOUND => self.go_out(request).await?,
+            OUTBOUND => self.go_out(vouched(request)).await?,
             CACHE => self.backend.cache(requester, request).await,
             TAIL => {
                 let event = axum::body::to_bytes(request.into_body(), LONGEST_EVENT).await;

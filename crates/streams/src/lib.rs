@@ -4,11 +4,13 @@ mod brake;
 mod early;
 pub mod pipe;
 mod resetting;
+mod vouched;
 pub mod websocket;
 
 pub use brake::{Brake, Braked, Hold};
 pub use early::{AnswerFirst, drained};
 pub use resetting::Resetting;
+pub use vouched::vouched;
 
 /// Cloudflare allows 128 KB of headers, however many they are.
 pub const MOST_HEADERS: usize = 1024;

@@ -8,38 +8,49 @@ import { apply } from "leasehold:primordials";
 
 /** Up to this length a body is watched through a copy, which holds whatever the receiver has yet to read. */
 const MOST_COPIED_BYTES = 1 << 20;
+/** crates/streams/src/vouched.rs is the other end. */
+const LAST_WORD_HEADER = "leasehold-last-word";
 /** Why workerd aborts the signal of a request that a handler was given. */
 const CLIENT_LEFT = "The client has disconnected";
 
 // A service-worker script's own declarations may hide these names.
-/** @type {{ AbortController: typeof AbortController, FixedLengthStream: typeof FixedLengthStream, IdentityTransformStream: typeof IdentityTransformStream, ReadableStream: typeof ReadableStream, Request: typeof Request }} */
+/** @type {{ AbortController: typeof AbortController, FixedLengthStream: typeof FixedLengthStream, IdentityTransformStream: typeof IdentityTransformStream, ReadableStream: typeof ReadableStream, Request: typeof Request, Response: typeof Response }} */
 const builtIns = /** @type {any} */ (globalThis);
 const { AbortController: Canceller, FixedLengthStream: SizedPipe, IdentityTransformStream: PlainPipe } = builtIns;
-const { ReadableStream: BodyStream, Request: SentRequest } = builtIns;
+const { ReadableStream: BodyStream, Request: SentRequest, Response: FetchedResponse } = builtIns;
 /** What `console.log` reads a stream's length by. There is no other way to learn it. */
 const LENGTH = Object.getOwnPropertySymbols(BodyStream.prototype).find(({ description }) => description === "length");
 const obeysClients = Cloudflare.compatibilityFlags.request_signal_passthrough;
+
+const lengthOf = (/** @type {ReadableStream} */ stream) => /** @type {bigint | undefined} */ (LENGTH && Reflect.get(stream, LENGTH));
+const pipeFor = (/** @type {bigint | undefined} */ length) => (length === undefined ? new PlainPipe() : new SizedPipe(length));
 
 /**
  * A `fetch` that is cancelled if its body's stream fails.
  * @template {Function} Fetch
  * @param {Fetch} fetch
+ * @param {boolean} isGlobal
  */
-export const withWholeBodies = (fetch) => new Proxy(fetch, { apply: (_, receiver, args) => apply(fetch, receiver, watched(args)) });
+export const withWholeBodies = (fetch, isGlobal) =>
+  new Proxy(fetch, { apply: (_, receiver, args) => sendWatched(args, isGlobal, (...sent) => apply(fetch, receiver, sent)) });
 
-/** @param {any[]} args Those of a `fetch`. */
-function watched(args) {
+/**
+ * @param {any[]} args Those of a `fetch`.
+ * @param {boolean} isGlobal
+ * @param {(...args: any[]) => Promise<Response>} send
+ */
+function sendWatched(args, isGlobal, send) {
   const [input, init] = args;
   const given = init?.body;
   const body = given === undefined && input instanceof SentRequest ? input.body : given;
-  if (!(body instanceof BodyStream) || body.locked) return args;
-  const length = /** @type {bigint | undefined} */ (LENGTH && Reflect.get(body, LENGTH));
+  if (!(body instanceof BodyStream) || body.locked) return send(...args);
+  const length = lengthOf(body);
   let request;
   try {
     request = new SentRequest(input, init);
   } catch {
     // A native `fetch` has its own words for what is wrong.
-    return args;
+    return send(...args);
   }
   const canceller = following(request.signal);
   const [{ signal }, cancel] = [canceller, (/** @type {unknown} */ error) => canceller.abort(error)];
@@ -48,11 +59,28 @@ function watched(args) {
   // No new body can be given to a `GET`.
   if ((mayBeSentAgain && Number(length) <= MOST_COPIED_BYTES) || request.method === "GET" || request.method === "HEAD") {
     readToEnd(request.clone().body).catch(cancel);
-    return [request, { signal }];
+    return send(request, { signal });
   }
-  const { readable, writable } = length === undefined ? new PlainPipe() : new SizedPipe(length);
-  copy(request.body, writable).catch(cancel);
-  return [request, { body: readable, signal }];
+  // A `fetcher` sends even a global `fetch` to a stub, unless it came with a handler's request, which follows no redirects.
+  const goesOut = isGlobal && (!request.fetcher || request.redirect === "manual") && (init instanceof SentRequest || !init?.fetcher);
+  const lastWord = goesOut && length === undefined ? crypto.randomUUID() : undefined;
+  if (lastWord) request.headers.set(LAST_WORD_HEADER, lastWord);
+  const { readable, writable } = pipeFor(length);
+  let mayBeMisread = !goesOut && length === undefined;
+  copy(request.body, writable, lastWord).then(() => (mayBeMisread = false), cancel);
+  return send(request, { body: readable, signal }).then((response) => (mayBeMisread ? tiedToRequest(response) : response));
+}
+
+/**
+ * workerd may go on relaying a response after the request or object that fetched it has gone. The body that it was
+ * sending would then just end. A response that passes through a pipe ends with it instead, and so cancels the `fetch`.
+ * @param {Response} response
+ */
+function tiedToRequest(response) {
+  const { body, url, redirected } = response;
+  if (!body) return response;
+  const tied = new FetchedResponse(body.pipeThrough(pipeFor(lengthOf(body))), response);
+  return Object.defineProperties(tied, { url: { value: url, configurable: true }, redirected: { value: redirected, configurable: true } });
 }
 
 /**
@@ -79,8 +107,9 @@ async function readToEnd(source) {
  * Fails only if `source` does, and then leaves `sink` open. A receiver may stop reading and still answer.
  * @param {ReadableStream | null} source
  * @param {WritableStream} sink
+ * @param {string} [lastWord]
  */
-async function copy(source, sink) {
+async function copy(source, sink, lastWord) {
   if (!source) return;
   const [reader, writer] = [source.getReader(), sink.getWriter()];
   for (let next = await reader.read(); !next.done; next = await reader.read()) {
@@ -93,5 +122,6 @@ async function copy(source, sink) {
       return reader.cancel(error).catch(() => {});
     }
   }
+  if (lastWord) await writer.write(Uint8Array.from(`\xff${lastWord}`, (it) => it.charCodeAt(0))).catch(() => {});
   await writer.close().catch(() => {});
 }

@@ -51,7 +51,8 @@ export function connectStubs(bindings) {
   const native = getPrototypeOf(bindings.gateway);
   let scope = globalThis;
   while (!Object.hasOwn(scope, "fetch")) scope = getPrototypeOf(scope);
-  for (const holder of [native, scope]) holder.fetch = withWholeBodies(holder.fetch);
+  native.fetch = withWholeBodies(native.fetch, false);
+  scope.fetch = withWholeBodies(scope.fetch, true);
   // `fetch`, and whatever else a native stub has under this compatibility date.
   for (const key of Object.getOwnPropertyNames(native)) {
     if (key === "constructor") continue;

@@ -37,6 +37,12 @@ async function send(request, env, ctx) {
     stream: () => failing(box, new IdentityTransformStream()),
     sized: () => failing(box, new FixedLengthStream(10)),
     response: async () => (await env.BOXES.getByName("source").fetch(`http://box/give?name=${name}`)).body,
+    endless() {
+      const { readable, writable } = new IdentityTransformStream();
+      const writer = writable.getWriter();
+      void writer.write(encode("first")).then(() => scheduler.wait(60_000)).then(() => writer.close());
+      return readable;
+    },
     rpc: () => env.BOXES.getByName("source").give(name),
   };
   const init = { method: "PUT", body: await sources[from]() };
@@ -48,7 +54,8 @@ async function send(request, env, ctx) {
     loopback: () => ctx.exports.Inner.fetch(url, init),
     outside: () => fetch(outside, init),
   };
-  return new Response(await (await sinks[to]()).text());
+  const response = await sinks[to]();
+  return from === "endless" ? response : new Response(await response.text());
 }
 
 export class Box extends DurableObject {
@@ -64,7 +71,9 @@ export class Box extends DurableObject {
       return new Response(null, { status: 101, webSocket: client });
     }
     const { readable, writable } = new IdentityTransformStream();
-    const received = receive(request, this.env).then(() => void writable.close().catch(() => {}));
+    const writer = writable.getWriter();
+    writer.write(encode("begun")).catch(() => {});
+    const received = receive(request, this.env).then(() => void writer.close().catch(() => {}));
     if (!searchParams.has("early")) await received;
     return new Response(readable);
   }
@@ -80,6 +89,10 @@ export class Box extends DurableObject {
 
   webSocketClose() {
     this.note(`closed after ${this.messages}`);
+  }
+
+  reset() {
+    this.ctx.abort();
   }
 
   note(text) {
@@ -104,6 +117,7 @@ export default {
     const { pathname, searchParams } = new URL(request.url);
     const box = env.BOXES.getByName(searchParams.has("inObject") ? "sender" : `${searchParams.get("name")}`);
     if (pathname === "/seen") return new Response(await box.seen());
+    if (pathname === "/reset") return box.reset().catch(() => new Response());
     if (pathname === "/tcp") return new Response(await outcome(new Response(connect(searchParams.get("to")).readable).text()));
     // Without this a request ends with its client, and so do its calls.
     if (pathname === "/send") ctx.waitUntil(scheduler.wait(25_000));

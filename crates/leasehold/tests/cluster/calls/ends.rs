@@ -83,12 +83,55 @@ async fn a_body_whose_source_fails_is_not_ended_for_a_server_outside() {
     let server = TcpListener::bind((fleet.outside, 0)).await.unwrap();
     let query = format!("name=both&from=stream&to=outside&outside=http://{}/", server.local_addr().unwrap());
     let _sender = begin_upload(&app, &query, "\r\n").await;
-    let (mut connection, mut received) = (server.accept().await.unwrap().0, Vec::new());
-    while !received.ends_with(b"first\r\n") {
-        received.push(connection.read_u8().await.unwrap());
-    }
+    let (mut connection, _) = server.accept().await.unwrap();
+    read_until(&mut connection, "first\r\n").await;
     // The stream fails once an object of its name has had five bytes.
     let _trigger = begin_upload(&app, "name=both&from=client&to=object", CHUNKED).await;
+    assert!(connection.read_u8().await.is_err(), "the body was given its last chunk");
+}
+
+async fn read_until(connection: &mut TcpStream, end: &str) -> String {
+    let mut received = String::new();
+    while !received.ends_with(end) {
+        received.push(connection.read_u8().await.unwrap().into());
+    }
+    received
+}
+
+#[tokio::test]
+async fn a_server_outside_gets_a_streamed_body_as_it_was_sent() {
+    let (fleet, app) = boxes(1).await;
+    let server = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let query = format!("name=any&from=client&to=outside&outside=http://{}/", server.local_addr().unwrap());
+    let mut client = begin_upload(&app, &query, CHUNKED).await;
+    let (mut connection, _) = server.accept().await.unwrap();
+    let start = read_until(&mut connection, "first\r\n").await;
+    assert!(!start.contains("leasehold-last-word"), "{start}");
+    client.write_all(b"0\r\n\r\n").await.unwrap();
+    assert_eq!(read_until(&mut connection, "\r\n\r\n").await, "0\r\n\r\n");
+}
+
+#[tokio::test]
+async fn a_body_fails_if_its_sender_is_reset_while_the_answer_is_being_relayed() {
+    let (fleet, app) = boxes(1).await;
+    let mut client = begin_upload(&app, "name=duplex&from=endless&to=answered&inObject", "\r\n").await;
+    read_until(&mut client, "begun").await;
+    seen_once(&app, "duplex", |it| it == "begun first").await;
+    app.get("/reset?inObject").await.ok();
+    assert_eq!(outcome(&app, "duplex").await, "threw");
+
+    let server = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let query =
+        format!("name=any&from=endless&to=outside&inObject&outside=http://{}/", server.local_addr().unwrap());
+    let mut client = begin_upload(&app, &query, "\r\n").await;
+    let (mut connection, _) = server.accept().await.unwrap();
+    read_until(&mut connection, "first\r\n").await;
+    connection
+        .write_all(b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n5\r\nbegun\r\n")
+        .await
+        .unwrap();
+    read_until(&mut client, "begun").await;
+    app.get("/reset?inObject").await.ok();
     assert!(connection.read_u8().await.is_err(), "the body was given its last chunk");
 }
 

@@ -142,11 +142,6 @@ async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_req
 
     let mut socket = app.websocket("/hall/socket").await;
 
-    // A burst may also fill the processors, which is another limit.
-    let admitted = async |_| {
-        let is_admitted = |reply: &Reply| !reply.text().contains("This function is overloaded");
-        eventually("it is admitted", async || Some(waiter.get("/").await).filter(is_admitted)).await
-    };
     let meanwhile = async {
         let node = fleet.nodes[0].process;
         eventually("they have piled up", async || (node.descriptors() > 750).then_some(())).await;
@@ -156,7 +151,10 @@ async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_req
         assert_eq!(Reply::to(upload).await.ok().text(), "no");
         drop(silent);
     };
-    let (replies, ()) = tokio::join!(join_all((0..900).map(admitted)), meanwhile);
+    let (replies, ()) = tokio::join!(join_all((0..900).map(|_| waiter.get("/"))), meanwhile);
+    let refusals =
+        replies.iter().filter(|reply| reply.text().contains("This function is overloaded")).count();
+    assert_eq!(refusals, 0, "requests that only wait were refused");
     replies.into_iter().for_each(|reply| drop(reply.ok()));
     let log = std::fs::read_to_string(&fleet.nodes[0].log).unwrap();
     assert!(!log.contains("Too many open files"), "{log}");

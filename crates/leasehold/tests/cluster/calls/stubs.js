@@ -35,7 +35,8 @@ export class Desk extends DurableObject {
   /** The flags of errors that have the same message, and of which every second one comes of a reset. */
   tellApart(stubs) {
     const flags = ({ message, durableObjectReset }) => [message, durableObjectReset ?? false];
-    return Promise.all(stubs.map((stub, index) => (index % 2 ? stub.reset() : stub.mimic()).catch(flags)));
+    const direct = (index) => this.env.DESKS.getByName(`judged ${index}`);
+    return Promise.all(stubs.map((stub, index) => (index % 2 ? stub.reset() : direct(index).mimic()).catch(flags)));
   }
 
   mimic() {
@@ -86,7 +87,7 @@ const cases = {
     return [error, await waiting];
   },
 
-  resets: (desk) => desk("judge").tellApart(Array.from({ length: 8 }, (_, index) => desk(`judged ${index}`))),
+  resets: (desk) => desk("judge").tellApart(Array.from({ length: 200 }, (_, index) => desk(`judged ${index}`))),
 
   /** Each request takes turns with the others, and then stays until it is released. */
   async overlap(desk, _, env) {

@@ -38,10 +38,18 @@ async fn an_error_that_is_too_large_fails_only_its_own_call() {
     assert_eq!(app.get("/largeError/20000000").await.ok().json(), json!([refusal, "released"]));
 }
 
+/// workerd refuses to send it, and drops its connection to the node instead.
+#[tokio::test]
+async fn an_error_that_no_process_can_send_fails_only_its_own_call() {
+    let (_cluster, app) = desks().await;
+    let other = app.get("/largeError/23000000").await.ok().json()[1].clone();
+    expected_failure("Network connection lost", async { assert_eq!(other, "released") }).await;
+}
+
 #[tokio::test]
 async fn only_the_error_of_a_reset_is_marked_as_one_on_a_passed_stub() {
     let (_cluster, app) = desks().await;
-    let expected = Vec::from_iter((0..8).map(|index| json!(["the same words", index % 2 == 1])));
+    let expected = Vec::from_iter((0..200).map(|index| json!(["the same words", index % 2 == 1])));
     assert_eq!(app.get("/resets").await.ok().json(), json!(expected));
 }
 
