@@ -116,6 +116,8 @@ pub(crate) struct Life {
     /// Whether any request has asked to work on after its response.
     pub has_afterwork: AtomicBool,
     pub events: EventCount,
+    /// Has a clone for each connection that its bindings and outbound traffic have open.
+    pub connections: Arc<()>,
     pub objects: AtomicU32,
     pub polls_and_calls: OnceLock<Box<dyn Fn() -> (u32, u32) + Send + Sync>>,
     pub alarm_signs: AtomicU64,
@@ -174,6 +176,7 @@ impl Life {
             requests: 0.into(),
             has_afterwork: false.into(),
             events,
+            connections: Arc::default(),
             objects: 0.into(),
             polls_and_calls: OnceLock::new(),
             alarm_signs: 0.into(),

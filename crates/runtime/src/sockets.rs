@@ -40,7 +40,7 @@ use crate::{
 
 /// The connections that one process may have open on a socket, so that one function can't use up the node's
 /// descriptors. Each call on a binding is one, and takes two descriptors in a process that exits when it has none left.
-fn most_connections() -> usize {
+pub(crate) fn most_connections() -> usize {
     (descriptor_limit() / 4).min(16_384)
 }
 
@@ -160,6 +160,7 @@ impl Sockets {
     }
 
     async fn serve_http(self: Arc<Self>, stream: Held<UnixStream>) {
+        let _counted = self.launcher.life(self.requester.process).map(|life| life.connections.clone());
         // What comes in on a socket is a new event, as the answer to a request is not.
         let is_socket = Arc::new(AtomicBool::new(false));
         let (events, counts) = (self.events.clone(), is_socket.clone());

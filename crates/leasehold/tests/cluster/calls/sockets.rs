@@ -161,6 +161,34 @@ async fn requests_that_pile_up_leave_descriptors_for_the_store_and_for_other_req
     assert!(exchange(&mut socket).await.is_some());
 }
 
+/// Together they need more descriptors than one process has.
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_on_bindings_that_pile_up_in_a_stall_all_finish() {
+    let fleet = Fleet::start_with(1, vec![Launch::inside(&["prlimit", "--nofile=1000"])]).await;
+    let create = fleet.account().await.request(&client(), Method::POST, "/storage/kv/namespaces");
+    let namespace = api_result(create.json(&json!({ "title": "items" }))).await.unwrap()["id"].clone();
+    let code = "export default { fetch({ url }, env) {
+        const puts = Promise.all(Array.from({ length: 20 }, (_, n) => env.KV.put(`${url}/${n}`, 'v')));
+        const { readable, writable } = new IdentityTransformStream();
+        const out = writable.getWriter();
+        out.write('are ').then(() => puts).then(() => 'saved', String).then((end) => out.write(end)).then(() => out.close());
+        return new Response(readable);
+    } }";
+    let binding = json!({ "type": "kv_namespace", "name": "KV", "namespace_id": namespace });
+    let app = fleet.deploy(Script::new("saver", code).binding(binding)).await;
+    assert_eq!(app.get_when_served("/first").await.text(), "are saved");
+
+    fleet.minio.process().pause();
+    let mut responses = Vec::new();
+    for index in 0..30 {
+        responses.push(app.request(Method::GET, &format!("/{index}")).send().await.unwrap());
+    }
+    fleet.minio.process().resume();
+    for response in responses {
+        assert_eq!(response.text().await.unwrap(), "are saved");
+    }
+}
+
 /// A node that lends each new client's connection, for as long as the sockets are kept.
 async fn crowded() -> (Fleet, App, Vec<WebSocket>) {
     let fleet = Fleet::start_with(1, vec![Launch::inside(&["prlimit", "--nofile=1000"])]).await;
