@@ -11,3 +11,5 @@
 **Test.** `ingress::bodies::a_streamed_answer_counts_against_its_tenants_limit_until_it_ends`.
 
 **Cost.** A tenant with over 2,048 event streams on one node needs its limit raised. WebSockets are still not counted.
+
+**What is left.** A model tester of this fix found that a client which leaves with megabytes of its upload unread keeps its place until the answer's next write. Its close is queued behind the upload, so the node can't see it sooner without reading what the Worker may yet want.

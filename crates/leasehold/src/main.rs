@@ -128,12 +128,8 @@ fn main() -> ExitCode {
         runtime.shutdown_background();
         outcome
     });
-    process::finish_logging();
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    process::finish_logging(
+        &outcome.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default(),
+    );
+    if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -44,6 +44,11 @@ async fn functions_together() {
 }
 
 #[tokio::test]
+async fn functions_on_one_node() {
+    compare(&Dev::nodes(NODES).whole().start().await, "functions").await;
+}
+
+#[tokio::test]
 async fn functions() {
     compare(&Cluster::start(NODES).await, "functions").await;
 }

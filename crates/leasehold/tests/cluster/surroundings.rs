@@ -65,6 +65,9 @@ async fn a_failover_needs_no_line_of_any_log() {
         for path in &paths {
             assert_eq!(app.get_when_served(path).await.json(), 1);
         }
+        // Nor does an exit with an error.
+        eventually("the folder is gone", async || fs::remove_dir_all(&fleet.nodes[1].data_dir).ok()).await;
+        fleet.nodes[1].ended().await;
     }
 }
 

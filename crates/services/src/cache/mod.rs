@@ -49,7 +49,17 @@ const SWEEP_EVERY: Duration = Duration::from_secs(10);
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Options {
-    cache_key: String,
+    cache_key: Option<serde_json::Value>,
+}
+
+/// Options that can't be read may hold a key, so they must not fall back on the URL.
+fn own_key(cf: &[u8]) -> Option<String> {
+    let Ok(Options { cache_key }) = serde_json::from_slice(cf) else {
+        return Some(String::from_utf8_lossy(cf).into());
+    };
+    cache_key
+        .map(|key| key.as_str().map_or_else(|| key.to_string(), str::to_owned))
+        .filter(|key| !key.is_empty())
 }
 
 #[derive(Clone)]
@@ -96,9 +106,7 @@ impl Cache {
     pub async fn binding(&self, tenant: &Tenant, mut request: Request) -> Response {
         // The default cache has no name, which is not the same as an empty one.
         let name = format!("{:?}", request.headers().get("cf-cache-namespace"));
-        let options =
-            request.headers_mut().remove(CF_HEADER).and_then(|cf| serde_json::from_slice(cf.as_bytes()).ok());
-        let key = options.map(|Options { cache_key }| cache_key).filter(|key| !key.is_empty());
+        let key = request.headers_mut().remove(CF_HEADER).and_then(|cf| own_key(cf.as_bytes()));
         let key = key.unwrap_or_else(|| request.uri().to_string());
         let id = ObjectId(Sha256::digest(format!("{} {name} {key}", tenant.id)).into());
         let shard = ObjectKey { kind: Kind::Kv, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);

@@ -1,6 +1,6 @@
 //! What a shared HTTP cache may keep and for how long (RFC 9111), and when a match is "not modified".
 
-use http::{HeaderMap, HeaderName, StatusCode};
+use http::{HeaderMap, StatusCode};
 use sha2::{Digest, Sha256};
 
 use crate::wire::{date_ms, header};
@@ -43,8 +43,8 @@ impl Directives {
     }
 }
 
-/// How long a response stays fresh, in milliseconds, or `None` if it mustn't be kept. The headers
-/// that the response marks as private are taken out of it.
+/// How long a response stays fresh, in milliseconds, or `None` if it mustn't be kept. A cookie
+/// that the response marks as private is taken out of it.
 pub(super) fn lifetime_ms(
     request: &HeaderMap,
     status: StatusCode,
@@ -54,11 +54,11 @@ pub(super) fn lifetime_ms(
     let for_cdns = [OURS_ALONE, "cdn-cache-control"].into_iter().find(|name| response.contains_key(*name));
     let directives = Directives::of(response, for_cdns.unwrap_or("cache-control"));
     response.remove(OURS_ALONE);
-    for (_, fields) in directives.0.iter().filter(|(name, _)| name == "private") {
-        for field in fields.split(',') {
-            // With no header's name, all of the response is private.
-            response.remove(HeaderName::try_from(field.trim()).ok()?);
+    for (_, what) in directives.0.iter().filter(|(name, _)| name == "private") {
+        if what != "set-cookie" {
+            return None;
         }
+        response.remove("set-cookie");
     }
     let is_personal = request.contains_key("authorization")
         && !directives.has_any(&["public", "s-maxage", "must-revalidate"]);

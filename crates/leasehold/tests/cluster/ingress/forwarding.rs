@@ -4,9 +4,11 @@ use leasehold_testbed::{App, Fleet, Launch, Minio, Script, eventually};
 use serde_json::json;
 
 /// Two nodes: the owner of the function's objects, and another that has sent it requests for them.
-async fn start() -> (Fleet, usize, App) {
+async fn start(together_percent: u8) -> (Fleet, usize, App) {
     let fleet = Fleet::empty(Minio::start().await).with_group_width(1);
-    let fleet = fleet.started(1, vec![Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", 100); 2]).await;
+    let fleet = fleet
+        .started(1, vec![Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", together_percent); 2])
+        .await;
     let script = Script::new("together", include_str!("../objects/together.js")).var("VERSION", 1);
     let app =
         fleet.deploy(script.set("compatibility_date", json!("2026-12-01")).object("THINGS", "Thing")).await;
@@ -19,15 +21,17 @@ async fn start() -> (Fleet, usize, App) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_path_is_not_sent_to_an_owner_that_has_just_fallen_silent() {
-    let (fleet, owner, app) = start().await;
-    app.get("/add/a").await.ok();
-    fleet.nodes[owner].process.pause();
-    app.get("/health").await.ok();
+    for together_percent in [0, 100] {
+        let (fleet, owner, app) = start(together_percent).await;
+        app.get("/add/a").await.ok();
+        fleet.nodes[owner].process.pause();
+        app.get("/health").await.ok();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_path_that_the_owner_knows_to_be_stateless_runs_where_it_came_in() {
-    let (fleet, owner, app) = start().await;
+    let (fleet, owner, app) = start(100).await;
     app.via(owner).get("/health").await.ok();
     let forwarded =
         async || fleet.metric(&fleet.nodes[1 - owner], "leasehold_requests_forwarded_total").await;
@@ -38,7 +42,7 @@ async fn a_path_that_the_owner_knows_to_be_stateless_runs_where_it_came_in() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_for_a_lost_nodes_object_waits_for_the_heir_with_no_process() {
-    let (fleet, owner, app) = start().await;
+    let (fleet, owner, app) = start(100).await;
     let (leader, other) = (fleet.leader().await.process, &fleet.nodes[1 - owner]);
     let processes = async || fleet.metric(other, "leasehold_runtime_start_seconds_count").await;
     let before = processes().await;

@@ -73,10 +73,11 @@ export default {
     }
     if (action === "addUntilItLeaves") {
       let [adds, count, addsElsewhere] = [0, 0, 0];
+      const first = (await thing.describe()).isolate;
       while (addsElsewhere < 5) {
         count = await thing.addTo(argument);
         adds++;
-        if ((await thing.describe()).isolate !== here()) addsElsewhere++;
+        if ((await thing.describe()).isolate !== first) addsElsewhere++;
       }
       return Response.json({ adds, count });
     }

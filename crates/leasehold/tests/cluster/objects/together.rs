@@ -25,6 +25,10 @@ async fn start(launch: Launch) -> (Fleet, App) {
     start_as_given(launch.env("LEASEHOLD_TOGETHER_PERCENT", 100)).await
 }
 
+fn both_ways() -> [Launch; 2] {
+    [Launch::default(), Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", 100)]
+}
+
 async fn start_as_given(launch: Launch) -> (Fleet, App) {
     let fleet = Fleet::empty(Minio::start().await).with_group_width(1).started(1, vec![launch]).await;
     let app = fleet.deploy(app(1)).await;
@@ -139,26 +143,33 @@ async fn calls_keep_their_order_as_they_turn_native() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_call_fails_while_its_object_is_being_opened() {
-    let (_fleet, app) = start(Launch::default()).await;
-    for name in 0..60 {
-        assert_eq!(call(&app, format!("/swarm/{name}")).await, 40);
+    for launch in both_ways() {
+        let (_fleet, app) = start_as_given(launch).await;
+        for name in 0..60 {
+            assert_eq!(call(&app, format!("/swarm/{name}")).await, 40);
+        }
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deploy_lets_requests_finish_and_their_later_calls_reach_the_new_code() {
-    let (fleet, old) = start(Launch::default()).await;
-    let process = fleet.nodes[0].process.runtimes()[0];
-    let deploy = async {
-        sleep(Duration::from_millis(200)).await;
-        fleet.deploy(app(2).again()).await
-    };
-    let (later, cut, new) =
-        tokio::join!(call(&old, "/later/a?with=5000"), call(&old, "/wait/b?with=20000"), deploy);
-    assert_eq!((later, cut), (json!([1, 2, 1]), json!({"retryable": true})));
-    let has_added = async || (call(&new, "/where/a").await["count"] == 1).then_some(());
-    eventually("its waitUntil work is done", has_added).await;
-    eventually("the old process has gone", async || (!process.is_running()).then_some(())).await;
+    for launch in both_ways() {
+        let (fleet, old) = start_as_given(launch).await;
+        let processes = fleet.nodes[0].process.runtimes();
+        let deploy = async {
+            sleep(Duration::from_millis(200)).await;
+            fleet.deploy(app(2).again()).await
+        };
+        let (later, cut, new) =
+            tokio::join!(call(&old, "/later/a?with=5000"), call(&old, "/wait/b?with=20000"), deploy);
+        assert_eq!((later, cut), (json!([1, 2, 1]), json!({"retryable": true})));
+        let has_added = async || (call(&new, "/where/a").await["count"] == 1).then_some(());
+        eventually("its waitUntil work is done", has_added).await;
+        eventually("the objects' old process has gone", async || {
+            processes.iter().any(|it| !it.is_running()).then_some(())
+        })
+        .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -184,17 +195,19 @@ async fn beside_an_heir(fleet: &mut Fleet) -> App {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_outlasts_the_drain_of_its_node() {
-    let (mut fleet, _) = start(Launch::default()).await;
-    let app = beside_an_heir(&mut fleet).await;
-    let drain = async {
-        let has_begun = async || (call(&app, "/where/a").await["count"] == 1).then_some(());
-        eventually("the request has begun", has_begun).await;
-        fleet.nodes[0].terminate().await;
-    };
-    assert_eq!(tokio::join!(call(&app, "/addTwice/a?with=6000"), drain).0, 2);
+    for launch in both_ways() {
+        let (mut fleet, _) = start_as_given(launch).await;
+        let app = beside_an_heir(&mut fleet).await;
+        let drain = async {
+            let has_begun = async || (call(&app, "/where/a").await["count"] == 1).then_some(());
+            eventually("the request has begun", has_begun).await;
+            fleet.nodes[0].terminate().await;
+        };
+        assert_eq!(tokio::join!(call(&app, "/addTwice/a?with=6000"), drain).0, 2);
+    }
 }
 
-/// One request calls two objects natively, again and again with no pause, until `event` has taken them from its process.
+/// One request calls two objects again and again with no pause, until `event` has taken them from its process.
 async fn no_call_in_turn_is_lost_to(app: &App, event: impl Future) {
     let interrupt = async {
         let has_begun = async || (call(app, "/where/b").await["count"].as_u64() > Some(20)).then_some(());
@@ -207,44 +220,50 @@ async fn no_call_in_turn_is_lost_to(app: &App, event: impl Future) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_in_turn_outlast_a_deploy() {
-    let (fleet, old) = start(Launch::default()).await;
-    no_call_in_turn_is_lost_to(&old, fleet.deploy(app(2).again())).await;
+    for launch in both_ways() {
+        let (fleet, old) = start_as_given(launch).await;
+        no_call_in_turn_is_lost_to(&old, fleet.deploy(app(2).again())).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_in_turn_outlast_a_drain() {
-    let (mut fleet, _) = start(Launch::default()).await;
-    let app = beside_an_heir(&mut fleet).await;
-    no_call_in_turn_is_lost_to(&app, fleet.nodes[0].terminate()).await;
+    for launch in both_ways() {
+        let (mut fleet, _) = start_as_given(launch).await;
+        let app = beside_an_heir(&mut fleet).await;
+        no_call_in_turn_is_lost_to(&app, fleet.nodes[0].terminate()).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_move_waits_for_a_call_whose_second_object_is_being_restored() {
-    let (mut fleet, old) = start(Launch::default()).await;
-    call(&old, "/add/b").await;
-    call(&old, "/grow/b").await;
-    // Its state is then in the bucket alone, and is too large to be read along with its shard's index.
-    fleet.nodes[0].destroy();
-    fleet.replenish(1, 1).await;
-    fleet.app("together").get_when_served("/where/a").await;
-    let app = beside_an_heir(&mut fleet).await;
+    for launch in both_ways() {
+        let (mut fleet, old) = start_as_given(launch).await;
+        call(&old, "/add/b").await;
+        call(&old, "/grow/b").await;
+        // Its state is then in the bucket alone, and is too large to be read along with its shard's index.
+        fleet.nodes[0].destroy();
+        fleet.replenish(1, 1).await;
+        fleet.app("together").get_when_served("/where/a").await;
+        let app = beside_an_heir(&mut fleet).await;
 
-    let read = Arc::new(SetOnce::new());
-    fleet.store.treat({
-        let read = read.clone();
-        move |request| {
-            if request.method != Method::GET || !request.path.contains("/state/") {
-                return Treatment::Pass;
+        let read = Arc::new(SetOnce::new());
+        fleet.store.treat({
+            let read = read.clone();
+            move |request| {
+                if request.method != Method::GET || !request.path.contains("/state/") {
+                    return Treatment::Pass;
+                }
+                _ = read.set(Instant::now() + Duration::from_secs(3));
+                Treatment::DelayRequest(read.get().unwrap().saturating_duration_since(Instant::now()))
             }
-            _ = read.set(Instant::now() + Duration::from_secs(3));
-            Treatment::DelayRequest(read.get().unwrap().saturating_duration_since(Instant::now()))
-        }
-    });
-    let drain = async {
-        read.wait().await;
-        fleet.nodes[1].terminate().await;
-    };
-    assert_eq!(tokio::join!(call(&app, "/addTo/a?with=b"), drain).0, 2);
+        });
+        let drain = async {
+            read.wait().await;
+            fleet.nodes[1].terminate().await;
+        };
+        assert_eq!(tokio::join!(call(&app, "/addTo/a?with=b"), drain).0, 2);
+    }
 }
 
 /// A handler pipes one object's endless answer into another, and a deploy resets the source.

@@ -58,8 +58,8 @@ export default {
     await caches.default.put(key, new Response("body", { headers }));
     return (await caches.default.match(key))?.headers.has("set-cookie");
   }),
-  cacheHeedsEveryPrivateDirective: differs([false, false, false, false], ({ name }) => {
-    const controls = ["private=Set-Cookie, private", "private, private=Set-Cookie", 'private=""', 'x="open, private'];
+  cacheHeedsEveryPrivateDirective: differs([false, false, false, false, false], ({ name }) => {
+    const controls = ["private=Set-Cookie, private", "private, private=Set-Cookie", "private=true", 'private=""', 'x="open, private'];
     return Promise.all(controls.map((control) => isKept(name, { "cache-control": `max-age=600, ${control}` })));
   }),
   async cacheServesNoPrivateHeader({ name }) {
@@ -79,6 +79,12 @@ export default {
     await caches.default.put(keyed(alice), new Response("alice", { headers: FRESH }));
     return Promise.all([keyed(alice, url(name)), keyed(bob), page].map(async (request) => (await caches.default.match(request))?.text()));
   },
+  cacheKeysOfAnyKindAreApart: differs([undefined, undefined], async ({ name }) => {
+    const [page, unique] = [url(name), Math.random()];
+    const keyed = (cacheKey) => new Request(page, { cf: { cacheKey } });
+    await caches.default.put(page, new Response("anyone's", { headers: FRESH }));
+    return Promise.all([unique, `${page}\ud83d`].map(async (key) => (await caches.default.match(keyed(key)).catch(() => {}))?.text()));
+  }),
   cacheGivesAPartOnlyOfTheSameBody: differs([206, 206, 200, 200], async ({ name }) => {
     const key = url(name);
     await caches.default.put(key, new Response("0123456789", { headers: { ...FRESH, etag: '"v1"', "last-modified": MODIFIED } }));
