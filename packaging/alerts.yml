@@ -17,6 +17,19 @@ groups:
         annotations:
           summary: No coordinator leads, so there is no failover and no deploy. Check the coordinators and the control bucket.
 
+      - alert: LeaseholdLeaseNotRenewed
+        expr: leasehold_lease_unrenewed_seconds > 30
+        labels: { severity: critical }
+        annotations:
+          summary: "No leader renews the lease of {{ $labels.instance }}. If that holds for every node, there is no failover and no deploy: check the control bucket."
+
+      - alert: LeaseholdShardsUnserved
+        expr: leasehold_coordinator_unserved_shards > 0 and on (instance) leasehold_coordinator_leading == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Some objects have no owner that serves. `leasehold doctor` says why.
+
       - alert: LeaseholdWritesStalled
         expr: leasehold_log_failing_seconds > 5
         labels: { severity: critical }

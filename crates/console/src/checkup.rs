@@ -12,7 +12,7 @@ use leasehold_model::Env;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
-use crate::Console;
+use crate::{Console, outages, overview};
 
 const PROBE_PATIENCE: Duration = Duration::from_secs(20);
 const PEER_PATIENCE: Duration = Duration::from_secs(3);
@@ -181,18 +181,17 @@ pub async fn of_node(State(console): State<Console>) -> Json<Vec<Finding>> {
 }
 
 pub async fn of_cluster(State(console): State<Console>) -> Reply {
-    let (status, answers) = tokio::join!(
+    let (status, figures, answers) = tokio::join!(
         console.env.timeout(PROBE_PATIENCE, console.member.status()),
+        overview::gather(&console, None),
         console.ask_all::<Vec<Finding>>("/console/checkup", NODE_PATIENCE)
     );
     let mut findings = Vec::new();
     if let Ok(Ok(status)) = status {
         findings.push(Finding::ok("coordinator", format!("{} leads term {}", status.leader, status.term)));
-        let vacant: u32 =
-            status.shards.iter().filter(|run| run.owner.is_none()).map(|run| run.span.count()).sum();
-        let fix =
-            "if no failover is under way, start a node that may own them; jurisdictions need --jurisdiction";
-        findings.push(Finding::ok("shards", format!("{vacant} have no owner")).warn_unless(vacant == 0, fix));
+        let outages = outages(&status, &figures);
+        findings.extend(outages.is_empty().then(|| Finding::ok("shards", "all have an owner that serves")));
+        findings.extend(outages);
     } else {
         let fix =
             "start `leasehold coordinator` on the same bucket; until then there is no failover and no deploy";

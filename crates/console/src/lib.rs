@@ -7,6 +7,7 @@ mod catalog;
 mod checkup;
 mod fleet;
 mod locate;
+mod outages;
 mod overview;
 mod pages;
 mod report;
@@ -31,6 +32,7 @@ use parking_lot::Mutex;
 pub use crate::{
     checkup::{Finding, Verdict, examine_bucket, examine_machine},
     locate::Location,
+    outages::outages,
     overview::{Cluster, Figures, Vitals},
     roster::{Registration, Role, Roster, RosterEntry},
     samples::{Percentiles, Rates},

@@ -75,11 +75,13 @@ pub async fn on_node(
         let Owner::Local(storage) = console.member.owner(shard)? else { return None };
         let epoch = storage.serving_epoch(shard)?;
         let (saved, config) = (storage.describe(shard, key), console.member.config());
+        // The leader renames a node whose name is taken.
+        let own = console.member.nodes().into_iter().find(|node| node.address == config.address);
         Some(Location {
             id,
             shard,
             epoch,
-            node: config.name.clone(),
+            node: own.map_or_else(|| config.name.clone(), |node| node.name.clone()),
             region: config.region.clone(),
             address: config.address.to_string(),
             open: console.objects.is_open(&key),

@@ -74,6 +74,10 @@ pub struct Since {
 }
 
 pub async fn figures(State(console): State<Console>, Query(Since { since }): Query<Since>) -> Reply {
+    ok(gather(&console, since).await)
+}
+
+pub async fn gather(console: &Console, since: Option<u64>) -> Figures {
     // The second that has just ended may not be in every node's samples yet.
     let until = console.env.wall_ms().saturating_sub(500) / 1000;
     let history = (MAX_SAMPLES_GATHERED / console.member.nodes().len().max(1) as u64).min(KEPT_SECONDS);
@@ -109,7 +113,7 @@ pub async fn figures(State(console): State<Console>, Query(Since { since }): Que
     figures.hottest =
         hottest.iter().filter_map(|(hot, node)| describe(&catalog, hot, node)).take(HOTTEST).collect();
     figures.seconds = seconds.into_iter().map(|(second, counts)| (second, counts.rates(1))).collect();
-    ok(figures)
+    figures
 }
 
 fn describe(catalog: &Catalog, hot: &Hot, node: &Node) -> Option<Value> {

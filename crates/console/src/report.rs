@@ -58,6 +58,7 @@ impl Console {
                 let storage = console.member.storage().borrow().clone();
                 let failing_for = storage.and_then(|storage| storage.health().failing_for);
                 metrics::gauge!("leasehold_log_failing_seconds").set(failing_for.unwrap_or_default());
+                metrics::gauge!("leasehold_lease_unrenewed_seconds").set(console.member.unrenewed_for());
                 let metrics = (console.metrics)();
                 console.recent.lock().record(second, &metrics);
             };

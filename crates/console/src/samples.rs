@@ -117,6 +117,8 @@ pub struct Levels {
     pub memory_bytes: u64,
     /// For how long its log has been unable to save.
     pub unsaved_seconds: u64,
+    /// For how long no leader has renewed its lease.
+    pub unrenewed_seconds: u64,
 }
 
 /// Who is behind the figures: since the start, or a second.
@@ -192,6 +194,7 @@ impl Reading {
             }
             "write_request_seconds_bucket" => bucket(&mut counts.write_time),
             "log_failing_seconds" => self.levels.unsaved_seconds = value,
+            "lease_unrenewed_seconds" => self.levels.unrenewed_seconds = value,
             "storage_records_total" => counts.writes += value,
             "request_seconds_bucket" => bucket(&mut counts.request_time),
             "storage_segment_seconds_bucket" => bucket(&mut counts.save_time),

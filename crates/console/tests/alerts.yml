@@ -7,6 +7,10 @@ tests:
       - { series: 'up{job="leasehold", instance="sick"}', values: 1+0x5 0+0x24 }
       - { series: 'leasehold_coordinator_leading{instance="well"}', values: 0+0x30 }
       - { series: 'leasehold_coordinator_leading{instance="sick"}', values: 1+0x5 0+0x24 }
+      - { series: 'leasehold_coordinator_unserved_shards{instance="well"}', values: 256+0x30 }
+      - { series: 'leasehold_coordinator_unserved_shards{instance="sick"}', values: 0+0x30 }
+      - { series: 'leasehold_lease_unrenewed_seconds{instance="well"}', values: 0+0x20 3+0x9 }
+      - { series: 'leasehold_lease_unrenewed_seconds{instance="sick"}', values: 0+0x5 30+60x24 }
       - { series: 'leasehold_log_failing_seconds{instance="well"}', values: 0+0x30 }
       - { series: 'leasehold_log_failing_seconds{instance="sick"}', values: 0+0x5 30+60x24 }
       - { series: 'leasehold_storage_segment_seconds_bucket{instance="well", le="0.25"}', values: 0+100x30 }
@@ -29,8 +33,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="LeaseholdProcessDown", instance="sick"}', value: 1 }
           - { labels: '{alertname="LeaseholdNoLeader"}', value: 1 }
+          - { labels: '{alertname="LeaseholdLeaseNotRenewed", instance="sick"}', value: 1 }
           - { labels: '{alertname="LeaseholdWritesStalled", instance="sick"}', value: 1 }
           - { labels: '{alertname="LeaseholdWritesSlow", instance="sick"}', value: 1 }
           - { labels: '{alertname="LeaseholdNodeFlapping", instance="sick"}', value: 1 }
           - { labels: '{alertname="LeaseholdObjectsFailToOpen", instance="sick"}', value: 1 }
           - { labels: '{alertname="LeaseholdTenantFailing", tenant="sick"}', value: 1 }
+  # This one needs a leader.
+  - interval: 1m
+    input_series:
+      - { series: 'leasehold_coordinator_leading{instance="sick"}', values: 1+0x10 }
+      - { series: 'leasehold_coordinator_unserved_shards{instance="sick"}', values: 0 256 0 256+0x7 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 1m30s, exp_samples: [] }
+      - expr: sum by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="LeaseholdShardsUnserved"}', value: 1 }]

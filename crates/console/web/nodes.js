@@ -6,6 +6,8 @@ import { bar, byId, count, duration, element, fillTable, plural, row, swatch } f
 const SILENT_MS = 1500;
 /** A write that has waited this long is not merely slow. */
 const STALLED_MS = 2000;
+/** Longer than a change of leader takes. */
+const UNRENEWED_SECONDS = 5;
 /** No red or amber, which mean trouble. */
 const HUES = [178, 258, 300, 140, 220, 335];
 
@@ -78,6 +80,8 @@ function troubleOf(node, figures) {
   if (figures && !figures.nodes[node.name]) return { word: "not answering", tone: "bad" };
   if (Math.max(node.log_lag_ms ?? 0, 1000 * (node.unsaved_seconds ?? 0)) >= STALLED_MS)
     return { word: "not saving writes", tone: "bad" };
+  if (node.word === "serving" && (node.unrenewed_seconds ?? 0) >= UNRENEWED_SECONDS)
+    return { word: "without a lease", tone: "bad" };
   if (node.bad_disk) return { word: "on a bad disk", tone: "bad" };
   return node.held_off_ms ? { word: "held off", tone: "warn" } : undefined;
 }

@@ -77,6 +77,7 @@ interface Vitals extends Rates {
   processes: number;
   memory_bytes: number;
   unsaved_seconds: number;
+  unrenewed_seconds: number;
 }
 
 interface HotObject {

@@ -1,7 +1,7 @@
 //! `leasehold status`: nodes, leases, shard balance, moves, log lag and store latency.
 
-use anyhow::{Context, Result};
-use leasehold_console::{Cluster, Figures, Role, Roster, Vitals};
+use anyhow::{Context, Result, ensure};
+use leasehold_console::{Cluster, Figures, Finding, Role, Roster, Vitals, outages};
 use leasehold_control::{EXPIRY, NodeStatus, Standing, Status};
 use serde_json::json;
 
@@ -41,6 +41,14 @@ pub async fn run(Arguments { cluster, json }: Arguments) -> Result<()> {
         print(&status, &figures);
         roster.inspect(|roster| print_others(&status, roster));
     }
+    let describe =
+        |Finding { node, detail, .. }| if node.is_empty() { detail } else { format!("{node}: {detail}") };
+    let outages = Vec::from_iter(outages(&status, &figures).into_iter().map(describe));
+    ensure!(
+        outages.is_empty(),
+        "there is an outage; `leasehold doctor` says what to check\n{}",
+        outages.join("\n")
+    );
     Ok(())
 }
 

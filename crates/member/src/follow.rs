@@ -77,7 +77,7 @@ async fn poll(
     let Some(silence) = silence else { return direct.await };
     let relayed = async {
         match random_peer(shared).filter(|_| silence >= TAKEOVER) {
-            Some(peer) => shared.link.ask_at(&peer, request, limit).await,
+            Some(peer) => shared.link.ask_at(&peer, request.encode(), limit).await,
             None => Err(NoAnswer::NotRun),
         }
     };

@@ -42,7 +42,8 @@ pub(super) struct Link {
     pub leader: watch::Sender<Option<Claim>>,
     /// Whether the leader has answered a renewal lately.
     pub in_touch: watch::Sender<bool>,
-    answers: watch::Sender<()>,
+    /// When it last did.
+    answers: watch::Sender<Tick>,
     /// When the leader last said anything, which it does even while the store is down.
     heard: Mutex<Tick>,
     /// The leader's address refused a request, so there is no need to wait for its silence.
@@ -55,7 +56,8 @@ pub(super) struct Link {
 
 impl Link {
     pub fn new(env: Env, bucket: Bucket, transport: Arc<dyn Transport>) -> Self {
-        let (leader, in_touch, answers, heard, refusals, announcements, fleet_size) = Default::default();
+        let answers = watch::Sender::new(env.now());
+        let (leader, in_touch, heard, refusals, announcements, fleet_size) = Default::default();
         Self { env, bucket, transport, leader, in_touch, answers, heard, refusals, announcements, fleet_size }
     }
 
@@ -78,7 +80,12 @@ impl Link {
 
     /// Notes an answer that only a leader who can still save its log could give.
     pub fn answered(&self) {
-        self.answers.send_replace(());
+        self.answers.send_replace(self.env.now());
+    }
+
+    pub fn unanswered_for(&self) -> Duration {
+        let answered = *self.answers.borrow();
+        self.env.now() - answered
     }
 
     pub fn unheard_for(&self) -> Duration {
@@ -132,15 +139,15 @@ impl Link {
         let Claim { term, address, .. } = self.leader.borrow().clone().ok_or(NoAnswer::NotRun)?;
         tokio::select! {
             biased;
-            reply = self.ask_at(&address, request, limit) => reply.inspect_err(|failure| {
+            reply = self.ask_at(&address, request.encode(), limit) => reply.inspect_err(|failure| {
                 self.refusals.send_if_modified(|()| *failure == NoAnswer::NotRun);
             }).inspect(|_| *self.heard.lock() = self.env.now()),
             () = self.superseded(term) => Err(NoAnswer::MayHaveRun),
         }
     }
 
-    pub async fn ask_at(&self, to: &Address, request: &Request, limit: Duration) -> Result<Reply, NoAnswer> {
-        let bytes = match self.env.timeout(limit, self.transport.call(to, request.encode())).await {
+    pub async fn ask_at(&self, to: &Address, request: Bytes, limit: Duration) -> Result<Reply, NoAnswer> {
+        let bytes = match self.env.timeout(limit, self.transport.call(to, request)).await {
             Ok(Ok(bytes)) => bytes,
             Ok(Err(CallError::NotSent(_))) => return Err(NoAnswer::NotRun),
             Ok(Err(CallError::OutcomeUnknown(_))) | Err(_) => return Err(NoAnswer::MayHaveRun),

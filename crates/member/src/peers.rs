@@ -20,7 +20,7 @@ use leasehold_control::{
     watch::{until, update},
     wire::Request,
 };
-use leasehold_model::Address;
+use leasehold_model::{Address, record::Record};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -32,6 +32,8 @@ const NEIGHBOURS: usize = 3;
 const MISSES: u32 = 3;
 /// An answer that is late still shows that the peer is there.
 const PING_LIMIT: Duration = LONG_POLL.saturating_mul(2);
+/// More than a packet holds. A link with a wrong MTU passes small messages, and nothing that an owner needs.
+const PING_BYTES: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct Peers {
@@ -126,6 +128,7 @@ impl Shared {
 
 pub(super) async fn run(shared: Arc<Shared>) {
     let Shared { env, link, peers, config, .. } = &*shared;
+    let ping = &Request::Ping.encode_padded(PING_BYTES);
     let mut pings = FuturesUnordered::new();
     // Between incarnations the node keeps its place on the ring.
     let mut place = None;
@@ -142,7 +145,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
         for peer in peers.next_round(&view.map, &config.address, &neighbours) {
             pings.push(async move {
                 let sent = env.now();
-                if link.ask_at(&peer, &Request::Ping, PING_LIMIT).await.is_ok() {
+                if link.ask_at(&peer, ping.clone(), PING_LIMIT).await.is_ok() {
                     peers.answered(&peer, env.now() - sent);
                 }
             });

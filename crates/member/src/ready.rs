@@ -4,7 +4,7 @@
 //! shares, such as a dead peer or an outage of the store or of the coordinators, must leave them all
 //! ready, since there is no better node to send requests to.
 
-use std::sync::atomic::Ordering;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use leasehold_control::{EXPIRY, Standing, wire::Intent};
 
@@ -13,6 +13,11 @@ use super::{Member, Shared, View};
 impl Member {
     pub fn is_draining(&self) -> bool {
         *self.shared.wish.borrow() != Intent::Serve
+    }
+
+    /// The time since a renewal was granted. A leader that can't save its log is still heard, but grants nothing.
+    pub fn unrenewed_for(&self) -> Duration {
+        self.shared.link.unanswered_for()
     }
 
     pub fn is_ready(&self) -> bool {

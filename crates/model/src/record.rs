@@ -42,8 +42,14 @@ pub trait Record: Serialize + DeserializeOwned {
     }
 
     fn encode(&self) -> Bytes {
+        self.encode_padded(0)
+    }
+
+    /// Follows the record with this many bytes that don't compress, and that no reader looks at.
+    fn encode_padded(&self, padding: usize) -> Bytes {
         let mut body = Vec::new();
         ciborium::into_writer(self, &mut body).expect("records are plain data");
+        body.extend((0u64..).flat_map(|count| xxh3_64(&count.to_le_bytes()).to_le_bytes()).take(padding));
         wrap_as(Self::MAGIC, self.format(), &body)
     }
 

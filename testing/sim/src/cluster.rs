@@ -27,6 +27,8 @@ use crate::{
     store::{SimStore, StoreClient},
 };
 
+const PACKET_BYTES: usize = 1400;
+
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub nodes: usize,
@@ -241,6 +243,11 @@ impl Cluster {
         self.network.lags.lock().insert(process, lag);
     }
 
+    /// Loses the large packets of the control messages to and from a process, as a link with a wrong MTU does.
+    pub fn lose_large_packets(&self, process: ProcessId) {
+        self.network.narrow.lock().insert(process);
+    }
+
     pub fn cut(&self, from: Side, to: Side, kind: CutKind, time: Duration) {
         self.network.cut(from, to, kind, time);
     }
@@ -363,6 +370,10 @@ impl Transport for Socket {
     async fn call(&self, to: &Address, message: Bytes) -> Result<Bytes, CallError> {
         let cluster = self.cluster.upgrade().ok_or(CallError::NotSent("the run is over".into()))?;
         let to = process_at(to);
+        let is_narrow = [self.process, to].iter().any(|end| cluster.network.narrow.lock().contains(end));
+        if is_narrow && message.len() > PACKET_BYTES {
+            return std::future::pending().await;
+        }
         let role = cluster.processes.lock()[&to].role.clone();
         let handler = async move {
             match role {

@@ -1,6 +1,10 @@
 //! The links between processes, and between them and the stores.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use leasehold_model::CallError;
 use parking_lot::Mutex;
@@ -47,12 +51,14 @@ pub struct Network {
     cuts: Mutex<Vec<Cut>>,
     /// What is added to each message that a process sends or is sent.
     pub lags: Mutex<BTreeMap<ProcessId, Duration>>,
+    /// The processes whose control messages vanish unless they fit one packet.
+    pub narrow: Mutex<BTreeSet<ProcessId>>,
 }
 
 impl Network {
     pub fn new(sim: &Sim) -> Arc<Self> {
-        let (places, cuts, lags) = Default::default();
-        Arc::new(Self { sim: sim.clone(), places, cuts, lags })
+        let (places, cuts, lags, narrow) = Default::default();
+        Arc::new(Self { sim: sim.clone(), places, cuts, lags, narrow })
     }
 
     pub fn attach(&self, side: Side, region: usize) -> ProcessId {

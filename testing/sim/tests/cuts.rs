@@ -200,3 +200,71 @@ fn a_request_may_wait_on_a_peer_for_as_long_as_that_answers_and_two_seconds_more
     };
     with_each_seed(SEEDS, |seed| Sim::run(seed, run).unwrap());
 }
+
+#[test]
+fn a_node_that_loses_large_packets_loses_its_shards_and_is_not_ready() {
+    let run = async |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { nodes: 5, objects: 64, ..Shape::default() }).await;
+        sim.sleep(Duration::from_secs(5)).await;
+        let node = cluster.owners(0)[0];
+        cluster.lose_large_packets(node);
+        for wait in [LIMIT, CUT] {
+            sim.sleep(wait).await;
+            assert!((0..64).all(|object| matches!(cluster.owners(object)[..], [owner] if owner != node)));
+            assert!(!cluster.member(node).is_ready() && ready(&cluster) == 4);
+        }
+    };
+    with_each_seed(SEEDS, |seed| Sim::run(seed, run).unwrap());
+}
+
+// Bugs that are open, and in the README's known issues. Each test asserts the right behaviour, and may fail
+// only with its bug's symptom.
+
+#[test]
+#[should_panic(expected = "healthy nodes were deposed")]
+fn expected_failure_a_leader_on_a_lossy_link_deposes_no_node() {
+    let run = async |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { nodes: 5, ..Shape::default() }).await;
+        sim.sleep(Duration::from_secs(5)).await;
+        let life = |node: ProcessId| cluster.member(node).incarnation().map(|(life, _)| life);
+        let (leader, end) = (Side::One(cluster.leaders()[0]), sim.now() + CUT);
+        // TCP turns each lost packet into a wait, which doubles if the next try is lost too.
+        let is_deposed = async |node: ProcessId| {
+            let before = life(node);
+            while sim.now() < end {
+                let mut wait = Duration::ZERO;
+                while wait < LIMIT && sim.dice.per_mille(300) {
+                    wait = 2 * wait + Duration::from_millis(200);
+                }
+                cluster.cut_both_ways(leader, Side::One(node), CutKind::Hold, wait);
+                sim.sleep(wait + Duration::from_millis(300)).await;
+            }
+            usize::from(life(node) != before)
+        };
+        futures::future::join_all(cluster.nodes().into_iter().map(is_deposed))
+            .await
+            .into_iter()
+            .sum::<usize>()
+    };
+    let deposed: usize = with_each_seed(SEEDS, |seed| Sim::run(seed, run).unwrap()).into_iter().sum();
+    assert!(deposed == 0, "{deposed} healthy nodes were deposed");
+}
+
+#[test]
+#[should_panic(expected = "an unreachable newcomer owned objects")]
+fn expected_failure_a_newcomer_that_no_peer_has_reached_never_owns_an_object() {
+    let run = async |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { objects: 64, ..Shape::default() }).await;
+        sim.sleep(Duration::from_secs(10)).await;
+        cluster.start_node(3);
+        let (newcomer, mut has_owned) = (cluster.nodes()[3], false);
+        cluster.cut_both_ways(Side::One(newcomer), Side::Nodes, CutKind::Drop, CUT);
+        for _ in 0..100 {
+            sim.sleep(Duration::from_millis(100)).await;
+            has_owned |= (0..64).any(|object| cluster.owners(object).contains(&newcomer));
+        }
+        has_owned
+    };
+    let owned = with_each_seed(SEEDS, |seed| Sim::run(seed, run).unwrap());
+    assert!(!owned.contains(&true), "an unreachable newcomer owned objects");
+}

@@ -208,16 +208,21 @@ fn a_few_nodes_that_keep_falling_silent_lose_their_shards_and_get_none_back() {
     }
 }
 
-/// All but one of the nodes pause together, again and again. Gives the longest stall of any object.
-async fn stall_while_most_keep_pausing(sim: Sim, nodes: usize, pause: Duration) -> Duration {
+/// All but `steady` of the nodes pause together, again and again. Gives the longest stall of any object.
+async fn stall_while_most_keep_pausing(
+    sim: Sim,
+    (nodes, steady): (usize, usize),
+    pause: Duration,
+    gap_ms: u64,
+) -> Duration {
     let cluster = Cluster::start(sim.clone(), Shape { nodes, objects: 16, ..Shape::default() }).await;
     let clients = Clients::start(&cluster, 100, 900);
     sim.sleep(Duration::from_secs(5) + sim.dice.millis(0..500)).await;
-    let (pausing, start) = (cluster.nodes().split_off(1), sim.now());
+    let (pausing, start) = (cluster.nodes().split_off(steady), sim.now());
     pausing.iter().for_each(|node| clients.avoid(*node));
     while sim.now() - start < SPELL {
         pausing.iter().for_each(|node| sim.pause(*node, 0, pause));
-        sim.sleep(pause + Duration::from_millis(700)).await;
+        sim.sleep(pause + Duration::from_millis(gap_ms)).await;
     }
     clients.longest_stall(start)
 }
@@ -226,9 +231,41 @@ async fn stall_while_most_keep_pausing(sim: Sim, nodes: usize, pause: Duration) 
 fn however_many_nodes_keep_pausing_no_object_stalls_for_fifteen_seconds() {
     for (nodes, pause_ms) in [(4, 2400), (4, 4000), (8, 4000), (8, 8000), (8, 20_000)] {
         let pause = Duration::from_millis(pause_ms);
-        let run = |seed| Sim::run(seed, move |sim| stall_while_most_keep_pausing(sim, nodes, pause)).unwrap();
+        let run = |seed| {
+            Sim::run(seed, move |sim| stall_while_most_keep_pausing(sim, (nodes, 1), pause, 700)).unwrap()
+        };
         let stall = with_each_seed(SEEDS, run).into_iter().max().unwrap();
         println!("{} nodes of {nodes} pause for {pause:?}: the longest stall was {stall:.1?}", nodes - 1);
         assert!(stall <= Duration::from_millis(13_200));
     }
+}
+
+// Bugs that are open, and in the README's known issues. Each test asserts the right behaviour, and may fail
+// only with its bug's symptom.
+
+fn longest_burial(seeds: u64, ill: Ill) -> Duration {
+    let times = with_each_seed(seeds, |seed| Sim::run(seed, move |sim| burial(sim, ill)).unwrap());
+    times.into_iter().max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "a dead node had heirs only after")]
+fn expected_failure_a_node_that_dies_among_long_stalls_has_heirs_in_fifteen_seconds() {
+    let time = longest_burial(4, Ill::Stalls(20_000));
+    assert!(time <= Duration::from_secs(15), "a dead node had heirs only after {time:?}");
+}
+
+#[test]
+#[should_panic(expected = "a dead node had heirs only after")]
+fn expected_failure_late_messages_leave_heirs_their_share_of_the_fifteen_seconds() {
+    let time = longest_burial(SEEDS, Ill::LateMessages(4000));
+    assert!(time <= Duration::from_millis(13_200), "a dead node had heirs only after {time:?}");
+}
+
+#[test]
+#[should_panic(expected = "an object stalled for")]
+fn expected_failure_most_nodes_pausing_for_just_under_a_lease_stall_nothing_for_fifteen_seconds() {
+    let stall = |sim| stall_while_most_keep_pausing(sim, (6, 2), Duration::from_secs(3), 20);
+    let stall = with_each_seed(SEEDS, |seed| Sim::run(seed, stall).unwrap()).into_iter().max().unwrap();
+    assert!(stall <= Duration::from_secs(15), "an object stalled for {stall:?}");
 }

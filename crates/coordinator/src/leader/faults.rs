@@ -11,6 +11,8 @@ use super::{Effect, Leader};
 const PAUSE: Duration = Duration::from_millis(500);
 /// Short enough that an isolated leader knows before the first lease runs out.
 const UNHEARD: Duration = Duration::from_secs(2);
+/// The longest that a leader which hears no node keeps its term. The nodes may be back, and cut from it alone.
+const LONGEST_ALONE: Duration = Duration::from_secs(10);
 
 impl Leader {
     pub(super) fn excuse_own_pause(&mut self, now: Tick) {
@@ -37,8 +39,10 @@ impl Leader {
         if self.resignations > 0 && heard > 0 {
             return true;
         }
-        // With every node stopped the coordinators take turns, ever more slowly.
-        if now - self.started >= UNHEARD * (1 << self.resignations.saturating_sub(2).min(8)) {
+        // With every node stopped the coordinators take turns, more slowly after the first few.
+        if now - self.started
+            >= LONGEST_ALONE.min(UNHEARD * (1 << self.resignations.saturating_sub(2).min(3)))
+        {
             tracing::warn!(heard, fleet, "hearing under half of the nodes; resigning");
             self.resignations = self.resignations.saturating_add(1);
             self.effects.push(Effect::Resign);

@@ -21,6 +21,8 @@ use super::{
 
 #[derive(Default)]
 pub(super) struct Lease {
+    /// When the node joined, or else when this term began.
+    pub began: Tick,
     /// No lease that the node holds was asked for after this.
     pub heard: Tick,
     /// False until the node is heard in this term.
@@ -30,6 +32,8 @@ pub(super) struct Lease {
     pub earlier_silence: Duration,
     pub applied: StateVersion,
     pub health: Health,
+    /// The nodes that were there before it are not yet known to reach it, or to reach it again.
+    pub is_newcomer: bool,
     /// It is granted nothing more.
     pub dismissed: bool,
     /// Since when it has been draining with no shards left.
@@ -40,7 +44,7 @@ pub(super) struct Lease {
 
 impl Lease {
     pub fn inherited(now: Tick) -> Self {
-        Self { heard: now, ..Self::default() }
+        Self { began: now, heard: now, ..Self::default() }
     }
 
     pub fn is_suspect(&self, now: Tick) -> bool {
@@ -76,7 +80,8 @@ impl Leader {
             !self.state.map.homes.is_empty() && !self.leases.values().any(|lease| lease.is_responsive(now));
         self.schedule.joined(now, is_restart);
         self.resume_hold_off(now, &node.name);
-        self.leases.insert(incarnation, Lease { has_spoken: true, ..Lease::inherited(now) });
+        self.leases
+            .insert(incarnation, Lease { has_spoken: true, is_newcomer: true, ..Lease::inherited(now) });
         self.record(Change::Join(Node { standing: Standing::Serving, ..node }));
         Reply::Done
     }
@@ -96,6 +101,7 @@ impl Leader {
         let earlier = std::mem::take(&mut lease.earlier_silence);
         let silence = if gap > SUSPICION { gap + earlier } else { gap };
         lease.has_spoken = true;
+        lease.health.note_silence(silence);
         lease.applied = lease.applied.max(applied);
         lease.health.note(now, gap, Duration::from_millis(log_lag_ms), bad_disk, &unreachable);
         let grant = Grant {

@@ -10,6 +10,7 @@ mod faults;
 mod groups;
 mod health;
 mod leases;
+mod names;
 mod placement;
 mod report;
 mod shards;
@@ -23,7 +24,7 @@ use std::{
 
 use leasehold_bucket::BucketUrl;
 use leasehold_control::{
-    Standing,
+    Node, Standing,
     state::{Batch, Change, State, StateVersion},
     term::Term,
     timing::SUSPICION,
@@ -98,9 +99,13 @@ impl Leader {
         resignations: u32,
         silences: &[(Incarnation, Duration)],
     ) -> Self {
+        let lease = |node: &Node| Lease {
+            is_newcomer: node.standing == Standing::Sidelined,
+            ..Lease::inherited(now)
+        };
         let mut leader = Self {
             term,
-            leases: state.map.live_nodes().map(|node| (node.incarnation, Lease::inherited(now))).collect(),
+            leases: state.map.live_nodes().map(|node| (node.incarnation, lease(node))).collect(),
             state,
             unlogged: Vec::new(),
             effects: Vec::new(),
@@ -194,12 +199,14 @@ impl Leader {
     /// To be called many times a second.
     pub fn tick(&mut self, now: Tick) {
         self.excuse_own_pause(now);
+        self.part_namesakes();
         self.measure_patience(now);
         if self.hears_enough(now) {
             self.judge_health(now);
             self.place(now);
         }
         self.probe_troubled_buckets(now);
+        metrics::gauge!("leasehold_coordinator_unserved_shards").set(self.unserved_shards(now));
     }
 
     /// Returns the version that shows the outcome.

@@ -2,12 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use leasehold_control::{GroupStatus, Node, NodeStatus, ShardRun, Status};
+use leasehold_control::{EXPIRY, GroupStatus, Node, NodeStatus, ShardRun, Status};
 use leasehold_model::{Address, Tick};
 
 use super::Leader;
 
 impl Leader {
+    /// The shards with no owner, or with one whose lease has run out.
+    pub(super) fn unserved_shards(&self, now: Tick) -> u32 {
+        let serves = |node| self.leases.get(&node).is_some_and(|lease| now - lease.heard < EXPIRY);
+        let unserved = self.state.map.runs().filter(|(_, holding)| !holding.owner.is_some_and(serves));
+        unserved.map(|(span, _)| span.count()).sum()
+    }
+
     pub fn status(&self, now: Tick, address: Address) -> Status {
         let map = &self.state.map;
         let mut totals = BTreeMap::<_, (u32, f32, f32)>::new();

@@ -1,6 +1,7 @@
 //! `leasehold status`, `object` and `doctor`, and the web console in a real browser.
 
 mod console;
+mod outages;
 
 use std::time::Duration;
 

@@ -4,6 +4,8 @@
 //! each such link loses: it is drained, and tells load balancers that it is not ready. The rest can all
 //! reach each other.
 //!
+//! A node that has never been reached is no rival to those that serve, so it loses whatever the numbers.
+//!
 //! Nodes watch only a few peers, so the first reports show only a part of a cut. The nodes at their ends
 //! are asked to try every peer, and the verdict waits for that.
 
@@ -83,12 +85,14 @@ impl Leader {
             peers.dedup();
         }
 
-        let losers = losers(&links, &is_drained);
+        let strangers = self.strangers(now, &nodes, &links);
+        let mut losers = losers(&links, &is_drained, &strangers);
         // The rest would have no room for the load.
-        if 3 * losers.len() > 2 * nodes.len() {
+        if 3 * losers.len() > 2 * (nodes.len() - strangers.len()) {
             self.cuts.ends.clear();
-            return;
+            losers.clear();
         }
+        losers.extend(strangers);
         let is_plain = match Vec::from_iter(losers.iter().filter(|loser| !is_drained[**loser]))[..] {
             [only] => links[*only].len() > 1,
             _ => false,
@@ -99,19 +103,35 @@ impl Leader {
             self.cuts.drained.extend((has_lasted || is_drained[loser]).then_some(nodes[loser]));
         }
     }
+
+    /// The newcomers with a link down to a node that is not one. Those with no link down for long enough cease
+    /// to be newcomers.
+    fn strangers(&mut self, now: Tick, nodes: &[Incarnation], links: &[Vec<usize>]) -> Vec<usize> {
+        for (node, _) in nodes.iter().zip(links).filter(|(_, peers)| peers.is_empty()) {
+            let lease = self.leases.get_mut(node).expect("only a live node is judged");
+            lease.is_newcomer &= now - lease.began < BETWEEN_NODES;
+        }
+        let is_new = |node: &usize| self.leases[&nodes[*node]].is_newcomer;
+        (0..nodes.len()).filter(|node| is_new(node) && !links[*node].iter().all(is_new)).collect()
+    }
 }
 
 /// Takes the node with the most links down, again and again until none is left. Of two sides, that takes
-/// the smaller. Of two equals it takes one that is drained already, so that a verdict stands.
-fn losers(links: &[Vec<usize>], is_drained: &[bool]) -> Vec<usize> {
+/// the smaller. Of two equals it takes one that is drained already, so that a verdict stands. The links of
+/// the nodes that have `lost` already don't count.
+fn losers(links: &[Vec<usize>], is_drained: &[bool], lost: &[usize]) -> Vec<usize> {
     let mut counts = Vec::from_iter(links.iter().map(Vec::len));
+    let take = |counts: &mut [usize], node: usize| {
+        counts[node] = 0;
+        links[node].iter().for_each(|peer| counts[*peer] = counts[*peer].saturating_sub(1));
+    };
+    lost.iter().for_each(|node| take(&mut counts, *node));
     let mut losers = Vec::new();
     while let Some(worst) = (0..links.len())
         .filter(|node| counts[*node] > 0)
         .max_by_key(|node| (counts[*node], is_drained[*node]))
     {
-        counts[worst] = 0;
-        links[worst].iter().for_each(|peer| counts[*peer] = counts[*peer].saturating_sub(1));
+        take(&mut counts, worst);
         losers.push(worst);
     }
     losers

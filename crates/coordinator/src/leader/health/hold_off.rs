@@ -28,6 +28,12 @@ struct HoldOff {
     is_away: bool,
 }
 
+impl HoldOffs {
+    pub fn forget(&mut self, name: &str) {
+        self.0.remove(name);
+    }
+}
+
 impl Leader {
     /// For a node that is losing its shards by a fault.
     pub(in crate::leader) fn hold_off(&mut self, now: Tick, node: Incarnation) {

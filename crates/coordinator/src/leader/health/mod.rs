@@ -4,6 +4,7 @@
 //! | --- | --- | --- | --- |
 //! | It is silent | At once | | Once its lease has run out |
 //! | It keeps pausing | At once | | Once it is away more than it is there |
+//! | It only surfaces between pauses | At once | | As if it were silent, if a third of the fleet is steady |
 //! | Its log stalls, though its bucket is well | At once | | If that lasts |
 //! | Its disk is full or hung | | At once | If it can't let its shards go |
 //! | It is on the losing side of a [cut](cuts) | At once | If that lasts | If it can't let its shards go |
@@ -20,10 +21,11 @@ use std::{collections::BTreeMap, time::Duration};
 use leasehold_control::{
     EXPIRY, Standing,
     state::Change,
-    timing::{RENEW_EVERY, SUSPICION},
+    timing::{HEARTBEAT, RENEW_EVERY, SUSPICION},
 };
 use leasehold_model::{Incarnation, Tick, flaw};
 
+use self::patience::LONGEST;
 pub(super) use self::{
     cuts::Cuts,
     hold_off::HoldOffs,
@@ -70,6 +72,8 @@ pub(super) struct Health {
     cannot_reach: BTreeMap<Incarnation, Tick>,
     /// By how much its recent silences exceed the time between them.
     absence: Duration,
+    /// The silences that it has had since it last stayed for long enough to serve: how many, and how long in all.
+    submerged: (u32, Duration),
     /// When it last came back from a silence.
     came_back: Option<Tick>,
     /// Since when it has had shards to hand over for a fault.
@@ -79,6 +83,15 @@ pub(super) struct Health {
 }
 
 impl Health {
+    /// Takes the time between two renewals, under this leader or the last.
+    pub fn note_silence(&mut self, silence: Duration) {
+        if silence > SUSPICION {
+            self.submerged = (self.submerged.0 + 1, self.submerged.1 + silence);
+        } else if silence >= HEARTBEAT {
+            self.submerged = Default::default();
+        }
+    }
+
     /// Takes what a renewal says, and the time since the one before.
     pub fn note(
         &mut self,
@@ -112,7 +125,7 @@ impl Leader {
         };
         if self.is_gone(now, node) {
             Verdict::Seal(Symptom::Silent)
-        } else if absence >= MOST_ABSENCE && !is_held_off {
+        } else if (absence >= MOST_ABSENCE && !is_held_off) || self.only_surfaces(node) {
             Verdict::Seal(Symptom::KeepsPausing)
         } else if self.has_better_owner
             && health.log_lag >= patience.extend(LONGEST_LAG)
@@ -136,10 +149,20 @@ impl Leader {
     fn is_gone(&self, now: Tick, node: Incarnation) -> bool {
         let least = if flaw("early-expiry") { SUSPICION } else { EXPIRY };
         let head_start = self.head_start(node);
-        let is_overdue =
-            |silence| silence + head_start >= self.patience.extend(least) || self.has_restarted(now, node);
+        let (silences, submerged) = self.leases[&node].health.submerged;
+        let is_overdue = |silence| {
+            silence + head_start >= self.patience.extend(least)
+                || (self.patience.has_steady_heirs && silences > 0 && silence + submerged >= LONGEST)
+                || self.has_restarted(now, node)
+        };
         now - self.leases[&node].heard + head_start >= least
             && self.unexcused_silence(now, node).is_some_and(is_overdue)
+    }
+
+    /// Whether its lease must end now to have run out in time, though no one silence is long enough for that.
+    fn only_surfaces(&self, node: Incarnation) -> bool {
+        let (silences, time) = self.leases[&node].health.submerged;
+        self.patience.has_steady_heirs && silences > 2 && time + EXPIRY >= LONGEST
     }
 
     /// Whether the node will probably be sealed in about the time that its heirs need to start processes.

@@ -22,7 +22,7 @@ use crate::leader::{Leader, leases::Lease};
 /// The shortest wait while many nodes are in trouble.
 const SHORTEST: Duration = LONGEST_STALL.checked_div(3).unwrap();
 /// The longest while most nodes are steady. It leaves the heirs time to keep the promise.
-const LONGEST: Duration = LONGEST_STALL.saturating_sub(EXPIRY).saturating_sub(SUSPICION);
+pub(super) const LONGEST: Duration = LONGEST_STALL.saturating_sub(EXPIRY).saturating_sub(SUSPICION);
 /// The dead are replaced in the end, whatever the living do.
 const LONGEST_IN_OVERLOAD: Duration = LONGEST_STALL.saturating_mul(2);
 /// A node is always given this much longer than the slowest that came back, within those limits.
@@ -41,6 +41,8 @@ pub(in crate::leader) struct Patience {
     longest_silence: Duration,
     /// Most nodes are in trouble, and they keep coming back. No node would make a better owner.
     pub is_overloaded: bool,
+    /// A third of the nodes are in no trouble, and would have room for the load of the rest.
+    pub has_steady_heirs: bool,
 }
 
 impl Patience {
@@ -95,6 +97,7 @@ impl Leader {
         let patience = &mut self.patience;
         let mut returns = Vec::from_iter(patience.silences.iter().map(|(_, silence)| *silence));
         returns.sort_unstable();
+        patience.has_steady_heirs = 3 * (fleet - troubled) >= fleet.max(1);
         let is_most = 2 * troubled > fleet;
         patience.is_overloaded = is_most && patience.silences.len() > few(fleet);
         // One long return may be two stalls in a row, and must not cost the dead their promise.

@@ -13,7 +13,7 @@ mod split;
 mod usage;
 mod weights;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_control::{Node, Span, Standing, state::Map};
 use leasehold_model::{GroupId, Incarnation, Jurisdiction, ShardId, Tick};
@@ -127,6 +127,8 @@ pub(super) struct Fleet<'a> {
     last_resorts: Vec<&'a Node>,
     /// For each jurisdiction, the node that is to hold no other objects.
     kept_clear: [Option<Incarnation>; Jurisdiction::ALL.len()],
+    /// The regions that have a node.
+    regions: BTreeSet<&'a String>,
     pub moves: Vec<Move>,
 }
 
@@ -157,6 +159,7 @@ impl<'a> Fleet<'a> {
             fit,
             last_resorts,
             kept_clear,
+            regions: map.nodes.values().map(|node| &node.region).collect(),
             moves,
         };
         for (span, holding) in map.runs() {
@@ -204,7 +207,7 @@ impl<'a> Fleet<'a> {
     /// Takes some of a node's movable shards of one group off its tally.
     fn debit(&mut self, node: Incarnation, group: GroupId, spans: &[Span]) {
         let cpu: f32 = spans.iter().map(|span| self.weights.cpu_of(*span)).sum();
-        let going = std::collections::BTreeSet::from_iter(shards_of(spans));
+        let going = BTreeSet::from_iter(shards_of(spans));
         let tally = self.tally(node);
         let share = tally.groups.get_mut(&group).expect("the node has these shards");
         share.movable = Span::gather(shards_of(&share.movable).filter(|shard| !going.contains(shard)));
@@ -307,11 +310,15 @@ impl<'a> Fleet<'a> {
         nodes.iter().filter(|node| anywhere || belongs(node)).map(|node| node.incarnation).collect()
     }
 
+    /// A group whose home region has no node at all, as when that was renamed, belongs anywhere.
     fn belongs(&self, group: GroupId) -> impl Fn(&Node) -> bool + use<'a> {
-        let (home, kept_clear) = (self.map.homes.get(&group), self.kept_clear);
+        let home = self.map.homes.get(&group).filter(|home| self.regions.contains(home));
+        let kept_clear = self.kept_clear;
         move |node| match group.jurisdiction() {
             Some(jurisdiction) => node.jurisdictions.contains(&jurisdiction),
-            None => home == Some(&node.region) && !kept_clear.contains(&Some(node.incarnation)),
+            None => {
+                home.is_none_or(|home| *home == node.region) && !kept_clear.contains(&Some(node.incarnation))
+            }
         }
     }
 }

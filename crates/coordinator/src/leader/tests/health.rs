@@ -245,3 +245,42 @@ fn when_every_disk_is_bad_nothing_moves_and_a_dead_node_still_has_heirs() {
     world.run(3.3);
     assert_eq!(world.owners(GroupId(0)), [1, 2, 3].map(World::nth));
 }
+
+#[test]
+fn newcomers_that_the_others_cannot_reach_lose_however_many_they_are() {
+    for (old, new) in [(1, 1), (1, 3), (2, 5), (3, 4)] {
+        for they_reach_each_other in [false, true] {
+            let mut world = World::split_over(old as usize);
+            let (owners, newcomers) = (world.owners(GroupId(0)), world.join("a", new as usize));
+            for node in 0..if they_reach_each_other { old } else { old + new } {
+                let others = newcomers.iter().copied().filter(|other| *other != World::nth(node));
+                world.actor(node).unreachable = others.collect();
+            }
+            for _ in 0..2 {
+                world.run(30.0);
+                assert_eq!(world.owners(GroupId(0)), owners, "{new} joined {old}");
+                assert_eq!(
+                    (world.leader.shards_moved, world.map().serving_nodes().count()),
+                    (0, old as usize)
+                );
+                world.take_over();
+            }
+            (0..old + new).for_each(|node| world.actor(node).unreachable.clear());
+            world.run(20.0);
+            assert_eq!(world.owners(GroupId(0)).len(), (old + new) as usize);
+        }
+    }
+}
+
+#[test]
+fn most_nodes_that_only_surface_between_pauses_lose_their_shards_to_the_steady_third() {
+    // In renewals, of which only the last gets through.
+    for pause in [5, 8, 12] {
+        let mut world = World::split_over(6);
+        for renewal in 1..=26 {
+            (2..6).for_each(|node| world.actor(node).is_heard = renewal % pause == 0);
+            world.run(0.5);
+        }
+        assert_eq!(world.owners(GroupId(0)), [World::nth(0), World::nth(1)], "with pauses of {pause}");
+    }
+}

@@ -118,3 +118,15 @@ fn a_silent_node_holds_deploys_up_for_its_lease_and_those_of_its_groups_until_it
     world.run(5.0);
     assert_eq!(world.leader.groups_behind(version), [].into());
 }
+
+#[test]
+fn a_leader_that_hears_nobody_makes_way_soon_however_many_did_before_it() {
+    let mut world = World::split_over(3);
+    (0..3).for_each(|node| world.actor(node).is_heard = false);
+    world.run(600.0);
+    for _ in 0..10 {
+        let before = world.resignations;
+        world.run(10.0);
+        assert!(world.resignations > before);
+    }
+}

@@ -2,6 +2,7 @@
 
 mod health;
 mod leases;
+mod names;
 mod placement;
 mod replay;
 

@@ -403,3 +403,16 @@ fn a_node_whose_functions_outgrow_its_memory_is_relieved_and_stays_so() {
     assert!(worst(&history[0]) > 1.4 && history[3..].iter().all(|needs| worst(needs) < 1.0));
     assert!(world.leader.shards_moved <= 256);
 }
+
+#[test]
+fn groups_whose_home_region_has_no_node_any_more_are_still_balanced() {
+    let mut world = World::with_tenants(1, 6);
+    let renamed = world.join("west", 1);
+    world.run(1.0);
+    world.actor(0).intent = Intent::Drain;
+    world.run(5.0);
+    assert_eq!(world.shards_of(renamed[0]), 6 * GroupId::SHARDS);
+    let added = world.join("west", 2);
+    world.run(20.0);
+    assert_eq!([renamed[0], added[0], added[1]].map(|node| world.shards_of(node)), [2 * GroupId::SHARDS; 3]);
+}

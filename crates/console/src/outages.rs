@@ -1,0 +1,40 @@
+//! What makes `status` and `doctor` fail while a coordinator answers. It goes by what is not being served,
+//! whatever the cause.
+
+use leasehold_control::{NodeStatus, Standing, Status};
+
+use crate::{Figures, Finding};
+
+/// Longer than a change of leader or a slow put takes.
+const LASTING_SECONDS: u64 = 5;
+
+pub fn outages(status: &Status, figures: &Figures) -> Vec<Finding> {
+    let mut findings = Vec::new();
+    let vacant: u32 =
+        status.shards.iter().filter(|run| run.owner.is_none()).map(|run| run.span.count()).sum();
+    if vacant > 0 {
+        let fix =
+            "if no failover is under way, start a node that may own them; jurisdictions need --jurisdiction";
+        findings.push(Finding::failure("shards", format!("{vacant} shards have no owner"), fix));
+    }
+    for NodeStatus { node, shards, silent_ms, log_lag_ms, .. } in &status.nodes {
+        let levels = figures.nodes.get(&node.name).map(|vitals| vitals.levels).unwrap_or_default();
+        let mut fail = |subject, detail: String, fix| {
+            findings.push(Finding { node: node.name.clone(), ..Finding::failure(subject, detail, fix) });
+        };
+        if *shards > 0 && (node.standing == Standing::Expired || silent_ms / 1000 >= LASTING_SECONDS) {
+            let fix = "if this lasts, check its log bucket, and read the leader's log";
+            fail("shards", format!("it is lost, and its {shards} shards have no heir yet"), fix);
+        }
+        let unsaved = levels.unsaved_seconds.max(log_lag_ms / 1000);
+        if unsaved >= LASTING_SECONDS {
+            fail("writes", format!("it has saved no write for {unsaved} s"), "check its log bucket");
+        }
+        if levels.unrenewed_seconds >= LASTING_SECONDS {
+            let fix = "check that the leader can write to the control bucket, and that the node reaches it; \
+                       until then there is no failover and no deploy";
+            fail("lease", format!("its lease has not been renewed for {} s", levels.unrenewed_seconds), fix);
+        }
+    }
+    findings
+}

@@ -1,0 +1,46 @@
+//! Outages during which every process runs and a coordinator answers.
+
+use leasehold_testbed::{Fleet, Launch, Minio, Script, Treatment, eventually, fails, printed};
+
+use super::{ROOMS, chat};
+
+#[tokio::test]
+async fn a_leader_that_cannot_save_its_log_shows_as_an_outage() {
+    let fleet = Fleet::start(1, 1).await;
+    fleet.deploy(chat()).await.post("/", "lobby").await.ok();
+    let leader = fleet.coordinators[0].ip;
+    fleet
+        .store
+        .treat(move |request| if request.sender == leader { Treatment::Reset } else { Treatment::Pass });
+    eventually("the node's metrics show it", async || {
+        (fleet.metric(&fleet.nodes[0], "leasehold_lease_unrenewed_seconds").await > 5.0).then_some(())
+    })
+    .await;
+    for command in ["status", "doctor"] {
+        eventually("the command fails with the reason", async || {
+            let output = fleet.run(&[command]).await;
+            (!output.status.success() && printed(&output).contains("has not been renewed")).then_some(())
+        })
+        .await;
+    }
+    fleet.store.heal();
+    eventually("all is well again", async || fleet.run(&["status"]).await.status.success().then_some(()))
+        .await;
+}
+
+#[tokio::test]
+async fn shards_that_no_node_may_own_show_as_an_outage() {
+    let within = Launch { arguments: vec!["--jurisdiction=eu".into()], ..Launch::default() };
+    let fleet = Fleet::empty(Minio::start().await).started(1, vec![Launch::default(), within]).await;
+    let code = ROOMS.replace("env.ROOMS", "env.ROOMS.jurisdiction('eu')");
+    fleet.deploy(Script::new("chat", &code).object("ROOMS", "Room")).await.post("/", "lobby").await.ok();
+    fleet.nodes[1].process.terminate().await;
+    eventually("the leader's metrics show it", async || {
+        (fleet.metric(&fleet.coordinators[0], "leasehold_coordinator_unserved_shards").await == 256.0)
+            .then_some(())
+    })
+    .await;
+    for command in ["status", "doctor"] {
+        fails(fleet.run(&[command]).await, "256 shards have no");
+    }
+}
