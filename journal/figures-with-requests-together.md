@@ -156,3 +156,29 @@ The regions were 60, 70 and 80 ms apart, and each had one log store and one coor
 The aims are a write p99 of 100 ms, a stall of 5 s and no call failed by a move. Each is **missed** in some of these rows. A stall includes any attempt that a client sent to the lost node and waited 2 s for.
 No request gave up, no healthy node was expired, and 8.4 million calls on 105,631 objects were checked with no violation. Measured from outside, the median machine used 68% of its cores and the
 busiest 83%. The clients used 22% at most, and began under 0.1% of requests late.
+
+## The audit
+
+**The audit found no wrong answer, and failed on availability.** It ran on a build shortly before 0.3.0. Later changes to balancing, to calls during a move, to piped bodies and
+to runtimes' memory have not been audited.
+
+There were 18 nodes of 4 cores with scribes, three coordinators, and two MinIO stores that write synchronously, each on a virtual machine. Three clients of 8 cores sent an on-sale of
+7,200 requests a second to 1,800 functions, and the recorder made 300 calls a second for 24 tenants, with deploys throughout. That is about 70% of peak. A third of the recorder's appends ran apart.
+Fourteen faults came in ten minutes, with real partitions and power loss. The machines' network ran through tunnels on their own cores, and their processors may differ twofold in speed. These figures are one run's.
+
+| Measure | Result | Limit |
+| --- | --- | --- |
+| Lost, stale, forked or repeated writes, in 4,653,763 on-sale calls, 345,313 recorded calls and 11,618 reads of a restored backup | None | None |
+| Alarms, messages and cron runs that never came; old code after a deploy | None | None |
+| Ten faults: up to three nodes are killed, paused or cut off, return with empty or old disks, or lose power with every coordinator | Longest stall 8.6 s. The on-sale gave up none of 2.9 million requests | 15 s; none |
+| Four nodes lose power for 15 s | The recorder's longest stall was 12.1 s. The on-sale gave up **12,030** requests, 6% of those in the next 30 s | 15 s; none |
+| Calls on healthy nodes' objects during faults | **1** of 14,788 was refused as overloaded, after those four died; 1.8 s at most | None; 3 s |
+| Stateless requests through healthy nodes during faults | **5** of 3,747 failed, at the same time; 1.7 s at most | None; 3 s |
+| The log store loses power for 4 s; both stores and a node for 6 s | Stalls of 6.7 and 12.6 s; 3,214 and 2,560 requests given up | None applies |
+| Every server loses power for 12 s, and the load goes on | **Stalls of up to 35 s. Requests were given up for 70 s after the power returned**, 194,081 in all | Calm 15 s after all are back |
+| A rolling upgrade from 0.2.1, in which a node of each release loses power. It had 12 other nodes of 2 cores, at 600 requests a second, and a store that was short of CPU | No wrong answer in 629,712 calls. The recorder's longest stall was 14.3 s. The on-sale gave up **21** requests | 15 s; none |
+
+The checker caught all 72 breaches that were forged in this record. The on-sale gives a request up after 15 s. If many nodes fail at once near peak load, expect refusals until their functions have started elsewhere.
+
+On one machine that was overbooked two to three times, the 42 faults gave no wrong answer in 356,239 calls, but 12 stalls of 15 to 18 s and 84 slow calls on healthy nodes' objects.
+[The journal](audit.md) has each fault's figures.

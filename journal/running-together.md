@@ -112,8 +112,13 @@ learning a path's need from a request that runs apart would.
 ## Turned off
 
 The default is `--together-percent 0`, and the switch is hidden. Two model testers found five breaches in their first twenty minutes, each with a
-control that passed at 0: see [the bug](bugs/running-together-cuts-streams.md). The gain that is given up is in the first table: a request costs
-about twice the CPU, a node with 100 shops about 70% more memory, and a write through two objects waits for two puts.
+control that passed at 0: see [the bug](bugs/running-together-cuts-streams.md). What that costs, with `cargo xtask bench many-tenants --rate 1500 --short --seconds 20 --no-floor` on an idle
+machine of 32 cores, three runs of each in turn. The later commit has the other fixes of that day too.
+
+| | CPU µs a request | Write p50 ms | Write p99 ms | MB a node | Puts/s |
+| --- | --- | --- | --- | --- | --- |
+| On (5b15cdb) | 2,148; 1,884; 1,913 | 8.5; 7.1; 7.3 | 25; 18; 18 | 1,853 | 310; 314; 308 |
+| Off (d863800) | 3,443; 3,531; 3,331 | 14.2; 14.6; 14.5 | 38; 57; 38 | 3,289 | 535; 563; 490 |
 
 With the switch on, a request runs together if its function gets under 1,000 requests a second in the region, its tenant's group is whole, its path is not known to be
 stateless, and the objects' process has under 64 requests and is under three quarters busy. A function whose handler ended that process stays apart for ten minutes.
