@@ -92,7 +92,8 @@ async fn it_serves_until_it_has_missed_a_change_and_then_ends_its_sockets() {
     let mut socket = app.websocket("/").await;
     cut_off_the_first(&fleet);
     eventually("the node is expired", async || (fleet.expiries() > 0).then_some(())).await;
-    assert_eq!(app.get("/").await.ok().text(), "old");
+    // One slow listing would leave it hearing nobody, which is a reason to refuse.
+    assert_eq!(app.get_when_served("/").await.text(), "old");
 
     fleet.deploy(saying("new")).await;
     assert_eq!(app.get("/").await.status, 503);
