@@ -18,3 +18,9 @@ The settings leave out bindings whose resource has been deleted, so Wrangler mak
 ## Test
 
 `wrangler::resources::made_again`, on both releases of Wrangler.
+
+## What the fix broke
+
+A model tester of the fixes found that Wrangler 4.86's `secret bulk` then dropped the binding of a bucket that was deleted for the moment.
+It sends the settings back as the whole list of bindings. That request now keeps those that the settings leave out, and
+`tenants::uploads::a_binding_follows_a_bucket_that_is_made_again` covers it.

@@ -24,5 +24,8 @@ to the database. Suspension is checked where a token is authenticated, so no end
 
 ## Cost, and what is left
 
-A node of 0.2.1 hands out D1 URLs with no ticket, which a newer node refuses. So during an upgrade, an import or export through a
-balancer may have to be run again. Asset tickets from 0.2.1 are still taken for their hour. A transfer that has begun may finish.
+Asset tickets from 0.2.1 are still taken for their hour. A transfer that has begun may finish.
+
+At first a D1 URL with no ticket was always refused. A model tester of the fixes showed that this failed imports through a balancer
+during an upgrade, since 0.2.1 hands out such URLs. They are now taken while a node of 0.2.1 is live, as that node would take them
+anyway. The tester's script shows that on the two releases. The project's tests show only the refusal, as they have no 0.2.1 to run.

@@ -42,6 +42,8 @@ pub enum Declared {
 /// Which of the latest version's bindings carry over without being named.
 pub enum Keep {
     Types(BTreeSet<String>),
+    /// Those that the settings don't show, so that a client that sends the settings back can't name them.
+    Dangling,
     /// All but these secrets.
     AllBut(BTreeSet<String>),
 }
@@ -60,6 +62,7 @@ pub fn resolve(
 ) -> Result<BTreeMap<String, Binding>> {
     let kept = |(name, binding): &(&String, &Binding)| match &recipe.keep {
         Keep::Types(types) => types.contains(type_of(binding)),
+        Keep::Dangling => latest.is_some_and(|latest| is_dangling(&draft.catalog, latest, binding)),
         Keep::AllBut(names) => !names.contains(*name),
     };
     let earlier = || latest.iter().flat_map(|latest| &latest.bindings);

@@ -136,8 +136,7 @@ pub async fn patch_bindings(call: Call, request: Request) -> Reply {
         written(binding)
     });
     let bindings = bindings::parse_all(declared.collect(), &mut form)?;
-    let Released { version, .. } =
-        amend(&call, bindings, Keep::Types(BTreeSet::new()), Annotations::new(), true).await?;
+    let Released { version, .. } = amend(&call, bindings, Keep::Dangling, Annotations::new(), true).await?;
     ok(json!({ "bindings": bindings::describe(&call.catalog, &version) }))
 }
 

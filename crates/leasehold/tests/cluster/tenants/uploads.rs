@@ -108,6 +108,12 @@ async fn a_binding_follows_a_bucket_that_is_made_again() {
     assert!(app.get("/").await.text().contains("has been deleted"));
     // A version that is made meanwhile keeps the name too.
     result(account, "PUT /workers/scripts/shop/secrets", json!({"name": "KEY", "text": "x"})).await;
+    // So does one made as Wrangler 4.86's `secret bulk` does it, from the settings that it was shown.
+    let shown = result(account, "GET /workers/scripts/shop/settings", Value::Null).await;
+    let form = Form::new().text("settings", json!({"bindings": shown["bindings"]}).to_string());
+    api_result(account.request(&client(), Method::PATCH, "/workers/scripts/shop/settings").multipart(form))
+        .await
+        .unwrap();
     result(account, "POST /r2/buckets", json!({"name": "files"})).await;
     result(account, "PUT /r2/buckets/files/objects/a", json!("second")).await;
     assert_eq!(app.get("/").await.text(), "second");
