@@ -10,6 +10,8 @@ so barred every shard that the pack covered.
 **The fix.** `accept-loss` reads each index from the bucket again, drops what an heir could not read, and waits for a checkpoint. It takes the objects that were there from their
 holders. An object with later commits that no longer fit used to stay barred; its state before the gap is now written over them, if that is 64 MiB or less.
 
-**Test.** `accepting_the_loss_of_a_live_nodes_pack_serves_what_is_left_and_bars_nothing_later`.
+The first version wound back every object with a gap, and so would have revived one that was deleted after the lost pack was written. Reading it again showed that.
+
+**Tests.** `accepting_the_loss_of_a_live_nodes_pack_serves_what_is_left_and_bars_nothing_later` and `accepting_a_loss_brings_no_deleted_object_back`.
 
 **Cost.** The command reads every index. An object whose own patch is damaged, in a pack with a sound index, still needs `import --replace` or `revert`.

@@ -57,6 +57,8 @@ enum Quirk {
     Throttles,
     RefusesDeletes,
     IgnoresDeletes,
+    /// Its first put takes 5 s, and then fails.
+    StartsBadly,
 }
 
 struct Quirky {
@@ -75,6 +77,11 @@ impl Store for Quirky {
         self.files.put(key, content).await
     }
     async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        if self.quirks.contains(&Quirk::StartsBadly) && self.written.lock().is_none() {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            *self.written.lock() = Some(Instant::now());
+            return Err(BucketError::Unavailable("reset".into()));
+        }
         let is_soon = self.written.lock().is_some_and(|at| at.elapsed() < Duration::from_secs(1));
         if is_soon && self.quirks.contains(&Quirk::Throttles) {
             return Err(BucketError::Unavailable("SlowDown".into()));
@@ -102,6 +109,11 @@ impl Store for Quirky {
 async fn probe_with(quirks: &[Quirk]) -> Result<(), ProbeError> {
     let store = Quirky { files: MemoryStore::default(), quirks: quirks.to_vec(), written: None.into() };
     probe(&Env::paused(1), &Bucket::new(BucketUrl::memory("quirky"), Arc::new(store))).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_probe_tries_again_however_late_its_first_failure_comes() {
+    probe_with(&[Quirk::StartsBadly]).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

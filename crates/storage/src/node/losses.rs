@@ -33,7 +33,7 @@ impl StorageNode {
 
         let mut hit = self.drop_lost_packs().await;
         let (node, places) = (self.clone(), self.holdings.read().places());
-        let is_broken = move |place: &Place| node.holdings.read().chain(place).to_restore().is_err();
+        let is_broken = move |place: &Place| node.holdings.read().chain(place).has_gap();
         hit.extend(self.env.offload(move || Vec::from_iter(places.filter(is_broken))).await);
         let mut shards = BTreeSet::from_iter(shards.into_keys());
         shards.extend(hit.iter().map(|(shard, _)| *shard));
@@ -107,7 +107,7 @@ impl StorageNode {
     async fn wind_back(self: &Arc<Self>, place: Place) {
         let Ok(hold) = Hold::take(self, place, true).await else { return };
         let chain = self.holdings.read().chain(&place);
-        if chain.to_restore().is_ok() {
+        if !chain.has_gap() {
             return self.alarms.set(place, chain.head().alarm_ms);
         }
         let rewritten = async {
@@ -126,7 +126,8 @@ impl StorageNode {
         }
         let mut change = Change::new();
         let (_, files) =
-            restore(&self.files, &chain.to_restore()?, std::collections::BTreeMap::new()).await?;
+            restore(&self.files, &chain.to_restore().unwrap_or_default(), std::collections::BTreeMap::new())
+                .await?;
         files.iter().for_each(|(suffix, content)| change.put_file(suffix, content));
         (change.alarm_ms, change.name) = (Some(chain.head().alarm_ms), chain.head().name.clone());
         Ok(change)

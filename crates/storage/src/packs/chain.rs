@@ -73,11 +73,16 @@ impl Chain {
         Ok(links.to_vec())
     }
 
+    /// Whether its files can't be restored for a missing link. An object that has no files now needs none.
+    pub fn has_gap(&self) -> bool {
+        self.head().checksum != Head::NOTHING.checksum && self.to_restore().is_err()
+    }
+
     /// The longest start of it that has no link missing.
     pub fn before_gap(&self) -> Self {
         let start = |finished| Self { links: self.links[..finished].to_vec(), finished };
         let ends = (1..=self.finished).rev().filter(|end| !self.links[end - 1].step.unfinished);
-        ends.map(start).find(|chain| chain.to_restore().is_ok()).unwrap_or_default()
+        ends.map(start).find(|chain| !chain.has_gap()).unwrap_or_default()
     }
 }
 

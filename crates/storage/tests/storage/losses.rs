@@ -1,6 +1,7 @@
 //! Files are lost while their node lives.
 
 use leasehold_bucket::Store;
+use leasehold_storage::Change;
 use tokio::time::sleep;
 
 use crate::{
@@ -57,4 +58,22 @@ async fn a_damaged_last_segment_of_a_quiet_node_does_not_stop_the_sweep() {
     for (place, content) in objects {
         assert_eq!(node.read(place).await, content);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn accepting_a_loss_brings_no_deleted_object_back() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    node.write(place(0, 0), b"first").await;
+    sleep(seconds(5)).await;
+    let earlier = world.keys("state/").await;
+    node.write(place(0, 0), b"lost!").await;
+    sleep(seconds(5)).await;
+    let pack = world.keys("state/").await.into_iter().find(|key| !earlier.contains(key)).unwrap();
+    let mut deletion = Change::new();
+    deletion.remove_file(".sqlite");
+    node.save(place(0, 0), deletion).await;
+    world.store.files.delete(vec![pack]).await.unwrap();
+    assert_eq!(node.storage.accept_losses().await, Ok(1));
+    assert_eq!(node.read(place(0, 0)).await, b"");
 }
