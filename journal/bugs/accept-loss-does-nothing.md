@@ -11,7 +11,9 @@ so barred every shard that the pack covered.
 holders. An object with later commits that no longer fit used to stay barred; its state before the gap is now written over them, if that is 64 MiB or less.
 
 The first version wound back every object with a gap, and so would have revived one that was deleted after the lost pack was written. Reading it again showed that.
+It also waited for a checkpoint only if it had dropped something. A model tester saw it report 0 shards, and a kill 2 s later bar 50 objects. A merge from the cache
+replaces a lost pack in memory first, so it now always waits.
 
-**Tests.** `accepting_the_loss_of_a_live_nodes_pack_serves_what_is_left_and_bars_nothing_later` and `accepting_a_loss_brings_no_deleted_object_back`.
+**Tests.** `accepting_the_loss_of_a_live_nodes_pack_serves_what_is_left_and_bars_nothing_later` and the other `losses::accepting_*`.
 
-**Cost.** The command reads every index. An object whose own patch is damaged, in a pack with a sound index, still needs `import --replace` or `revert`.
+**Cost.** The command reads every index. It also winds back an open object whose whole state was still in its process. An object whose own patch is damaged, in a pack with a sound index, still needs `import --replace` or `revert`.

@@ -14,7 +14,7 @@ use std::{
 use leasehold_bucket::BucketUrl;
 use leasehold_model::{NamespaceId, Tick};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use super::{
     StorageNode,
@@ -42,6 +42,8 @@ pub struct Compaction {
     busy: Mutex<BTreeSet<FileId>>,
     damaged: Mutex<BTreeMap<FileId, Tick>>,
     pub forgotten: Mutex<BTreeSet<NamespaceId>>,
+    /// Those who wait for a checkpoint that has the merges so far.
+    pub checkpoint_wanted: Mutex<Vec<oneshot::Sender<()>>>,
 }
 
 impl Compaction {

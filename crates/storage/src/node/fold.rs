@@ -33,6 +33,14 @@ impl StorageNode {
             || backlog.applied_slots.0 - backlog.folded_slots.0 >= self.options.fold_slots
     }
 
+    /// Waits until an heir would find the packs that the node has now. Merges are in no log.
+    pub(super) async fn save_checkpoint(&self) {
+        let (wanted, saved) = oneshot::channel();
+        self.compaction.checkpoint_wanted.lock().push(wanted);
+        self.fold_now.notify_one();
+        _ = saved.await;
+    }
+
     /// A replay starts at a slot, so a fold must end with the last batch of one.
     async fn freeze(&self) -> (Frozen, Backlog) {
         let (wanted, frozen) = oneshot::channel();
@@ -101,6 +109,7 @@ pub async fn fold(node: Arc<StorageNode>) {
             continue;
         }
         intervals = 0;
+        let waiters = std::mem::take(&mut *node.compaction.checkpoint_wanted.lock());
         let mut checkpoint = node.checkpoint(node.fold_tail().await);
         let summary;
         (summary, checkpoint) = env
@@ -110,7 +119,10 @@ pub async fn fold(node: Arc<StorageNode>) {
                 (summary, checkpoint)
             })
             .await;
-        if summary == last && checkpoint.replay_from.0 - replay_from.0 < IDLE_SLOTS.min(options.fold_slots) {
+        if waiters.is_empty()
+            && summary == last
+            && checkpoint.replay_from.0 - replay_from.0 < IDLE_SLOTS.min(options.fold_slots)
+        {
             continue;
         }
         (last, replay_from) = (summary, checkpoint.replay_from);
@@ -122,6 +134,7 @@ pub async fn fold(node: Arc<StorageNode>) {
         let witness = node.outbox.fresh_segment();
         node.until_logged(witness).await;
         node.backlog.send_modify(|backlog| backlog.checkpoint = Some(id.number));
+        waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
         if let Err(cause) = node.writer.trim(replay_from).await {
             tracing::debug!(%cause, "could not trim the log; the next fold will");
         }

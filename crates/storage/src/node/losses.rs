@@ -63,8 +63,7 @@ impl StorageNode {
     /// This node has its packs' indexes in memory, so it bars only the objects in a lost pack. An heir would bar
     /// whole shards, so this drops what an heir could not read. It returns the objects that were there.
     async fn drop_lost_packs(&self) -> BTreeSet<Place> {
-        let (layers, first_number) =
-            (self.holdings.read().manifest.layers.clone(), self.pins.lock().next_number());
+        let layers = self.holdings.read().manifest.layers.clone();
         let mut hit = BTreeSet::new();
         for (layer, lost) in layers.iter().zip(join_all(layers.iter().map(|it| self.lost_shards(it))).await) {
             if !lost.is_empty() && self.drop_from(layer, &lost).await {
@@ -73,10 +72,8 @@ impl StorageNode {
                 );
             }
         }
-        if !hit.is_empty() {
-            self.fold_now.notify_one();
-            self.backlog_until(|backlog| backlog.checkpoint >= Some(first_number)).await;
-        }
+        // Even if none was dropped: a merge may have copied a lost pack from the cache since the last checkpoint.
+        self.save_checkpoint().await;
         hit
     }
 

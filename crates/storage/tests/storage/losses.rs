@@ -77,3 +77,21 @@ async fn accepting_a_loss_brings_no_deleted_object_back() {
     assert_eq!(node.storage.accept_losses().await, Ok(1));
     assert_eq!(node.read(place(0, 0)).await, b"");
 }
+
+#[tokio::test(start_paused = true)]
+async fn accepting_losses_saves_a_merge_that_has_replaced_a_lost_pack() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    for number in 0..3 {
+        node.write(place(0, number), b"cached").await;
+        sleep(seconds(5)).await;
+    }
+    let first_pack = world.keys("state/").await.remove(0);
+    world.store.files.delete(vec![first_pack]).await.unwrap();
+    node.write(place(0, 3), b"cached").await;
+    while node.storage.health().packs > 1 {
+        sleep(ROUND_TRIP).await;
+    }
+    assert_eq!(node.storage.accept_losses().await, Ok(0));
+    assert_eq!(world.fail_over(&node).await.read(place(0, 0)).await, b"cached");
+}
