@@ -158,7 +158,11 @@ async fn operator(world: &World, done: &Cell<bool>) {
                 node.storage.stop();
             }
             4 => node.storage.stop(),
-            _ => *world.store.cut_off.lock() = Some(node.id),
+            _ => {
+                // It keeps its lease for a while, so anything that it confirms meanwhile is lost.
+                *world.store.cut_off.lock() = Some(node.id);
+                pause(world, 1500).await;
+            }
         }
         node.storage.end_lease();
         let orphans = world.bury(node).await;
