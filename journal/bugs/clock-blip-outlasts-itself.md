@@ -12,6 +12,8 @@ until the clock was right again.
 reads the time that the store gave it, and follows the jump only if that brings it nearer to the store's. The API has the same clock, since its sweep shuts out
 old uploads for good by the time of day. That lead was read and not reproduced.
 
+A model tester of the fixes found that an idle queue was still woken by the machine's clock, and so late while that was behind. The services' alarms now go by theirs.
+
 | Option | Why not |
 | --- | --- |
 | Mend saved times that are too far ahead | A deleted key can't be mended, and a message may be due a day ahead by right |
@@ -21,3 +23,4 @@ old uploads for good by the time of day. That lead was read and not reproduced.
 **Tests.** `services::clock::an_hour_ahead_expires_no_key_and_holds_no_message`, and `witnessed::tests` for corrections in both directions.
 
 **Cost.** Three store requests every 5 s while a node disbelieves its clock. A node that *starts* with a wrong clock believes it, within the 15 minutes that S3 allows.
+A store on the node's own machine shares its jumps, and so bears them out.

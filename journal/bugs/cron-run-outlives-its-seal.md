@@ -14,7 +14,7 @@ Through a service binding it happened every time.
 
 **Fix.** The run's gate has a brake (`streams/src/brake.rs`, `cron/fence.rs`). It is asked before every write to an outside socket, and before
 every step of a binding's request or of the start of a call on an object. It lets go if the node has its lease, or passed the gate within
-the last second. An heir waits 1.5 s before it repeats a run, which makes that second safe; without it no cron could run while no coordinator
+the last 3 s. An heir waits 3.75 s before it repeats a run, which makes those seconds safe; without it no cron could run while no coordinator
 leads. Callees get processes of their own, keyed by the runner's incarnation and behind the same gate.
 
 We first meant to give each run its own callee processes, ending with it. That would have cut the callees' `waitUntil` work short. The first fix
@@ -26,7 +26,9 @@ within a dial, which on loopback takes well under a millisecond. The test's serv
 has been paused. Before the fix it failed 3 runs of 3, each time by both ways; after it, none of 3. CI's own test showed no overlap in 4 runs before the fix or
 8 after, so it proves nothing either way. Half of those runs, on both builds, failed on a machine with a load of over 200, in their set-up or with a store that had stopped answering.
 
-**Cost.** A repeated run starts 1.5 s later. A function that crons call has one more process, and its output waits for the node's gate. Its `waitUntil` work is cut if the node is deposed.
+**Cost.** A repeated run starts 3.75 s later. On a node with no lease, a run stands still while a pass of the gate takes over 3 s. That was 1 s at first, which a model
+tester of the fixes showed to stop runs on a store that answers in 0.6 s. We expected 3 s to cover answers in 1.1 s, and it did not. No fixed time ends this: a proof that took longer than the heir waits proves nothing. The runner would have to
+save a longer wait for its heir, which was not built (`a_run_goes_on_with_no_coordinator_and_a_slow_store`, whose second half is an expected failure). A function that crons call has one more process, and its output waits for the node's gate. Its `waitUntil` work is cut if the node is deposed.
 
 **What no check on the sender can stop.** Bytes that the kernel already has, or a pause in the instant between the check and the write. For a
 call within the cluster, or to a route's origin, that instant includes the hand-over to the connection's own task. What has reached an object, or

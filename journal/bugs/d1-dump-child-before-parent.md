@@ -7,7 +7,8 @@ whenever a parent table was rebuilt.
 
 **Cause.** With foreign keys on, SQLite needs the parent table in order to prepare an insert, even if the check is deferred.
 
-**Fix.** After that error the file, which was undone, runs once more with keys off, under the rules for files that switch them off: it is refused if it leaves a row without its parent or could have cascaded.
+**Fix.** After that error the file, which was undone, runs once more with keys off, and is refused if it leaves a row without its parent. It may then only add rows.
+At first it ran under the looser rules for files that switch keys off themselves, and a model tester of the fixes showed an `UPDATE` whose cascade was skipped.
 
 **Test.** `services::d1_files::a_dump_may_fill_a_table_before_its_parent_is_made`.
 

@@ -5,7 +5,7 @@
 
 import { dump } from "./dump.js";
 import { SqlFile } from "./files.js";
-import { UnenforcedKeys, checkDeferredKeys, hasDeferredKeys, switched } from "./keys.js";
+import { KeysCheckedLast, UnenforcedKeys, checkDeferredKeys, hasDeferredKeys, switched } from "./keys.js";
 import { beginRewrite, removeRollbacks } from "./rollbacks.js";
 import { rowsOf, split, withParameters, withoutRollback } from "./statements.js";
 
@@ -264,7 +264,8 @@ export class Database {
       return await commit(null).catch((error) => {
         // Cloudflare's exports fill each table before they make the next. The keys are then checked at the end.
         if (!NO_PARENT_TABLE.test(error?.message)) throw error;
-        return this.#withKeysOff(commit).catch((second) => Promise.reject(new Error(`${error.message}. With that table's keys checked last: ${second?.message}`)));
+        const again = this.#withKeysOff(() => commit(new KeysCheckedLast(this.#sql)));
+        return again.catch((second) => Promise.reject(new Error(`${error.message}. With that table's keys checked last: ${second?.message}`)));
       });
     } finally {
       file.discard();

@@ -1,5 +1,7 @@
 // Foreign keys, where workerd's transactions get in the way of SQLite's own rules.
 
+import { isUpsert } from "./statements.js";
+
 const SWITCH = /^pragma\s+(?:main\s*\.\s*)?["`[]?foreign_keys["`\]]?\s*[=(]\s*["']?(\w+)/i;
 const REMOVAL =
   /^(?:delete\s+from|drop\s+table(?:\s+if\s+exists)?|(?:insert\s+or\s+)?replace\s+into)\s*(?:main\.)?(?:["`'[]([^"`'\]]+)|([^\s(]+))/i;
@@ -90,5 +92,35 @@ export class UnenforcedKeys {
     let count = 0;
     for (const _ of this.#sql.exec("PRAGMA foreign_key_check").raw()) count++;
     return count;
+  }
+}
+
+/** Statements that change no row which exists, unless the schema makes them. */
+const ADDITION = /^(create|pragma|analyze|select|insert\s+(or\s+ignore\s+)?into|drop\s+\w+\s+if\s+exists|delete\s+from\s+["`[]?sqlite_sequence)\b/i;
+
+/** For a file that wants foreign keys on throughout. It may only add rows, since then no cascade is missed. */
+export class KeysCheckedLast extends UnenforcedKeys {
+  #sql;
+  /** @type {boolean | undefined} Whether the schema may make an insert change other rows. */
+  #insertsDoMore;
+
+  /** @param {SqlStorage} sql */
+  constructor(sql) {
+    super(sql);
+    this.#sql = sql;
+  }
+
+  /**
+   * @override
+   * @param {string} statement
+   */
+  before(statement) {
+    const isInsert = /^insert/i.test(statement);
+    const suspects = "SELECT 1 FROM sqlite_schema WHERE type = 'trigger' OR sql LIKE '%conflict%replace%' LIMIT 1";
+    this.#insertsDoMore = isInsert ? (this.#insertsDoMore ?? this.#sql.exec(suspects).toArray().length > 0) : undefined;
+    if (!ADDITION.test(statement) || this.#insertsDoMore || (isInsert && isUpsert(statement))) {
+      throw new Error(`"${statement.slice(0, 60)}" may change rows that others refer to. Make every table before the first insert.`);
+    }
+    super.before(statement);
   }
 }

@@ -85,6 +85,9 @@ export function withoutRollback(text) {
   });
 }
 
+/** @param {string} insert */
+export const isUpsert = (insert) => /update/i.test(insert) && (insert.match(TOKEN) ?? []).some((token) => /^update$/i.test(token));
+
 /**
  * A definition from the schema as a statement of a file.
  * @param {string} definition

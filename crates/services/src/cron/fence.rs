@@ -17,10 +17,11 @@ use leasehold_storage::Storage;
 use leasehold_streams::{Brake, Hold};
 use parking_lot::Mutex;
 
-/// How long a passing of the gate stands in for the lease, as while no coordinator leads.
-const PROOF_LASTS: Duration = Duration::from_secs(1);
+/// How long a passing of the gate stands in for the lease, as while no coordinator leads. It counts from when
+/// the passing began, and that takes several requests, so on a slower store a run with no lease waits.
+const PROOF_LASTS: Duration = Duration::from_secs(3);
 /// Longer than that, even if the two nodes' clocks run at different rates.
-pub(super) const HEIRS_WAIT: Duration = Duration::from_millis(1500);
+pub(super) const HEIRS_WAIT: Duration = Duration::from_millis(3750);
 
 /// An incarnation that has saved the end of its last run. No heir repeats any, so what its runs' callees still
 /// do in `waitUntil` needs no fence, and goes on after the node has handed its shards over.

@@ -288,9 +288,14 @@ impl Storage {
     /// The alarms of one kind of object as they fall due, for one consumer. Each is offered again,
     /// after 2 s and then less often, until a commit changes it. It ends when the node is deposed.
     pub fn due_alarms(&self, kind: Kind) -> impl Stream<Item = DueAlarm> + Send + Unpin + use<> {
-        Box::pin(stream::unfold(self.node.clone(), move |node| async move {
-            let alarm = node.unless_deposed(node.alarms.next_due(&node.env, kind)).await.ok()?;
-            Some((alarm, node))
+        self.due_alarms_by(self.node.env.clone(), kind)
+    }
+
+    /// The same, for objects that go by the wall clock of `env`.
+    pub fn due_alarms_by(&self, env: Env, kind: Kind) -> impl Stream<Item = DueAlarm> + Send + Unpin + use<> {
+        Box::pin(stream::unfold((self.node.clone(), env), move |(node, env)| async move {
+            let alarm = node.unless_deposed(node.alarms.next_due(&env, kind)).await.ok()?;
+            Some((alarm, (node, env)))
         }))
     }
 

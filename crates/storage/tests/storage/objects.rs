@@ -1,7 +1,7 @@
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::StreamExt;
-use leasehold_model::Kind;
+use futures::{StreamExt, future::BoxFuture};
+use leasehold_model::{Env, Kind, Machine, Tick};
 use leasehold_storage::{Change, DueAlarm};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -98,6 +98,33 @@ async fn the_pause_between_offers_of_an_alarm_grows_with_its_lateness() {
         let expected = (seconds(2) + lateness / 8).min(seconds(60));
         assert!((start.elapsed() - lateness).abs_diff(expected) < seconds(1) / 10, "after {lateness:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn alarms_fall_due_by_their_consumers_clock() {
+    const FAR_MS: u64 = 1 << 50;
+    struct Later;
+    impl Machine for Later {
+        fn now(&self) -> Tick {
+            Tick::default()
+        }
+        fn wall_ms(&self) -> u64 {
+            FAR_MS
+        }
+        fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {
+            Box::pin(sleep(time))
+        }
+        fn spawn(&self, _: BoxFuture<'static, ()>) {}
+        fn offload(&self, _: Box<dyn FnOnce() + Send>) {}
+        fn random(&self) -> u64 {
+            0
+        }
+    }
+    let node = World::new().owner_of(1);
+    node.save(place(0, 0), alarm(Some(FAR_MS))).await;
+    assert!(timeout(seconds(10), node.storage.due_alarms(Kind::Durable).next()).await.is_err());
+    let mut due = node.storage.due_alarms_by(Env::new(Arc::new(Later)), Kind::Durable);
+    assert_eq!(timeout(seconds(10), due.next()).await.unwrap().unwrap().at_ms, FAR_MS);
 }
 
 #[tokio::test(start_paused = true)]

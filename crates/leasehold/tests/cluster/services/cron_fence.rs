@@ -7,7 +7,10 @@ use std::{
 };
 
 use axum::{Router, extract::Path, routing::get};
-use leasehold_testbed::{Fleet, Member, Script, Signal, api_result, client, eventually, reqwest::Method};
+use leasehold_testbed::{
+    Fleet, Member, Script, Signal, Treatment, api_result, client, eventually, expected_failure,
+    reqwest::Method,
+};
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::{
@@ -122,4 +125,36 @@ async fn a_drain_lets_a_finished_runs_callee_finish_its_later_work() {
     runner.signal(Signal::TERM);
     runner.ended().await;
     assert_eq!(heard.lock().len(), 8, "{heard:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_goes_on_with_no_coordinator_and_a_slow_store() {
+    let fleet = Fleet::start(1, 1).await;
+    let (quick, heard) = (TcpListener::bind((fleet.outside, 0)).await.unwrap(), Heard::default());
+    fleet
+        .deploy(Script::new("jobs", JOBS).var("QUICK", format!("http://{}", quick.local_addr().unwrap())))
+        .await;
+    listen(quick, &heard);
+    schedule(
+        &fleet,
+        Script::new("nightly", "export default { scheduled: (_, env) => env.JOBS.bill('run') }"),
+    )
+    .await;
+    eventually("the run has begun", async || heard.lock().first().map(drop)).await;
+
+    fleet.coordinators[0].kill();
+    let slow_down = async |delay| {
+        fleet.store.treat(move |_| Treatment::DelayAnswer(delay));
+        // Until the lease, and what was proven before, have run out.
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        heard.lock().len()
+    };
+    let passes = async |steps| {
+        eventually("the run takes a step", async || (heard.lock().len() > steps).then_some(())).await
+    };
+    passes(slow_down(Duration::from_millis(600)).await).await;
+    let steps = slow_down(Duration::from_secs(4)).await;
+    let goes_on =
+        async { timeout(Duration::from_secs(15), passes(steps)).await.expect("the run stands still") };
+    expected_failure("the run stands still", goes_on).await;
 }

@@ -209,7 +209,17 @@ async fn a_dump_may_fill_a_table_before_its_parent_is_made() {
         CREATE TABLE tickets (show REFERENCES shows ON DELETE CASCADE); INSERT INTO tickets VALUES (1);
         CREATE TABLE shows (id INTEGER PRIMARY KEY);";
     assert!(db.import(dump).await.unwrap_err().contains("FOREIGN KEY constraint failed"));
-    db.import(&format!("{dump} INSERT INTO shows VALUES (1);")).await.unwrap();
+    for may_cascade in [
+        "UPDATE shows SET id = 2; INSERT INTO shows VALUES (1)",
+        "WITH x AS (SELECT 1) DELETE FROM shows; INSERT INTO shows VALUES (1)",
+        "INSERT INTO shows VALUES (1) ON CONFLICT DO UPDATE SET id = 2; INSERT INTO shows VALUES (1)",
+        "CREATE TRIGGER one BEFORE INSERT ON shows BEGIN DELETE FROM shows; END; INSERT INTO shows VALUES (1)",
+    ] {
+        let error =
+            db.import(&format!("{dump} INSERT INTO shows VALUES (1); {may_cascade};")).await.unwrap_err();
+        assert!(error.contains("may change rows that others refer to"), "{error}");
+    }
+    db.import(&format!("{dump} INSERT INTO shows VALUES (length('do update') - 8);")).await.unwrap();
     assert_eq!(db.rows("SELECT * FROM tickets").await, json!([[1]]));
     assert_eq!(db.rows("DELETE FROM shows; SELECT * FROM tickets").await, json!([]));
 }
