@@ -5,6 +5,7 @@ mod api;
 mod owner;
 
 use std::{
+    collections::HashMap,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -57,6 +58,8 @@ pub(crate) struct D1 {
     unread: Shares,
     /// The databases here that are being imported into or exported.
     transfers: Arc<Mutex<Vec<Weak<NamespaceId>>>>,
+    /// For each database that has queries here, the turn to run one.
+    turns: Arc<Mutex<HashMap<NamespaceId, Weak<tokio::sync::Mutex<()>>>>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -138,6 +141,7 @@ impl D1 {
             answers: Shares::new(ANSWERS_BYTES),
             unread: Shares::new(UNREAD_BYTES),
             transfers: Arc::default(),
+            turns: Arc::default(),
         }
     }
 

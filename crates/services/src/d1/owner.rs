@@ -16,6 +16,8 @@ use crate::{
 };
 
 const QUERY_TIME: Duration = Duration::from_secs(30);
+/// With [`QUERY_TIME`], this is as long as a caller waits.
+const QUEUE_TIME: Duration = Duration::from_secs(15);
 const RESET_TIME: Duration = Duration::from_secs(10);
 const BUSY: &str = "The database is being imported into or exported. This query did not run; try again.";
 const RESET: &str = "D1 DB reset because a query exceeded its time or memory limit, or the database moved. \
@@ -78,6 +80,15 @@ impl D1 {
         transfers.iter().any(|transfer| transfer.upgrade().as_deref() == Some(&place.key.namespace))
     }
 
+    fn turn(&self, place: Place) -> Arc<tokio::sync::Mutex<()>> {
+        let mut turns = self.turns.lock();
+        turns.retain(|_, turn| turn.strong_count() > 0);
+        let known = turns.entry(place.key.namespace).or_default();
+        let turn = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&turn);
+        turn
+    }
+
     /// Gives up on a query that overruns, unless it is only waiting for a transfer.
     async fn query(&self, visit: &Visit, place: Place, call: Call) -> Result<Answer, Failure> {
         // It waits here if it can, where the reset after a long import won't fail it.
@@ -87,6 +98,17 @@ impl D1 {
                 return Ok(Answer::Refused(BUSY.into()));
             }
             self.node.env.sleep(Duration::from_millis(50)).await;
+        }
+        // Queued in the process, a query would be timed for those before it, and be lost with any of them.
+        let turn = self.turn(place);
+        let _turn = tokio::select! {
+            biased;
+            () = visit.cut() => return Err(Failure::Unavailable),
+            turn = turn.lock() => turn,
+            () = self.node.env.sleep(QUEUE_TIME) => return Err(Failure::Overloaded),
+        };
+        if !visit.process().is_alive() {
+            return Err(Failure::Unavailable);
         }
         let overrun = async {
             let mut since = self.node.env.now();

@@ -161,3 +161,16 @@ async fn results_that_are_left_unread_take_bounded_memory() {
     drop(unread);
     eventually("there is room again", async || query().await.status().is_success().then_some(())).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_burst_of_queries_is_answered_or_refused_and_never_taken_for_a_runaway() {
+    let shop = Shop::start(1).await;
+    let (app, report) =
+        (shop.app(0), json!([format!("{ENDLESS} SELECT count(*) FROM (SELECT i FROM n LIMIT 3000000)")]));
+    // They would take over a minute between them.
+    let answers = futures::future::join_all((0..400).map(|_| attempt(&app, "sql", report.clone()))).await;
+    assert!(answers.iter().any(Result::is_ok));
+    for error in answers.into_iter().filter_map(Result::err) {
+        assert!(error.contains("too many requests are waiting"), "{error}");
+    }
+}
