@@ -105,6 +105,13 @@ impl<'a> Stay<'a> {
             Some(kept) => kept.object.clone(),
             None => Arc::new(storage.open(grant.shard, grant.key).await.map_err(Refusal::from)?),
         };
+        // A revert may have removed it while its alarm waited. Granted now, it would run with no name.
+        if object.is_new()
+            && grant.state.lock().name.is_none()
+            && node.openings.alarms.lock().contains(&grant.key)
+        {
+            return Err(Some(Refusal::Unavailable("it has just been removed".into())));
+        }
         let catalog = node.member.catalog();
         let target = Target::of(&catalog, grant.key.namespace)?;
         let version = unless_wanted_back(Some(&object), node.version(target)).await?;

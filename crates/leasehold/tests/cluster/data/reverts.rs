@@ -1,6 +1,6 @@
 //! A bad deploy is undone from a kept backup, in the running cluster.
 
-use leasehold_testbed::{Reply, Scratch, client, fails, reqwest::Method, succeeds};
+use leasehold_testbed::{Fleet, Reply, Scratch, Script, client, fails, reqwest::Method, succeeds};
 use serde_json::json;
 
 use super::{
@@ -99,4 +99,35 @@ async fn an_r2_object_whose_key_is_empty_is_exported() {
     let arguments = ["export", text(&out), "--namespace=files"];
     let export = tokio::time::timeout(std::time::Duration::from_secs(60), offline(minio, &arguments));
     succeeds(export.await.expect("the export ends"), "1 keys");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_whose_alarms_fall_due_as_they_are_removed_keep_their_names() {
+    const TICKERS: &str = "export class Ticker {
+          constructor(ctx) { this.ctx = ctx }
+          alarm() { return this.ctx.storage.setAlarm(Date.now() + 200) }
+          async fetch() { await this.alarm(); return Response.json(this.ctx.id.name ?? null) }
+        }
+        export default { fetch: (request, env) => env.TICKERS.getByName(new URL(request.url).pathname).fetch(request) }";
+    let fleet = Fleet::start(1, 1).await;
+    let app = fleet
+        .deploy(
+            Script::new("tickers", TICKERS)
+                .set("compatibility_date", json!("2026-12-01"))
+                .object("TICKERS", "Ticker"),
+        )
+        .await;
+    app.get_when_served("/old").await;
+    let scratch = Scratch::default();
+    let (place, bucket) = (scratch.join("backups"), fleet.minio.url());
+    succeeds(offline(&fleet.minio, &["backup", text(&place)]).await, "Backup 1");
+    let all_know_their_names = async || {
+        for path in (0..40).map(|number| format!("/{number}")) {
+            assert_eq!(app.get_when_served(&path).await.json(), path);
+        }
+    };
+    all_know_their_names().await;
+    let revert = ["revert", text(&place), "--number=1", "--bucket", &bucket, "--namespace=Ticker"];
+    succeeds(fleet.run(&revert).await, "Removed as newer: 40");
+    all_know_their_names().await;
 }
