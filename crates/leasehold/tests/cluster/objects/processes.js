@@ -10,10 +10,17 @@ export class Shop extends DurableObject {
     return this.ctx.storage.kv.get("count") ?? 0;
   }
 
-  compute() {
+  compute(steps = 6e7) {
     let sum = 0;
-    for (let step = 0; step < 6e7; step++) sum = (sum * 31 + step) | 0;
+    for (let step = 0; step < steps; step++) sum = (sum * 31 + step) | 0;
     return sum;
+  }
+
+  async spin() {
+    for (;;) {
+      this.sum = this.compute(1e6);
+      await scheduler.wait(0);
+    }
   }
 
   // 200 MB.

@@ -1,6 +1,6 @@
 //! When a process for objects starts, and when it may be ended.
 
-use leasehold_testbed::{Launch, Scratch};
+use leasehold_testbed::{Launch, Scratch, expected_failure};
 
 use super::*;
 
@@ -60,4 +60,25 @@ async fn new_limits_reach_processes_that_are_in_use() {
     };
     eventually("the processes are replaced", is_replaced).await;
     assert_eq!([call(&app, "/hoard").await, call(&app, "/a/hoard").await], [25, 25]);
+}
+
+#[tokio::test]
+async fn a_loop_that_yields_is_stopped_while_other_objects_are_called() {
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(shops().set("limits", json!({ "cpu_ms": 1000 }))).await;
+    call(&app, "/b/count").await;
+    let used = || cluster.process().runtimes().into_iter().map(|it| it.own_cpu_seconds()).fold(0.0, f64::max);
+    let traffic = async {
+        while used() < 10.0 {
+            app.get("/b/count").await;
+        }
+        panic!("the loop has used ten times its limit");
+    };
+    let stopped = async {
+        tokio::select! {
+            _ = app.get("/a/spin") => {}
+            () = traffic => {}
+        }
+    };
+    expected_failure("ten times its limit", stopped).await;
 }

@@ -1,6 +1,8 @@
 //! An object of some size keeps its files from one process to the next, and a large one has a process of its own.
 
-use std::{cell::Cell, os::unix::fs::FileExt};
+use std::{cell::Cell, os::unix::fs::FileExt, time::Duration};
+
+use leasehold_testbed::expected_failure;
 
 use super::*;
 
@@ -139,4 +141,22 @@ async fn a_large_objects_endless_transaction_stalls_no_other_object() {
         answer = app.get("/large/growForEver") => panic!("the transaction ended first, with {}", answer.status),
         () = others => {}
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_objects_long_transaction_stalls_no_other_object() {
+    let (_fleet, app) = start().await;
+    let others = async {
+        loop {
+            let answer = tokio::time::timeout(Duration::from_secs(15), app.get("/small/add")).await;
+            assert!(answer.is_ok(), "a neighbour stalled for 15 s");
+        }
+    };
+    let served = async {
+        tokio::select! {
+            _ = app.get("/growing/growForEver") => {}
+            () = others => {}
+        }
+    };
+    expected_failure("a neighbour stalled", served).await;
 }
