@@ -12,8 +12,8 @@ three moments, and none of them proves that those writes are in:
 - A poll that found no transaction open, which is also what a rollback leaves.
 - A poll 2 s after the transaction began, though its commit was still queued behind other objects' slow turns.
 
-**Fix** (`preload/removals.rs`). After a removal the library follows each database of the object, and commits nothing while one has writes outstanding.
-If an instance closes without them, the process ends, and the object comes back from its last commit. There is no timer for an open transaction.
+**Fix** (`preload/removals.rs`). After a removal the library commits nothing of the object while the instance that made it has writes outstanding.
+If that closes without them, the process ends, and the object comes back from its last commit. There is no timer for an open transaction.
 
 Two things can't be seen from file calls, and each needed its own answer:
 
@@ -22,7 +22,7 @@ Two things can't be seen from file calls, and each needed its own answer:
 | A turn that ends after `deleteAll()`, and one that runs out of heap before its first write | The library marks a removal with no write after it as *bare*. The node commits it only once the glue has answered a check, which a replaced isolate fails |
 | A reset instance that keeps its transaction open, and a `storage.transaction()` that awaits a request which the gate holds for this very removal | After `deleteAll()` the glue opens an empty transaction ahead of any explicit one. So the first transaction is always the turn's own, and must commit before the loop is idle |
 
-The second answer doesn't reach `facets.delete()`, where the library doesn't know which database made the call. There a transaction that is open at an idle poll is
+The second answer doesn't reach `facets.delete()`, which may be called inside an explicit transaction. There a transaction that is open at an idle poll is
 taken for an explicit one. We could not make that go wrong: with streams and stubs held, the pinned workerd closed the database before it was idle after an abort, a throw and a failed constraint.
 
 Removals can now overlap without end in a busy process. The gate used to wait for a moment when no object was part-way through a commit, so it now waits
@@ -37,6 +37,7 @@ like any that ends its process. A bare removal waits for one more round trip to 
 
 **What failed, and wrong guesses.**
 
+- The first version [took three honest patterns for lost turns](honest-turns-taken-for-lost.md).
 - Resetting only the one object was designed and not built. Its next instance, or a sibling facet, may already have acted on the emptied files, and the node can't tell whose an outbound request is.
 - Opening the empty transaction after every `deleteAll()` would have needed no check by the node. But `await deleteAll(); ctx.abort()`, a way for an object to destroy itself, would then delete nothing.
 - We first told `facets.delete()` from `deleteAll()` by the removal of the facet's log, as an earlier workerd's source has it. The pinned build doesn't remove that, so a facet that was

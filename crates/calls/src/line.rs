@@ -293,6 +293,12 @@ impl Line {
         pass.map(|passed| passed.unwrap_or(Ok(())).map_err(|_| Failure::RESET))
     }
 
+    /// A stream's chunks are calls on its reader, where an error is a return.
+    fn tells_of_undone_writes(&self, batch: &Batch) -> bool {
+        self.gate.as_ref().is_some_and(|gate| gate.has_undone_writes())
+            && wire::messages(&batch.frames).any(|message| matches!(message, wire::Message::Call(_)))
+    }
+
     /// Forwards what this line receives, in order, until it ends. `sent` hears of each batch.
     ///
     /// A batch joins the gate as soon as it is read. Were it to wait for the one before it, it
@@ -313,6 +319,9 @@ impl Line {
                     let (Some((mut batch, _)), Some(Ok(()))) = (held.pop_front(), passed) else {
                         return Failure::RESET;
                     };
+                    if self.tells_of_undone_writes(&batch) {
+                        return Failure::RESET;
+                    }
                     if let Err(failure) = self.hand_over(&mut batch, to, side).await {
                         return failure;
                     }

@@ -16,6 +16,7 @@ use crate::{
     database::Database,
     name::{ALARM_LIST, FileName, Place, Role},
     pages::Disk,
+    parents::Parents,
     removals::Removals,
     ring::Ring,
     sums,
@@ -44,6 +45,8 @@ enum Handle {
     Wal(Connection),
     /// Takes any write and reads as empty. It may belong to a database.
     Scratch(Option<Connection>),
+    /// A log's index that SQLite has yet to build. It takes the write lock for that, even if it only reads.
+    NewScratch(Option<Connection>),
 }
 
 pub struct Files {
@@ -60,6 +63,7 @@ pub struct Files {
     /// Objects whose edits await a commit.
     uncommitted: HashSet<FileName>,
     removals: Removals,
+    parents: Parents,
     transactions: Transactions,
     /// Databases that the node believes to be open.
     announced: HashSet<FileName>,
@@ -82,6 +86,7 @@ impl Files {
             closed: HashSet::new(),
             uncommitted: HashSet::new(),
             removals: Removals::default(),
+            parents: Parents::default(),
             transactions: Transactions::default(),
             announced: HashSet::new(),
             watched: HashMap::new(),
@@ -118,6 +123,7 @@ impl Files {
         database.wal = None;
         self.closed.remove(&name);
         self.removals.opened(name);
+        self.transactions.closed(name);
         self.last_inode += 1;
         self.databases.insert(name, (database, self.last_inode));
         Ok(self.issue(Handle::Database(Connection { name, inode: self.last_inode })))
@@ -132,24 +138,29 @@ impl Files {
 
     pub fn open_scratch(&mut self, of: Option<FileName>) -> c_int {
         let connection = of.and_then(|name| Some(Connection { name, inode: self.databases.get(&name)?.1 }));
-        self.issue(Handle::Scratch(connection))
+        self.issue(Handle::NewScratch(connection))
     }
 
     /// SQLite has taken or dropped the write lock in a log's index.
     pub fn set_writing(&mut self, fd: c_int, is_writing: bool) {
-        let latest = match self.handle(fd) {
-            Ok(Handle::Scratch(Some(it))) if database(&mut self.databases, it).is_ok() => Some(it.name),
-            _ => None,
-        };
-        match latest {
-            Some(name) if is_writing => {
-                self.transactions.begin(fd, name.root());
-                self.removals.began(name);
+        if let Ok(Handle::NewScratch(connection)) = self.handle(fd) {
+            if !is_writing {
+                self.handles[(fd - FIRST_VIRTUAL) as usize] = Some(Handle::Scratch(connection));
             }
-            _ => {
-                self.transactions.end(fd, &mut self.ring);
-                latest.inspect(|name| self.removals.ended(*name));
-            }
+            return;
+        }
+        let Ok(Handle::Scratch(Some(connection @ Connection { name, .. }))) = self.handle(fd) else { return };
+        if database(&mut self.databases, connection).is_err() {
+            return;
+        }
+        if is_writing {
+            self.transactions.begin(name, &mut self.ring);
+            self.removals.began(name);
+        } else if self.removals.has_writes(&name) {
+            self.transactions.drop_uncommitted(name);
+            self.removals.ended(name);
+        } else {
+            self.transactions.end(name, &mut self.ring);
         }
     }
 
@@ -188,7 +199,6 @@ impl Files {
         let index = (fd - FIRST_VIRTUAL) as usize;
         self.handles[index] = None;
         self.free_handles.push(index);
-        self.transactions.end(fd, &mut self.ring);
         if let Handle::Database(connection) | Handle::Wal(connection) = handle
             && let Ok(database) = database(&mut self.databases, connection)
         {
@@ -196,6 +206,7 @@ impl Files {
             if matches!(handle, Handle::Database(_)) {
                 self.closed.insert(connection.name);
                 self.removals.closed(connection.name);
+                self.transactions.closed(connection.name);
             }
         }
         Ok(())
@@ -215,7 +226,7 @@ impl Files {
                 buffer,
                 offset,
             ),
-            Handle::Scratch(_) => Ok(0),
+            Handle::Scratch(_) | Handle::NewScratch(_) => Ok(0),
         }
     }
 
@@ -228,7 +239,7 @@ impl Files {
                 let written = self.wal(connection)?.write(bytes, offset);
                 self.unless_half_done(Some(&connection.name), written)
             }
-            Handle::Scratch(_) => Ok(()),
+            Handle::Scratch(_) | Handle::NewScratch(_) => Ok(()),
         }
     }
 
@@ -276,7 +287,7 @@ impl Files {
                 Ok(Stat::regular(connection.inode, database(&mut self.databases, connection)?.length()))
             }
             Handle::Wal(connection) => Ok(Stat::regular(0, self.wal(connection)?.length())),
-            Handle::Scratch(_) => Ok(Stat::regular(0, 0)),
+            Handle::Scratch(_) | Handle::NewScratch(_) => Ok(Stat::regular(0, 0)),
         }
     }
 
@@ -308,20 +319,25 @@ impl Files {
         match (sys::unlink(place.folder_fd, &name.path()), held) {
             (Err(ENOENT), None) => return Err(self.missed(&name)),
             (Err(ENOENT), Some(database)) if database.is_blank() => {
-                self.removals.removed(name, false);
+                self.removals.removed(name, None);
+                self.transactions.end(name, &mut self.ring);
                 return Ok(());
             }
             (Ok(()) | Err(ENOENT), _) => {}
             (Err(error), _) => sys::die("removing a file", error),
         }
-        self.publish_removal(name);
+        self.publish_removal(place);
         Ok(())
     }
 
-    fn publish_removal(&mut self, name: FileName) {
+    fn publish_removal(&mut self, place: Place) {
+        let name = place.name;
+        let parent =
+            self.parents.of(place).unwrap_or_else(|error| sys::die("reading the facets' index", error));
         self.ring.publish(Tag::Removed, &name, 0, &[]);
         self.uncommitted.insert(name.root());
-        self.removals.removed(name, true);
+        self.removals.removed(name, Some(parent));
+        self.transactions.end(name, &mut self.ring);
     }
 
     pub fn watch(&mut self, fd: c_int, place: Place, role: Role) {
@@ -374,7 +390,7 @@ impl Files {
 
     fn publish_whole(&mut self, place: Place) -> Result<()> {
         let file = File::open(place.folder_fd, &place.name.path(), 0)?;
-        self.publish_removal(place.name);
+        self.publish_removal(place);
         let sum = self.publish_pages(Tag::Added, &place.name, &file)?;
         if !self.originals.contains(&sum) {
             sys::die("the disk altered a facet's copy", EIO);
@@ -432,6 +448,7 @@ impl Files {
             self.ring.publish(Tag::Closed, &name, 0, &[]);
         }
         self.originals.clear();
+        self.parents.forget();
         self.ring.announce();
         !self.transactions.any_open() && self.uncommitted.is_empty()
     }

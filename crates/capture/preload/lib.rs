@@ -20,6 +20,7 @@ mod hooks;
 mod huge;
 mod name;
 mod pages;
+mod parents;
 mod removals;
 #[allow(unsafe_code)]
 mod ring;

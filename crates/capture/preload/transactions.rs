@@ -13,10 +13,12 @@
 //!
 //! A transaction that outlasts the loop's queue is one that the code began itself, or one that a
 //! broken instance has left open. It may be awaiting the answer to what is held, so it is forgotten.
+//!
+//! An instance may also close without its commit, as after `ctx.abort()`, with such bytes sent or still queued.
+//! The node hears of that before any more are sent, and breaks off the object's streams.
 
 use std::{
     collections::{HashMap, HashSet},
-    ffi::c_int,
     time::{Duration, Instant},
 };
 
@@ -25,36 +27,60 @@ use crate::{name::FileName, ring::Ring, wire::Tag};
 /// How long a transaction is waited for in a process that is never idle.
 pub const LONGEST_PASSED_OVER: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Writing,
+    /// It changed nothing or was rolled back. Only what comes next shows which.
+    Dropped,
+    /// Its instance has closed without committing it. That is no loss if the database is removed next.
+    Abandoned,
+}
+
 struct Open {
-    object: FileName,
+    stage: Stage,
     /// When a poll first found it open.
     passed_over: Option<Instant>,
 }
 
 #[derive(Default)]
 pub struct Transactions {
-    /// The objects that are in one, by the descriptor that has the lock. Each facet has its own.
-    open: HashMap<c_int, Open>,
-    /// Those whose output the node has been told to hold.
+    /// By database. Each facet has its own.
+    open: HashMap<FileName, Open>,
+    /// The objects whose output the node has been told to hold.
     held: HashSet<FileName>,
 }
 
 impl Transactions {
-    pub fn begin(&mut self, fd: c_int, object: FileName) {
-        self.open.insert(fd, Open { object, passed_over: None });
+    pub fn begin(&mut self, database: FileName, ring: &mut Ring) {
+        self.report_abandoned(ring);
+        self.open.insert(database, Open { stage: Stage::Writing, passed_over: None });
     }
 
-    pub fn end(&mut self, fd: c_int, ring: &mut Ring) {
-        if let Some(Open { object, .. }) = self.open.remove(&fd)
-            && !self.is_open(&object)
+    /// It was committed, or its database was removed.
+    pub fn end(&mut self, database: FileName, ring: &mut Ring) {
+        let object = database.root();
+        if self.open.remove(&database).is_some()
+            && !self.open.keys().any(|other| other.root() == object)
             && self.held.remove(&object)
         {
             ring.publish(Tag::Release, &object, 0, &[]);
         }
     }
 
-    fn is_open(&self, object: &FileName) -> bool {
-        self.open.values().any(|open| open.object == *object)
+    pub fn drop_uncommitted(&mut self, database: FileName) {
+        self.open.entry(database).and_modify(|open| open.stage = Stage::Dropped);
+    }
+
+    pub fn closed(&mut self, database: FileName) {
+        self.open.entry(database).and_modify(|open| open.stage = Stage::Abandoned);
+    }
+
+    fn report_abandoned(&mut self, ring: &mut Ring) {
+        let abandoned = self.open.iter().filter(|(_, open)| open.stage == Stage::Abandoned);
+        for database in Vec::from_iter(abandoned.map(|(database, _)| *database)) {
+            ring.publish(Tag::Undone, &database.root(), 0, &[]);
+            self.end(database, ring);
+        }
     }
 
     pub fn any_open(&self) -> bool {
@@ -66,20 +92,24 @@ impl Transactions {
     }
 
     pub fn hold_output(&mut self, ring: &mut Ring) {
-        for Open { object, .. } in self.open.values().filter(|open| self.held.insert(open.object)) {
-            ring.publish(Tag::Hold, object, 0, &[]);
+        self.report_abandoned(ring);
+        let writing = self.open.iter().filter(|(_, open)| open.stage == Stage::Writing);
+        for object in writing.map(|(database, _)| database.root()).filter(|object| self.held.insert(*object))
+        {
+            ring.publish(Tag::Hold, &object, 0, &[]);
         }
     }
 
     /// Forgets the transactions whose commit can't be in the loop's queue.
     pub fn poll(&mut self, is_idle: bool, ring: &mut Ring) {
-        let lasting = self.open.iter_mut().filter_map(|(fd, open)| {
+        self.report_abandoned(ring);
+        let lasting = self.open.iter_mut().filter_map(|(database, open)| {
             let is_overdue =
                 open.passed_over.get_or_insert_with(Instant::now).elapsed() >= LONGEST_PASSED_OVER;
-            (is_idle || is_overdue).then_some(*fd)
+            (is_idle || is_overdue || open.stage == Stage::Dropped).then_some(*database)
         });
-        for fd in Vec::from_iter(lasting) {
-            self.end(fd, ring);
+        for database in Vec::from_iter(lasting) {
+            self.end(database, ring);
         }
     }
 }

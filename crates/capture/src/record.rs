@@ -47,6 +47,8 @@ pub enum Event<'a> {
     BareRemoval,
     /// While this is true, the object's output may be ahead of a commit that it depends on.
     Held(bool),
+    /// An instance has closed without committing its writes. Its streams may have told of them.
+    Undone,
     /// The process is blocked until it has an [`Answer`](crate::Answer) that these pages are in the file.
     Wanted {
         file: FileId,
@@ -99,7 +101,7 @@ impl Head {
     pub fn decode(bytes: &[u8; RECORD_HEAD]) -> Option<Self> {
         use Tag::{
             Added, Alarm, BareRemoval, Changed, Closed, Commit, Found, Hold, Opened, Read, Release, Removed,
-            Resized, Wanted,
+            Resized, Undone, Wanted,
         };
         let (tag, bytes) = bytes.split_first_chunk()?;
         let (file, bytes) = bytes.split_first_chunk()?;
@@ -121,6 +123,7 @@ impl Head {
             Release,
             Wanted,
             BareRemoval,
+            Undone,
         ]
         .into_iter()
         .find(|known| *known as u32 == u32::from_le_bytes(*tag))?;
@@ -163,6 +166,7 @@ impl Head {
             Tag::Removed => edit(Edit::Remove),
             Tag::Alarm => Event::Alarm((self.value != NO_ALARM).then_some(self.value / 1_000_000)),
             Tag::Commit => Event::Commit,
+            Tag::Undone => Event::Undone,
             Tag::BareRemoval => Event::BareRemoval,
             Tag::Hold | Tag::Release => Event::Held(self.tag == Tag::Hold),
             Tag::Wanted => Event::Wanted { file: self.file, pages: index..(self.value >> 32) as u32 },

@@ -85,4 +85,6 @@ pub enum Tag {
     Wanted,
     /// The object's edits include a removal that no write has followed.
     BareRemoval,
+    /// An instance has closed without committing its writes.
+    Undone,
 }

@@ -76,7 +76,7 @@ impl Mirror {
                 files.remove(&file);
                 alarm_ms.take_if(|_| file == FileId::DATABASE);
             }
-            Event::Held(_) | Event::Wanted { .. } => {}
+            Event::Held(_) | Event::Undone | Event::Wanted { .. } => {}
             Event::Alarm(time) => *alarm_ms = time,
             Event::Commit | Event::BareRemoval => {
                 (self.committed, self.commits) = (self.working.clone(), self.commits + 1)

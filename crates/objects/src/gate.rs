@@ -45,6 +45,35 @@ impl Gate for ObjectGate {
     }
 }
 
+/// An object's gate, as one call sees it.
+pub struct CallGate {
+    object: Arc<ObjectGate>,
+    /// As of the call's start.
+    undone_turns: Option<u64>,
+}
+
+impl CallGate {
+    pub fn new(object: Arc<ObjectGate>) -> Self {
+        let undone_turns = object.host.intake().undone_turns(&object.key);
+        Self { object, undone_turns }
+    }
+}
+
+impl Gate for CallGate {
+    fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
+        self.object.pass()
+    }
+
+    fn encloses_process(&self) -> bool {
+        self.object.encloses_process()
+    }
+
+    fn has_undone_writes(&self) -> bool {
+        // Once the object has left, what had passed its gate may still be on its way.
+        self.object.host.intake().undone_turns(&self.object.key) > self.undone_turns
+    }
+}
+
 /// For any other output of a process. It waits for all of the process's commits. Whatever the process
 /// has heard from outside has passed a gate already.
 pub struct ProcessGate(pub Weak<Host>);

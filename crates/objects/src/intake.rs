@@ -93,6 +93,8 @@ struct Holding {
     change: Option<Change>,
     /// Whether output was sent during a transaction that is still open.
     is_held: bool,
+    /// How many of its turns have been lost with their instance.
+    undone_turns: u64,
     /// While it is part-way through a commit.
     ticket: Option<Ticket>,
     /// The number of the bare removal that `change` ends with, if it does.
@@ -183,6 +185,7 @@ impl Intake {
             name,
             change: None,
             is_held: false,
+            undone_turns: 0,
             ticket: None,
             bare_removal: None,
             armed: false,
@@ -232,6 +235,10 @@ impl Intake {
     /// Whether storage has taken, in whole commits, all that the process has published for the object.
     pub fn is_whole(&self, key: &ObjectKey) -> bool {
         !self.is_breached && !self.holding(key).is_some_and(Holding::is_unfinished)
+    }
+
+    pub fn undone_turns(&self, key: &ObjectKey) -> Option<u64> {
+        self.holding(key).map(|holding| holding.undone_turns)
     }
 
     /// When the object last started or committed.
@@ -323,6 +330,11 @@ impl Residents {
                 self.instances -= 1;
                 if resident.instances == 0 && resident.holding.is_none() {
                     self.by_key.remove(&key);
+                }
+            }
+            Event::Undone => {
+                if let Some(holding) = self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut()) {
+                    holding.undone_turns += 1;
                 }
             }
             event => self.change(key, event)?,
@@ -422,7 +434,7 @@ impl Holding {
                 }
             }
             Event::Opened(_) | Event::Found { .. } | Event::Read { .. } | Event::Wanted { .. } => {}
-            Event::Closed | Event::Held(_) | Event::BareRemoval => {}
+            Event::Closed | Event::Held(_) | Event::Undone | Event::BareRemoval => {}
         }
         Ok(())
     }

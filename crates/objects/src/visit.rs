@@ -7,6 +7,7 @@ use leasehold_storage::OpenError;
 
 use crate::{
     doors::Inside,
+    gate::CallGate,
     grant::{Grant, Placement},
     pace::LEAST_BATCH,
 };
@@ -124,7 +125,7 @@ impl Visit {
 
     /// What the object's output must pass. It takes its position when `pass` is called.
     pub fn gate(&self) -> Arc<dyn Gate> {
-        self.placement.gate.clone()
+        Arc::new(CallGate::new(self.placement.gate.clone()))
     }
 
     /// Resolves when the object is taken from its process. The call must then be failed as

@@ -42,6 +42,12 @@ pub trait Gate: Send + Sync + 'static {
         false
     }
 
+    /// Whether writes were rolled back during this call, as by `ctx.abort()`. Ask after [`Self::pass`]. The
+    /// call's error may still leave, but no chunk of a stream, which workerd sends without waiting for the commit.
+    fn has_undone_writes(&self) -> bool {
+        false
+    }
+
     /// To be kept from when the process makes a call on an object until that has started. A move waits for it.
     fn starting_call(&self) -> Option<OwnedRwLockReadGuard<()>> {
         None

@@ -5,6 +5,8 @@ import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKey
 /** Any request that the node answers itself will do, since it passes the gate first. This one asks nothing. */
 const SAVED = "http://failures.leasehold.invalid/";
 
+const REMEMBERED_MICROTASKS = 200;
+
 const send = globalThis.fetch.bind(globalThis);
 let isInstalled = false;
 
@@ -144,12 +146,76 @@ function endDeletionsFirst(prototype) {
   });
 }
 
+/**
+ * Under an old compatibility date `deleteAll()` writes the alarm back. An abort loses that write, and so the node
+ * would undo the deletion. But `await deleteAll(); ctx.abort()` is how an object destroys itself, alarm and all.
+ * @param {any} storagePrototype
+ * @param {any} contextPrototype
+ */
+function letObjectsDestroyThemselves(storagePrototype, contextPrototype) {
+  const { deleteAlarm, deleteAll } = storagePrototype;
+  const { abort } = contextPrototype;
+  /** @type {any} A storage that was emptied in this turn, and has been given no key or alarm since. */
+  let emptied;
+
+  /** Microtasks never outlast their turn, so an abort can't delete what a later one has committed. */
+  async function rememberForTheTurn(/** @type {object} */ storage) {
+    emptied = storage;
+    for (let step = 0; step < REMEMBERED_MICROTASKS; step++) await undefined;
+    emptied = undefined;
+  }
+
+  function hasTables() {
+    try {
+      return emptied.sql.exec("SELECT 1 FROM sqlite_master WHERE name != '_cf_METADATA' LIMIT 1").toArray().length > 0;
+    } catch {
+      // Its class has no SQL.
+      return false;
+    }
+  }
+
+  for (const name of ["put", "setAlarm", "transaction"]) {
+    const native = storagePrototype[name];
+    Object.assign(storagePrototype, {
+      /** @param {unknown[]} args */
+      [name](...args) {
+        emptied = undefined;
+        return apply(native, this, args);
+      },
+    });
+  }
+  Object.assign(storagePrototype, {
+    /** @param {unknown[]} args */
+    deleteAll(...args) {
+      const deleted = apply(deleteAll, this, args);
+      void rememberForTheTurn(this);
+      return deleted;
+    },
+  });
+  Object.assign(contextPrototype, {
+    /**
+     * @this {DurableObjectState}
+     * @param {unknown[]} args
+     */
+    abort(...args) {
+      try {
+        if (emptied === this.storage && !hasTables()) for (const remove of [deleteAlarm, deleteAll]) apply(remove, emptied, []);
+      } catch {
+        // The storage is broken already.
+      }
+      emptied = undefined;
+      return apply(abort, this, args);
+    },
+  });
+}
+
 /** @param {DurableObjectState} anyContext */
 export function waitForSaving(anyContext) {
   if (isInstalled) return;
   isInstalled = true;
   if (hasStreamConstructors) gatePipes();
   const prototype = getPrototypeOf(anyContext.storage);
+  if (!Cloudflare.compatibilityFlags.delete_all_deletes_alarm) letObjectsDestroyThemselves(prototype, getPrototypeOf(anyContext));
   endDeletionsFirst(prototype);
   const native = prototype.sync;
   prototype.sync = function sync() {

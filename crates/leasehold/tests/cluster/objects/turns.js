@@ -21,6 +21,14 @@ class Store extends DurableObject {
     return new Response(readable);
   }
 
+  clear() {
+    return this.ctx.storage.deleteAll();
+  }
+
+  forget(key) {
+    this.ctx.storage.kv.delete(key);
+  }
+
   handle() {
     return () => {};
   }
@@ -93,7 +101,46 @@ export class Root extends Store {
     await this.store("left").wait("plain", version);
   }
 
+  // Tells of a write in a stream, and then undoes it.
+  tell() {
+    const send = async (controller) => {
+      controller.enqueue(new TextEncoder().encode("open "));
+      await scheduler.wait(100);
+      this.fill(10);
+      controller.enqueue(new TextEncoder().encode("written"));
+      for (let step = 0; step < 100; step++) await Promise.resolve();
+      this.ctx.abort();
+    };
+    return new Response(new ReadableStream({ start: (controller) => void send(controller) }));
+  }
+
+  fetch(request) {
+    return request.url.endsWith("/tell") ? this.tell() : super.fetch();
+  }
+
+  // Each of these takes SQLite's write lock after a removal, and loses nothing.
+  async look(way) {
+    const { storage, facets } = this.ctx;
+    if (way === "read") {
+      await storage.deleteAll();
+      storage.sql.exec("DROP TABLE IF EXISTS gone");
+    } else if (way === "facet") {
+      await this.store("copy").clear();
+      facets.abort("copy", "done");
+      await this.store("copy").version();
+    } else {
+      facets.delete("copy");
+      await this.store("left").forget("no such key");
+      facets.abort("left", "done");
+      await this.store("left").version();
+    }
+  }
+
+  alarm() {}
+
   async destroy() {
+    await this.ctx.storage.setAlarm(Date.now() + 3_600_000);
+    await this.ctx.storage.sync();
     await this.ctx.storage.deleteAll();
     this.ctx.abort();
   }
@@ -103,6 +150,15 @@ export default {
   async fetch(request, env) {
     const [method, ...args] = await request.json();
     const stub = env.ROOTS.getByName("one");
+    if (method === "listen") {
+      let heard = "";
+      try {
+        for await (const chunk of (await stub.fetch("http://root/tell")).body) heard += new TextDecoder().decode(chunk);
+      } catch {
+        // The stream ends with its object.
+      }
+      return Response.json(heard);
+    }
     try {
       const held = method === "play" && args[1] ? [await stub.fetch("http://root/"), await stub.handle()] : [];
       try {

@@ -90,9 +90,13 @@ struct Rig {
 
 impl Rig {
     async fn start() -> Self {
+        Self::at("2026-12-01").await
+    }
+
+    async fn at(compatibility_date: &str) -> Self {
         let cluster = Cluster::start(1).await;
-        let script =
-            Script::new("turns", include_str!("turns.js")).set("compatibility_date", json!("2026-12-01"));
+        let script = Script::new("turns", include_str!("turns.js"))
+            .set("compatibility_date", json!(compatibility_date));
         Self { app: cluster.deploy(script.object("ROOTS", "Root")).await, cluster }
     }
 
@@ -177,8 +181,40 @@ async fn a_transaction_that_awaits_beside_a_deletion_is_no_lost_turn() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_object_may_delete_itself_and_abort() {
+    // At the first date, `deleteAll()` keeps the alarm.
+    for date in ["2026-01-01", "2026-12-01"] {
+        let rig = Rig::at(date).await;
+        rig.fill(1).await;
+        rig.try_to(json!(["destroy"])).await;
+        assert!(rig.state().await.values().all(|version| *version == 0), "{date}");
+        let turn = Turn {
+            store: "root",
+            change: Change::Replace,
+            version: 10,
+            ending: Ending::Abort,
+            is_slow: false,
+        };
+        rig.check(10, &[turn], false, None).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_or_a_write_that_changes_nothing_is_no_lost_turn() {
     let rig = Rig::start().await;
-    rig.fill(1).await;
-    rig.try_to(json!(["destroy"])).await;
-    assert!(rig.state().await.values().all(|version| *version == 0));
+    for way in ["read", "facet", "sibling"] {
+        rig.fill(1).await;
+        assert!(rig.try_to(json!(["look", way])).await.is_some(), "{way}");
+        assert_eq!(rig.state().await["copy"], 0, "{way}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_never_tells_of_a_write_that_an_abort_undoes() {
+    let rig = Rig::start().await;
+    for _ in 0..5 {
+        let before = rig.fill(1).await;
+        let heard = rig.insist(json!(["listen"])).await;
+        assert!(heard == "open " || heard == "", "{heard}");
+        assert_eq!(rig.state().await, before);
+    }
 }
