@@ -43,7 +43,7 @@ between fetches, and no test forces it.
 - Each chunk of a streamed request body passes through JavaScript. Not measured.
 - A `Request` made from a string or buffer of over 1 MiB can't follow a redirect other than 303, and throws. Passing the body in the options still can.
 - An answer that comes before a stub's body has ended has headers that can be changed.
-- A service-worker script with no stubs has no glue, and keeps workerd's behaviour for outside servers.
+- A service-worker script with no stubs now gets this part of the glue on its first line.
 
 ## Tests
 

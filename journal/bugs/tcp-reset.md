@@ -15,6 +15,6 @@ Wrapping `readable` in the glue was the other way. It would have changed the soc
 **Cost.** One more system call for each read on a process's socket, and two more in a tunnel.
 
 **Left.** The byte keeps its whole packet counted against the sender, which would stall with 64 KiB pages or a small `wmem_default`. There, and for a connection that is
-lent to an annex, a reset still reads as an end.
+lent to an annex, a reset still reads as an end. `calls::sockets::a_tcp_reset_reaches_a_function_whose_connection_is_lent` is expected to fail.
 
 **Tests.** `calls::ends::a_tcp_connection_that_is_reset_is_not_read_as_ended`, and the unit test beside the code.

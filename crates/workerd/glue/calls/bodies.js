@@ -4,7 +4,7 @@
 // takes that for the body's end, or waits for ever if it is in another process. What does reach a receiver as an error
 // is the cancelling of its request. So the glue reads such a stream itself, and cancels the `fetch` if that fails.
 
-import { apply } from "leasehold:primordials";
+import { apply, getPrototypeOf } from "leasehold:primordials";
 
 /** Up to this length a body is watched through a copy, which holds whatever the receiver has yet to read. */
 const MOST_COPIED_BYTES = 1 << 20;
@@ -14,10 +14,9 @@ const LAST_WORD_HEADER = "leasehold-last-word";
 const CLIENT_LEFT = "The client has disconnected";
 
 // A service-worker script's own declarations may hide these names.
-/** @type {{ AbortController: typeof AbortController, FixedLengthStream: typeof FixedLengthStream, IdentityTransformStream: typeof IdentityTransformStream, ReadableStream: typeof ReadableStream, Request: typeof Request, Response: typeof Response }} */
-const builtIns = /** @type {any} */ (globalThis);
+const builtIns = /** @type {BodyBuiltIns} */ (/** @type {unknown} */ (globalThis));
 const { AbortController: Canceller, FixedLengthStream: SizedPipe, IdentityTransformStream: PlainPipe } = builtIns;
-const { ReadableStream: BodyStream, Request: SentRequest, Response: FetchedResponse } = builtIns;
+const { ReadableStream: BodyStream, Request: SentRequest, Response: FetchedResponse, crypto: randomness } = builtIns;
 /** What `console.log` reads a stream's length by. There is no other way to learn it. */
 const LENGTH = Object.getOwnPropertySymbols(BodyStream.prototype).find(({ description }) => description === "length");
 const obeysClients = Cloudflare.compatibilityFlags.request_signal_passthrough;
@@ -33,6 +32,12 @@ const pipeFor = (/** @type {bigint | undefined} */ length) => (length === undefi
  */
 export const withWholeBodies = (fetch, isGlobal) =>
   new Proxy(fetch, { apply: (_, receiver, args) => sendWatched(args, isGlobal, (...sent) => apply(fetch, receiver, sent)) });
+
+export function watchGlobalFetch() {
+  let scope = globalThis;
+  while (!Object.hasOwn(scope, "fetch")) scope = getPrototypeOf(scope);
+  scope.fetch = withWholeBodies(scope.fetch, true);
+}
 
 /**
  * @param {any[]} args Those of a `fetch`.
@@ -63,11 +68,11 @@ function sendWatched(args, isGlobal, send) {
   }
   // A `fetcher` sends even a global `fetch` to a stub, unless it came with a handler's request, which follows no redirects.
   const goesOut = isGlobal && (!request.fetcher || request.redirect === "manual") && (init instanceof SentRequest || !init?.fetcher);
-  const lastWord = goesOut && length === undefined ? crypto.randomUUID() : undefined;
+  const lastWord = goesOut && length === undefined ? randomness.randomUUID() : undefined;
   if (lastWord) request.headers.set(LAST_WORD_HEADER, lastWord);
   const { readable, writable } = pipeFor(length);
   let mayBeMisread = !goesOut && length === undefined;
-  copy(request.body, writable, lastWord).then(() => (mayBeMisread = false), cancel);
+  copy(request.body, writable, Number(length), lastWord).then(() => (mayBeMisread = false), cancel);
   return send(request, { body: readable, signal }).then((response) => (mayBeMisread ? tiedToRequest(response) : response));
 }
 
@@ -107,21 +112,24 @@ async function readToEnd(source) {
  * Fails only if `source` does, and then leaves `sink` open. A receiver may stop reading and still answer.
  * @param {ReadableStream | null} source
  * @param {WritableStream} sink
+ * @param {number} left The bytes that `source` has promised, or NaN.
  * @param {string} [lastWord]
  */
-async function copy(source, sink, lastWord) {
+async function copy(source, sink, left, lastWord) {
   if (!source) return;
   const [reader, writer] = [source.getReader(), sink.getWriter()];
   for (let next = await reader.read(); !next.done; next = await reader.read()) {
     const { value } = next;
     const isBytes = ArrayBuffer.isView(value) || value instanceof ArrayBuffer || typeof value === "string";
     if (!isBytes) throw new TypeError("This ReadableStream did not return bytes.");
+    left -= typeof value === "string" ? value.length : value.byteLength;
     try {
       await writer.write(value);
     } catch (error) {
+      if (left < 0) throw error;
       return reader.cancel(error).catch(() => {});
     }
   }
   if (lastWord) await writer.write(Uint8Array.from(`\xff${lastWord}`, (it) => it.charCodeAt(0))).catch(() => {});
-  await writer.close().catch(() => {});
+  await writer.close().catch((error) => (left > 0 ? Promise.reject(error) : undefined));
 }

@@ -4,7 +4,7 @@
 // workerd does all the serializing, so values, streams, callbacks and errors behave as they do
 // natively. The glue only chooses the connection.
 
-import { withWholeBodies } from "leasehold:bodies";
+import { watchGlobalFetch, withWholeBodies } from "leasehold:bodies";
 import { DEPTH_PROPERTY, currentDepth, findDepthWith, withDepth } from "leasehold:depth";
 import { addressOf, remoteProperty, send } from "leasehold:lanes";
 import { callNatively, nativeGrant } from "leasehold:native";
@@ -49,10 +49,8 @@ export function connectStubs(bindings) {
     defineProperty(prototype, Symbol.toStringTag, { value: name, configurable: true });
   }
   const native = getPrototypeOf(bindings.gateway);
-  let scope = globalThis;
-  while (!Object.hasOwn(scope, "fetch")) scope = getPrototypeOf(scope);
   native.fetch = withWholeBodies(native.fetch, false);
-  scope.fetch = withWholeBodies(scope.fetch, true);
+  watchGlobalFetch();
   // `fetch`, and whatever else a native stub has under this compatibility date.
   for (const key of Object.getOwnPropertyNames(native)) {
     if (key === "constructor") continue;

@@ -68,3 +68,14 @@ declare module "cloudflare-internal:filesystem" {
   };
   export default files;
 }
+
+/** Workers' types don't put these on `globalThis`. */
+interface BodyBuiltIns {
+  AbortController: typeof AbortController;
+  FixedLengthStream: typeof FixedLengthStream;
+  IdentityTransformStream: typeof IdentityTransformStream;
+  ReadableStream: typeof ReadableStream;
+  Request: typeof Request;
+  Response: typeof Response;
+  crypto: Crypto;
+}

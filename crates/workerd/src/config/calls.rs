@@ -29,11 +29,13 @@ const ENTRY_MODULE: &str = "leasehold:entry";
 const HOST_MODULE: &str = "leasehold:host";
 const STUBS_MODULE: &str = "leasehold:stubs";
 const NAMESPACES_MODULE: &str = "leasehold:namespaces";
+const PRIMORDIALS: &str = include_str!("../../glue/calls/primordials.js");
+const BODIES: &str = include_str!("../../glue/calls/bodies.js");
 /// Each imports only those before it.
 const CALLER_MODULES: [(&str, &str); 10] = [
-    ("leasehold:primordials", include_str!("../../glue/calls/primordials.js")),
+    ("leasehold:primordials", PRIMORDIALS),
     ("leasehold:digest", include_str!("../../glue/calls/digest.js")),
-    ("leasehold:bodies", include_str!("../../glue/calls/bodies.js")),
+    ("leasehold:bodies", BODIES),
     ("leasehold:depth", include_str!("../../glue/calls/depth.js")),
     ("leasehold:ways", include_str!("../../glue/calls/ways.js")),
     ("leasehold:lanes", include_str!("../../glue/calls/lanes.js")),
@@ -83,7 +85,8 @@ pub(super) fn wire(worker: &mut Worker, config: &mut Config, version: &Version, 
         }
     }
     if makers.is_empty() {
-        if !has_modules {
+        if let Source::ServiceWorker(script) = &mut worker.source {
+            prepend(script, &[PRIMORDIALS, BODIES], "watchGlobalFetch();");
             return;
         }
         // It has no stubs of its own, but it may be passed some.

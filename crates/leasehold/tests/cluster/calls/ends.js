@@ -43,6 +43,13 @@ async function send(request, env, ctx) {
       void writer.write(encode("first")).then(() => scheduler.wait(60_000)).then(() => writer.close());
       return readable;
     },
+    short() {
+      const pull = async (stream) => {
+        if ((await box.seen()) === "begun first") return stream.close();
+        return scheduler.wait(10).then(() => pull(stream));
+      };
+      return new ReadableStream({ expectedLength: 10, start: (stream) => stream.enqueue(encode("first")), pull });
+    },
     rpc: () => env.BOXES.getByName("source").give(name),
   };
   const init = { method: "PUT", body: await sources[from]() };

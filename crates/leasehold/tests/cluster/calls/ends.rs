@@ -66,12 +66,14 @@ async fn an_upload_arrives_whole_with_its_length_or_fails_if_its_client_breaks_o
 #[tokio::test]
 async fn a_body_whose_source_fails_fails_its_reader_and_its_sender() {
     let (_fleet, app) = boxes(2).await;
-    for from in ["stream", "sized", "response", "rpc"] {
+    for from in ["stream", "sized", "short", "response", "rpc"] {
         let ways = SINKS.into_iter().flat_map(|to| [(to, ""), (to, "inObject")]);
         join_all(ways.map(async |(to, place)| {
             let name = format!("{from}-{to}-{place}");
             let reply = app.get(&format!("/send?name={name}&from={from}&to={to}&{place}")).await;
-            assert_eq!((reply.status.as_u16(), &*outcome(&app, &name).await), (500, "threw"), "{name}");
+            assert_eq!(outcome(&app, &name).await, "threw", "{name}");
+            // A receiver in the same process can see for itself that a body is short, and answer first.
+            assert!(reply.status == 500 || (from, to) == ("short", "loopback"), "{name}");
         }))
         .await;
     }
@@ -87,6 +89,29 @@ async fn a_body_whose_source_fails_is_not_ended_for_a_server_outside() {
     read_until(&mut connection, "first\r\n").await;
     // The stream fails once an object of its name has had five bytes.
     let _trigger = begin_upload(&app, "name=both&from=client&to=object", CHUNKED).await;
+    assert!(connection.read_u8().await.is_err(), "the body was given its last chunk");
+}
+
+#[tokio::test]
+async fn nor_is_that_of_a_service_worker_script() {
+    let fleet = Fleet::start(1, 1).await;
+    let server = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let code = format!(
+        "const crypto = 'its own';
+        addEventListener('fetch', (event) => {{
+            const {{ readable, writable }} = new IdentityTransformStream();
+            const writer = writable.getWriter();
+            writer.write('first').then(() => event.request.text()).then(() => writer.abort());
+            event.respondWith(fetch('http://{}/', {{ method: 'PUT', body: readable }}));
+        }})",
+        server.local_addr().unwrap()
+    );
+    let script =
+        Script::new("classic", &code).set("main_module", json!(null)).set("body_part", json!("index.js"));
+    let mut client = begin_upload(&fleet.deploy(script).await, "", SIZED).await;
+    let (mut connection, _) = server.accept().await.unwrap();
+    read_until(&mut connection, "first\r\n").await;
+    client.write_all(b" half").await.unwrap();
     assert!(connection.read_u8().await.is_err(), "the body was given its last chunk");
 }
 

@@ -3,7 +3,10 @@
 use std::process::Stdio;
 
 use futures::{StreamExt, stream};
-use leasehold_testbed::{Fleet, Launch, Process, Reply, Signal, WebSocket, eventually, exchange, tools};
+use leasehold_testbed::{
+    Fleet, Launch, Process, Reply, Signal, WebSocket, eventually, exchange, expected_failure,
+    expected_failure_at_times, tools,
+};
 use socket2::SockRef;
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
@@ -53,6 +56,26 @@ async fn the_sockets_of_a_paused_owner_close_while_others_answer() {
             None => assert_eq!(app.get_when_served(&format!("/{room}/about")).await.json()["sockets"], 0),
         }
     }
+}
+
+/// Only the paused node has the client's connection, so nothing can close it sooner.
+#[tokio::test]
+async fn a_socket_that_came_in_at_a_paused_node_closes() {
+    let (cluster, app) = start(3).await;
+    let join = async |room| app.via(2).websocket(&format!("/{room}/socket")).await;
+    let mut sockets = join_all((0..40).map(join)).await;
+    let paused = cluster.node(2).process.family();
+    paused.iter().for_each(|process| process.pause());
+    let during = tokio::time::timeout(Duration::from_secs(9), sockets[0].next()).await.is_ok();
+    let rooms =
+        join_all((0..40).map(async |room| app.get_when_served(&format!("/{room}/about")).await)).await;
+    paused.iter().for_each(|process| process.resume());
+
+    // Once it wakes, none answers for an object that has moved meanwhile.
+    for (socket, room) in sockets.iter_mut().zip(rooms) {
+        assert!(room.json()["sockets"] != 0 || exchange(socket).await.is_none());
+    }
+    expected_failure("stayed open", async { assert!(during, "it stayed open and silent") }).await;
 }
 
 /// The clients are in two processes, since one may have no more than 20,000 descriptors.
@@ -197,6 +220,28 @@ async fn crowded() -> (Fleet, App, Vec<WebSocket>) {
     let sockets = stream::iter(0..200).map(join).buffered(8).collect().await;
     assert!(annexes_of(&fleet).next().is_some(), "new connections are not lent");
     (fleet, app, sockets)
+}
+
+/// An annex passes every end on as a clean one.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tcp_reset_reaches_a_function_whose_connection_is_lent() {
+    let (fleet, _, _sockets) = crowded().await;
+    let server = tokio::net::TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let code = "import { connect } from 'cloudflare:sockets';
+        export default { fetch: (_, { TO }) =>
+            new Response(connect(TO).readable).text().catch(() => 'threw').then((text) => new Response(text)) }";
+    let app = fleet.deploy(Script::new("reader", code).var("TO", server.local_addr().unwrap())).await;
+    let (mut replies, mut connections) = (Vec::new(), Vec::new());
+    // Each takes three of the node's descriptors, until it has used three quarters of them.
+    while connections.len() < 100 {
+        replies.push(tokio::spawn(Reply::to(app.request(Method::GET, "/"))));
+        connections.push(server.accept().await.unwrap().0);
+    }
+    sleep(Duration::from_secs(1)).await;
+    connections.into_iter().for_each(|it| SockRef::from(&it).set_linger(Some(Duration::ZERO)).unwrap());
+    let replies = Vec::from_iter(join_all(replies).await.into_iter().map(|it| it.unwrap().ok().text()));
+    let all_threw = async { assert!(replies.iter().all(|it| it == "threw"), "a reset was read as the end") };
+    expected_failure_at_times("read as the end", all_threw).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
