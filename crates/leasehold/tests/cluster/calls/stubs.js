@@ -43,6 +43,10 @@ export class Desk extends DurableObject {
     throw new Error("the same words");
   }
 
+  spin() {
+    for (;;);
+  }
+
   take(bytes) {
     return bytes.byteLength;
   }
@@ -98,12 +102,14 @@ const cases = {
   waiting: async (desk) => (await desk("overlap").add("asked")).filter((it) => it === "waiting").length,
   release: async (desk) => (await desk("overlap").release()) ?? null,
 
-  /** Makes large calls, without waiting for them, until one fails. */
+  /** Makes large calls on an object that is computing, without waiting for them, until one fails. */
   async flood(desk, _, env) {
     const bytes = new ArrayBuffer(8 << 20);
+    const stub = desk("overlap");
     let failure;
+    stub.spin().catch(() => {});
     for (let sent = 0; sent < 64 && !failure; sent++) {
-      desk("overlap").take(bytes).catch(({ overloaded, message }) => (failure = { overloaded, message }));
+      stub.take(bytes).catch(({ overloaded, message }) => (failure = { overloaded, message }));
       // This follows on the same connection, so the bytes don't pile up in this process.
       await env.INNER.nothing();
     }

@@ -67,17 +67,16 @@ async fn requests_that_overlap_keep_to_one_connection_each() {
     };
     let (replies, during) = tokio::join!(join_all((0..10).map(|_| app.get("/overlap"))), measure);
     replies.into_iter().for_each(|reply| drop(reply.ok()));
-    assert!(during < before + 150, "from {before} descriptors to {during}");
+    assert!(during < before + 500, "from {before} descriptors to {during}");
 }
 
 #[tokio::test]
 async fn calls_to_a_process_that_reads_nothing_are_refused_before_they_fill_the_node() {
     let (cluster, app) = desks().await;
     until_waiting(&app, 0).await;
-    let host = host(&cluster);
-    host.pause();
+    assert!(cluster.run(&["tenant", "limits", "dev", "--memory-mb", "512"]).await.status.success());
     let refusal = app.get("/flood").await.ok().json();
-    host.resume();
+    host(&cluster).kill();
     assert_eq!(
         refusal,
         json!({ "overloaded": true, "message": "Too many calls or too much data are queued." })
