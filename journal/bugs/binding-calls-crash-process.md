@@ -5,8 +5,10 @@
 **Cause.** Each call in flight is a connection, and two descriptors in workerd. The node's bound of 8,192 only stopped *accepting*. A connection that waits costs the process as much, and
 workerd exits when it can't accept a request.
 
-**Fix.** The bound is a quarter of the limit on open files, and a connection past it is closed. That alone turned the crash into 200 clear failures. So a process that uses half of the
-bound counts as full, and new requests get another, as they do for WebSockets.
+**Fix.** The bound is 45% of the limit on open files, and a connection past it is closed. That alone turned the crash into 200 clear failures. So a process whose connections come to an
+eighth of the limit counts as full, and new requests get another, as they do for WebSockets.
+
+**Wrong guess.** The first bound was a quarter. A model tester then showed 6,300 fetches at once that 0.2.1 served and this refused. 45% is close to all that a process can hold.
 
 **Cost.** A stall may start a process for each 2,500 waiting calls, at a limit of 20,000 files. They count against the memory budget.
 

@@ -38,10 +38,20 @@ sender's object has been reset. The copy dies with the object, nothing is left t
 The copy also means that workerd no longer joins a response to a request on one connection. So the order behind the empty body in that older file can't arise
 between fetches, and no test forces it.
 
+## What the fix broke
+
+A model tester compared it with 0.2.1, and found:
+
+- `encodeResponseBody` was lost, since a `Request` doesn't pass it on. It is now given again.
+- A clone of a program's own stream loses its `expectedLength`. That shows it to be no string, so it now takes the pipe.
+- Piping 400 MB between two outside servers broke a CPU limit of 1 s, and a large `Request` couldn't follow their redirects. A body of known length for a server outside
+  needs no help, and is now left alone. Others are read 64 KiB at a time.
+
 ## Cost
 
 - Each chunk of a streamed request body passes through JavaScript. Not measured.
-- A `Request` made from a string or buffer of over 1 MiB can't follow a redirect other than 303, and throws. Passing the body in the options still can.
+- A `Request` made from a string or buffer of over 1 MiB can't follow a stub's redirect other than 303, and throws. Passing the body in the options still can.
+  `a_large_request_follows_a_stubs_redirect` is expected to fail.
 - An answer that comes before a stub's body has ended has headers that can be changed.
 - A service-worker script with no stubs now gets this part of the glue on its first line.
 

@@ -40,8 +40,8 @@ use crate::{
 
 /// The connections that one process may have open on a socket, so that one function can't use up the node's
 /// descriptors. Each call on a binding is one, and takes two descriptors in a process that exits when it has none left.
-pub(crate) fn most_connections() -> usize {
-    (descriptor_limit() / 4).min(16_384)
+fn most_connections() -> usize {
+    (descriptor_limit() * 9 / 20).min(16_384)
 }
 
 /// Each WebSocket that a function passes on to an object keeps a connection to the stub socket.

@@ -17,7 +17,8 @@ use crate::{Process, RunError, life::Life};
 /// takes 90 KB and two descriptors there. One with subrequests takes more, and workerd exits when it has none left.
 static FULL_REQUESTS: LazyLock<u32> =
     LazyLock::new(|| (leasehold_annex::descriptor_limit() / 8).min(2500) as u32);
-static FULL_CONNECTIONS: LazyLock<usize> = LazyLock::new(|| crate::sockets::most_connections() / 2);
+static FULL_CONNECTIONS: LazyLock<usize> =
+    LazyLock::new(|| (leasehold_annex::descriptor_limit() / 8).min(8192));
 
 pub(super) struct Reception {
     process: Process,
@@ -96,7 +97,7 @@ impl Reception {
         self.life().is_alive() && !self.life().has_stalled.load(Relaxed) && !self.is_full()
     }
 
-    /// Half of its connections are left for the requests that it has.
+    /// Most of its connections are left for the requests that it has.
     pub fn is_full(&self) -> bool {
         self.life().in_flight.load(Relaxed) >= *FULL_REQUESTS
             || Arc::strong_count(&self.life().connections) > *FULL_CONNECTIONS

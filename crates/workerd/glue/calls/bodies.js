@@ -8,8 +8,10 @@ import { apply, getPrototypeOf } from "leasehold:primordials";
 
 /** Up to this length a body is watched through a copy, which holds whatever the receiver has yet to read. */
 const MOST_COPIED_BYTES = 1 << 20;
+const READ_BYTES = 64 << 10;
 /** crates/streams/src/vouched.rs is the other end. */
 const LAST_WORD_HEADER = "leasehold-last-word";
+const WRONG_LENGTH = "The request's body does not have the length that its stream promised.";
 /** Why workerd aborts the signal of a request that a handler was given. */
 const CLIENT_LEFT = "The client has disconnected";
 
@@ -17,8 +19,11 @@ const CLIENT_LEFT = "The client has disconnected";
 const builtIns = /** @type {BodyBuiltIns} */ (/** @type {unknown} */ (globalThis));
 const { AbortController: Canceller, FixedLengthStream: SizedPipe, IdentityTransformStream: PlainPipe } = builtIns;
 const { ReadableStream: BodyStream, Request: SentRequest, Response: FetchedResponse, crypto: randomness } = builtIns;
-/** What `console.log` reads a stream's length by. There is no other way to learn it. */
-const LENGTH = Object.getOwnPropertySymbols(BodyStream.prototype).find(({ description }) => description === "length");
+/** What `console.log` reads these by. There is no other way to learn a stream's length. */
+const [LENGTH, SUPPORTS_BYOB] = ["length", "supportsBYOB"].map((name) =>
+  Object.getOwnPropertySymbols(BodyStream.prototype).find(({ description }) => description === name),
+);
+const chunkEncoder = new builtIns.TextEncoder();
 const obeysClients = Cloudflare.compatibilityFlags.request_signal_passthrough;
 
 const lengthOf = (/** @type {ReadableStream} */ stream) => /** @type {bigint | undefined} */ (LENGTH && Reflect.get(stream, LENGTH));
@@ -50,6 +55,9 @@ function sendWatched(args, isGlobal, send) {
   const body = given === undefined && input instanceof SentRequest ? input.body : given;
   if (!(body instanceof BodyStream) || body.locked) return send(...args);
   const length = lengthOf(body);
+  const hasOwnFetcher = !(init instanceof SentRequest) && init?.fetcher;
+  // A server outside sees for itself that a body is short, and its connection is closed.
+  if (isGlobal && length !== undefined && !hasOwnFetcher) return send(...args);
   let request;
   try {
     request = new SentRequest(input, init);
@@ -59,32 +67,41 @@ function sendWatched(args, isGlobal, send) {
   }
   const canceller = following(request.signal);
   const [{ signal }, cancel] = [canceller, (/** @type {unknown} */ error) => canceller.abort(error)];
+  // A request doesn't pass this option on.
+  const options = { signal, encodeResponseBody: init?.encodeResponseBody };
   // A request's body looks the same if it was made from a string, which a redirect must be able to send again.
   const mayBeSentAgain = (given === undefined || init instanceof SentRequest) && request.redirect === "follow";
   // No new body can be given to a `GET`.
-  if ((mayBeSentAgain && Number(length) <= MOST_COPIED_BYTES) || request.method === "GET" || request.method === "HEAD") {
-    readToEnd(request.clone().body).catch(cancel);
-    return send(request, { signal });
+  const keepsBody = request.method === "GET" || request.method === "HEAD";
+  if (keepsBody || (mayBeSentAgain && Number(length) <= MOST_COPIED_BYTES)) {
+    const twin = /** @type {ReadableStream} */ (request.clone().body);
+    // Only a stream that the program made loses its length when it is cloned.
+    if (keepsBody || lengthOf(twin) !== undefined) {
+      readToEnd(twin).catch(cancel);
+      return send(request, options);
+    }
+    twin.cancel().catch(() => {});
   }
   // A `fetcher` sends even a global `fetch` to a stub, unless it came with a handler's request, which follows no redirects.
-  const goesOut = isGlobal && (!request.fetcher || request.redirect === "manual") && (init instanceof SentRequest || !init?.fetcher);
-  const lastWord = goesOut && length === undefined ? randomness.randomUUID() : undefined;
+  const goesOut = isGlobal && (!request.fetcher || request.redirect === "manual") && !hasOwnFetcher;
+  const lastWord = goesOut ? randomness.randomUUID() : undefined;
   if (lastWord) request.headers.set(LAST_WORD_HEADER, lastWord);
   const { readable, writable } = pipeFor(length);
   let mayBeMisread = !goesOut && length === undefined;
   copy(request.body, writable, Number(length), lastWord).then(() => (mayBeMisread = false), cancel);
-  return send(request, { body: readable, signal }).then((response) => (mayBeMisread ? tiedToRequest(response) : response));
+  return send(request, { ...options, body: readable }).then((response) => (mayBeMisread ? tiedToRequest(response, options.encodeResponseBody) : response));
 }
 
 /**
  * workerd may go on relaying a response after the request or object that fetched it has gone. The body that it was
  * sending would then just end. A response that passes through a pipe ends with it instead, and so cancels the `fetch`.
  * @param {Response} response
+ * @param {"automatic" | "manual" | undefined} encodeBody
  */
-function tiedToRequest(response) {
-  const { body, url, redirected } = response;
+function tiedToRequest(response, encodeBody) {
+  const { body, url, redirected, status, statusText, headers } = response;
   if (!body) return response;
-  const tied = new FetchedResponse(body.pipeThrough(pipeFor(lengthOf(body))), response);
+  const tied = new FetchedResponse(body.pipeThrough(pipeFor(lengthOf(body))), { status, statusText, headers, encodeBody });
   return Object.defineProperties(tied, { url: { value: url, configurable: true }, redirected: { value: redirected, configurable: true } });
 }
 
@@ -102,10 +119,27 @@ function following(signal) {
   return canceller;
 }
 
-/** @param {ReadableStream | null} source */
+/** @param {ReadableStream} source */
 async function readToEnd(source) {
-  const reader = source?.getReader();
-  while (reader && !(await reader.read()).done);
+  const reader = readerOf(source);
+  while (!(await reader.read()).done);
+}
+
+/**
+ * A plain reader takes 4 KiB at a time, and each turn counts toward the function's CPU time.
+ * @param {ReadableStream} source
+ * @returns {{ read(): Promise<ReadableStreamReadResult>, cancel(reason: unknown): Promise<void> }} A chunk is valid until the next read.
+ */
+function readerOf(source) {
+  if (!SUPPORTS_BYOB || !Reflect.get(source, SUPPORTS_BYOB)) return source.getReader();
+  const reader = source.getReader({ mode: "byob" });
+  let buffer = new ArrayBuffer(Math.min(Number(lengthOf(source) ?? READ_BYTES) || 1, READ_BYTES));
+  const read = async () => {
+    const next = await reader.read(new Uint8Array(buffer));
+    if (next.value) buffer = next.value.buffer;
+    return next;
+  };
+  return { read, cancel: (reason) => reader.cancel(reason) };
 }
 
 /**
@@ -117,19 +151,20 @@ async function readToEnd(source) {
  */
 async function copy(source, sink, left, lastWord) {
   if (!source) return;
-  const [reader, writer] = [source.getReader(), sink.getWriter()];
+  const [reader, writer] = [readerOf(source), sink.getWriter()];
   for (let next = await reader.read(); !next.done; next = await reader.read()) {
-    const { value } = next;
-    const isBytes = ArrayBuffer.isView(value) || value instanceof ArrayBuffer || typeof value === "string";
+    const value = typeof next.value === "string" ? chunkEncoder.encode(next.value) : next.value;
+    const isBytes = ArrayBuffer.isView(value) || value instanceof ArrayBuffer;
     if (!isBytes) throw new TypeError("This ReadableStream did not return bytes.");
-    left -= typeof value === "string" ? value.length : value.byteLength;
+    left -= value.byteLength;
+    if (left < 0) throw new TypeError(WRONG_LENGTH);
     try {
       await writer.write(value);
     } catch (error) {
-      if (left < 0) throw error;
       return reader.cancel(error).catch(() => {});
     }
   }
+  if (left > 0) throw new TypeError(WRONG_LENGTH);
   if (lastWord) await writer.write(Uint8Array.from(`\xff${lastWord}`, (it) => it.charCodeAt(0))).catch(() => {});
-  await writer.close().catch((error) => (left > 0 ? Promise.reject(error) : undefined));
+  await writer.close().catch(() => {});
 }

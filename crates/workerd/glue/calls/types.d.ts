@@ -77,5 +77,6 @@ interface BodyBuiltIns {
   ReadableStream: typeof ReadableStream;
   Request: typeof Request;
   Response: typeof Response;
+  TextEncoder: typeof TextEncoder;
   crypto: Crypto;
 }

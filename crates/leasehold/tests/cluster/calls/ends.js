@@ -71,6 +71,8 @@ export class Box extends DurableObject {
   async fetch(request) {
     const { pathname, searchParams } = new URL(request.url);
     if (pathname === "/send") return send(request, this.env, this.ctx);
+    if (pathname === "/gzip") return request.text().then(() => new Response("x".repeat(1000), { headers: { "content-encoding": "gzip" } }));
+    if (pathname === "/redirect") return request.text().then(() => Response.redirect("http://box/gzip", 307));
     if (pathname === "/give") return new Response(this.give(searchParams.get("name")));
     if (pathname === "/socket") {
       const [client, server] = Object.values(new WebSocketPair());
@@ -124,6 +126,14 @@ export default {
     const { pathname, searchParams } = new URL(request.url);
     const box = env.BOXES.getByName(searchParams.has("inObject") ? "sender" : `${searchParams.get("name")}`);
     if (pathname === "/seen") return new Response(await box.seen());
+    if (pathname === "/manual") {
+      const response = await box.fetch("http://box/gzip", { method: "PUT", body: request.body, encodeResponseBody: "manual" });
+      return Response.json([...(await response.bytes()).subarray(0, 2)]);
+    }
+    if (pathname === "/large") {
+      const large = new Request("http://box/redirect", { method: "PUT", body: "x".repeat(2_000_000) });
+      return new Response(await box.fetch(large).then(() => "followed", String));
+    }
     if (pathname === "/reset") return box.reset().catch(() => new Response());
     if (pathname === "/tcp") return new Response(await outcome(new Response(connect(searchParams.get("to")).readable).text()));
     // Without this a request ends with its client, and so do its calls.

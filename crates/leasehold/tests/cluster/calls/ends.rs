@@ -71,9 +71,7 @@ async fn a_body_whose_source_fails_fails_its_reader_and_its_sender() {
         join_all(ways.map(async |(to, place)| {
             let name = format!("{from}-{to}-{place}");
             let reply = app.get(&format!("/send?name={name}&from={from}&to={to}&{place}")).await;
-            assert_eq!(outcome(&app, &name).await, "threw", "{name}");
-            // A receiver in the same process can see for itself that a body is short, and answer first.
-            assert!(reply.status == 500 || (from, to) == ("short", "loopback"), "{name}");
+            assert_eq!((reply.status.as_u16(), &*outcome(&app, &name).await), (500, "threw"), "{name}");
         }))
         .await;
     }
@@ -218,4 +216,18 @@ async fn a_client_that_sends_all_of_a_large_upload_before_it_reads_gets_an_early
     client.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
     client.read_exact(&mut status).await.unwrap();
     assert_eq!(&status, b"HTTP/1.1 200");
+}
+
+#[tokio::test]
+async fn a_fetch_with_a_streamed_body_keeps_its_options() {
+    let (_fleet, app) = boxes(1).await;
+    assert_eq!(app.post("/manual", "sent").await.ok().json(), json!([0x1f, 0x8b]));
+}
+
+/// The glue can't tell its body from a stream, and copies it.
+#[tokio::test]
+async fn a_large_request_follows_a_stubs_redirect() {
+    let (_fleet, app) = boxes(1).await;
+    let outcome = app.get("/large").await.ok().text();
+    leasehold_testbed::expected_failure("one-time-use body", async { assert_eq!(outcome, "followed") }).await;
 }
