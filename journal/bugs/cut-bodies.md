@@ -49,7 +49,8 @@ A model tester compared it with 0.2.1, and found:
 
 ## Cost
 
-- Each chunk of a streamed request body passes through JavaScript. Not measured.
+- Each chunk of a streamed request body passes through JavaScript, unless it has a known length and goes outside.
+- A `Request` of up to 1 MiB that may follow redirects is held in memory until its stub has read it.
 - A `Request` made from a string or buffer of over 1 MiB can't follow a stub's redirect other than 303, and throws. Passing the body in the options still can.
   `a_large_request_follows_a_stubs_redirect` is expected to fail.
 - An answer that comes before a stub's body has ended has headers that can be changed.
