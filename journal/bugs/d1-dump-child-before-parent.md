@@ -13,3 +13,7 @@ At first it ran under the looser rules for files that switch keys off themselves
 **Test.** `services::d1_files::a_dump_may_fill_a_table_before_its_parent_is_made`.
 
 **Cost.** The part of such a file before the error runs twice.
+
+**The same mistake elsewhere.** A file that switches keys off and on again itself had both gaps. A `DELETE` behind a `WITH` is now seen. An `UPDATE` that renumbers a parent, whose old key is
+then used again, still skips its cascade. Refusing every `UPDATE` of such a parent would refuse ordinary migrations, and telling them apart needs the statement's columns.
+`a_file_that_turns_keys_back_on_cascades_or_is_refused` has both, the second as an expected failure.

@@ -4,7 +4,7 @@ import { isUpsert } from "./statements.js";
 
 const SWITCH = /^pragma\s+(?:main\s*\.\s*)?["`[]?foreign_keys["`\]]?\s*[=(]\s*["']?(\w+)/i;
 const REMOVAL =
-  /^(?:delete\s+from|drop\s+table(?:\s+if\s+exists)?|(?:insert\s+or\s+)?replace\s+into)\s*(?:main\.)?(?:["`'[]([^"`'\]]+)|([^\s(]+))/i;
+  /^(?:with\b[^]*?\)\s*)?(?:delete\s+from|drop\s+table(?:\s+if\s+exists)?|(?:insert\s+or\s+)?replace\s+into)\s*(?:main\.)?(?:["`'[]([^"`'\]]+)|([^\s(]+))/i;
 const UNDO = Symbol("undo");
 const MIXED =
   "The file runs as one transaction, so foreign keys can't be off for only a part of it. " +

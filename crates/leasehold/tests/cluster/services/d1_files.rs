@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use leasehold_testbed::{
-    api_result, client,
+    api_result, client, expected_failure,
     reqwest::{Client, Method},
 };
 use serde_json::{Value, json};
@@ -222,6 +222,25 @@ async fn a_dump_may_fill_a_table_before_its_parent_is_made() {
     db.import(&format!("{dump} INSERT INTO shows VALUES (length('do update') - 8);")).await.unwrap();
     assert_eq!(db.rows("SELECT * FROM tickets").await, json!([[1]]));
     assert_eq!(db.rows("DELETE FROM shows; SELECT * FROM tickets").await, json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_turns_keys_back_on_cascades_or_is_refused() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows(FAMILY).await;
+    let refill = "WITH x AS (SELECT 1) DELETE FROM shows; INSERT INTO shows VALUES (1), (2);";
+    let error = db.import(&format!("{REBUILD} {refill}")).await.unwrap_err();
+    assert!(error.contains("may remove rows that tickets refers to"), "{error}");
+
+    db.rows("CREATE TABLE holds (show REFERENCES shows ON UPDATE CASCADE); INSERT INTO holds VALUES (1)")
+        .await;
+    let renumber = "UPDATE shows SET id = 3 WHERE id = 1; INSERT INTO shows VALUES (1);";
+    db.rows("DELETE FROM tickets").await;
+    let is_refused = db.import(&format!("{REBUILD} {renumber}")).await.is_err();
+    let holds = db.rows("SELECT * FROM holds").await;
+    let is_right = async { assert!(is_refused || holds == json!([[3]]), "the cascade was skipped") };
+    expected_failure("the cascade was skipped", is_right).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
