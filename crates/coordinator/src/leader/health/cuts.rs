@@ -85,7 +85,7 @@ impl Leader {
             peers.dedup();
         }
 
-        let strangers = self.strangers(now, &nodes, &links);
+        let strangers = self.strangers(now, &nodes, &links, &is_drained);
         let mut losers = losers(&links, &is_drained, &strangers);
         // The rest would have no room for the load.
         if 3 * losers.len() > 2 * (nodes.len() - strangers.len()) {
@@ -104,15 +104,26 @@ impl Leader {
         }
     }
 
-    /// The newcomers with a link down to a node that is not one. Those with no link down for long enough cease
-    /// to be newcomers.
-    fn strangers(&mut self, now: Tick, nodes: &[Incarnation], links: &[Vec<usize>]) -> Vec<usize> {
-        for (node, _) in nodes.iter().zip(links).filter(|(_, peers)| peers.is_empty()) {
-            let lease = self.leases.get_mut(node).expect("only a live node is judged");
-            lease.is_newcomer &= now - lease.began < BETWEEN_NODES;
+    /// The newcomers with a link down to a node that would serve without them. One ceases to be a newcomer
+    /// once there has been time to hear of its links, if none is down but to drained nodes.
+    fn strangers(
+        &mut self,
+        now: Tick,
+        nodes: &[Incarnation],
+        links: &[Vec<usize>],
+        is_drained: &[bool],
+    ) -> Vec<usize> {
+        let newcomers =
+            Vec::from_iter((0..nodes.len()).filter(|node| self.leases[&nodes[*node]].is_newcomer));
+        let mut serves = Vec::from_iter(is_drained.iter().map(|is_drained| !is_drained));
+        for node in losers(links, is_drained, &newcomers).iter().chain(&newcomers) {
+            serves[*node] = false;
         }
-        let is_new = |node: &usize| self.leases[&nodes[*node]].is_newcomer;
-        (0..nodes.len()).filter(|node| is_new(node) && !links[*node].iter().all(is_new)).collect()
+        for node in newcomers.iter().filter(|node| links[**node].iter().all(|peer| is_drained[*peer])) {
+            let lease = self.leases.get_mut(&nodes[*node]).expect("only a live node is judged");
+            lease.is_newcomer = now - lease.began < BETWEEN_NODES;
+        }
+        newcomers.into_iter().filter(|node| links[*node].iter().any(|peer| serves[*peer])).collect()
     }
 }
 

@@ -284,3 +284,17 @@ fn most_nodes_that_only_surface_between_pauses_lose_their_shards_to_the_steady_t
         assert_eq!(world.owners(GroupId(0)), [World::nth(0), World::nth(1)], "with pauses of {pause}");
     }
 }
+
+#[test]
+fn a_newcomer_is_not_blamed_for_a_node_that_is_cut_from_everyone() {
+    // It joins as the cut begins, or when the other has long been drained.
+    for cut_for in [0.0, 10.0] {
+        let mut world = World::split_over(3);
+        world.actor(0).unreachable = vec![World::nth(1), World::nth(2)];
+        world.run(cut_for);
+        let newcomer = world.join("a", 1)[0];
+        world.actor(0).unreachable.push(newcomer);
+        world.run(20.0);
+        assert_eq!(world.owners(GroupId(0)), [World::nth(1), World::nth(2), newcomer]);
+    }
+}
