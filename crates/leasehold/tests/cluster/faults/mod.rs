@@ -9,6 +9,7 @@ mod audit;
 mod coordinators;
 mod cuts;
 mod damage;
+mod deploys;
 mod layouts;
 pub mod local;
 mod moves;
