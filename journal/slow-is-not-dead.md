@@ -216,3 +216,8 @@ packets went through tunnels that shared the nodes' cores, so late messages are 
 
 Our first version of this test proved nothing. It had two coordinators and slowed every control request, the leader resigned at once, and
 its successor took 17 s to start. With no leader, the old code expired nobody.
+
+## Nodes that only surface
+
+A return used to start a node's wait afresh, however brief it was. [Silences are now added up](bugs/nodes-that-only-surface.md) while a third of the fleet is steady.
+[Three limits of the simulation](bugs/saturation-limits.md) still don't hold on every seed.

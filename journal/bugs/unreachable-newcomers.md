@@ -1,0 +1,18 @@
+# Newcomers that nobody could reach were filled
+
+**Found by** a model tester of faults (`unreachable-newcomers-are-filled`), with two firewalled newcomers beside three nodes. 0.3.0 already drained those two. Reading how, we found the larger cases.
+
+**How it showed.** In the leader's tests, three unreachable nodes that joined one kept three quarters of its shards for good.
+
+**Cause.** A cut was decided by numbers alone. If over two thirds of the nodes would lose, nobody did. And newcomers that reach each other could be the larger side, and have the working nodes drained.
+
+**The fix.** A node is a newcomer until it has had 3.2 s with no link down. One with a link down to a node that serves loses first, and is left out of the count. A new leader takes drained nodes for newcomers,
+so the verdict stands.
+
+**A wrong first version** made a newcomer lose against any older node. So while one node was cut from all the rest, each node that joined or restarted would have been drained too.
+We saw that on rereading, and it now counts only the nodes that would win without the newcomers.
+
+**Tests.** `newcomers_that_the_others_cannot_reach_lose_however_many_they_are`, `a_newcomer_is_not_blamed_for_a_node_that_is_cut_from_everyone`.
+
+**Still open.** Filling begins 1 s after a join, and a cut takes about 2 s to show. So some objects move there and back: they stalled for 1.3 s in the case, and for 4.6 s on an overloaded machine.
+The test is `expected_failure_a_newcomer_that_no_peer_has_reached_never_owns_an_object`. The mend is for watchers to report whom they have reached. It would change when every test cluster first balances, and we did not try it.
