@@ -16,3 +16,6 @@ We saw that on rereading, and it now counts only the nodes that would win withou
 
 **Still open.** Filling begins 1 s after a join, and a cut takes about 2 s to show. So some objects move there and back: they stalled for 1.3 s in the case, and for 4.6 s on an overloaded machine.
 The test is `expected_failure_a_newcomer_that_no_peer_has_reached_never_owns_an_object`. The mend is for watchers to report whom they have reached. It would change when every test cluster first balances, and we did not try it.
+
+**One unexplained failure.** After the second version, `faults::cuts::it_can_be_called_but_cannot_call_out` failed once, at a load average of about 70, and we did not keep its output. It passed the next three runs.
+We don't know the cause.
