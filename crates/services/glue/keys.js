@@ -5,6 +5,8 @@ import { isUpsert } from "./statements.js";
 const SWITCH = /^pragma\s+(?:main\s*\.\s*)?["`[]?foreign_keys["`\]]?\s*[=(]\s*["']?(\w+)/i;
 const REMOVAL =
   /^(?:with\b[^]*?\)\s*)?(?:delete\s+from|drop\s+table(?:\s+if\s+exists)?|(?:insert\s+or\s+)?replace\s+into)\s*(?:main\.)?(?:["`'[]([^"`'\]]+)|([^\s(]+))/i;
+/** What an `UPDATE` or an upsert sets: a column, or several in brackets. Finding too many only refuses a file. */
+const ASSIGNMENT = /(?:\bset\b|,)\s*(\([^()]*\)|[^=,()]+)\s*=/gi;
 const UNDO = Symbol("undo");
 const MIXED =
   "The file runs as one transaction, so foreign keys can't be off for only a part of it. " +
@@ -74,12 +76,32 @@ export class UnenforcedKeys {
     if (!this.#areWanted || !/^(insert|replace|update|delete|with|drop\s+table)\b/i.test(statement)) return;
     this.#orphans ??= this.#countOrphans();
     const [, quoted, bare] = REMOVAL.exec(statement) ?? [];
-    if ((quoted ?? bare) === undefined) return;
+    if ((quoted ?? bare) !== undefined) {
+      this.#refuse(statement, "remove", `key."table" = ? COLLATE NOCASE AND key.on_delete != 'NO ACTION'`, quoted ?? bare);
+    }
+    if (!/\bupdate\b[^]*\bset\b/i.test(statement)) return;
+    const columns = Array.from(statement.matchAll(ASSIGNMENT), ([, target]) => target.split(",")).flat();
+    const names = JSON.stringify(columns.map((column) => column.replace(/^[\s("`'[]+|[\s)"`'\]]+$/g, "").toLowerCase()));
+    const setsKey = `key.on_update != 'NO ACTION' AND instr(lower(?), lower(key."table")) AND EXISTS (
+      SELECT 1 FROM pragma_table_info(key."table") AS part, json_each(?) AS target
+      WHERE coalesce(part.name = key."to" COLLATE NOCASE, part.pk > 0)
+        AND (target.value = lower(part.name) OR part.pk > 0 AND target.value IN ('rowid', '_rowid_', 'oid')))`;
+    this.#refuse(statement, "renumber", setsKey, statement, names);
+  }
+
+  /**
+   * Throws if a table with rows has a foreign key that meets the condition, since that key's action would be skipped.
+   * @param {string} statement
+   * @param {string} verb
+   * @param {string} condition
+   * @param {string[]} values
+   */
+  #refuse(statement, verb, condition, ...values) {
     const children = `SELECT child.name FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS key
-      WHERE child.sql LIKE '%references%' AND key."table" = ? COLLATE NOCASE AND key.on_delete != 'NO ACTION'`;
-    for (const { name } of this.#sql.exec(children, quoted ?? bare).toArray()) {
+      WHERE child.sql LIKE '%references%' AND ${condition}`;
+    for (const { name } of this.#sql.exec(children, ...values).toArray()) {
       if (this.#sql.exec(`SELECT 1 FROM "${`${name}`.replaceAll('"', '""')}" LIMIT 1`).toArray().length === 0) continue;
-      throw new Error(`"${statement.slice(0, 60)}" may remove rows that ${name} refers to, while foreign keys are on. ${MIXED}`);
+      throw new Error(`"${statement.slice(0, 60)}" may ${verb} rows that ${name} refers to, while foreign keys are on. ${MIXED}`);
     }
   }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use leasehold_testbed::{
-    api_result, client, expected_failure,
+    api_result, client,
     reqwest::{Client, Method},
 };
 use serde_json::{Value, json};
@@ -235,12 +235,22 @@ async fn a_file_that_turns_keys_back_on_cascades_or_is_refused() {
 
     db.rows("CREATE TABLE holds (show REFERENCES shows ON UPDATE CASCADE); INSERT INTO holds VALUES (1)")
         .await;
-    let renumber = "UPDATE shows SET id = 3 WHERE id = 1; INSERT INTO shows VALUES (1);";
     db.rows("DELETE FROM tickets").await;
-    let is_refused = db.import(&format!("{REBUILD} {renumber}")).await.is_err();
-    let holds = db.rows("SELECT * FROM holds").await;
-    let is_right = async { assert!(is_refused || holds == json!([[3]]), "the cascade was skipped") };
-    expected_failure("the cascade was skipped", is_right).await;
+    for renumber in [
+        "UPDATE shows SET id = 3 WHERE id = 1",
+        r#"UPDATE "Shows" SET title = 'x', ("ID") = (3) WHERE id = 1"#,
+        "UPDATE shows SET rowid = 3 WHERE id = 1",
+        "INSERT INTO shows (id) VALUES (1) ON CONFLICT DO UPDATE SET id = 3",
+    ] {
+        let file =
+            format!("{REBUILD} ALTER TABLE shows ADD title; {renumber}; INSERT INTO shows (id) VALUES (1);");
+        let error = db.import(&file).await.unwrap_err();
+        assert!(error.contains("may renumber rows that holds refers to"), "{error}");
+    }
+    db.import(&format!("{REBUILD} ALTER TABLE shows ADD title; UPDATE shows SET title = 'x' WHERE id = 1;"))
+        .await
+        .unwrap();
+    assert_eq!(db.rows("SELECT * FROM holds").await, json!([[1]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
