@@ -10,7 +10,8 @@
 so the verdict stands.
 
 **A wrong first version** made a newcomer lose against any older node. So while one node was cut from all the rest, each node that joined or restarted would have been drained too.
-We saw that on rereading, and it now counts only the nodes that would win without the newcomers.
+We saw that on rereading, and a model tester of the fix showed it on real processes: after a rolling restart of the four healthy nodes, the cut one had every shard.
+The rule now counts only the nodes that would win without the newcomers. In the tester's case the longest gap is then the probe's own 0.5 s.
 
 **Tests.** `newcomers_that_the_others_cannot_reach_lose_however_many_they_are`, `a_newcomer_is_not_blamed_for_a_node_that_is_cut_from_everyone`.
 

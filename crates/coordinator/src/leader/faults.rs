@@ -18,7 +18,9 @@ impl Leader {
     pub(super) fn excuse_own_pause(&mut self, now: Tick) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         if gap > PAUSE {
-            self.leases.values_mut().for_each(|lease| lease.heard = now.min(lease.heard + gap));
+            for lease in self.leases.values_mut() {
+                (lease.began, lease.heard) = (now.min(lease.began + gap), now.min(lease.heard + gap));
+            }
         }
     }
 

@@ -34,3 +34,13 @@ fn a_node_that_restarts_on_another_port_keeps_its_name() {
     world.run(10.0);
     assert_eq!((name_of(&world, back), world.map().live_nodes().count()), ("node1", 3));
 }
+
+#[test]
+fn a_leaders_own_pause_does_not_pass_for_word_from_a_dead_namesake() {
+    let mut world = World::split_over(3);
+    world.actor(0).is_heard = false;
+    let back = join_as(&mut world, "node1", "host:1");
+    world.now = world.now + Duration::from_secs(2);
+    world.run(10.0);
+    assert_eq!(name_of(&world, back), "node1");
+}
