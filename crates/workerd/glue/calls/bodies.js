@@ -24,7 +24,7 @@ const [LENGTH, SUPPORTS_BYOB] = ["length", "supportsBYOB"].map((name) =>
   Object.getOwnPropertySymbols(BodyStream.prototype).find(({ description }) => description === name),
 );
 const chunkEncoder = new builtIns.TextEncoder();
-const obeysClients = Cloudflare.compatibilityFlags.request_signal_passthrough;
+const obeysClients = Cloudflare?.compatibilityFlags?.request_signal_passthrough;
 
 const lengthOf = (/** @type {ReadableStream} */ stream) => /** @type {bigint | undefined} */ (LENGTH && Reflect.get(stream, LENGTH));
 const pipeFor = (/** @type {bigint | undefined} */ length) => (length === undefined ? new PlainPipe() : new SizedPipe(length));
@@ -40,7 +40,8 @@ export const withWholeBodies = (fetch, isGlobal) =>
 
 export function watchGlobalFetch() {
   let scope = globalThis;
-  while (!Object.hasOwn(scope, "fetch")) scope = getPrototypeOf(scope);
+  // A script's own `var fetch` hides the real one.
+  while ("fetch" in getPrototypeOf(scope)) scope = getPrototypeOf(scope);
   scope.fetch = withWholeBodies(scope.fetch, true);
 }
 

@@ -247,8 +247,10 @@ fn prepend(script: &mut String, modules: &[&str], statements: &str) {
     let code: Vec<_> = code.map(|line| line.strip_prefix("export ").unwrap_or(line)).collect();
     let is_strict = ["'use strict'", "\"use strict\""].iter().any(|it| script.trim_start().starts_with(it));
     let directive = if is_strict { "'use strict';" } else { "" };
-    script
-        .insert_str(0, &format!("{directive}(() => {{ 'use strict'; {} {statements} }})();", code.join(" ")));
+    // The script's own declarations are in scope here, and may have these names.
+    let built_ins = "{ Cloudflare, Proxy, Reflect }";
+    let glue = format!("(() => {{ 'use strict'; {} {statements} }})()", code.join(" "));
+    script.insert_str(0, &format!("{directive}(({built_ins}) => {glue})(this);"));
 }
 
 /// `None` for the bindings that the glue provides.

@@ -231,3 +231,22 @@ async fn a_large_request_follows_a_stubs_redirect() {
     let outcome = app.get("/large").await.ok().text();
     leasehold_testbed::expected_failure("one-time-use body", async { assert_eq!(outcome, "followed") }).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_service_worker_script_may_declare_names_that_the_glue_uses() {
+    let fleet = Fleet::start(1, 1).await;
+    let declarations = [
+        "var fetch = fetch || 1;",
+        "const Cloudflare = {};",
+        "function Cloudflare() {}",
+        "class Proxy {} class Reflect {}",
+    ];
+    for (index, declaration) in declarations.into_iter().enumerate() {
+        let code = format!(
+            "{declaration} addEventListener('fetch', (event) => event.respondWith(new Response('ok')));"
+        );
+        let script = Script::new(&format!("classic{index}"), &code).set("main_module", json!(null));
+        let app = fleet.deploy(script.set("body_part", json!("index.js"))).await;
+        assert_eq!(app.get_when_served("/").await.text(), "ok");
+    }
+}

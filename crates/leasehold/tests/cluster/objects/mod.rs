@@ -3,6 +3,7 @@
 mod alarms;
 mod deploys;
 mod gate;
+mod idle_writes;
 mod large;
 mod measure;
 mod moves;
