@@ -332,8 +332,17 @@ impl Files {
 
     fn publish_removal(&mut self, place: Place) {
         let name = place.name;
-        let parent =
-            self.parents.of(place).unwrap_or_else(|error| sys::die("reading the facets' index", error));
+        let mut parent_of = |name| {
+            let parent = self.parents.of(Place { name, ..place });
+            parent.unwrap_or_else(|error| sys::die("reading the facets' index", error))
+        };
+        let parent = parent_of(name);
+        // A facet with no file is removed unseen, so this may be a part of its own removal.
+        let mut above = parent;
+        while above.file != 0 && sys::File::open(place.folder_fd, &above.path(), 0).is_err() {
+            above = parent_of(above);
+            self.removals.add_author(above);
+        }
         self.ring.publish(Tag::Removed, &name, 0, &[]);
         self.uncommitted.insert(name.root());
         self.removals.removed(name, Some(parent));

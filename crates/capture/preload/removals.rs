@@ -55,6 +55,10 @@ impl Removals {
         self.objects.extend(parent.map(|_| name.root()));
     }
 
+    pub fn add_author(&mut self, database: FileName) {
+        self.authors.insert(database);
+    }
+
     /// Deleting a facet goes on to close the facets' index, where `deleteAll()` opens the database again.
     pub fn closed_index(&mut self) {
         self.last_removed = None;

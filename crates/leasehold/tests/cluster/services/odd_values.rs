@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use leasehold_testbed::{
-    Reply, api_result, client, expected_failure,
+    Fleet, Reply, Script, api_result, client, expected_failure, expected_failure_at_times,
     reqwest::{Method, header::HeaderValue},
 };
 use serde_json::json;
@@ -50,4 +50,22 @@ async fn bulk_gets_of_large_values_take_turns_at_the_nodes_memory() {
         assert!(reply.ok().body.len() > VALUE_BYTES);
     };
     assert!(growth_mib(&shop, async { _ = join_all((0..128).map(get)).await }).await < 600);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_match_misses_when_its_node_has_lost_its_folder() {
+    let code = "export default { fetch: () => new Response(new ReadableStream({ async start(stream) {
+        const say = (text) => stream.enqueue(new TextEncoder().encode(text));
+        say('begun');
+        await scheduler.wait(2000);
+        say(await caches.default.match('http://cache/key').then(() => 'miss', String));
+        stream.close();
+    } })) }";
+    let fleet = Fleet::start(1, 1).await;
+    let answer =
+        fleet.deploy(Script::new("late", code)).await.request(Method::GET, "/").send().await.unwrap();
+    let sockets = fleet.nodes[0].data_dir.join("processes");
+    sockets.read_dir().unwrap().for_each(|process| drop(std::fs::remove_dir_all(process.unwrap().path())));
+    let seen = answer.text().await.unwrap();
+    expected_failure_at_times("internal error", async { assert_eq!(seen, "begunmiss") }).await;
 }
