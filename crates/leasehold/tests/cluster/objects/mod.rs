@@ -1,6 +1,7 @@
 //! Objects on their owner: how they are woken, moved, reset and dropped.
 
 mod alarms;
+mod arguments;
 mod blank_facets;
 mod deploys;
 mod gate;
