@@ -29,3 +29,6 @@ Asset tickets from 0.2.1 are still taken for their hour. A transfer that has beg
 At first a D1 URL with no ticket was always refused. A model tester of the fixes showed that this failed imports through a balancer
 during an upgrade, since 0.2.1 hands out such URLs. They are now taken while a node of 0.2.1 is live, as that node would take them
 anyway. The tester's script shows that on the two releases. The project's tests show only the refusal, as they have no 0.2.1 to run.
+
+**The first reproduction no longer runs to its end.** It ages a grant by setting the node's clock forward, and then finds that not both credentials are refused. By reading, that is because the API now follows
+such a jump only if the store's clock bears it out.

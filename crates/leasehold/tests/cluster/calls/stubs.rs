@@ -67,7 +67,7 @@ async fn requests_that_overlap_keep_to_one_connection_each() {
     };
     let (replies, during) = tokio::join!(join_all((0..10).map(|_| app.get("/overlap"))), measure);
     replies.into_iter().for_each(|reply| drop(reply.ok()));
-    assert!(during < before + 500, "from {before} descriptors to {during}");
+    assert!(during < before + 150, "from {before} descriptors to {during}");
 }
 
 #[tokio::test]
