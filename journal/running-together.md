@@ -111,7 +111,7 @@ learning a path's need from a request that runs apart would.
 
 ## Turned off
 
-The default is `--together-percent 0`, and the switch is hidden. Two model testers found five breaches in their first twenty minutes, each with a
+The mechanism is gone: 30e569b is the last commit that has it, behind the hidden switch `--together-percent`. Two model testers found five breaches in their first twenty minutes, each with a
 control that passed at 0: see [the bug](bugs/running-together-cuts-streams.md). What that costs, with `cargo xtask bench many-tenants --rate 1500 --short --seconds 20 --no-floor` on an idle
 machine of 32 cores, three runs of each in turn. The later commit has the other fixes of that day too.
 
@@ -120,11 +120,16 @@ machine of 32 cores, three runs of each in turn. The later commit has the other 
 | On (5b15cdb) | 2,148; 1,884; 1,913 | 8.5; 7.1; 7.3 | 25; 18; 18 | 1,853 | 310; 314; 308 |
 | Off (d863800) | 3,443; 3,531; 3,331 | 14.2; 14.6; 14.5 | 38; 57; 38 | 3,289 | 535; 563; 490 |
 
-With the switch on, a request runs together if its function gets under 1,000 requests a second in the region, its tenant's group is whole, its path is not known to be
+With the switch on, a request ran together if its function gets under 1,000 requests a second in the region, its tenant's group is whole, its path is not known to be
 stateless, and the objects' process has under 64 requests and is under three quarters busy. A function whose handler ended that process stays apart for ten minutes.
 
-Before it could be the default again, the node would have to see the streams and stubs that come of a native call, a cut in workerd's in-process pipe would have to
+Before it could come back, the node would have to see the streams and stubs that come of a native call, a cut in workerd's in-process pipe would have to
 reach the reader as an error, and a stuck object would have to leave without its process being killed. We know of no way to do the last in stock workerd.
+
+Deleting it took out about 2,000 lines: the learning of paths, the second socket of an object process, the gate on a whole process, and the
+hand-over's `Close` order, which could fail and be asked again. Without native calls that order is the same as `Revoke`. The tests that went
+with it were those of the switch itself, and the second runs of others with the switch on. Each assertion about the default was kept. Offers
+stay, since they also keep a forwarded request from being lost with a silent node.
 
 ## Not done
 

@@ -12,10 +12,10 @@
 
 **Cause.** A native call is counted only until its first result, so its streams and stubs are invisible to the node. workerd's in-process pipe reads as ended when its writer is dropped. And a handler in the objects' process ends with that process.
 
-**Fix.** The mechanism exists only for speed, so it is off: every request runs in a stateless process. That also takes back a breaking change, since handlers no longer share globals with objects. See [the decision](../running-together.md#turned-off).
+**Fix.** The mechanism exists only for speed, so it was turned off, and then deleted: every request runs in a stateless process. That also takes back a breaking change, since handlers no longer share globals with objects. See [the decision](../running-together.md#turned-off).
 
-**Test.** `objects::together::a_stream_that_a_deploy_cuts_is_an_error_to_its_reader`, and `one_process_runs_both_only_with_the_switch`. The first has a twin with the switch on, as an expected failure. The audit and the fault tests now run the default. The layout `whole_but_apart` went, since it is what every other fault test now runs.
+**Test.** `objects::callers::a_stream_that_a_deploy_cuts_is_an_error_to_its_reader`, and `a_handler_that_loops_resets_no_object`. The audit and the fault tests now run the default. The layout `whole_but_apart` went, since it is what every other fault test now runs.
 
 **Cost.** 1.8 times the CPU for a request, 1.8 times the memory, and twice the time for a write through two objects. The decision has the runs.
 
-**Wrong guesses and what is left.** We first meant to mend the finds one by one. Counting streams would need a wrapper round every value that a native call returns, which is what relaying already is, and nothing can save a handler from its process's death. Earlier fixes had narrowed the lost first request to a window of 0.1 s, twice, without closing it. The code is still there behind a hidden switch.
+**Wrong guesses and what is left.** We first meant to mend the finds one by one. Counting streams would need a wrapper round every value that a native call returns, which is what relaying already is, and nothing can save a handler from its process's death. Earlier fixes had narrowed the lost first request to a window of 0.1 s, twice, without closing it. At first the code stayed behind a hidden switch, with the bug as an expected failure. It was then deleted, since nobody could mend it and every fix to the gate or the hand-over had to allow for it.

@@ -42,7 +42,7 @@ for (const fault of faults) {
   console.log(`${seconds(ms).padStart(6)} s  ${name}, at ${seconds(start - origin)} s ${key}${struck?.length ? `; it struck ${exposed(events, fault)} followed objects` : ""}`);
 }
 const count = (test) => events.filter(test).length;
-console.log(`${count((call) => call.together)} appends ran together with their object, and ${count((call) => call.together === false)} apart; ${count((call) => call.restored && call.ok)} reads of a restored backup`);
+console.log(`${count((call) => call.restored && call.ok)} reads of a restored backup`);
 console.log(`${calls.length} calls, ${calls.filter(calm(events)).length} of them in calm`);
 console.log(`${owedAfterwork(events).length} of ${calls.filter((call) => call.action === "linger").length} calls with waitUntil work are judged`);
 const spared = bystanders(events);

@@ -6,7 +6,7 @@ import http from "node:http";
 const TIMEOUT_MS = 40_000;
 const agent = new http.Agent({ keepAlive: true });
 
-/** A path that has once called no object runs apart from then on. So each kind of call has its own, but for a few that share one. */
+/** Each kind of call has its own path, but for a few that share one. */
 const pathOf = ({ store, action, by = "" }) => (store === "plain" || Math.random() < 0.9 ? encodeURI(`${store}/${action}/${by}`) : "");
 
 /** Resolves to the Worker's answer, or to `{error}`, with `refused` if the call is promised not to have run. */

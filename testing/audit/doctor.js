@@ -68,7 +68,7 @@ const FORGERIES = [
     for (const read of [reads[0], ...reads]) read.value = null;
   }],
   ["a node is not ready in calm", "a healthy node was not ready", (events) => (events.find((event) => event.type === "probe" && event.status === 200 && calm(events)(event)).status = 503)],
-  ["a write that ran apart is lost", "seen, then lost", (events) => (latest(events, (call) => call.together === false).last = "deposed")],
+  ["an append is lost", "seen, then lost", (events) => (latest(events, (call) => call.action === "append" && call.last).last = "deposed")],
   ...["passed", "door", "lent", "service", "service fetch", "forwarded"].map((by) => [`a call that was passed on (${by}) reaches another object`, "never written", (events) => {
     latest(events, (call) => call.by === by).key = longest(events, "pairs").key;
   }]),

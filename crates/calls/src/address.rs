@@ -2,7 +2,7 @@
 //! until it has checked it against the catalog.
 //!
 //! An address is `<stub> <lane> <after> <is last> <target>`. The first four are a [`Place`].
-//! `handler ` may come before them, and `packed ` or `collect <ticket> ` before that: see [`CallKind`].
+//! `packed ` or `collect <ticket> ` may come before them: see [`CallKind`].
 //! `depth <number> ` may come before those, and `url <URL> ` before all.
 //!
 //! | Target | Text |
@@ -31,8 +31,6 @@ pub struct Address {
     /// How deep in a possible loop the caller is. Only an object knows better than its process.
     pub depth: u8,
     pub kind: CallKind,
-    /// The caller is no object, though its process hosts some. It says so only while a move holds outside calls.
-    pub is_from_handler: bool,
     pub place: Place,
     pub target: Target,
 }
@@ -84,15 +82,12 @@ impl FromStr for Address {
             }
             _ => (CallKind::Relayed, text),
         };
-        let (is_from_handler, text) =
-            text.strip_prefix("handler ").map_or((false, text), |rest| (true, rest));
         let mut words = text.splitn(5, ' ');
         let mut place = || {
             let mut number = || words.next()?.parse().ok();
             Some(Place::new(number()?, number()?, number()?, words.next()?.parse().ok()?))
         };
         Ok(Self {
-            is_from_handler,
             url,
             depth,
             kind,

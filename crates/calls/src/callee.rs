@@ -9,7 +9,6 @@ use std::{
 use leasehold_member::Miss;
 use leasehold_model::Epoch;
 use leasehold_objects::{Caller, Refusal, Visit};
-use leasehold_runtime::ProcessId;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -20,7 +19,7 @@ use crate::{
     CallsNode,
     caller::still_wanted,
     failure::{Failure, Severity},
-    line::{Line, Progress, Release, Verdict},
+    line::{Line, Progress, Verdict},
     trunk::{ObjectCall, Trunk},
     wire::workerd::Recipient,
 };
@@ -44,7 +43,7 @@ async fn answer(node: Arc<CallsNode>, trunk: Arc<Trunk>, line: Line, epoch: Epoc
         let call = call;
         let first = line.receive().await.map_err(Miss::Failed)?;
         node.member.hosting(call.shard, epoch).await?;
-        start(&node, &call, &line, &first.frames, None).await
+        start(&node, &call, &line, &first.frames).await
     };
     match started.await {
         Ok(started) => {
@@ -64,21 +63,12 @@ pub struct StartedCall {
     object: Line,
 }
 
-/// A caller on this node, whose first frames may have yet to pass its gate.
-#[derive(Clone, Copy)]
-pub struct LocalCaller<'a> {
-    pub process: ProcessId,
-    pub line: &'a Line,
-    pub release: &'a Release,
-}
-
 /// Starts a call on an object of this node. On an error, it has not run.
 pub async fn start(
     node: &Arc<CallsNode>,
     call: &ObjectCall,
     from: &Line,
     frames: &[u8],
-    near: Option<LocalCaller<'_>>,
 ) -> Result<StartedCall, Miss<Failure>> {
     let (key, began) = (call.key(), Instant::now());
     let caller = if call.nested { Caller::Object } else { Caller::Outside };
@@ -94,11 +84,7 @@ pub async fn start(
         })?;
     still_wanted(began, from, frames)?;
     let switch = node.switches.to(node, visit.process().id(), visit.process().version());
-    let inside = near.filter(|near| visit.shares_gate_with(near.process));
     let import = async {
-        if let (Some(near), None) = (near, inside) {
-            near.release.wait().await?;
-        }
         if visit.is_in_crowd() {
             let turn = Box::pin(visit.take_turn(caller, switch.ping(), || from.is_given_up(frames)));
             turn.await.or(Err(Failure::OVERLOADED))?;
@@ -110,10 +96,8 @@ pub async fn start(
         () = visit.cut() => return Err(Miss::NotHere { epoch: node.member.epoch(call.shard) }),
         frames = import => frames.map_err(Miss::Failed)?,
     };
-    inside.inspect(|near| near.line.stay_inside());
     let recipient = Recipient::Object { class: visit.class(), id: key.id };
-    let object =
-        switch.dial(recipient, call.cf.as_deref(), &mut frames, inside.is_none().then(|| visit.gate()));
+    let object = switch.dial(recipient, call.cf.as_deref(), &mut frames, Some(visit.gate()));
     Ok(StartedCall { object: object.map_err(Miss::Failed)?, visit })
 }
 

@@ -25,7 +25,7 @@ use tokio::{
 use crate::{
     CallsNode,
     address::{Address, CallKind},
-    callee::{self, LocalCaller, StartedCall},
+    callee::{self, StartedCall},
     destination::Destination,
     failure::Failure,
     line::{Line, Verdict},
@@ -57,7 +57,7 @@ pub async fn serve(node: Arc<CallsNode>, requester: Requester, mut stream: Held<
     let (gate, requester) = (requester.gate.clone(), Arc::new(requester));
     let order = node.orders.of(requester.process);
     let arrive = |line: Line, Arrival { address, cf, is_fetch }| {
-        let Address { url, depth, kind, is_from_handler, place, target } = match address {
+        let Address { url, depth, kind, place, target } = match address {
             Ok(address) => address,
             Err(failure) => return line.fail(failure),
         };
@@ -77,7 +77,7 @@ pub async fn serve(node: Arc<CallsNode>, requester: Requester, mut stream: Held<
                 } else {
                     (line, cf)
                 };
-                let nested = requester.gate.is_some() && !is_from_handler;
+                let nested = requester.gate.is_some();
                 let call = |shard| ObjectCall::new(shard, key, name, cf, nested);
                 let failure = call_object(&node, &requester, &line, turn, key, call).await;
                 line.fail(failure);
@@ -126,7 +126,7 @@ async fn call_object(
     key: ObjectKey,
     call: impl FnOnce(ShardId) -> ObjectCall,
 ) -> Failure {
-    let (first, release) = match line.receive_first().await {
+    let first = match line.receive().await {
         Ok(first) => first,
         Err(failure) => {
             turn.pass();
@@ -137,8 +137,7 @@ async fn call_object(
         let _starting = requester.gate.as_ref().and_then(|gate| gate.starting_call());
         turn.wait().await?;
         let call = call(shard_of(node, requester, key)?);
-        let near = LocalCaller { process: requester.process, line, release: &release };
-        Ok((call.shard, start(node, &call, &first.frames, near).await?))
+        Ok((call.shard, start(node, &call, line, &first.frames).await?))
     };
     let started = Braked::new(pin!(started), requester.brake()).await.unwrap_or(Err(Failure::LOST));
     let (shard, callee) = match started {
@@ -149,7 +148,7 @@ async fn call_object(
             return failure;
         }
     };
-    drop((turn, first, release));
+    drop((turn, first));
     match callee {
         Callee::Local(started) => started.relay(line).await,
         Callee::Remote(owner, epoch) => tokio::select! {
@@ -177,19 +176,16 @@ fn shard_of(node: &CallsNode, requester: &Requester, key: ObjectKey) -> Result<S
 async fn start(
     node: &Arc<CallsNode>,
     call: &ObjectCall,
+    from: &Line,
     frames: &[u8],
-    near: LocalCaller<'_>,
 ) -> Result<Callee, Failure> {
     let began = Instant::now();
     let attempt = move |owner| async move {
-        still_wanted(began, near.line, frames)?;
+        still_wanted(began, from, frames)?;
         match owner {
-            Owner::Local(_) => {
-                callee::start(node, call, near.line, frames, Some(near)).await.map(Callee::Local)
-            }
+            Owner::Local(_) => callee::start(node, call, from, frames).await.map(Callee::Local),
             Owner::Remote { address, epoch } => {
-                near.release.wait().await.map_err(Miss::Failed)?;
-                start_remotely(node, &address, epoch, call, near.line, frames).await
+                start_remotely(node, &address, epoch, call, from, frames).await
             }
         }
     };

@@ -14,10 +14,7 @@ use std::{
 };
 
 use bytes::BytesMut;
-use futures::{
-    FutureExt,
-    future::{BoxFuture, MaybeDone, Shared},
-};
+use futures::{FutureExt, future::MaybeDone};
 use leasehold_model::Epoch;
 use leasehold_runtime::Gate;
 use parking_lot::Mutex;
@@ -165,15 +162,6 @@ impl Inbox {
     }
 }
 
-/// The passing of a gate by frames that have been read.
-pub struct Release(Shared<BoxFuture<'static, Result<(), Failure>>>);
-
-impl Release {
-    pub async fn wait(&self) -> Result<(), Failure> {
-        self.0.clone().await
-    }
-}
-
 /// Whose frames are being forwarded.
 #[derive(Clone, Copy)]
 enum Side<'a> {
@@ -188,7 +176,7 @@ pub struct Line {
     inbox: Arc<Inbox>,
     /// What everything received on this line must pass, if it comes from an object's process.
     gate: Option<Arc<dyn Gate>>,
-    /// Set if all of that goes back into the same process, behind the same gate.
+    /// Set if all of that goes back into the same process, or nowhere.
     stays_inside: AtomicBool,
     failure: Failure,
 }
@@ -216,17 +204,6 @@ impl Line {
         let mut batch = self.receive_as_sent().await?;
         self.export(&mut batch).await?;
         Ok(batch)
-    }
-
-    /// The first frames of a call, and what they must wait for if they leave their process.
-    pub async fn receive_first(&self) -> Result<(Batch, Release), Failure> {
-        let mut batch = self.inbox.next().await?;
-        let release = Release(self.pass().boxed().shared());
-        if !self.gate.as_ref().is_some_and(|gate| gate.encloses_process()) {
-            release.wait().await?;
-        }
-        self.export(&mut batch).await?;
-        Ok((batch, release))
     }
 
     /// Corrects the URL of the `fetch` whose first frames are waiting to be received.

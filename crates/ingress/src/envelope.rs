@@ -24,11 +24,9 @@ pub(crate) struct Envelope {
     pub cf: String,
     /// Missing from a node that wouldn't take news out of the answer either.
     pub kv_news: Option<KvNews>,
-    /// The sender, if it takes [late news](crate::late_news).
+    /// The sender. Missing from a node of 0.2.1, which takes no [late news](crate::late_news), and wouldn't take
+    /// this release's headers out of the answer.
     pub entry: Option<Address>,
-    /// Whether it should run beside its objects. Missing from a node that wouldn't take this release's
-    /// headers out of the answer.
-    pub needs_objects: Option<bool>,
     /// HTTP/2 drops the header that says so, and without it a GET would reach its function with no body.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_chunked: bool,
@@ -84,16 +82,8 @@ mod tests {
         let mut request = Request::get("/").header(SHORT_CF, "{\"forged\":1").body(Body::empty()).unwrap();
         let (function, version) = (FunctionId([1; 16]), VersionId([2; 16]));
         let url = "https://shop.example/a?b".into();
-        let envelope = Envelope {
-            function,
-            version,
-            url,
-            cf: cf.into(),
-            kv_news: None,
-            entry: None,
-            needs_objects: None,
-            is_chunked: false,
-        };
+        let envelope =
+            Envelope { function, version, url, cf: cf.into(), kv_news: None, entry: None, is_chunked: false };
         envelope.put(release, &mut request).unwrap();
         request
     }

@@ -1,11 +1,8 @@
 //! On which node a request should run.
 //!
-//! One that will call its function's objects goes to their node, if one node has them all and the
-//! function is quiet. Any other runs here if its function is warm here.
-//!
-//! A process costs megabytes, so 300 nodes can't each run 30,000 functions. Every node ranks the
-//! nodes of the tenant's group in the same order for a function, and uses as many of the first as
-//! the function's traffic needs. No node tells another what it runs.
+//! It runs here if its function is warm here. But a process costs megabytes, so 300 nodes can't each
+//! run 30,000 functions. Every node ranks the nodes of the tenant's group in the same order for a
+//! function, and uses as many of the first as the function's traffic needs. No node tells another what it runs.
 //!
 //! The region's other nodes rank next. Otherwise, when a group's nodes are lost, every node that a
 //! request enters would start its function, just when the heirs need their cores.
@@ -18,18 +15,12 @@ use std::{
 
 use leasehold_control::Node;
 use leasehold_member::Member;
-use leasehold_model::{
-    FunctionId, VersionId,
-    catalog::{Detail, Namespace},
-};
+use leasehold_model::{FunctionId, VersionId};
 use leasehold_runtime::Runtimes;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{
-    paths::{Need, Paths, Shape},
-    resolve::Target,
-};
+use crate::resolve::Target;
 
 const WINDOW: Duration = Duration::from_secs(10);
 /// A function's rate is also timed over this many requests, which shows a spike long before its window does.
@@ -38,21 +29,10 @@ const LAP: u32 = 128;
 const RATE_PER_HOME: f64 = 200.0;
 /// A function that is this busy on one node earns a process there, which saves the hop.
 const RATE_FOR_OWN_PROCESS: f64 = 10.0;
-/// A node starts this many functions for stateless requests rather than have those depend on a second node. It
-/// does so for other requests while it has fewer processes in all.
+/// A node starts this many functions rather than have their requests depend on a second node.
 const FEW_PROCESSES: usize = 32;
 /// How many homes are tried before the request is run here after all.
 const TRIES: usize = 2;
-/// What is known of a function's paths is kept for an hour after its last request.
-const REMEMBERED_WINDOWS: u32 = 360;
-/// A function that is busier than this is too much for its objects' node alone.
-const MOST_RATE_TOGETHER: f64 = 1000.0;
-
-/// Below this, most requests run alone, so it shows whether they call objects.
-const MOST_RATE_ALONE: f64 = 15.0;
-/// For each request that the objects' node had to run apart, this many more are kept from it, up to a limit.
-const SPARED_FOR_EACH: u8 = 8;
-const MOST_SPARED: u8 = 64;
 
 /// A function's requests a second.
 #[derive(Clone, Copy)]
@@ -60,14 +40,6 @@ pub(crate) struct Rate {
     here: f64,
     /// If every node of this region gets as many. Most of a tenant's traffic enters in one.
     everywhere: f64,
-    /// Whether this request is not too much for the objects' node.
-    pub suits_one_node: bool,
-}
-
-impl Rate {
-    pub fn seldom_overlaps(self) -> bool {
-        self.everywhere < MOST_RATE_ALONE
-    }
 }
 
 #[derive(Default)]
@@ -92,18 +64,10 @@ impl Laps {
 
 #[derive(Default)]
 struct Known {
-    /// The version that runs its objects, if it hosts any.
-    hosting: Option<VersionId>,
-    /// What the above was worked out for.
-    primary: Option<VersionId>,
-    paths: Paths,
     /// Requests in this window and the one before.
     now: u32,
     before: u32,
-    idle_windows: u32,
     laps: Laps,
-    /// How many of the next requests to keep from the objects' node.
-    spared: u8,
 }
 
 #[derive(Default)]
@@ -111,13 +75,13 @@ struct Functions {
     since: Option<Instant>,
     known: HashMap<FunctionId, Known>,
     region_nodes: usize,
-    /// The functions that were started here only so that their stateless requests need no other node.
+    /// The functions that were started here only so that their requests need no other node.
     kept_here: HashMap<FunctionId, VersionId>,
 }
 
+#[derive(Default)]
 pub(crate) struct Homes {
     functions: Mutex<Functions>,
-    together_percent: u8,
 }
 
 impl Functions {
@@ -126,73 +90,22 @@ impl Functions {
             (self.since, self.region_nodes) = (Some(Instant::now()), member.nodes_in_region().len());
             self.known.retain(|_, known| {
                 known.before = std::mem::take(&mut known.now);
-                known.idle_windows = if known.before == 0 { known.idle_windows + 1 } else { 0 };
-                known.idle_windows < REMEMBERED_WINDOWS
+                known.before > 0
             });
         }
-    }
-
-    fn of(&mut self, member: &Member, target: &Target) -> &mut Known {
-        let catalog = member.catalog();
-        let primary = catalog.function(target.function).and_then(|function| function.primary_version());
-        let known = self.known.entry(target.function).or_default();
-        if known.primary != primary {
-            let is_own = |namespace: &Arc<Namespace>| matches!(namespace.detail, Detail::Durable { function, .. } if function == target.function);
-            known.hosting = primary.filter(|_| catalog.namespaces_of(target.tenant.id).any(is_own));
-            (known.primary, known.paths) = (primary, known.paths.for_next_version());
-        }
-        known
     }
 }
 
 impl Homes {
-    pub fn new(together_percent: u8) -> Self {
-        Self { functions: Mutex::default(), together_percent }
-    }
-
     /// Counts a client's request. The rate is its function's before it.
-    pub fn arrive(&self, member: &Member, target: &Target, shape: Shape) -> (Need, Rate) {
+    pub fn arrive(&self, member: &Member, function: FunctionId) -> Rate {
         let mut functions = self.functions.lock();
         functions.turn_window(member);
-        let region_nodes = functions.region_nodes;
-        let known = functions.of(member, target);
+        let known = functions.known.entry(function).or_default();
         let lasting = f64::from(known.before.max(known.now)) / WINDOW.as_secs_f64();
         let here = lasting.max(known.laps.count(Instant::now()));
         known.now += 1;
-        let may_be_together =
-            known.hosting == Some(target.version) && rand::random_range(0..100) < self.together_percent;
-        let need = if may_be_together { known.paths.need(shape) } else { Need::Nothing };
-        let everywhere = here * region_nodes as f64;
-        let is_spared = known.spared > 0 && everywhere >= RATE_PER_HOME;
-        known.spared = known.spared.saturating_sub(1);
-        (need, Rate { here, everywhere, suits_one_node: everywhere < MOST_RATE_TOGETHER && !is_spared })
-    }
-
-    /// What this node knows of a request that another would run beside its objects, and any stateless shape.
-    pub fn need(&self, member: &Member, target: &Target, shape: Shape) -> (Need, Option<Shape>) {
-        let mut functions = self.functions.lock();
-        functions.turn_window(member);
-        let known = functions.of(member, target);
-        known.idle_windows = 0;
-        match known.hosting == Some(target.version) {
-            true => (known.paths.need(shape), known.paths.any_stateless()),
-            false => (Need::Unknown, None),
-        }
-    }
-
-    /// `None` unless this is the version that runs the function's objects.
-    pub fn with_paths<T>(&self, target: &Target, work: impl FnOnce(&mut Paths) -> T) -> Option<T> {
-        let mut functions = self.functions.lock();
-        let known =
-            functions.known.get_mut(&target.function).filter(|it| it.hosting == Some(target.version))?;
-        Some(work(&mut known.paths))
-    }
-
-    /// A request that runs apart on its objects' node costs that node twice as much as one that runs apart elsewhere.
-    pub fn spare_owner(&self, function: FunctionId) {
-        if let Some(known) = self.functions.lock().known.get_mut(&function) {
-            known.spared = (known.spared + SPARED_FOR_EACH).min(MOST_SPARED);
-        }
+        Rate { here, everywhere: here * functions.region_nodes as f64 }
     }
 
     /// The nodes to try in turn, for a function that is cold here. With none, or none that answers, it starts here.
@@ -200,17 +113,13 @@ impl Homes {
         &self,
         member: &Member,
         target: &Target,
-        need: Need,
         rate: Rate,
         runtimes: &Runtimes,
     ) -> Vec<Arc<Node>> {
         let mut nodes = member.nodes_of(target.tenant.group);
         let is_here = |node: &Arc<Node>| node.address == *member.address();
         let is_near = nodes.iter().any(|node| node.region == member.config().region);
-        let costs_little = || match need {
-            Need::Nothing => (is_near || nodes.is_empty()) && self.keep_here(target, runtimes),
-            _ => is_near && runtimes.process_count() < FEW_PROCESSES,
-        };
+        let costs_little = || (is_near || nodes.is_empty()) && self.keep_here(target, runtimes);
         let earns_process = is_near && rate.here >= RATE_FOR_OWN_PROCESS;
         let ran_here = || runtimes.runs_other_version(target.function, target.version);
         // A process needs a folder for its sockets.
@@ -239,11 +148,11 @@ impl Homes {
         nodes.into_iter().take(TRIES).take_while(|node| !is_here(node)).collect()
     }
 
-    /// Takes one of the few places for a stateless process, if the function has one or one is free.
+    /// Takes one of the few places for a process, if the function has one or one is free.
     fn keep_here(&self, target: &Target, runtimes: &Runtimes) -> bool {
         let Functions { known, kept_here, .. } = &mut *self.functions.lock();
         // One that was asked for lately may still be starting.
-        let is_wanted = |function: &FunctionId| known.get(function).is_some_and(|it| it.now + it.before > 0);
+        let is_wanted = |function: &FunctionId| known.contains_key(function);
         if kept_here.len() >= FEW_PROCESSES {
             kept_here.retain(|function, version| is_wanted(function) || runtimes.is_warm(*version));
         }

@@ -18,7 +18,6 @@ mod listener;
 mod location;
 mod offer;
 mod own_hosts;
-mod paths;
 mod processors;
 mod refusal;
 mod resolve;
@@ -38,7 +37,6 @@ use http::{HeaderValue, Request, Response, Version};
 pub use ipnet::IpNet;
 use leasehold_assets::Assets;
 use leasehold_member::Member;
-use leasehold_objects::Objects;
 use leasehold_peer::Peers;
 use leasehold_runtime::{MOST_FUNCTIONS, Runtimes, hops_left, marked_depth};
 use leasehold_services::KvWrites;
@@ -62,9 +60,6 @@ pub struct Parts {
     pub member: Member,
     pub peers: Peers,
     pub runtimes: Runtimes,
-    pub objects: Objects,
-    /// Of the requests that could run beside their objects, the share that do.
-    pub together_percent: u8,
     pub assets: Assets,
     pub kv_writes: KvWrites,
     /// Functions answer at `<function>.<tenant>.<base domain>`.
@@ -79,7 +74,6 @@ pub struct Parts {
 pub struct Ingress {
     member: Member,
     runtimes: Runtimes,
-    objects: Objects,
     assets: Assets,
     base_domain: String,
     is_dev: bool,
@@ -107,11 +101,10 @@ impl Ingress {
             admission: Admission::start(parts.runtimes.clone()),
             member: parts.member,
             runtimes: parts.runtimes,
-            objects: parts.objects,
             assets: parts.assets,
             base_domain: parts.base_domain.to_ascii_lowercase(),
             is_dev: parts.is_dev,
-            homes: Homes::new(parts.together_percent),
+            homes: Homes::default(),
             forwarder: Forwarder::new(parts.peers, parts.kv_writes),
             forwarded: TaskTracker::new(),
             has_drained: AtomicBool::new(false),
@@ -152,9 +145,8 @@ impl Ingress {
                     request.headers(),
                 )
             {
-                let class = self.class_of(&target, &request);
                 tenant = Some(target.tenant);
-                self.admission.check(class, fingerprint)?;
+                self.admission.check(target.function, fingerprint)?;
             }
             self.identifier.introduce(connection, ray.clone(), &mut request)?;
             self.member.check_up_to_date().await.map_err(|_| Refusal::OutOfDate)?;
@@ -168,8 +160,8 @@ impl Ingress {
                         return Err(Refusal::Loop);
                     }
                     (tenant, function) = (Some(target.tenant.clone()), Some(target.function));
-                    let (class, fingerprint) = (self.class_of(&target, &request), Fingerprint::of(&request));
-                    self.admission.settle(class, fingerprint, self.dispatch(target, request).await)
+                    let fingerprint = Fingerprint::of(&request);
+                    self.admission.settle(target.function, fingerprint, self.dispatch(target, request).await)
                 }
                 Destination::Origin(id, origin) => {
                     tenant = self.member.catalog().tenant(id).cloned();

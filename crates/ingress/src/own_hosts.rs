@@ -38,7 +38,7 @@ impl Ingress {
         if hops_left(request.headers()) == Some(0) || target.depth >= MOST_FUNCTIONS {
             return Way::Answered(Refusal::Loop.into_response());
         }
-        Way::Answered(self.run_apart_here(&target, request).await.into_response())
+        Way::Answered(self.run_here(&target, request).await.into_response())
     }
 }
 

@@ -85,13 +85,12 @@ struct View {
     map: Map,
     local: Option<(Incarnation, Storage)>,
     group_nodes: [OnceLock<Vec<Arc<Node>>>; GroupId::COUNT as usize],
-    sole_owners: [OnceLock<Option<Arc<Node>>>; GroupId::COUNT as usize],
 }
 
 impl View {
     fn new(map: Map, local: Option<(Incarnation, Storage)>) -> Arc<Self> {
         let group_nodes = std::array::from_fn(|_| OnceLock::new());
-        Arc::new(Self { map, local, group_nodes, sole_owners: std::array::from_fn(|_| OnceLock::new()) })
+        Arc::new(Self { map, local, group_nodes })
     }
 }
 
@@ -280,23 +279,6 @@ impl Member {
         let map = &self.shared.view.borrow().map;
         let owners = map.holdings.runs(Span::of_group(group)).filter_map(|(_, holding)| holding.owner);
         owners.filter_map(|owner| Some(map.nodes.get(&owner)?.address.clone())).collect()
-    }
-
-    /// The live node that owns all of a group's shards, if one does. It may be draining.
-    pub fn sole_owner(&self, group: GroupId) -> Option<Arc<Node>> {
-        let view = self.shared.view.borrow();
-        let find = || {
-            let mut owners = view.map.holdings.runs(Span::of_group(group)).map(|(_, holding)| holding.owner);
-            let first = owners.next()??;
-            let is_whole = view.map.is_live(first) && owners.all(|owner| owner == Some(first));
-            is_whole.then(|| view.map.nodes[&first].clone())
-        };
-        view.sole_owners.get(usize::from(group.0))?.get_or_init(find).clone()
-    }
-
-    pub fn owns_whole(&self, group: GroupId) -> bool {
-        let owner = self.sole_owner(group).map(|owner| owner.incarnation);
-        self.shared.view.borrow().local.as_ref().is_some_and(|(own, _)| Some(*own) == owner)
     }
 
     /// Hands every shard to other nodes, and leaves the cluster for good. Routing keeps working.

@@ -8,8 +8,7 @@
 //! ```
 //!
 //! So outside calls are held first, while calls between objects still pass. Once the outside calls
-//! in flight have finished, nothing in those shards is waiting on another object. A request that runs
-//! beside objects counts as an outside call to its whole group, since its own calls are not seen.
+//! in flight have finished, nothing in those shards is waiting on another object.
 
 use std::{
     collections::BTreeSet,
@@ -20,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use leasehold_model::{GroupId, ShardId};
+use leasehold_model::ShardId;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -32,7 +31,7 @@ use crate::handover::{Grace, Waiting};
 const HELD: u32 = 1 << 31;
 
 pub struct Doors {
-    /// For each shard and then each group, its outside calls in flight, and the [`HELD`] bit.
+    /// For each shard, its outside calls in flight, and the [`HELD`] bit.
     doors: Box<[AtomicU32]>,
     reopened: Notify,
     /// When the last hold began. A node releases one set of shards at a time.
@@ -40,44 +39,28 @@ pub struct Doors {
 }
 
 /// An outside call in flight.
-pub struct Inside(Arc<Doors>, Door);
+pub struct Inside(Arc<Doors>, ShardId);
 
 /// Outside calls to these shards are held until this is dropped.
-pub struct Shut(Arc<Doors>, BTreeSet<Door>);
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Door {
-    Shard(ShardId),
-    Group(GroupId),
-}
+pub struct Shut(Arc<Doors>, BTreeSet<ShardId>);
 
 impl Doors {
     pub fn new() -> Arc<Self> {
-        let doors = (0..ShardId::COUNT + u32::from(GroupId::COUNT)).map(|_| AtomicU32::new(0)).collect();
+        let doors = (0..ShardId::COUNT).map(|_| AtomicU32::new(0)).collect();
         Arc::new(Self { doors, reopened: Notify::new(), shut_at: now().into() })
     }
 
     /// A peer may name any number as a shard. Storage refuses those that don't exist.
-    fn of(&self, door: Door) -> &AtomicU32 {
-        &self.doors[match door {
-            Door::Shard(shard) => shard.0 % ShardId::COUNT,
-            Door::Group(group) => ShardId::COUNT + u32::from(group.0 % GroupId::COUNT),
-        } as usize]
+    fn of(&self, shard: ShardId) -> &AtomicU32 {
+        &self.doors[(shard.0 % ShardId::COUNT) as usize]
     }
 
     pub async fn pass(self: &Arc<Self>, shard: ShardId) -> Inside {
-        self.pass_door(Door::Shard(shard)).await
-    }
-
-    pub async fn pass_group(self: &Arc<Self>, group: GroupId) -> Inside {
-        self.pass_door(Door::Group(group)).await
-    }
-
-    async fn pass_door(self: &Arc<Self>, door: Door) -> Inside {
         loop {
             let reopened = self.reopened.notified();
-            if self.of(door).try_update(SeqCst, SeqCst, |calls| (calls < HELD).then_some(calls + 1)).is_ok() {
-                return Inside(self.clone(), door);
+            if self.of(shard).try_update(SeqCst, SeqCst, |calls| (calls < HELD).then_some(calls + 1)).is_ok()
+            {
+                return Inside(self.clone(), shard);
             }
             reopened.await;
         }
@@ -85,11 +68,10 @@ impl Doors {
 
     /// `probe` must take about as long as a call to those shards that has nothing to do.
     pub async fn hold<F: Future>(self: Arc<Self>, shards: Vec<ShardId>, probe: impl Fn() -> F) -> Shut {
-        let doors = shards.iter().flat_map(|shard| [Door::Shard(*shard), Door::Group(shard.group())]);
-        let shut = Shut(self.clone(), doors.collect());
+        let shut = Shut(self.clone(), shards.into_iter().collect());
         *self.shut_at.lock() = now();
-        shut.1.iter().for_each(|door| _ = self.of(*door).fetch_or(HELD, SeqCst));
-        let in_flight = || shut.1.iter().map(|door| self.of(*door).load(SeqCst) & !HELD).sum::<u32>();
+        shut.1.iter().for_each(|shard| _ = self.of(*shard).fetch_or(HELD, SeqCst));
+        let in_flight = || shut.1.iter().map(|shard| self.of(*shard).load(SeqCst) & !HELD).sum::<u32>();
         let finished = async || {
             while in_flight() > 0 {
                 sleep(Duration::from_millis(2)).await;
@@ -112,7 +94,7 @@ impl Doors {
 
     /// Since when a move has held the shard's outside calls, if one does.
     pub fn held_since(&self, shard: ShardId) -> Option<Instant> {
-        (self.of(Door::Shard(shard)).load(SeqCst) >= HELD).then(|| *self.shut_at.lock())
+        (self.of(shard).load(SeqCst) >= HELD).then(|| *self.shut_at.lock())
     }
 }
 
@@ -128,7 +110,7 @@ impl Drop for Inside {
 
 impl Drop for Shut {
     fn drop(&mut self) {
-        self.1.iter().for_each(|door| _ = self.0.of(*door).fetch_and(!HELD, SeqCst));
+        self.1.iter().for_each(|shard| _ = self.0.of(*shard).fetch_and(!HELD, SeqCst));
         self.0.reopened.notify_waiters();
     }
 }
@@ -148,7 +130,7 @@ mod tests {
             });
         }
         let _shut = doors.clone().hold(vec![shard], || sleep(Duration::from_millis(probe_ms))).await;
-        ((now() - start).as_millis(), doors.of(Door::Shard(shard)).load(SeqCst) & !HELD)
+        ((now() - start).as_millis(), doors.of(shard).load(SeqCst) & !HELD)
     }
 
     #[tokio::test(start_paused = true)]

@@ -33,8 +33,7 @@ pub async fn follow(node: Arc<ObjectsNode>) {
         inheritances(&node),
         failovers(&node),
         old_suspects(&node),
-        room::keep(&node),
-        crate::together::watch(&node)
+        room::keep(&node)
     );
 }
 
@@ -176,7 +175,7 @@ async fn wake(node: Arc<ObjectsNode>, DueAlarm { shard, key, at_ms }: DueAlarm) 
     let order = [Order::Wake(key)];
     tokio::select! {
         answer = visit.process().order(&order) => {
-            placement.woken.store(answer.is_ok_and(|answer| answer.is_ok()), Relaxed);
+            placement.woken.store(answer.is_ok_and(|answer| answer.iter().all(Result::is_ok)), Relaxed);
         }
         () = visit.cut() => return None,
     }

@@ -23,8 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::host::Host;
 
-/// For output that is known to be one object's. It waits for that object's commits alone, unless
-/// objects in its process call each other natively.
+/// For output that is known to be one object's. It waits for that object's commits alone.
 pub struct ObjectGate {
     pub host: Arc<Host>,
     pub key: ObjectKey,
@@ -38,10 +37,6 @@ impl Gate for ObjectGate {
         let passed = pass(&self.host, Some((self.key, self.saved.clone())));
         // Checked after the drain: until the cut, the object's commits are still this grant's.
         if self.cut.is_cancelled() { closed() } else { passed }
-    }
-
-    fn encloses_process(&self) -> bool {
-        self.host.is_enclosed()
     }
 }
 
@@ -64,10 +59,6 @@ impl Gate for CallGate {
         self.object.pass()
     }
 
-    fn encloses_process(&self) -> bool {
-        self.object.encloses_process()
-    }
-
     fn has_undone_writes(&self) -> bool {
         // Once the object has left, what had passed its gate may still be on its way.
         self.object.host.intake().undone_turns(&self.object.key) > self.undone_turns
@@ -81,10 +72,6 @@ pub struct ProcessGate(pub Weak<Host>);
 impl Gate for ProcessGate {
     fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
         self.0.upgrade().map_or_else(closed, |host| pass(&host, None))
-    }
-
-    fn encloses_process(&self) -> bool {
-        self.0.upgrade().is_some_and(|host| host.is_enclosed())
     }
 
     fn starting_call(&self) -> Option<OwnedRwLockReadGuard<()>> {
@@ -112,8 +99,7 @@ fn pass(
         return std::future::ready(Ok(())).boxed();
     }
     // Without a key, it is the whole process that is waited for.
-    let key =
-        object.as_ref().map(|(key, _)| *key).filter(|_| !host.is_enclosed() || flaw("own-commits-only"));
+    let key = object.as_ref().map(|(key, _)| *key);
     let saved = move |host: &Host| {
         let own = OptionFuture::from(object.map(|(_, gate)| gate.pass()));
         let all = OptionFuture::from(key.is_none().then(|| host.saved.pass()));

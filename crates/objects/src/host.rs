@@ -9,22 +9,21 @@ use std::{
     sync::{
         Arc, OnceLock,
         atomic::{
-            AtomicBool, AtomicUsize,
+            AtomicUsize,
             Ordering::{Relaxed, SeqCst},
         },
     },
     time::{Duration, Instant},
 };
 
-use futures::future::OptionFuture;
 use leasehold_capture::{Doorbell, LOST_TURN, Ring};
-use leasehold_model::{ObjectKey, catalog::Tenant, version::Version};
-use leasehold_runtime::{Closed, Handlers, HostStart, ObjectHost, Order, Process, Runner, Runtimes};
+use leasehold_model::{catalog::Tenant, version::Version};
+use leasehold_runtime::{Closed, HostStart, ObjectHost, Order, Process, Runner};
 use leasehold_storage::{JointGate, Storage};
 use metrics::{counter, gauge};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
-    sync::{Notify, RwLock, SetOnce},
+    sync::{RwLock, SetOnce},
     time::{sleep, sleep_until},
 };
 use tokio_util::sync::CancellationToken;
@@ -38,7 +37,6 @@ use crate::{
     library,
     orders::Orders,
     suspects::Fault,
-    together::Apart,
 };
 
 /// How long the ring is left to the gates after the doorbell has been answered. They drain it
@@ -65,14 +63,7 @@ pub struct Host {
     pub fault: OnceLock<Fault>,
     intake: Mutex<Intake>,
     process: SetOnce<Result<Process, Refusal>>,
-    /// Set before any native call can be made, and for good.
-    is_enclosed: AtomicBool,
-    /// Locked while an order about native calls is queued, so that none allows them after their end.
-    have_native_calls_ended: Mutex<bool>,
-    wants_handlers: Notify,
-    /// `None` if the process can't run requests.
-    handlers: SetOnce<Option<Arc<Handlers>>>,
-    /// It is retired, and goes on only for its requests or for files. Its objects must leave one by one.
+    /// It is retired, and goes on only for its objects' `waitUntil` work or for files. Its objects must leave one by one.
     emptying: CancellationToken,
     ended: CancellationToken,
 }
@@ -104,33 +95,18 @@ impl Host {
             unsettled_objects: AtomicUsize::new(0),
             fault: OnceLock::new(),
             process: SetOnce::new(),
-            is_enclosed: AtomicBool::new(false),
-            have_native_calls_ended: Mutex::new(false),
-            wants_handlers: Notify::new(),
-            handlers: SetOnce::new(),
             emptying: CancellationToken::new(),
             ended: CancellationToken::new(),
         });
         let settings =
             hosts.settings(host.folder.path(), descriptors, Arc::new(ProcessGate(Arc::downgrade(&host))));
-        tokio::spawn(host.clone().run(
-            start,
-            hosts.runtimes.clone(),
-            hosts.apart.clone(),
-            tenant,
-            settings,
-            doorbell,
-            polls,
-        ));
+        tokio::spawn(host.clone().run(start, tenant, settings, doorbell, polls));
         Ok(host)
     }
 
-    #[expect(clippy::too_many_arguments, reason = "each is used by one part of the run")]
     async fn run(
         self: Arc<Self>,
         start: HostStart,
-        runtimes: Runtimes,
-        apart: Arc<Apart>,
         tenant: Arc<Tenant>,
         settings: ObjectHost,
         doorbell: Doorbell,
@@ -143,30 +119,24 @@ impl Host {
                 process.watch_work(move || (polls(), calls.load(Relaxed) as u32));
                 _ = self.process.set(Ok(process.clone()));
                 let has_run = || self.intake().take_has_run();
-                let orders =
-                    self.orders.send_grants(&process, has_run, |calls| self.count_native_calls(calls));
+                let orders = self.orders.send_grants(&process, has_run);
                 tokio::select! {
                     () = self.pump(&doorbell) => {}
                     () = self.confirm_removals() => {}
                     failure = orders => self.fail(&format!("an order failed: {failure}")),
-                    () = self.open_handlers(&runtimes, &process) => {}
                     () = self.run_until_retired(&process) => {}
                     () = self.runner.killed() => {}
                     () = self.deposed_with_objects() => {}
                     exit = process.exited() => self.fail(&exit.to_string()),
                 }
                 self.runner.kill();
-                // Requests may be to blame as well as objects.
-                let objects = self.runner.seats() + usize::from(self.had_requests_just_now());
+                let objects = self.runner.seats();
                 process.exited().await;
                 if self.orders.lost_grants.load(Relaxed)
                     || process.was_ended_by_its_code().await
                     || process.has_exited_with(LOST_TURN).await
                 {
                     _ = self.fault.set(Fault::new(process.id(), objects));
-                    if self.is_enclosed() {
-                        apart.keep(self.version.id);
-                    }
                 }
             }
             Err(error) => {
@@ -175,7 +145,6 @@ impl Host {
                 self.runner.kill();
             }
         }
-        _ = self.handlers.set(None);
         if let Ok(mut intake) = self.drained() {
             intake.close();
         }
@@ -249,29 +218,23 @@ impl Host {
             () = self.runner.winding_down() => {}
             () = process.superseded() => self.runner.retire(),
         }
-        _ = self.handlers.set(None);
-        let handlers = self.handlers.get().and_then(Option::as_deref);
-        handlers.inspect(|handlers| handlers.close());
         let mut retirement = Retirement::new(Instant::now());
         loop {
             let remaining = Remaining {
-                requests: handlers.is_some_and(Handlers::is_working) || self.runner.may_have_afterwork(),
+                afterwork: self.runner.may_have_afterwork(),
                 calls: self.calls.load(Relaxed) > 0,
                 files_to_keep: Arc::strong_count(&self.files_to_keep) > 1,
             };
             match retirement.next(Instant::now(), self.runner.is_retired(), remaining) {
                 Step::Wait(until) => sleep_until(until.into()).await,
-                Step::Retire => {
-                    self.runner.retire();
-                    drop(self.end_native_calls());
-                }
+                Step::Retire => self.runner.retire(),
                 Step::Empty => self.emptying.cancel(),
                 Step::End => return,
             }
         }
     }
 
-    /// A drained node's log is sealed too, and by then the process has only its last requests.
+    /// A drained node's log is sealed too, and by then the process has no objects.
     async fn deposed_with_objects(&self) {
         self.storage.deposed().await;
         if self.is_settled() {
@@ -286,56 +249,8 @@ impl Host {
         self.unsettled_objects.load(SeqCst) == 0
     }
 
-    /// Sends every later call through the node, for good. If the process may be making native calls,
-    /// this gives the answer to that order.
-    pub fn end_native_calls(&self) -> Option<impl Future<Output = bool> + use<>> {
-        let mut have_ended = self.have_native_calls_ended.lock();
-        *have_ended = true;
-        self.is_enclosed().then(|| self.orders.change_grant(Order::Relay))
-    }
-
-    /// Readies the process for requests once one asks. It never returns.
-    async fn open_handlers(&self, runtimes: &Runtimes, process: &Process) {
-        self.wants_handlers.notified().await;
-        let allowed = {
-            let have_ended = self.have_native_calls_ended.lock();
-            self.is_enclosed.store(true, SeqCst);
-            OptionFuture::from((!*have_ended).then(|| self.orders.change_grant(Order::Together)))
-        };
-        let handlers = match allowed.await == Some(true) {
-            true => runtimes.open_handlers(process.clone()).await.ok(),
-            false => None,
-        };
-        _ = self.handlers.set(handlers);
-        std::future::pending().await
-    }
-
-    pub async fn handlers(&self) -> Option<&Handlers> {
-        if !self.handlers.initialized() {
-            self.wants_handlers.notify_one();
-        }
-        self.handlers.wait().await.as_deref()
-    }
-
-    pub fn had_requests_just_now(&self) -> bool {
-        matches!(self.handlers.get(), Some(Some(handlers)) if handlers.had_requests_just_now())
-    }
-
-    /// Whether all its output waits for all its commits.
-    pub fn is_enclosed(&self) -> bool {
-        self.is_enclosed.load(SeqCst)
-    }
-
     pub async fn emptying(&self) {
         self.emptying.cancelled().await;
-    }
-
-    fn count_native_calls(&self, counts: Vec<(ObjectKey, u32, bool)>) {
-        for (key, calls, is_running) in counts {
-            // A grant's lock comes before the intake's.
-            let grant = self.intake().count_native_calls(&key, calls);
-            grant.inspect(|grant| grant.count_native_calls(calls, is_running));
-        }
     }
 
     /// The intake, holding everything that the process published before this call.

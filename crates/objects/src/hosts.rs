@@ -13,13 +13,12 @@ use leasehold_runtime::{Gate, ObjectHost, Purpose, Runtimes, Seat};
 use leasehold_storage::Storage;
 use tempfile::TempDir;
 
-use crate::{host::Host, library, together::Apart};
+use crate::{host::Host, library};
 
 pub struct Hosts {
     pub runtimes: Runtimes,
     pub dir: PathBuf,
     pub library: PathBuf,
-    pub apart: Arc<Apart>,
 }
 
 /// A process's folder, with one inside it for each namespace.
@@ -37,7 +36,7 @@ impl Hosts {
         fs::create_dir_all(dir)?;
         let dir = dir.canonicalize()?;
         let library = library::install(&dir)?;
-        Ok(Self { runtimes, dir, library, apart: Arc::default() })
+        Ok(Self { runtimes, dir, library })
     }
 
     pub fn folder(&self, version: &Version) -> io::Result<Folder> {

@@ -220,13 +220,6 @@ impl Intake {
         }
     }
 
-    /// Counts native calls toward the shard's load, and gives the object's grant to count them too.
-    pub fn count_native_calls(&self, key: &ObjectKey, calls: u32) -> Option<Arc<Grant>> {
-        let holding = self.holding(key)?;
-        holding.object.gate().count_calls(calls);
-        holding.grant.upgrade()
-    }
-
     /// Whether the object or a facet of it has an instance.
     pub fn is_running(&self, key: &ObjectKey) -> bool {
         self.residents.by_key.get(&local(key)).is_some_and(|resident| resident.instances > 0)

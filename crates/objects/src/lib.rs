@@ -15,7 +15,6 @@
 //! | `intake` | Every whole commit of a granted object reaches storage, in order |
 //! | `gate` | Nothing that follows a commit leaves the node before that commit is saved |
 //! | `host` | A process is reaped and its ring drained before its objects run elsewhere |
-//! | `together` | A quiet function's requests run beside its objects, and call them natively |
 //! | `admission` | An object's queue of calls is bounded |
 //! | `pace` | That queue stands in the node, which drops the calls that nobody waits for |
 //! | `room` | Objects stay within the memory budget |
@@ -43,10 +42,8 @@ mod suspects;
 mod target;
 mod thinning;
 mod timers;
-mod together;
 mod visit;
 
 pub use grant::Busy;
 pub use objects::{Objects, Options, StartError};
-pub use together::Together;
 pub use visit::{Caller, Refusal, Visit};

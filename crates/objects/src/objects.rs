@@ -11,9 +11,7 @@ use std::{
 use futures::future::{OptionFuture, join_all};
 use leasehold_member::Member;
 use leasehold_model::{
-    GroupId, NamespaceId, ObjectKey, ShardId, Shares, TenantId,
-    catalog::{Namespace, Tenant},
-    version::Version,
+    GroupId, NamespaceId, ObjectKey, ShardId, Shares, TenantId, catalog::Namespace, version::Version,
 };
 use leasehold_runtime::Runtimes;
 use metrics::counter;
@@ -22,7 +20,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Caller, Refusal, Together, Visit,
+    Caller, Refusal, Visit,
     doors::Doors,
     follow, gate,
     grant::{self, Busy, Grant},
@@ -122,9 +120,8 @@ impl Objects {
     pub async fn hold_calls(&self, shards: Vec<ShardId>) -> impl Send + use<> {
         let (node, groups) =
             (Arc::downgrade(&self.node), BTreeSet::from_iter(shards.iter().map(|it| it.group())));
-        let handlers = crate::together::hold_handlers(&self.node, &groups);
         let probe = move || OptionFuture::from(node.upgrade().map(|node| node.probe(&groups)));
-        (self.node.doors.clone().hold(shards, probe).await, handlers)
+        self.node.doors.clone().hold(shards, probe).await
     }
 
     /// The file without which no process for objects can start.
@@ -175,11 +172,6 @@ impl Objects {
             *counts.entry(shard).or_default() += sockets;
         }
         counts.into_iter().collect()
-    }
-
-    /// A place for one request in the process of its function's objects. Without one it must run apart.
-    pub async fn together(&self, tenant: &Arc<Tenant>, version: &Arc<Version>) -> Option<Together> {
-        crate::together::admit(&self.node, tenant, version).await
     }
 
     /// Admits one call to an object, restoring it first if need be. `name` is what its id was made
@@ -247,11 +239,11 @@ impl ObjectsNode {
         Ok(grant)
     }
 
-    /// Probes the processes that may have calls or requests of these groups. Those may be waiting for calls of
+    /// Probes the processes that may have calls of these groups. Those may be waiting for calls of
     /// their own that have yet to start, which is the platform's slowness too: a restore, a queue or another move.
     fn probe(&self, groups: &BTreeSet<GroupId>) -> impl Future<Output = Vec<bool>> + use<> {
         let hosts = self.hosts_of(groups).into_iter();
-        let hosts = hosts.filter(|host| host.calls.load(Relaxed) > 0 || host.is_enclosed());
+        let hosts = hosts.filter(|host| host.calls.load(Relaxed) > 0);
         join_all(hosts.map(|host| async move {
             drop(host.unstarted_calls.write().await);
             gate::probe(&host).await

@@ -9,7 +9,6 @@ use std::{
 };
 
 use futures::future::pending;
-use leasehold_model::ObjectKey;
 use leasehold_runtime::{Answer, Order, Process, RunError};
 use parking_lot::Mutex;
 use tokio::{
@@ -99,12 +98,7 @@ impl Orders {
 
     /// Sends the queue in order, as many in one request as have gathered, with a check behind them. Returns
     /// on a failure, after which nobody knows which grants the process has.
-    pub async fn send_grants(
-        &self,
-        process: &Process,
-        has_run: impl Fn() -> bool,
-        count_native_calls: impl Fn(Vec<(ObjectKey, u32, bool)>),
-    ) -> String {
+    pub async fn send_grants(&self, process: &Process, has_run: impl Fn() -> bool) -> String {
         let (mut answered, mut cpu_when_answered) = (Instant::now(), Duration::ZERO);
         let mut next_look = answered + LOOK_EVERY;
         loop {
@@ -134,14 +128,13 @@ impl Orders {
                 Err(_) if waiters.is_empty() => continue,
                 Err(error) => return error.to_string(),
             };
-            if let Some(Err(failure)) = answer.outcomes.pop() {
+            if let Some(Err(failure)) = answer.pop() {
                 self.lost_grants.store(true, Relaxed);
                 return failure;
             }
             answered = Instant::now();
             self.count_answer(is_time);
-            count_native_calls(answer.native_calls);
-            for (waiter, outcome) in waiters.into_iter().zip(answer.outcomes) {
+            for (waiter, outcome) in waiters.into_iter().zip(answer) {
                 _ = waiter.send(outcome.is_ok());
             }
         }

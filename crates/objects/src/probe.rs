@@ -40,7 +40,6 @@ pub async fn check(hosts: &Hosts) -> Result<(), Box<dyn Error + Send + Sync>> {
     for order in [Order::Grant { key, name: None }, Order::Wake(key)] {
         tokio::time::timeout(LIMIT, process.order(&[order]))
             .await??
-            .outcomes
             .into_iter()
             .collect::<Result<(), _>>()?;
     }

@@ -22,7 +22,7 @@ use std::{
 
 use futures::future::join_all;
 use leasehold_model::{ObjectKey, TenantId, VersionId};
-use leasehold_runtime::{Claim, Mark, Order, Process, ProcessId};
+use leasehold_runtime::{Claim, Mark, Process, ProcessId};
 use metrics::counter;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -217,13 +217,7 @@ async fn evict(hosts: &[Arc<Host>], count: usize) {
     if count == 0 {
         return;
     }
-    // The answer to a check says which objects have native calls.
-    let check = async |host: &Arc<Host>| {
-        !host.is_enclosed() || timeout(LEAST_IDLE, host.orders.change_grant(Order::Check)).await.is_ok()
-    };
-    let checked = join_all(hosts.iter().map(check)).await.into_iter().zip(hosts);
-    let resting =
-        checked.filter(|(is_known, _)| *is_known).flat_map(|(_, host)| host.intake().resting(now_ms()));
+    let resting = hosts.iter().flat_map(|host| host.intake().resting(now_ms()));
     let resting =
         Vec::from_iter(resting.filter_map(|(grant, worked)| Some((Weak::upgrade(&grant)?, worked))));
     let leaving = resting.iter().filter(|(grant, _)| grant.is_leaving()).count();

@@ -11,10 +11,8 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
 use leasehold_model::ShardId;
-use leasehold_runtime::Order;
-use tokio::time::{interval, timeout};
+use tokio::time::interval;
 
 use crate::{objects::ObjectsNode, timers::now_ms};
 
@@ -22,8 +20,6 @@ use crate::{objects::ObjectsNode, timers::now_ms};
 const IDLE_FOR: Duration = Duration::from_secs(1);
 /// So would one whose alarm is due sooner than this.
 const ALARM_HORIZON_MS: u64 = 4000;
-/// A process that takes longer to say which objects have had native calls has no time for this.
-const CHECK_PATIENCE: Duration = Duration::from_millis(200);
 /// One object in each step leaves most of a process to its calls.
 const STEP: Duration = Duration::from_millis(5);
 /// The leader expects a release soon, so more objects than this share steps.
@@ -31,13 +27,9 @@ const MOST_STEPS: usize = 300;
 
 pub async fn thin_out(node: &ObjectsNode, shards: Vec<ShardId>) {
     let hosts = node.hosts_of(&BTreeSet::from_iter(shards.iter().map(|shard| shard.group())));
-    let resting = join_all(hosts.iter().map(async |host| {
-        let is_known = !host.is_enclosed()
-            || timeout(CHECK_PATIENCE, host.orders.change_grant(Order::Check)).await.is_ok();
-        if is_known { host.intake().resting(now_ms() + ALARM_HORIZON_MS) } else { Vec::new() }
-    }));
+    let resting = hosts.iter().flat_map(|host| host.intake().resting(now_ms() + ALARM_HORIZON_MS));
     let shards = HashSet::<ShardId>::from_iter(shards);
-    let grants = resting.await.into_iter().flatten().filter_map(|(grant, _)| grant.upgrade());
+    let grants = resting.filter_map(|(grant, _)| grant.upgrade());
     let grants = Vec::from_iter(grants.filter(|grant| shards.contains(&grant.shard)));
     let mut steps = interval(STEP);
     for step in grants.chunks(grants.len().div_ceil(MOST_STEPS).max(1)) {

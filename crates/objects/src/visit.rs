@@ -113,11 +113,6 @@ impl Visit {
         &self.placement.process
     }
 
-    /// Whether a caller in this process is behind the same gate as the object.
-    pub fn shares_gate_with(&self, caller: leasehold_runtime::ProcessId) -> bool {
-        self.process().id() == caller && self.placement.host().is_enclosed()
-    }
-
     /// The name under which the process exports the object's class.
     pub fn class(&self) -> &str {
         &self.placement.class

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rustix::fs::{FileType, Mode, OFlags, fstat, openat};
 use tokio::net::UnixStream;
 
-use crate::{Gate, Gated, Request, RunError};
+use crate::{Request, RunError};
 
 /// workerd closes a connection that has been idle for 5 s. A request sent just then would fail
 /// with its outcome unknown, so we let go well before.
@@ -75,19 +75,13 @@ impl Connection {
 /// HTTP/1.1 connections to one process, kept alive between requests.
 pub(crate) struct Connections {
     socket: Arc<Listening>,
-    gate: Option<Arc<dyn Gate>>,
     /// The most recently used is last.
     idle: Mutex<Vec<Connection>>,
 }
 
 impl Connections {
     pub fn new(socket: Arc<Listening>) -> Self {
-        Self::behind(None, socket)
-    }
-
-    /// Every byte of the answers waits for `gate`.
-    pub fn behind(gate: Option<Arc<dyn Gate>>, socket: Arc<Listening>) -> Self {
-        Self { socket, gate, idle: Mutex::default() }
+        Self { socket, idle: Mutex::default() }
     }
 
     /// Give the connection to [`Self::keep`] once the response's body has been read.
@@ -146,7 +140,6 @@ impl Connections {
         };
         let (is_lent, stream) = (stream.is_lent(), AnswerFirst::new(stream));
         let left_unread = stream.left_unread.clone();
-        let stream = Gated::new(stream, self.gate.clone());
         let handshake = Builder::new().max_headers(MOST_HEADERS).handshake(TokioIo::new(stream));
         let (sender, connection) = handshake.await.map_err(io::Error::other)?;
         leasehold_tasks::spawn(connection.with_upgrades());

@@ -36,12 +36,6 @@ pub trait Gate: Send + Sync + 'static {
     /// Finishes once output that was read before this call may leave the node.
     fn pass(&self) -> BoxFuture<'static, Result<(), Closed>>;
 
-    /// Whether all of the process's output waits for all of its commits. What goes from the process
-    /// back into it need not wait then.
-    fn encloses_process(&self) -> bool {
-        false
-    }
-
     /// Whether writes were rolled back during this call, as by `ctx.abort()`. Ask after [`Self::pass`]. The
     /// call's error may still leave, but no chunk of a stream, which workerd sends without waiting for the commit.
     fn has_undone_writes(&self) -> bool {

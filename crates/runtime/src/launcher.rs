@@ -93,10 +93,6 @@ impl Launcher {
         line.collect(version, &self.reports);
     }
 
-    pub fn count(&self) -> usize {
-        self.lives.lock().len()
-    }
-
     pub fn life(&self, id: ProcessId) -> Option<Arc<Life>> {
         self.lives.lock().get(&id).cloned()
     }
@@ -121,8 +117,7 @@ impl Launcher {
         let dir = objects.as_ref().map(|objects| objects.dir.clone());
         let traced = role.is_traced() || role == Role::Objects && self.tails.follows(version.function);
         let plan = Plan { version: &version, tenant, role, traced, objects: dir.as_deref() };
-        let launched =
-            self.launch(&plan, version.clone(), plan.config()?.encode(), objects, gate.clone()).await;
+        let launched = self.launch(&plan, version.clone(), plan.config()?.encode(), objects, gate).await;
         let (life, folder, mut output) = launched.map_err(RunError::not_started)?;
 
         let ready = tokio::time::timeout(START_TIME, output.ready()).await.map_err(RunError::not_started)?;
@@ -143,7 +138,7 @@ impl Launcher {
         let exceptions = life.0.exceptions.get_or_init(|| exceptions).clone();
         tokio::spawn(output.follow(version, tails, self.reports.clone(), exceptions));
         histogram!("leasehold_runtime_start_seconds").record(began.elapsed());
-        Process::new(life, &folder, gate).map_err(RunError::not_started)
+        Process::new(life, &folder).map_err(RunError::not_started)
     }
 
     async fn launch(

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use leasehold_model::{Kind, ObjectKey};
+use leasehold_model::ObjectKey;
 use serde_json::json;
 
 use crate::{Process, Request, Response, RunError};
@@ -13,22 +13,12 @@ pub enum Order {
     Begin,
     /// Fails if workerd has replaced that isolate, which it does without a word.
     Check,
-    /// Allows native calls. Fails if the process can't run visitors' requests.
-    Together,
-    /// Sends every call through the node again.
-    Relay,
-    /// Says whether handlers' calls must come through the node, as outside calls, so that a move can hold them.
-    HoldHandlers(bool),
     /// From now on the object is constructed from its class, with `name` as `ctx.id.name`.
     Grant { key: ObjectKey, name: Option<String> },
     /// Fails, and takes the grant back, unless an instance has been made under it.
     Confirm(ObjectKey),
     /// From now on it is constructed inert: it runs no user code and writes nothing.
     Revoke(ObjectKey),
-    /// Says whether the object has so many calls from the node that all must pass its admission.
-    Crowded(ObjectKey, bool),
-    /// Ends native calls on the object, and revokes it unless some are still running. It fails if they are.
-    Close(ObjectKey),
     /// Constructs the object if it is asleep, which arms its alarm.
     Wake(ObjectKey),
     /// Until the object is revoked, the alarm for this time counts as having failed so often already.
@@ -39,18 +29,8 @@ pub enum Order {
     Abort(ObjectKey),
 }
 
-pub struct Answer {
-    /// For each order, what went wrong.
-    pub outcomes: Vec<Result<(), String>>,
-    /// Each object's native calls since the last answer, and whether any is still running.
-    pub native_calls: Vec<(ObjectKey, u32, bool)>,
-}
-
-impl Answer {
-    pub fn is_ok(&self) -> bool {
-        self.outcomes.iter().all(Result::is_ok)
-    }
-}
+/// For each order, what went wrong.
+pub type Answer = Vec<Result<(), String>>;
 
 impl Process {
     /// Sends a request to the D1 database that this process hosts. The answer is not gated.
@@ -70,11 +50,6 @@ impl Process {
             let (verb, key, name) = match order {
                 Order::Begin => return json!({ "do": "begin" }),
                 Order::Check => return json!({ "do": "check" }),
-                Order::Together => return json!({ "do": "together" }),
-                Order::Relay => return json!({ "do": "relay" }),
-                Order::HoldHandlers(is) => return json!({ "do": if *is { "hold" } else { "resume" } }),
-                Order::Crowded(key, is) => (if *is { "crowded" } else { "calm" }, key, None),
-                Order::Close(key) => ("close", key, None),
                 Order::Grant { key, name } => ("grant", key, name.as_deref()),
                 Order::CountFailures { key: ObjectKey { namespace, id, .. }, alarm_ms, failures } => {
                     let failed = json!({ "time": alarm_ms, "count": failures });
@@ -89,18 +64,11 @@ impl Process {
             json!({ "do": verb, "namespace": key.namespace, "id": key.id, "name": name })
         };
         let body = orders.iter().map(encode).collect::<serde_json::Value>().to_string();
-        let (errors, alarms_ended, calls): (Vec<Option<String>>, u32, Vec<_>) =
-            self.call("/", body.into()).await?;
+        let (errors, alarms_ended): (Vec<Option<String>>, u32) = self.call("/", body.into()).await?;
         self.life().alarms_ended.fetch_max(alarms_ended, Relaxed);
         if errors.len() != orders.len() {
             return Err(RunError::failed("the process didn't answer every order"));
         }
-        let keyed = |(namespace, id, calls, is_running)| {
-            (ObjectKey { kind: Kind::Durable, namespace, id }, calls, is_running)
-        };
-        Ok(Answer {
-            outcomes: errors.into_iter().map(|error| error.map_or(Ok(()), Err)).collect(),
-            native_calls: calls.into_iter().map(keyed).collect(),
-        })
+        Ok(errors.into_iter().map(|error| error.map_or(Ok(()), Err)).collect())
     }
 }

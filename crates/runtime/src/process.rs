@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     Exit, Gate, ProcessId, Request, RunError,
-    config::{AFTERWORK_SOCKET, DEBUG_SOCKET, HANDLERS_SOCKET, HTTP_SOCKET},
+    config::{AFTERWORK_SOCKET, DEBUG_SOCKET, HTTP_SOCKET},
     connections::{Connection, Connections, Listening, ReadFirst},
     life::Life,
 };
@@ -44,8 +44,6 @@ pub struct Process(Arc<Running>);
 struct Running {
     life: KillOnDrop,
     connections: Connections,
-    /// In a process that hosts objects, visitors' requests have a socket of their own, behind its gate.
-    handlers: Option<Connections>,
 }
 
 pub(crate) struct KillOnDrop(pub Arc<Life>);
@@ -57,17 +55,14 @@ impl Drop for KillOnDrop {
 }
 
 impl Process {
-    pub(crate) fn new(life: KillOnDrop, folder: &File, gate: Option<Arc<dyn Gate>>) -> io::Result<Self> {
+    pub(crate) fn new(life: KillOnDrop, folder: &File) -> io::Result<Self> {
         let socket = Arc::new(Listening::open(folder, HTTP_SOCKET)?);
         let connections = Connections::new(life.0.socket.get_or_init(|| socket).clone());
         let _ = life.0.debug_port.set(Listening::open(folder, DEBUG_SOCKET)?);
         if let Ok(socket) = Listening::open(folder, AFTERWORK_SOCKET) {
             let _ = life.0.afterwork_socket.set(socket.into());
         }
-        let handlers =
-            life.0.hosts_objects().then(|| Listening::open(folder, HANDLERS_SOCKET)).transpose()?;
-        let handlers = handlers.map(|socket| Connections::behind(gate, socket.into()));
-        Ok(Self(Arc::new(Running { life, connections, handlers })))
+        Ok(Self(Arc::new(Running { life, connections })))
     }
 
     pub fn id(&self) -> ProcessId {
@@ -148,22 +143,17 @@ impl Process {
         &self.0.connections
     }
 
-    /// Where visitors' requests go.
-    pub(crate) fn handlers(&self) -> &Connections {
-        self.0.handlers.as_ref().unwrap_or(&self.0.connections)
-    }
-
-    /// Give the connection back to `connections` once the response's body has been read.
+    /// Give the connection back to [`Self::connections`] once the response's body has been read.
     pub(crate) async fn send(
         &self,
-        connections: &Connections,
         request: Request,
     ) -> Result<(http::Response<Incoming>, Connection), RunError> {
-        let answer =
-            connections.send(request).await.map_err(|error| match (error, self.life().exit.get()) {
+        let answer = self.connections().send(request).await.map_err(|error| {
+            match (error, self.life().exit.get()) {
                 (RunError::Failed(_), Some(exit)) => RunError::failed(exit),
                 (error, _) => error,
-            })?;
+            }
+        })?;
         self.life().turns.fetch_add(1, Relaxed);
         Ok(answer)
     }
@@ -173,7 +163,7 @@ impl Process {
         let request =
             http::Request::post(format!("http://glue{path}")).header("host", "glue").extension(ReadFirst);
         let (response, connection) =
-            self.send(self.connections(), request.body(body.into()).map_err(RunError::not_started)?).await?;
+            self.send(request.body(body.into()).map_err(RunError::not_started)?).await?;
         let (head, body) = response.into_parts();
         let body = axum::body::to_bytes(Body::new(body), LONGEST_ANSWER).await.map_err(RunError::failed)?;
         self.connections().keep(connection);

@@ -26,16 +26,6 @@ const RAY: HeaderName = HeaderName::from_static("cf-ray");
 #[derive(Clone, Debug)]
 pub struct CfBlob(pub String);
 
-/// A response extension: the function answered without a call to an object. Only a request that ran
-/// beside objects is judged.
-#[derive(Clone, Copy, Debug)]
-pub struct NoObjects;
-
-impl NoObjects {
-    /// How the glue says so, and how one node tells another.
-    pub const HEADER: &str = "leasehold-no-objects";
-}
-
 impl Booking {
     /// See [`Runtimes::fetch`](crate::Runtimes::fetch).
     pub async fn fetch(self, request: Request) -> Result<Response, RunError> {
@@ -48,8 +38,7 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
     address(&mut request);
     let visitor = request.extensions_mut().remove::<OnUpgrade>();
     let ray = request.headers().get(RAY).cloned();
-    let (mut response, connection) =
-        booking.process().send(booking.process().handlers(), request.map(drained)).await?;
+    let (mut response, connection) = booking.process().send(request.map(drained)).await?;
     if response.status() == StatusCode::SWITCHING_PROTOCOLS {
         let visitor = visitor.ok_or(RunError::failed("this connection can't be upgraded"))?;
         tokio::spawn(booking.hold_for_socket(splice(visitor, hyper::upgrade::on(&mut response))));
@@ -59,9 +48,6 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
         booking.process().life().exceptions.get().inspect(|exceptions| exceptions.failed(&ray));
     }
     response.headers_mut().remove(CONNECTION);
-    if response.headers_mut().remove(NoObjects::HEADER).is_some() {
-        response.extensions_mut().insert(NoObjects);
-    }
     Ok(response.map(|body| Body::new(Booked { body, connection: Some(connection), booking })))
 }
 
@@ -131,7 +117,7 @@ impl Drop for Booked {
     /// If the body was left unread, hyper closes the connection, and it is never taken again.
     fn drop(&mut self) {
         if let Some(connection) = self.connection.take() {
-            self.booking.process().handlers().keep(connection);
+            self.booking.process().connections().keep(connection);
         }
     }
 }

@@ -17,13 +17,12 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::UnixStream;
 
 use crate::{
-    Booking, EventCount, Gate, Incoming, Options, Process, ProcessId, Request, Response, RunError,
-    Surroundings, Tail, Versions,
+    Booking, EventCount, Gate, Incoming, Options, ProcessId, Request, Response, RunError, Surroundings, Tail,
+    Versions,
     config::Role,
     launcher::{Launcher, NodeSide},
-    life::cpu_limit,
     output::Reports,
-    pool::{Claim, Handlers, Mark, Pool},
+    pool::{Claim, Mark, Pool},
     supervisor::supervise,
 };
 
@@ -146,19 +145,6 @@ impl Runtimes {
         self.pool.book(tenant, (version, Role::Requests { traced, depth, runner }), runner.and(gate)).await
     }
 
-    /// Whether the version's requests may run in a process of its objects. Such a process is neither
-    /// watched closely enough for a short limit on CPU time, nor traced at once.
-    pub fn may_run_together(&self, tenant: &Tenant, version: &Version) -> bool {
-        let tails = &self.pool.launcher.tails;
-        cpu_limit(tenant, version) >= crate::watchdog::STALL
-            && !(tails.any() && tails.follows(version.function))
-    }
-
-    /// Readies a process that hosts objects for visitors' requests.
-    pub async fn open_handlers(&self, process: Process) -> Result<Arc<Handlers>, RunError> {
-        self.pool.open_handlers(process).await
-    }
-
     /// Waits until the work that was given to `waitUntil` has finished, or has had its time.
     pub async fn finish_afterwork(&self) {
         while self.pool.may_have_afterwork() {
@@ -233,10 +219,6 @@ impl Runtimes {
     pub fn busy_cores(&self) -> f64 {
         let lives = self.pool.launcher.lives();
         f64::from(lives.iter().map(|life| life.load_percent.load(Relaxed)).sum::<u32>()) / 100.0
-    }
-
-    pub fn process_count(&self) -> usize {
-        self.pool.launcher.count()
     }
 
     /// Follows what a function does on this node, until the [`Tail`] is dropped.

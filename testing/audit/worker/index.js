@@ -2,7 +2,7 @@
 
 import { waitUntil } from "cloudflare:workers";
 import { author, body } from "./bodies.js";
-import { inHeader, isolate, report, walk } from "./objects.js";
+import { inHeader, report, walk } from "./objects.js";
 
 export { Cell, Desk, Door, FacetLog, PairLog, Relay, Sink, SqlLog, Timer, Walker } from "./objects.js";
 
@@ -21,8 +21,8 @@ async function passOn({ run, token, host, key, by, witness }, env, view) {
   return view;
 }
 
-function answer(env, { isolate: theirs, ...result }) {
-  return Response.json({ ok: true, ...result, together: theirs && theirs === isolate(), front: env.VERSION });
+function answer(env, result) {
+  return Response.json({ ok: true, ...result, front: env.VERSION });
 }
 
 function objectLog(namespace, env, ctx) {

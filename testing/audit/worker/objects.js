@@ -6,10 +6,6 @@ import { author, body } from "./bodies.js";
 const SINKS = 8;
 const ROW_BYTES = 500_000;
 
-let name;
-/** Names this isolate. A function and an object that give the same name ran together. */
-export const isolate = () => (name ??= crypto.randomUUID());
-
 /** Saves a fact in an object of its own, where the recorder finds it at the end. */
 export async function report(env, run, fact, attempts = 60) {
   for (let attempt = 0; ; attempt++) {
@@ -42,7 +38,7 @@ export class Sink extends DurableObject {
 /** Tells the world of each append at once, by every way out that an object has. */
 class Log extends DurableObject {
   async append(call) {
-    const view = { ...(await this.write(call)), version: this.env.VERSION, isolate: isolate() };
+    const view = { ...(await this.write(call)), version: this.env.VERSION };
     const fact = { type: "sighting", log: call.key, by: call.by, n: view.n, last: view.last, version: view.version };
     const text = JSON.stringify(fact);
     for (const socket of this.ctx.getWebSockets()) {

@@ -40,14 +40,6 @@ const OVERLOADED: Refusal = Refusal::Overloaded { retry_seconds: 1 };
 
 type Answer = Result<Response, Refusal>;
 
-/// Requests that queue and are refused together.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
-pub(crate) struct Class {
-    pub function: FunctionId,
-    /// A function's paths that call no object must not wait behind those that do, which may all be stuck.
-    pub is_stateless: bool,
-}
-
 struct State {
     turns: Turns<oneshot::Sender<()>>,
     throttle: Throttle,
@@ -132,32 +124,25 @@ impl Admission {
     }
 
     /// Refuses a client's request before any work is done on it, if it would probably be refused later.
-    pub fn check(&self, class: Class, request: Fingerprint) -> Result<(), Refusal> {
+    pub fn check(&self, function: FunctionId, request: Fingerprint) -> Result<(), Refusal> {
         let State { throttle, retries, .. } = &mut *self.0.state.lock();
-        throttle.pass(class, || retries.since(request).is_some()).map_err(|retry_seconds| {
+        throttle.pass(function, || retries.since(request).is_some()).map_err(|retry_seconds| {
             retries.failed(request);
             Refusal::Overloaded { retry_seconds }
         })
     }
 
-    /// Refuses work that would only make a function dearer to run, while it is one of a crowd that fills this node.
-    pub fn afford_more(&self, class: Class) -> Result<(), Refusal> {
-        let State { turns, throttle, .. } = &*self.0.state.lock();
-        let is_swamped = turns.is_full() && throttle.has_crowd() && throttle.holds(class);
-        if is_swamped { Err(OVERLOADED) } else { Ok(()) }
-    }
-
     /// Learns from the answer to a client's request, wherever that ran.
-    pub fn settle(&self, class: Class, request: Fingerprint, answer: Answer) -> Answer {
+    pub fn settle(&self, function: FunctionId, request: Fingerprint, answer: Answer) -> Answer {
         if let Err(Refusal::Overloaded { .. }) = answer {
             let mut state = self.0.state.lock();
             state.retries.failed(request);
             self.0.is_shedding.store(true, Relaxed);
-            return Err(Refusal::Overloaded { retry_seconds: state.throttle.refused(class) });
+            return Err(Refusal::Overloaded { retry_seconds: state.throttle.refused(function) });
         }
         if self.is_shedding() {
             let mut state = self.0.state.lock();
-            state.throttle.answered(class);
+            state.throttle.answered(function);
             if is_answered(&answer) {
                 state.retries.answered(request);
             }
@@ -169,11 +154,11 @@ impl Admission {
     pub async fn admit(
         &self,
         tenant: &Tenant,
-        class: Class,
+        function: FunctionId,
         request: Fingerprint,
         mut work: impl Future<Output = Answer> + Unpin,
     ) -> Answer {
-        let (state, key) = (&self.0.state, (tenant.id, class));
+        let (state, key) = (&self.0.state, (tenant.id, function));
         let mut attempt = Attempt { state, key, request, took: None };
         let (mut turn, hold) = self.arrive(key, request);
         if let Some(awaited) = &mut turn.awaited {

@@ -8,7 +8,9 @@
 
 use std::collections::HashMap;
 
-use super::{Class, pressure::TICK};
+use leasehold_model::FunctionId;
+
+use super::pressure::TICK;
 
 /// A request spends one credit, and its answer earns this many. So about one in nine is refused further on.
 const CREDITS_AN_ANSWER: f64 = 1.125;
@@ -22,7 +24,7 @@ const LEAST_ANSWERS_A_TICK: f64 = 40.0;
 const LONGEST_RETRY_SECONDS: f64 = 60.0;
 
 pub(super) struct Throttle {
-    classes: HashMap<Class, Held>,
+    functions: HashMap<FunctionId, Held>,
     least_answers_a_tick: f64,
     answers_a_tick: f64,
     answered: u32,
@@ -42,7 +44,7 @@ struct Held {
 impl Throttle {
     pub fn new(cores: usize) -> Self {
         Self {
-            classes: HashMap::new(),
+            functions: HashMap::new(),
             least_answers_a_tick: LEAST_ANSWERS_A_TICK * cores as f64,
             answers_a_tick: 0.0,
             answered: 0,
@@ -52,11 +54,7 @@ impl Throttle {
     }
 
     pub fn is_in_use(&self) -> bool {
-        !self.classes.is_empty()
-    }
-
-    pub fn holds(&self, class: Class) -> bool {
-        self.classes.contains_key(&class)
+        !self.functions.is_empty()
     }
 
     /// Whether clients are being refused faster than they could return.
@@ -66,28 +64,28 @@ impl Throttle {
 
     /// An error gives the seconds after which to try again. A request that has failed before may borrow
     /// the next credit, so those take turns with new ones however few they are.
-    pub fn pass(&mut self, class: Class, is_returning: impl FnOnce() -> bool) -> Result<(), u16> {
-        let Some(held) = self.classes.get_mut(&class) else { return Ok(()) };
+    pub fn pass(&mut self, function: FunctionId, is_returning: impl FnOnce() -> bool) -> Result<(), u16> {
+        let Some(held) = self.functions.get_mut(&function) else { return Ok(()) };
         let borrows = held.credits < 1.0;
         if borrows && (held.was_returning || !is_returning()) {
-            return Err(self.retry_seconds(class));
+            return Err(self.retry_seconds(function));
         }
         (held.credits, held.was_returning) = (held.credits - 1.0, borrows);
         Ok(())
     }
 
-    pub fn answered(&mut self, class: Class) {
+    pub fn answered(&mut self, function: FunctionId) {
         self.answered += 1;
-        self.classes.entry(class).and_modify(|held| held.credits += CREDITS_AN_ANSWER);
+        self.functions.entry(function).and_modify(|held| held.credits += CREDITS_AN_ANSWER);
     }
 
     /// A request that had passed was refused. Gives the seconds after which to try again.
-    pub fn refused(&mut self, class: Class) -> u16 {
-        self.classes.entry(class).or_default().quiet_ticks = 0;
-        self.retry_seconds(class)
+    pub fn refused(&mut self, function: FunctionId) -> u16 {
+        self.functions.entry(function).or_default().quiet_ticks = 0;
+        self.retry_seconds(function)
     }
 
-    fn retry_seconds(&mut self, class: Class) -> u16 {
+    fn retry_seconds(&mut self, function: FunctionId) -> u16 {
         let returning_a_tick = RETURNING_SHARE * self.answers_a_tick.max(self.least_answers_a_tick);
         self.added_seconds += TICK.as_secs_f64() / returning_a_tick;
         let seconds = match self.backlog_seconds + self.added_seconds {
@@ -95,7 +93,7 @@ impl Throttle {
             _ => rand::random_range(LONGEST_RETRY_SECONDS / 2.0..LONGEST_RETRY_SECONDS),
         };
         // A function that is seldom refused is not behind the crowd.
-        let held = self.classes.entry(class).or_default();
+        let held = self.functions.entry(function).or_default();
         held.refusals = held.refusals.saturating_add(1);
         (seconds as u16 + 1).min(held.refusals)
     }
@@ -107,7 +105,7 @@ impl Throttle {
             // Many of them will have given up.
             _ => self.backlog_seconds * 0.9,
         };
-        self.classes.retain(|_, held| {
+        self.functions.retain(|_, held| {
             (held.credits, held.quiet_ticks) = (held.credits + CREDITS_A_TICK, held.quiet_ticks + 1);
             held.quiet_ticks < REMEMBERED_TICKS
         });
@@ -120,8 +118,8 @@ mod tests {
 
     use super::*;
 
-    const SHOP: Class = Class { function: FunctionId([1; 16]), is_stateless: false };
-    const OTHER: Class = Class { is_stateless: true, ..SHOP };
+    const SHOP: FunctionId = FunctionId([1; 16]);
+    const OTHER: FunctionId = FunctionId([2; 16]);
 
     /// One tick, in which the far end answers up to 200 of the requests that the last one passed on.
     /// Gives how many pass now, and the last wait that was asked for.

@@ -5,10 +5,9 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use leasehold_model::TenantId;
+use leasehold_model::{FunctionId, TenantId};
 
 use super::{
-    Class,
     pressure::{Flow, Pressure},
     queue::Queue,
 };
@@ -23,7 +22,7 @@ const LEAST_HOLD_WHEN_FULL: Duration = Duration::from_secs(1);
 const TURNS_IN_A_ROW: usize = 8;
 const IDLE_TICKS_KEPT: u64 = 10;
 
-pub(super) type Key = (TenantId, Class);
+pub(super) type Key = (TenantId, FunctionId);
 
 pub(super) struct Turns<Waiter> {
     pressure: Pressure,
@@ -56,12 +55,12 @@ impl Count {
 /// One tenant's.
 struct Lanes<Waiter> {
     count: Count,
-    lanes: HashMap<Class, Lane<Waiter>>,
+    lanes: HashMap<FunctionId, Lane<Waiter>>,
     /// The function that was last promoted, and how many times in a row.
-    run: Option<(Class, usize)>,
+    run: Option<(FunctionId, usize)>,
 }
 
-/// One [`Class`]'s.
+/// One function's.
 struct Lane<Waiter> {
     running: usize,
     waiting: Queue<Waiter>,
@@ -97,10 +96,6 @@ impl<Waiter> Turns<Waiter> {
             count: Count::default(),
             tenants: HashMap::new(),
         }
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.are_processors_full
     }
 
     pub fn is_idle(&self) -> bool {

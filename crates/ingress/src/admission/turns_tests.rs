@@ -7,7 +7,7 @@ use super::*;
 const CORES: usize = 4;
 
 fn key(tenant: u8, function: u8) -> Key {
-    (TenantId([tenant; 16]), Class { function: FunctionId([function; 16]), is_stateless: false })
+    (TenantId([tenant; 16]), FunctionId([function; 16]))
 }
 
 /// A node that finishes its running requests in order. A waiter is the tick of its arrival.

@@ -75,8 +75,6 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         member: member.clone(),
         peers: peers.clone(),
         runtimes: runtimes.clone(),
-        objects: objects.clone(),
-        together_percent: settings.together_percent,
         assets: assets.clone(),
         kv_writes: services.kv_writes(),
         base_domain: settings.base_domain.clone(),

@@ -65,13 +65,6 @@ pub struct Arguments {
     /// Memory for runtime processes, past which idle ones are stopped [default: half the machine's]
     #[arg(long, env = "LEASEHOLD_MEMORY_BUDGET_MB", value_name = "MB")]
     pub memory_budget_mb: Option<u64>,
-    /// Of the requests that enter here and could run in their objects' process, the share that do
-    // At 100 a request costs about half the CPU, and a write through two objects one put less. It is off because
-    // the node can't see the streams of native calls, so a cut one can be saved as whole, and because a handler then
-    // shares its objects' fate. Turn it on only to test or mend it: journal/running-together.md.
-    #[arg(long, env = "LEASEHOLD_TOGETHER_PERCENT", value_name = "N", value_parser = clap::value_parser!(u8).range(..=100),
-        default_value_t = 0, hide = true)]
-    pub together_percent: u8,
     #[command(flatten)]
     pub collector: super::collector::Settings,
     /// Started by `leasehold dev`, so it may go on where the host can't sandbox

@@ -19,28 +19,9 @@ async fn objects() {
     compare(&Cluster::start(NODES).await, "objects").await;
 }
 
-/// Handlers run in their objects' process, and call them natively once they are granted.
-#[tokio::test]
-async fn objects_together() {
-    compare(&Dev::nodes(NODES).whole().env("LEASEHOLD_TOGETHER_PERCENT", "100").start().await, "objects")
-        .await;
-}
-
 #[tokio::test]
 async fn objects_on_one_node() {
     compare(&Dev::nodes(NODES).whole().start().await, "objects").await;
-}
-
-#[tokio::test]
-async fn objects_together_and_apart_by_turns() {
-    compare(&Dev::nodes(NODES).whole().env("LEASEHOLD_TOGETHER_PERCENT", "50").start().await, "objects")
-        .await;
-}
-
-#[tokio::test]
-async fn functions_together() {
-    compare(&Dev::nodes(NODES).whole().env("LEASEHOLD_TOGETHER_PERCENT", "100").start().await, "functions")
-        .await;
 }
 
 #[tokio::test]

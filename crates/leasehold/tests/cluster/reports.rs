@@ -33,17 +33,10 @@ async fn exception(cluster: &Cluster, cart: &str) -> String {
 
 #[tokio::test]
 async fn an_exception_is_logged_with_its_tenant_function_stack_and_ray() {
-    tokio::join!(exceptions_are_logged("0"), exceptions_are_logged("100"));
-}
-
-async fn exceptions_are_logged(together_percent: &str) {
-    let cluster = Dev::nodes(1).env("LEASEHOLD_TOGETHER_PERCENT", together_percent).start().await;
-    for script in [Script::new("plain", SHOP), Script::new("together", SHOP).object("TILL", "Till")] {
+    let cluster = Dev::nodes(1).start().await;
+    for script in [Script::new("plain", SHOP), Script::new("hosting", SHOP).object("TILL", "Till")] {
         let (name, app) = (script.name.clone(), cluster.deploy(script).await);
-        let mut paths = vec!["throw", "later"];
-        // An object's exception has the ray only if it is in the request's process.
-        paths.extend((name == "together" && together_percent == "100").then_some("jam"));
-        for path in paths {
+        for path in ["throw", "later"] {
             let (own, cart) = (app.get("/own").await, format!("{name}-{path}"));
             let reply = app.get(&format!("/{path}/{cart}")).await;
             let line = exception(&cluster, &cart).await;

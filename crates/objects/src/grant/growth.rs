@@ -12,8 +12,8 @@ const FIRST_LOOK: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A try holds new calls for a moment, so an object that always has a long one is tried less and less often.
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
-/// The node hears of native calls this much later than of their commits.
-const NATIVE_CALL_LAG: Duration = Duration::from_millis(700);
+/// A commit that comes this soon after a call is taken to belong to it.
+const CALLS_TAIL: Duration = Duration::from_millis(700);
 /// An object that has committed nothing for this long is taken to have finished its work.
 const RESTED: Duration = Duration::from_secs(10);
 
@@ -32,7 +32,7 @@ impl Stay<'_> {
         let (hosts, began) = (&self.node.hosts, Instant::now());
         let pause = Backoff::new(FIRST_LOOK, LONGEST_PAUSE).pause_after(tries);
         while self.size() == Size::Large && !hosts.runtimes.reserve_for_large(&self.seat) {
-            let is_fit = match (self.grant.calls() > 0 || self.grant.has_native_calls(), began.elapsed()) {
+            let is_fit = match (self.grant.calls() > 0, began.elapsed()) {
                 (true, waited) => waited >= pause && self.grant.sockets() == 0,
                 (false, waited) => waited >= FIRST_LOOK && !self.has_other_work(),
             };
@@ -48,7 +48,7 @@ impl Stay<'_> {
     pub fn has_other_work(&self) -> bool {
         let worked = self.host().intake().worked(self.key());
         let state = self.grant.state.lock();
-        let works_on = |at: Instant| at > state.visited + NATIVE_CALL_LAG && at.elapsed() < RESTED;
+        let works_on = |at: Instant| at > state.visited + CALLS_TAIL && at.elapsed() < RESTED;
         state.visits > 0 || worked.is_some_and(works_on) || self.due_alarm().is_some()
     }
 }

@@ -54,9 +54,10 @@ impl Stay<'_> {
             let facts = self.facts(needed.is_terminated().then_some(now), &progress);
             match hand_over.next(now, facts) {
                 Action::Start(next) => task.set(self.perform(next, &progress).fuse()),
-                Action::HoldNativeCalls if !host.is_enclosed() => {}
-                Action::HoldNativeCalls => drop(host.orders.change_grant(Order::Crowded(*self.key(), true))),
-                Action::Cut => self.cut.cancel(),
+                Action::Cut => {
+                    counter!("leasehold_object_hand_overs_forced_total").increment((facts.calls > 0).into());
+                    self.cut.cancel();
+                }
                 Action::Kill(reason) => host.fail(reason),
                 Action::Wait(until) => tokio::select! {
                     biased;
@@ -119,13 +120,9 @@ impl Stay<'_> {
         let (host, key) = (self.host(), *self.key());
         match task {
             // It has been granted nothing, and may stand behind hundreds of other starts.
-            Task::Close | Task::Revoke if host.started().is_none() => true,
-            Task::Close => host.orders.change_grant(Order::Close(key)).await,
+            Task::Revoke if host.started().is_none() => true,
+            Task::Revoke => host.orders.change_grant(Order::Revoke(key)).await,
             Task::Probe => probe(&self.seat.host).await,
-            Task::Revoke => {
-                counter!("leasehold_object_hand_overs_forced_total").increment(1);
-                host.orders.change_grant(Order::Revoke(key)).await
-            }
             Task::Abort => {
                 progress.is_order_waiting.store(true, Relaxed);
                 self.abort(|| progress.is_order_waiting.store(false, Relaxed)).await;

@@ -32,9 +32,6 @@ use tokio::sync::Notify;
 pub use self::{life::live, size::Size};
 use crate::{Refusal, Visit, admission::Admission, gate::ObjectGate, host::Host, pace::Pace};
 
-/// With this many calls in flight, an object takes no native ones until half are done. Those pass no admission.
-const CROWD: usize = 512;
-
 /// An object that has been called lately.
 pub struct Busy {
     pub shard: ShardId,
@@ -64,9 +61,6 @@ struct State {
     /// Callers that wait for a phase or are in flight.
     admission: Admission,
     in_flight: usize,
-    is_crowded: bool,
-    /// As of the process's last answer.
-    has_native_calls: bool,
     /// Whether the hand-over that has been asked for may be called off.
     may_stay: bool,
     /// Calls that have finished since [`Grant::take_calls`] was last called.
@@ -131,8 +125,6 @@ impl Grant {
             version: None,
             admission: Admission::default(),
             in_flight: 0,
-            is_crowded: false,
-            has_native_calls: false,
             may_stay: false,
             calls: 0,
             visits: 0,
@@ -175,7 +167,6 @@ impl Grant {
                         let visit = Visit::new(self.clone(), at.clone(), state.in_flight);
                         (state.in_flight, state.visits, ticket.0) =
                             (state.in_flight + 1, state.visits + 1, None);
-                        self.note_crowd(&mut state);
                         break visit;
                     }
                     Phase::Serving(_) => self.begin_leaving(&mut state),
@@ -224,7 +215,7 @@ impl Grant {
     /// `None` unless it serves, and has no call of any kind.
     pub fn idle_since(&self) -> Option<Instant> {
         let state = self.state.lock();
-        let is_idle = state.is_idle_for(Duration::ZERO) && !state.has_native_calls;
+        let is_idle = state.is_idle_for(Duration::ZERO);
         (is_idle && matches!(state.phase, Phase::Serving(_))).then_some(state.visited)
     }
 
@@ -247,10 +238,6 @@ impl Grant {
         state.admission.len() > state.in_flight
     }
 
-    fn has_native_calls(&self) -> bool {
-        self.state.lock().has_native_calls
-    }
-
     /// Its process, if it has a socket or a stream there.
     pub fn process_if_held_open(&self) -> Option<ProcessId> {
         let state = self.state.lock();
@@ -271,8 +258,7 @@ impl Grant {
     /// The same, but the object stays after all if it turns out to have work.
     pub fn try_leaving_if_idle_for(&self, time: Duration) -> bool {
         let mut state = self.state.lock();
-        let leaves =
-            matches!(state.phase, Phase::Serving(_)) && state.is_idle_for(time) && !state.has_native_calls;
+        let leaves = matches!(state.phase, Phase::Serving(_)) && state.is_idle_for(time);
         if leaves {
             self.begin_leaving(&mut state);
             state.may_stay = true;
@@ -287,10 +273,6 @@ impl Grant {
 
     fn enter_phase(&self, phase: Phase) {
         let mut state = self.state.lock();
-        if matches!(phase, Phase::Kept) {
-            // These were so of the process that it has left.
-            (state.is_crowded, state.has_native_calls) = (false, false);
-        }
         state.version = match &phase {
             Phase::Serving(at) => Some(at.host().version.id),
             Phase::Leaving => state.version,
@@ -301,31 +283,13 @@ impl Grant {
         self.phase_changed.notify_waiters();
     }
 
-    fn note_crowd(&self, state: &mut State) {
-        let is_crowded = state.in_flight >= if state.is_crowded { CROWD / 2 } else { CROWD };
-        if std::mem::replace(&mut state.is_crowded, is_crowded) != is_crowded
-            && let Phase::Serving(at) = &state.phase
-        {
-            drop(at.host().orders.change_grant(Order::Crowded(self.key, is_crowded)));
-        }
-    }
-
     pub fn finish_call(&self) {
         let mut state = self.state.lock();
         state.admission.finish();
         state.calls += 1;
         state.in_flight -= 1;
-        self.note_crowd(&mut state);
         if state.in_flight == 0 && matches!(state.phase, Phase::Leaving) {
             self.attention.notify_one();
-        }
-    }
-
-    pub fn count_native_calls(&self, calls: u32, is_running: bool) {
-        let mut state = self.state.lock();
-        state.has_native_calls = is_running;
-        if calls > 0 {
-            (state.calls, state.visited) = (state.calls + u64::from(calls), Instant::now());
         }
     }
 

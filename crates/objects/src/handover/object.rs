@@ -1,6 +1,6 @@
 //! One object's way out of its process. New calls are held from before it begins.
 //!
-//! 1. Calls in flight get a moment to finish, native ones too.
+//! 1. Calls in flight get a moment to finish.
 //! 2. The grant is revoked in the glue, so that no new instance runs user code. What is left is cut.
 //! 3. The object is aborted until the ring shows that it has no instance, or else the process is killed.
 //! 4. Its files are removed or set aside, and its commits are saved.
@@ -25,8 +25,6 @@ use super::{
     patience::{Patience, Signs},
 };
 
-/// How often it asks whether native calls have finished.
-const NATIVE_CALL_PAUSE: Duration = Duration::from_millis(10);
 /// An instance that the glue could not wrap outlives any number. These take at least 3 s.
 pub const MOST_ABORTS: u32 = 40;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -42,7 +40,7 @@ pub struct Facts {
     /// When calls were first held, if a move or a deploy waits for the object. Without that no process is
     /// killed for taking its time: the object's callers would have waited for it anyway.
     pub needed_since: Option<Instant>,
-    /// Those in flight that came through the node.
+    /// Those in flight.
     pub calls: u32,
     pub has_sockets: bool,
     /// A socket, a due alarm or anything else that a reset would break off.
@@ -62,11 +60,8 @@ pub struct Facts {
 /// Work whose end is reported to [`HandOver::finished`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
-    /// Order an end to native calls, and the revocation unless some are still running. It fails if they are.
-    Close,
     /// Wait for an answer from the process, and then for its gate. A later order may overtake it.
     Probe,
-    /// Order the revocation whatever is running. It follows any `Close`, whose answer is no longer wanted.
     Revoke,
     Abort,
     /// Stop accepting commits, and take the files out of the process's folder.
@@ -81,8 +76,6 @@ pub enum Task {
 pub enum Action {
     /// It takes the place of any task that has not finished.
     Start(Task),
-    /// Have new calls on the object come through the node, which holds them. No answer is awaited.
-    HoldNativeCalls,
     /// Fail the calls in flight, close the sockets and shut the object's gate.
     Cut,
     Kill(&'static str),
@@ -98,7 +91,7 @@ pub enum Action {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    Finishing { ask_at: Instant },
+    Finishing,
     Revoked,
     Stopping { abort_at: Instant },
     Awaiting(Task),
@@ -115,7 +108,6 @@ pub struct HandOver {
     deadline: Option<Instant>,
     patience: Option<Patience>,
     aborts: u32,
-    holds_native_calls: bool,
     is_cut: bool,
     has_let_go: bool,
     keep_files: bool,
@@ -125,7 +117,7 @@ impl HandOver {
     /// One that `is_optional` breaks nothing off. It is called off instead, unless the object comes to be needed.
     pub fn new(now: Instant, calls: u32, is_optional: bool) -> Self {
         Self {
-            stage: Stage::Finishing { ask_at: now },
+            stage: Stage::Finishing,
             is_optional,
             began: now,
             grace: Grace::of_object(now, calls),
@@ -133,7 +125,6 @@ impl HandOver {
             deadline: None,
             patience: None,
             aborts: 0,
-            holds_native_calls: false,
             is_cut: false,
             has_let_go: false,
             keep_files: false,
@@ -164,16 +155,15 @@ impl HandOver {
             Stage::Stopping { .. } if self.has_let_go && (!self.keep_files || flaw("no-second-close")) => {
                 Action::Start(Task::Save)
             }
-            Stage::Finishing { ask_at } if self.is_optional => self.finish_work(now, facts, ask_at),
-            Stage::Finishing { ask_at } => self.finish_calls(now, facts, ask_at),
+            Stage::Finishing if self.is_optional => self.finish_work(now, facts),
+            Stage::Finishing => self.finish_calls(now, facts),
             // An order that has been given may yet revoke the grant, so nothing is called off before its answer.
-            Stage::Awaiting(Task::Close) if self.is_optional => match flaw("calls-off-unanswered") {
+            Stage::Awaiting(Task::Revoke) if self.is_optional => match flaw("calls-off-unanswered") {
                 true if now >= self.began + CALL_GRACE => Action::CallOff,
                 is_flawed => Action::Wait(is_flawed.then_some(self.began + CALL_GRACE)),
             },
-            Stage::Awaiting(Task::Close | Task::Probe) if now >= self.grace.limit() => self.force(facts),
-            Stage::Awaiting(task @ (Task::Close | Task::Probe)) => match self.await_process(now, facts, task)
-            {
+            Stage::Awaiting(Task::Probe) if now >= self.grace.limit() => self.force(facts),
+            Stage::Awaiting(task @ Task::Probe) => match self.await_process(now, facts, task) {
                 Action::Wait(until) => Action::Wait(until.into_iter().chain([self.grace.limit()]).min()),
                 kill => kill,
             },
@@ -207,15 +197,11 @@ impl HandOver {
     pub fn finished(&mut self, now: Instant, has_succeeded: bool) {
         let Stage::Awaiting(task) = self.stage else { return };
         self.stage = match task {
-            Task::Close if !has_succeeded && !flaw("refusal-ignored") => {
-                self.grace.stretch(now - self.task_began);
-                Stage::Finishing { ask_at: now + NATIVE_CALL_PAUSE }
-            }
             Task::Probe => {
                 self.grace.probed(now, self.task_began);
-                Stage::Finishing { ask_at: now }
+                Stage::Finishing
             }
-            Task::Close | Task::Revoke => Stage::Revoked,
+            Task::Revoke => Stage::Revoked,
             Task::Abort => {
                 self.aborts += 1;
                 let stopping = Stage::Stopping { abort_at: now + pause_after(self.aborts) };
@@ -232,31 +218,24 @@ impl HandOver {
         };
     }
 
-    fn finish_calls(&mut self, now: Instant, facts: Facts, ask_at: Instant) -> Action {
-        // Otherwise they would keep coming while a long call is waited for, and be cut with it.
-        if facts.calls > 0 && !std::mem::replace(&mut self.holds_native_calls, true) {
-            return Action::HoldNativeCalls;
-        }
-        let may_ask = (facts.calls == 0 || flaw("no-grace")) && now >= ask_at;
+    fn finish_calls(&mut self, now: Instant, facts: Facts) -> Action {
         match self.grace.next(now, facts.calls) {
             _ if self.is_cut => self.force(facts),
-            Waiting::Until(_) if may_ask => Action::Start(Task::Close),
-            Waiting::Until(ends) => Action::Wait(Some(if now < ask_at { ends.min(ask_at) } else { ends })),
+            Waiting::Until(_) if facts.calls == 0 || flaw("no-grace") => Action::Start(Task::Revoke),
+            Waiting::Until(ends) => Action::Wait(Some(ends)),
             Waiting::Probe => Action::Start(Task::Probe),
             Waiting::Over => self.force(facts),
         }
     }
 
-    fn finish_work(&mut self, now: Instant, facts: Facts, ask_at: Instant) -> Action {
+    fn finish_work(&mut self, now: Instant, facts: Facts) -> Action {
         let ends = self.began + CALL_GRACE;
         if now >= ends {
             Action::CallOff
         } else if facts.calls > 0 || facts.has_other_work {
             Action::Wait(Some(ends))
-        } else if now < ask_at {
-            Action::Wait(Some(ask_at.min(ends)))
         } else {
-            Action::Start(Task::Close)
+            Action::Start(Task::Revoke)
         }
     }
 

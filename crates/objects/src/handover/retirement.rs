@@ -7,22 +7,22 @@ use std::time::{Duration, Instant};
 
 use leasehold_model::flaw;
 
-/// How long a process that is not needed gone at once keeps its objects for the requests that it runs.
-/// It stays for those anyway, and handing its objects over one by one would only slow them.
+/// How long a process that is not needed gone at once keeps its objects for their `waitUntil` work.
+/// It stays for that anyway, and handing its objects over one by one would only slow it.
 const WINDING_DOWN: Duration = Duration::from_secs(20);
 /// How long it is kept for the calls that it has in flight.
 const GRACE: Duration = Duration::from_secs(1);
 /// The same if it is not needed gone at once. Calls that are left then get their objects' own grace.
 const UNHURRIED_GRACE: Duration = Duration::from_millis(2500);
-/// Asking whether it has requests may wake it, so that is done less often.
-const REQUESTS_PAUSE: Duration = Duration::from_millis(50);
+/// Asking whether it has such work may wake it, so that is done less often.
+const AFTERWORK_PAUSE: Duration = Duration::from_millis(50);
 const PAUSE: Duration = Duration::from_millis(2);
 
 /// What a process still has.
 #[derive(Clone, Copy, Debug)]
 pub struct Remaining {
-    /// Requests, or work that they left behind.
-    pub requests: bool,
+    /// Work that its objects gave to `waitUntil`.
+    pub afterwork: bool,
     pub calls: bool,
     /// Objects whose files are worth keeping, which takes an orderly close.
     pub files_to_keep: bool,
@@ -44,7 +44,7 @@ enum Stage {
     Retired { until: Instant, is_hurried: bool, is_emptying: bool },
 }
 
-/// It begins once the process takes no more requests.
+/// It begins once the process is no longer wanted.
 pub struct Retirement(Stage);
 
 impl Retirement {
@@ -52,25 +52,25 @@ impl Retirement {
         Self(Stage::WindingDown { until: now + WINDING_DOWN })
     }
 
-    /// `is_hurried` says that its objects can't wait for its requests, since their code is outdated.
+    /// `is_hurried` says that its objects can't wait for that work, since their code is outdated.
     pub fn next(&mut self, now: Instant, is_hurried: bool, remaining: Remaining) -> Step {
-        let Remaining { requests, calls, files_to_keep } = remaining;
+        let Remaining { afterwork, calls, files_to_keep } = remaining;
         let files_to_keep = files_to_keep && !flaw("ends-before-closing");
-        let wait = Step::Wait(now + if requests { REQUESTS_PAUSE } else { PAUSE });
+        let wait = Step::Wait(now + if afterwork { AFTERWORK_PAUSE } else { PAUSE });
         match self.0 {
-            Stage::WindingDown { until } if requests && !is_hurried && now < until => wait,
+            Stage::WindingDown { until } if afterwork && !is_hurried && now < until => wait,
             Stage::WindingDown { .. } => {
                 let until = now + if is_hurried { GRACE } else { UNHURRIED_GRACE };
                 self.0 = Stage::Retired { until, is_hurried, is_emptying: false };
                 Step::Retire
             }
             Stage::Retired { until, is_hurried, .. }
-                if !(requests || files_to_keep || calls && (now < until || !is_hurried)) =>
+                if !(afterwork || files_to_keep || calls && (now < until || !is_hurried)) =>
             {
                 Step::End
             }
             Stage::Retired { until, is_hurried, is_emptying: false }
-                if (requests || now >= until) && !flaw("old-code-stays") =>
+                if (afterwork || now >= until) && !flaw("old-code-stays") =>
             {
                 self.0 = Stage::Retired { until, is_hurried, is_emptying: true };
                 Step::Empty
@@ -90,7 +90,7 @@ mod tests {
         let (mut retirement, mut now, mut steps) = (Retirement::new(start), start, Vec::new());
         while !matches!(steps.last(), Some((_, Step::End))) {
             let second = (now - start).as_secs();
-            let remaining = Remaining { requests: false, calls: second < 6, files_to_keep: false };
+            let remaining = Remaining { afterwork: false, calls: second < 6, files_to_keep: false };
             match retirement.next(now, is_hurried || !steps.is_empty(), remaining) {
                 Step::Wait(until) => now = until,
                 step => steps.push((second, step)),

@@ -6,7 +6,7 @@
 //!
 //! | Module | Decides |
 //! | --- | --- |
-//! | `crew`, `seats`, `handlers` | Which process gets a request, an object, or a request that could run beside objects |
+//! | `crew`, `seats` | Which process gets a request, or an object |
 //! | `scale` | When there should be one more, or one fewer |
 //! | `limits` | Which must be replaced, since their tenant's limits have changed |
 //! | `start` | When a start has its memory and its turn |
@@ -15,7 +15,6 @@
 mod afterwork;
 mod budget;
 mod crew;
-mod handlers;
 mod ledger;
 mod limits;
 mod memory;
@@ -32,7 +31,6 @@ use std::{
 };
 
 pub use budget::Mark;
-pub use handlers::Handlers;
 use leasehold_model::{TenantId, VersionId, catalog::Tenant};
 pub use ledger::Claim;
 use parking_lot::{Mutex, RwLock};
@@ -62,8 +60,6 @@ pub(crate) struct Pool {
     made_room: Notify,
     /// Versions that are in use and have no process for lack of room: their last use, and their bytes.
     crowded_out: Mutex<HashMap<VersionId, (Instant, u64)>>,
-    /// The requests of each process that hosts objects.
-    handlers: Mutex<Vec<Weak<Handlers>>>,
 }
 
 impl Pool {
@@ -78,7 +74,6 @@ impl Pool {
             extras: Mutex::default(),
             made_room: Notify::new(),
             crowded_out: Mutex::default(),
-            handlers: Mutex::default(),
         })
     }
 
@@ -89,15 +84,8 @@ impl Pool {
     pub fn may_have_afterwork(&self) -> bool {
         let working = |(_, crew): (Key, SharedCrew)| crew.lock().count_with_afterwork();
         // It doesn't stop at the first, so that all are asked at once.
-        let beside_objects = self.handlers().iter().filter(|it| it.may_have_afterwork()).count();
         let for_objects = self.runners().iter().filter(|it| it.may_have_afterwork()).count();
-        beside_objects + for_objects + self.crews().into_iter().map(working).sum::<usize>() > 0
-    }
-
-    pub async fn open_handlers(&self, process: crate::Process) -> Result<Arc<Handlers>, RunError> {
-        let handlers = Arc::new(Handlers::new(process).await?);
-        self.handlers.lock().push(Arc::downgrade(&handlers));
-        Ok(handlers)
+        for_objects + self.crews().into_iter().map(working).sum::<usize>() > 0
     }
 
     /// Whether someone is tailing the version's function.
@@ -147,7 +135,6 @@ impl Pool {
 
     /// Gives each version the number of processes that its load calls for.
     pub fn tend(self: &Arc<Self>) {
-        self.handlers().iter().for_each(|handlers| handlers.tend());
         let (mut extras, mut behind) = (HashMap::new(), Vec::new());
         for (key, crew) in self.crews() {
             let mut locked = crew.lock();
@@ -188,11 +175,5 @@ impl Pool {
 
     fn runners(&self) -> Vec<Arc<Runner>> {
         self.runners.lock().iter().filter_map(Weak::upgrade).collect()
-    }
-
-    fn handlers(&self) -> Vec<Arc<Handlers>> {
-        let mut all = self.handlers.lock();
-        all.retain(|handlers| handlers.strong_count() > 0);
-        all.iter().filter_map(Weak::upgrade).collect()
     }
 }

@@ -54,17 +54,15 @@ async fn a_round(bench: &Bench) {
 }
 
 #[tokio::test]
-async fn one_that_is_starting_or_has_a_request_is_not_idle() {
+async fn one_that_is_starting_or_has_an_object_is_not_idle() {
     let bench = Bench::with(|options| options.idle_time = Duration::ZERO).await;
     let (_, starting, _) = decide(&bench);
     let (version, start, seat) = decide(&bench);
     let answering = start.runner.clone();
-    let handlers = bench.runtimes.open_handlers(run(&bench, version, start).await).await.unwrap();
-    let request = handlers.book().unwrap();
-    drop(seat);
+    let _process = run(&bench, version, start).await;
 
     a_round(&bench).await;
     assert!(!starting.runner.is_retired() && !answering.is_retired());
-    drop(request);
+    drop(seat);
     answering.retired().await;
 }

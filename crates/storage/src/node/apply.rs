@@ -61,12 +61,10 @@ impl StorageNode {
 pub async fn apply(node: Arc<StorageNode>, mut sent: mpsc::UnboundedReceiver<Sent>) {
     let mut unsealed_through = Slot(0);
     while let Some(batch) = sent.recv().await {
-        *node.awaited_since.lock() = Some(batch.at);
         if node.confirm(&batch, &mut unsealed_through).await.is_err() {
             tracing::warn!("this node's log has been sealed");
             return node.stop();
         }
-        *node.awaited_since.lock() = None;
         let Sent { number, slot, records, bytes, at } = batch;
         node.standing.send_modify(|standing| standing.saved_through = number.next());
         metrics::histogram!("leasehold_storage_segment_seconds").record(node.env.now() - at);

@@ -41,11 +41,6 @@ impl Gate {
         JointGate { node: self.node.clone(), next_slot: Arc::default() }
     }
 
-    /// Counts toward the shard's load the calls on this object whose output did not come this way.
-    pub fn count_calls(&self, calls: u32) {
-        self.grant.as_ref().inspect(|grant| _ = grant.shard_use.passes.fetch_add(calls, Ordering::Relaxed));
-    }
-
     /// Whether output that was made before this call may leave at once.
     pub fn is_open(&self) -> bool {
         self.last_commit().is_ok_and(|commit| {

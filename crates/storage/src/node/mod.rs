@@ -87,8 +87,6 @@ struct StorageNode {
     standing: watch::Sender<Standing>,
     stopped: watch::Sender<bool>,
     backlog: watch::Sender<Backlog>,
-    /// When the oldest batch was sent that is not yet confirmed.
-    awaited_since: Mutex<Option<Tick>>,
     outbox: outbox::Outbox,
     saved: watch::Sender<scribes::courier::Saved>,
     scribes: scribes::roster::Scribes,

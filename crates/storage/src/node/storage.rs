@@ -125,7 +125,6 @@ impl Storage {
             standing: Default::default(),
             stopped: Default::default(),
             backlog: Default::default(),
-            awaited_since: Default::default(),
             outbox: Default::default(),
             saved: Default::default(),
             scribes: Default::default(),
@@ -216,11 +215,6 @@ impl Storage {
     fn failing_for(&self) -> Option<Duration> {
         let since = self.node.writer.progress().borrow().failing_since?;
         Some(self.node.env.now() - since)
-    }
-
-    /// For how long the oldest unconfirmed commits have been on their way.
-    pub fn lateness(&self) -> Duration {
-        self.node.awaited_since.lock().map_or(Duration::ZERO, |since| self.node.env.now() - since)
     }
 
     /// The shards that have open objects or were used since the last call.

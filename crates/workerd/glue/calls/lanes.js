@@ -33,11 +33,6 @@ let nextOpening = 0;
  * @property {string} target
  * @property {number} stub Tells stubs apart. Zero for one whose calls keep no order.
  * @property {Lane | undefined} lane The latest, unless all its calls are known to have started.
- * @property {string} [key] An object's namespace and id. The rest are for native.js too.
- * @property {boolean} [isNamed]
- * @property {boolean} [isFromHandler] Whether the node is to take its next call for an outside one.
- * @property {number} [running] Native calls with no result yet.
- * @property {"fetch" | "rpc"} [kind] What those are.
  */
 
 /** @param {Lane} lane */
@@ -52,9 +47,6 @@ export function addressOf(target, lane, isLast = false) {
   if (!lane) return `0 0 0 false ${target}`;
   return `${lane.stub} ${lane.id} ${lane.after && (isRecent(lane) ? lane.after : lane.id)} ${isLast} ${target}`;
 }
-
-/** @param {Route} route */
-const callerOf = (route) => (route.isFromHandler ? "handler " : "");
 
 /** @param {Lane} [lane] */
 const endOf = (lane) => addressOf("nowhere", lane, true);
@@ -94,7 +86,7 @@ export const canUseGateway = () => isGatewayOpen || openGateway();
 export function remoteProperty(route, key) {
   const way = fitsGateway(key) && canUseGateway() ? gateway : fetcher;
   const lane = route.lane?.way === way ? route.lane : change(route, way);
-  return way(callerOf(route) + addressOf(route.target, lane), route)?.[key];
+  return way(addressOf(route.target, lane), route)?.[key];
 }
 
 /**
@@ -102,7 +94,7 @@ export function remoteProperty(route, key) {
  * @param {Route} route
  */
 export function alone(route) {
-  return callerOf(route) + addressOf(route.target, change(route, undefined), true);
+  return addressOf(route.target, change(route, undefined), true);
 }
 
 /**

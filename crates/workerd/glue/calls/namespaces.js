@@ -212,18 +212,6 @@ export function namedId(namespace, hex, name) {
 }
 
 /**
- * Gives a function that makes native stubs for the instance of an object in this very process.
- * @param {string} namespace
- * @param {string} hex
- */
-export function localStubs(namespace, hex) {
-  const binding = byId.get(namespace)?.native;
-  /** @type {DurableObjectId | undefined} */
-  let id;
-  return () => native.get(binding, (id ??= native.idFromString(binding, hex)));
-}
-
-/**
  * Sends a request to the instance of an object in this very process.
  * @param {string} namespace
  * @param {string} hex
@@ -231,5 +219,6 @@ export function localStubs(namespace, hex) {
  * @returns {Promise<Response>}
  */
 export function fetchLocally(namespace, hex, url) {
-  return native.fetch(localStubs(namespace, hex)(), url);
+  const binding = byId.get(namespace)?.native;
+  return native.fetch(native.get(binding, native.idFromString(binding, hex)), url);
 }

@@ -5,21 +5,25 @@
 
 import workers from "cloudflare-internal:workers";
 import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
-import { digitsWithin, fetchLocally, label, localStubs, secrets } from "leasehold:namespaces";
-import { hasHandler } from "leasehold:handlers";
+import { digitsWithin, fetchLocally, label, secrets } from "leasehold:namespaces";
 import { countLoops, fetchAtDepth } from "leasehold:loops";
-import { RESET, allowNativeCalls, grants, holdHandlers, takeNativeCalls } from "leasehold:native";
 import { isFacet, markFacets, nameFacets } from "leasehold:facets";
 import { waitForSaving } from "leasehold:saving";
 import { tagObjects } from "leasehold:ways";
 
 /**
  * @typedef {object} Order
- * @property {"begin" | "check" | "together" | "relay" | "hold" | "resume" | "grant" | "confirm" | "count" | "crowded" | "calm" | "close" | "revoke" | "wake" | "disarm" | "abort"} do
+ * @property {"begin" | "check" | "grant" | "confirm" | "count" | "revoke" | "wake" | "disarm" | "abort"} do
  * @property {string} namespace
  * @property {string} id
  * @property {string | null} name
  * @property {Failed} failed
+ */
+
+/**
+ * @typedef {object} Grant
+ * @property {string | null} name
+ * @property {boolean} isReady Whether an instance has been made under it. Until then, any that it has is inert.
  */
 
 /** @typedef {{ time: number, count: number }} Failed How often the alarm for some time has ended a process. */
@@ -29,7 +33,10 @@ const readText = uncurry(Request.prototype.text);
 const promiseConstructor = { __proto__: null, value: Promise };
 const { parse, stringify } = JSON;
 const MOST_RETRIES = 6;
+const RESET = "Durable Object reset because it moved or its code was updated.";
 
+/** By namespace and id. */
+const grants = sealed(/** @type {Map<string, Grant>} */ (new Map()));
 const failedAlarms = sealed(/** @type {Map<string, Failed>} */ (new Map()));
 /** Orders on their way into objects. While there are none, requests aren't even looked at. */
 let travelling = 0;
@@ -168,40 +175,19 @@ function obeying(namespace, ctx, instance) {
 function grant(namespace, id, name) {
   const known = grants.get(namespace + id);
   if (known) known.name = name;
-  else grants.set(namespace + id, { namespace, id, name, stub: localStubs(namespace, id), isReady: false, isOpen: true, isCrowded: false, isRevoked: false, running: 0, calls: 0 });
+  else grants.set(namespace + id, { name, isReady: false });
   return null;
 }
 
-/**
- * An object is aborted only while it has no grant, so that no native call can be caught in that.
- * @param {string} key
- */
+/** @param {string} key */
 function confirmGrant(key) {
   if (grants.get(key)?.isReady) return null;
   grants.delete(key);
   return "it has no instance of its class";
 }
 
-/**
- * @param {string} key
- * @param {boolean} isCrowded
- */
-function crowd(key, isCrowded) {
-  const known = grants.get(key);
-  if (known) known.isCrowded = isCrowded;
-  return null;
-}
-
-/**
- * @param {string} key
- * @param {boolean} isForced Otherwise native calls that are running keep the grant, though it takes no more.
- */
-function revoke(key, isForced) {
-  const known = grants.get(key);
-  if (!known) return null;
-  known.isOpen = false;
-  if (known.running > 0 && !isForced) return "it has native calls";
-  known.isRevoked = true;
+/** @param {string} key */
+function revoke(key) {
   grants.delete(key);
   failedAlarms.delete(key);
   return null;
@@ -215,14 +201,10 @@ function revoke(key, isForced) {
 async function obey({ do: order, namespace, id, name, failed }) {
   if (order === "begin") hasBegun = true;
   if (order === "begin" || order === "check") return hasBegun ? null : "its isolate was replaced, as when it runs out of memory";
-  if (order === "together" && !hasHandler()) return "it has no handler that can run here";
-  if (order === "together" || order === "relay") return allowNativeCalls(order === "together") ?? null;
-  if (order === "hold" || order === "resume") return holdHandlers(order === "hold") ?? null;
   if (order === "grant") return grant(namespace, id, name);
   if (order === "confirm") return confirmGrant(namespace + id);
   if (order === "count") return failedAlarms.set(namespace + id, failed) && null;
-  if (order === "crowded" || order === "calm") return crowd(namespace + id, order === "crowded");
-  if (order === "close" || order === "revoke") return revoke(namespace + id, order === "revoke");
+  if (order === "revoke") return revoke(namespace + id);
   travelling++;
   try {
     await fetchLocally(namespace, id, orderUrl(order));
@@ -252,7 +234,7 @@ async function takeOrders(request, ctx) {
   const given = parse(await body);
   const outcomes = [];
   for (let i = 0; i < given.length; i++) outcomes.push(obey(given[i]));
-  return new Response(stringify([await Promise.all(outcomes), alarmsEnded, takeNativeCalls()]));
+  return new Response(stringify([await Promise.all(outcomes), alarmsEnded]));
 }
 
 /**

@@ -7,7 +7,6 @@
 import { watchGlobalFetch, withWholeBodies } from "leasehold:bodies";
 import { DEPTH_PROPERTY, currentDepth, findDepthWith, withDepth } from "leasehold:depth";
 import { addressOf, remoteProperty, send } from "leasehold:lanes";
-import { callNatively, nativeGrant } from "leasehold:native";
 import { pack, sendPacked } from "leasehold:packing";
 import { apply, defineProperty, deleteProperty, getPrototypeOf, setPrototypeOf } from "leasehold:primordials";
 import { callOn, fetcher, fitsGateway, gateway, keepingUrl, openWays } from "leasehold:ways";
@@ -20,7 +19,6 @@ const { stringify } = JSON;
 
 let isConnected = false;
 let stubs = 0;
-let callsOnObjects = 0;
 /** @type {boolean | undefined} */
 let hasRpc;
 /** @type {Exports | undefined} */
@@ -34,9 +32,6 @@ class DurableObject extends Fetcher {}
 
 /** The value of a binding that is made only for its effect. */
 export const NOTHING = {};
-
-/** How many calls this isolate has made on objects. */
-export const objectCalls = () => callsOnObjects;
 
 /** @param {NodeBindings} bindings */
 export function connectStubs(bindings) {
@@ -65,10 +60,7 @@ export function connectStubs(bindings) {
         const call = (/** @type {unknown} */ stub) => apply(method, stub, args);
         const way = key === "fetch" ? keepingUrl(args[0]) : callOn;
         if (!route.stub) return way(serviceAddress(route), call);
-        callsOnObjects++;
         if (key !== "fetch" || mayUpgrade(args)) return send(route, call, false, way);
-        const grant = nativeGrant(route, "fetch");
-        if (grant) return callNatively(grant, route, "fetch", call);
         const packed = pack(args);
         return packed ? sendPacked(route, packed, method) : send(route, call, false, way);
       },
@@ -127,30 +119,26 @@ function serviceAddress(route) {
  */
 function remote(route, key) {
   if (!route.stub) return (fitsGateway(key) ? gateway : fetcher)(serviceAddress(route))?.[key];
-  callsOnObjects++;
   // Compatibility dates from before RPC have no remote properties.
   if (!(hasRpc ??= gateway("any") !== undefined)) return undefined;
   const depth = fitsGateway(key) ? currentDepth() : 0;
-  return lateProperty(depth ? [DEPTH_PROPERTY, `at ${depth}`, key] : [key], (first, act) => {
-    const grant = nativeGrant(route, "rpc");
-    return grant && !depth ? callNatively(grant, route, "rpc", (stub) => act(stub[first])) : act(remoteProperty(route, first));
-  });
+  return lateProperty(depth ? [DEPTH_PROPERTY, `at ${depth}`, key] : [key], route);
 }
 
 /**
  * A remote method or property whose way and lane are chosen each time that it is used. It may be kept for long, and
  * other calls on its stub may come between.
  * @param {string[]} path
- * @param {(first: string, act: (property: any) => any) => any} reach Acts on the stub's property of that name.
+ * @param {Route} route
  * @returns {Function}
  */
-function lateProperty(path, reach) {
+function lateProperty(path, route) {
   /** @param {(property: any) => any} act */
-  const use = (act) =>
-    reach(path[0], (property) => {
-      for (let i = 1; i < path.length; i++) property = property[path[i]];
-      return act(property);
-    });
+  const use = (act) => {
+    let property = remoteProperty(route, path[0]);
+    for (let i = 1; i < path.length; i++) property = property[path[i]];
+    return act(property);
+  };
   return new Proxy(() => {}, {
     apply: (_, __, args) => use((property) => apply(property, undefined, args)),
     get(target, key) {
@@ -158,7 +146,7 @@ function lateProperty(path, reach) {
         return (/** @type {unknown[]} */ ...args) => use((property) => property.then((/** @type {unknown} */ value) => value))[key](...args);
       }
       if (typeof key !== "string" || key in Object.prototype) return Reflect.get(Object.prototype, key, target);
-      return lateProperty([...path, key], reach);
+      return lateProperty([...path, key], route);
     },
   });
 }
@@ -186,7 +174,7 @@ export function claimExports(exports) {
   ownExports ??= exports;
   if (proxies || !ownExports?.__leasehold_stub) return;
   proxies = ownExports.__leasehold_stub;
-  for (const name of ["stub", "orders", "loaded", "afterwork", "handlers"]) deleteProperty(ownExports, `__leasehold_${name}`);
+  for (const name of ["stub", "orders", "loaded", "afterwork"]) deleteProperty(ownExports, `__leasehold_${name}`);
 }
 
 /**
@@ -214,7 +202,7 @@ export function objectStub(namespace, id, hex) {
   const stub = proxyStub({ target, stub: ++stubs }) ?? {};
   defineProperty(stub, "name", field(name));
   defineProperty(stub, "id", field(id));
-  return direct(stub, DurableObject, { target, stub: ++stubs, lane: undefined, key: namespace + hex, isNamed: name !== undefined });
+  return direct(stub, DurableObject, { target, stub: ++stubs, lane: undefined });
 }
 
 /**

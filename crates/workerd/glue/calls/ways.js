@@ -54,9 +54,6 @@ export function tellRequestsApartWith(read) {
 /** @param {number} timeout */
 const isTag = (timeout) => timeout < LAST_TAG && timeout >= LAST_TAG - TAGS;
 
-/** Whether an object is running, and not a handler. */
-export const isObjectRunning = () => runningObject() !== 0;
-
 /** @param {NodeBindings} bindings */
 export function openWays(bindings) {
   node = bindings;

@@ -10,14 +10,13 @@ use leasehold_model::{
 use serde_json::json;
 
 use super::{
-    Config, Extension, External, FUNCTION, GATEWAY_SOCKET, HANDLERS_SOCKET, Namespace, Role, STUB_ADDRESS,
-    Service, Source, Storage, Target, Value, Worker, es_module, prepend,
+    Config, Extension, External, FUNCTION, GATEWAY_SOCKET, Namespace, Role, STUB_ADDRESS, Service, Source,
+    Storage, Target, Value, Worker, es_module, prepend,
 };
 
 /// The entrypoint that takes the node's orders.
 const ORDERS: &str = "__leasehold_orders";
 /// The entrypoint that runs visitors' requests beside objects.
-const HANDLERS: &str = "__leasehold_handlers";
 /// The entrypoint behind stubs that are passed on.
 pub const STUB_PROXY: &str = "__leasehold_stub";
 /// From this compatibility date on, `ctx.exports` needs no flag.
@@ -32,27 +31,25 @@ const NAMESPACES_MODULE: &str = "leasehold:namespaces";
 const PRIMORDIALS: &str = include_str!("../../glue/calls/primordials.js");
 const BODIES: &str = include_str!("../../glue/calls/bodies.js");
 /// Each imports only those before it.
-const CALLER_MODULES: [(&str, &str); 10] = [
+const CALLER_MODULES: [(&str, &str); 9] = [
     ("leasehold:primordials", PRIMORDIALS),
     ("leasehold:digest", include_str!("../../glue/calls/digest.js")),
     ("leasehold:bodies", BODIES),
     ("leasehold:depth", include_str!("../../glue/calls/depth.js")),
     ("leasehold:ways", include_str!("../../glue/calls/ways.js")),
     ("leasehold:lanes", include_str!("../../glue/calls/lanes.js")),
-    ("leasehold:native", include_str!("../../glue/calls/native.js")),
     ("leasehold:packing", include_str!("../../glue/calls/packing.js")),
     (STUBS_MODULE, include_str!("../../glue/calls/stubs.js")),
     (NAMESPACES_MODULE, include_str!("../../glue/calls/namespaces.js")),
 ];
 /// What only modules use.
-const CALLEE_MODULES: [(&str, &str); 10] = [
+const CALLEE_MODULES: [(&str, &str); 9] = [
     ("leasehold:requests", include_str!("../../glue/calls/requests.js")),
     ("leasehold:resets", include_str!("../../glue/calls/resets.js")),
     ("leasehold:passing", include_str!("../../glue/calls/passing.js")),
     (ENTRY_MODULE, include_str!("../../glue/calls/entry.js")),
     ("leasehold:facets", include_str!("../../glue/calls/facets.js")),
     ("leasehold:saving", include_str!("../../glue/calls/saving.js")),
-    ("leasehold:handlers", include_str!("../../glue/calls/handlers.js")),
     ("leasehold:loops", include_str!("../../glue/calls/loops.js")),
     ("leasehold:objects", include_str!("../../glue/calls/objects.js")),
     (HOST_MODULE, include_str!("../../glue/calls/host.js")),
@@ -111,7 +108,6 @@ pub(super) fn wire(worker: &mut Worker, config: &mut Config, version: &Version, 
         let database = version.classes.values().any(|class| class.namespace.0 == version.id.0);
         let props = Some(json!({ "secret": orders_secret, "database": database }).to_string());
         config.serve(Target { props, ..Target::entrypoint(FUNCTION, ORDERS) });
-        config.sockets.push((HANDLERS_SOCKET.into(), Target::entrypoint(FUNCTION, HANDLERS)));
     } else {
         worker.storage = Storage::Memory;
     }
@@ -223,9 +219,8 @@ fn add_entry_module(worker: &mut Worker, version: &Version, role: Role) {
     let mut entry = format!("import {{ StubProxy, offer }} from '{ENTRY_MODULE}';");
     if role == Role::Objects {
         entry += &format!(
-            "import {{ handlers, host, orders }} from '{HOST_MODULE}';
-             export {{ orders as {ORDERS} }};
-             export const {HANDLERS} = handlers(main.default);"
+            "import {{ host, orders }} from '{HOST_MODULE}';
+             export {{ orders as {ORDERS} }};"
         );
         for (index, (name, class)) in version.classes.iter().enumerate() {
             let (name, namespace) = (json!(name), class.namespace);

@@ -31,8 +31,6 @@ pub const OBJECTS: &str = "objects";
 
 /// The sockets in a process's folder. workerd listens on the first three, and the node on the rest.
 pub const HTTP_SOCKET: &str = "http";
-/// For visitors' requests, where objects' orders take the first.
-pub const HANDLERS_SOCKET: &str = "handlers";
 pub const DEBUG_SOCKET: &str = "debug";
 pub const NODE_SOCKET: &str = "node";
 pub const STUB_SOCKET: &str = "stub";

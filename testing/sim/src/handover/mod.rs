@@ -16,13 +16,12 @@ use self::{
 use crate::{Violation, dice::Dice};
 
 /// The broken variants of the hand-over that [`run_hand_over`] must catch, with what each gets wrong.
-pub const HAND_OVER_FLAWS: [(&str, &str); 16] = [
+pub const HAND_OVER_FLAWS: [(&str, &str); 15] = [
     ("waits-add-up", "the deadline doesn't count the time for which a move has already held calls"),
     ("endless-hold", "a move holds calls for as long as others keep finishing"),
     ("no-grace", "calls in flight get no time to finish"),
     ("fixed-grace", "calls get no more time on a slow node or behind a slow store"),
     ("revokes-before-cut", "a call can meet an inert object, whose error is not retryable"),
-    ("refusal-ignored", "a grant counts as revoked though native calls kept it"),
     ("calls-off-unanswered", "a hand-over is called off while its order is on the way"),
     ("facets-wake", "sockets are cut before the facets that they would wake are dropped"),
     ("trusts-abort", "the answer to an abort is taken for proof"),
@@ -32,7 +31,7 @@ pub const HAND_OVER_FLAWS: [(&str, &str); 16] = [
     ("no-second-close", "a file is kept without a second look for an instance"),
     ("reopens-unsaved", "the next process starts before the last one's commits are saved"),
     ("ends-before-closing", "a deploy ends the process before files that are worth keeping are closed"),
-    ("old-code-stays", "objects stay in an outdated process for as long as it has requests"),
+    ("old-code-stays", "objects stay in an outdated process for as long as it has work left"),
 ];
 
 const RUN: Duration = Duration::from_secs(45);
@@ -59,7 +58,7 @@ struct Run<'a> {
     crowd: (f64, f64),
     deploy_at: Duration,
     wind_down_at: Duration,
-    requests_until: Duration,
+    afterwork_until: Duration,
     retirement: Option<(Retirement, Duration)>,
     retired_at: Option<Duration>,
     is_emptying: bool,
@@ -97,7 +96,6 @@ impl<'a> Run<'a> {
             let (has_socket, has_facets) = (dice.per_mille(300), dice.per_mille(200));
             let resident = Resident {
                 is_granted: true,
-                takes_native_calls: dice.per_mille(500),
                 instance: dice.pick(&[None, Some(Instance::Real)]),
                 calls: Vec::new(),
                 written: 0,
@@ -141,7 +139,7 @@ impl<'a> Run<'a> {
             crowd: (dice.pick(&[0.0, 0.0, 5.0, 5000.0]), dice.pick(&[0.0, 0.4, 5.0])),
             deploy_at: perhaps(400),
             wind_down_at: perhaps(150),
-            requests_until: dice.millis(0..dice.pick(&[1, 3000, 40_000])),
+            afterwork_until: dice.millis(0..dice.pick(&[1, 3000, 40_000])),
             retirement: None,
             retired_at: None,
             is_emptying: false,
@@ -167,7 +165,8 @@ impl<'a> Run<'a> {
 
     fn move_shards(&mut self, elapsed: Duration) {
         let World { origin, now, ref process, .. } = self.world;
-        let calls = self.crowd.0 as u32 + process.residents.iter().map(Resident::relayed_calls).sum::<u32>();
+        let calls =
+            self.crowd.0 as u32 + process.residents.iter().map(Resident::calls_in_flight).sum::<u32>();
         match &mut self.moving {
             Move::At(at) if now >= *at => {
                 self.moving =
@@ -202,8 +201,8 @@ impl<'a> Run<'a> {
         let (retirement, wake_at) =
             self.retirement.get_or_insert_with(|| (Retirement::new(origin + now), now));
         let remaining = Remaining {
-            requests: now < self.requests_until,
-            calls: process.residents.iter().any(|it| it.relayed_calls() > 0),
+            afterwork: now < self.afterwork_until,
+            calls: process.residents.iter().any(|it| it.calls_in_flight() > 0),
             files_to_keep: self.objects.iter().any(|it| it.is_worth_keeping && !it.is_closed),
         };
         while now >= *wake_at {
@@ -221,14 +220,13 @@ impl<'a> Run<'a> {
         if matches!(object.phase, Phase::Left { .. }) {
             return Ok(());
         }
-        let (now, resident) = (world.now, &world.process.residents[number]);
-        let is_native = resident.takes_native_calls && resident.instance == Some(Instance::Real);
+        let now = world.now;
         let is_open = matches!(object.phase, Phase::Serving) && matches!(self.moving, Move::At(_));
         if world.dice.per_mille(15) && !world.process.is_dead() {
             let id = world.runs.len();
             world.runs.push(0);
-            match is_native || is_open && self.retired_at.is_none() {
-                true => world.send(number, id, is_native),
+            match is_open && self.retired_at.is_none() {
+                true => world.send(number, id),
                 false => object.held_calls.push(id),
             }
         }

@@ -64,12 +64,11 @@ impl World<'_> {
         self.process.reaped_at.is_some_and(|at| self.now >= at)
     }
 
-    pub fn send(&mut self, object: usize, id: usize, is_native: bool) {
+    pub fn send(&mut self, object: usize, id: usize) {
         let takes = self.dice.millis(0..self.dice.pick(&[20, 20, 20, 300, 300, 5000]));
         let (ends, is_quick) = (self.now + takes, takes < Duration::from_millis(20));
         self.process.residents[object].calls.push(Call {
             id,
-            is_native,
             ends,
             has_run: false,
             is_answered: false,
@@ -85,7 +84,7 @@ impl Object {
             self.phase = Phase::Leaving(Box::new(Leaving {
                 hand_over: HandOver::new(
                     world.origin + world.now,
-                    world.process.residents[self.number].relayed_calls(),
+                    world.process.residents[self.number].calls_in_flight(),
                     is_optional,
                 ),
                 began: world.now,
@@ -160,7 +159,7 @@ impl Object {
         let resident = &world.process.residents[self.number];
         Facts {
             needed_since: self.needed_since.map(|since| world.origin + since),
-            calls: resident.relayed_calls(),
+            calls: resident.calls_in_flight(),
             has_sockets: self.has_socket,
             has_other_work: self.has_socket,
             is_running: resident.instance.is_some(),
@@ -189,7 +188,6 @@ impl Object {
                     _ => world.process.order(Order { object, task, number: leaving.tasks }),
                 }
             }
-            Action::HoldNativeCalls => resident.takes_native_calls = false,
             Action::Cut => {
                 leaving.is_cut = true;
                 // An object that ignores aborts has its process killed in any case.
@@ -208,7 +206,7 @@ impl Object {
                     "a call was cut that was only waiting for its turn or the store",
                 )?;
                 let has_work = self.has_socket || !resident.calls.is_empty();
-                resident.calls.retain(|call| call.is_native);
+                resident.calls.clear();
                 if self.has_socket && !is_ending {
                     resident.wake();
                 }
@@ -237,7 +235,7 @@ impl Object {
                 let stands = resident.is_granted && !leaving.is_cut && !world.process.owes_answer_for(object);
                 ensure(stands, "a hand-over was called off too late")?;
                 self.phase = Phase::Serving;
-                self.held_calls.drain(..).for_each(|id| world.send(object, id, false));
+                self.held_calls.drain(..).for_each(|id| world.send(object, id));
             }
             Action::Done { keep_files } => self.reopen(world, keep_files)?,
             Action::Wait(_) => {}
@@ -251,7 +249,7 @@ impl Object {
         let may_run = resident.is_granted || resident.instance == Some(Instance::Real);
         ensure(process.is_dead() || !may_run, "an object is in two processes")?;
         ensure(!process.owes_answer_for(self.number), "an order could meet the object's next grant")?;
-        ensure(resident.calls.iter().all(|call| call.is_native), "a call was left in flight")?;
+        ensure(resident.calls.is_empty(), "a call was left in flight")?;
         ensure(self.saved == resident.committed, "the next process could confirm what is not saved")?;
         if kept_files {
             ensure(resident.written == self.saved, "a file was kept that differs from what is saved")?;

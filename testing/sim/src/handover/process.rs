@@ -32,7 +32,6 @@ pub enum Instance {
 
 pub struct Call {
     pub id: usize,
-    pub is_native: bool,
     pub ends: Duration,
     pub has_run: bool,
     pub is_answered: bool,
@@ -45,7 +44,6 @@ pub struct Call {
 /// An object as its process has it.
 pub struct Resident {
     pub is_granted: bool,
-    pub takes_native_calls: bool,
     pub instance: Option<Instance>,
     pub calls: Vec<Call>,
     /// How many writes its file has, and how many of them the ring has shown as whole commits.
@@ -92,7 +90,7 @@ pub struct Process {
 pub struct Output {
     pub answers: Vec<(Order, bool)>,
     pub runs: Vec<usize>,
-    /// Objects whose native calls an abort has failed.
+    /// Objects whose calls an abort has failed.
     pub broken_off: Vec<usize>,
 }
 
@@ -166,15 +164,8 @@ impl Process {
             resident.turn(now, self.store_delay, dice, &mut output.runs)?;
         }
         while let Some(order) = self.queue.pop_front() {
-            let resident = &mut self.residents[order.object];
-            if order.task == Task::Probe {
-                output.answers.push((order, true));
-                continue;
-            }
-            resident.takes_native_calls = false;
-            let is_revoked = order.task == Task::Revoke || !resident.calls.iter().any(|call| call.is_native);
-            resident.is_granted &= !is_revoked;
-            output.answers.push((order, is_revoked));
+            self.residents[order.object].is_granted &= order.task == Task::Probe;
+            output.answers.push((order, true));
         }
         for (order, has_arrived) in std::mem::take(&mut self.aborts) {
             let resident = &mut self.residents[order.object];
@@ -197,8 +188,8 @@ impl Process {
 }
 
 impl Resident {
-    pub fn relayed_calls(&self) -> u32 {
-        self.calls.iter().filter(|call| !call.is_native).count() as u32
+    pub fn calls_in_flight(&self) -> u32 {
+        self.calls.len() as u32
     }
 
     pub fn wake(&mut self) {
@@ -220,7 +211,7 @@ impl Resident {
             for call in self.calls.iter_mut().filter(|call| !call.has_run) {
                 runs.push(call.id);
                 call.has_run = true;
-                call.saved_at = if call.is_native { now } else { now + store_delay };
+                call.saved_at = now + store_delay;
             }
             if runs.len() > before || dice.per_mille(self.writes) {
                 ensure(self.is_held, "an object committed after its release")?;
@@ -234,10 +225,10 @@ impl Resident {
         Ok(())
     }
 
-    /// The glue marks the errors of native calls as retryable, and the node those of the calls that it cuts.
+    /// The node marks as retryable only the errors of the calls that it cuts.
     fn fail_calls(&mut self) -> Check<bool> {
         let calls = std::mem::take(&mut self.calls);
-        let are_marked = self.has_facet_sockets || calls.iter().all(|call| call.is_native);
+        let are_marked = self.has_facet_sockets || calls.is_empty();
         ensure(are_marked, "a call failed, and not as retryable").map(|()| !calls.is_empty())
     }
 

@@ -14,8 +14,7 @@ const CHUNKED: &str = "transfer-encoding: chunked\r\n\r\n5\r\nfirst\r\n";
 const SIZED: &str = "content-length: 10\r\n\r\nfirst";
 
 async fn boxes(nodes: usize) -> (Fleet, App) {
-    let fleet =
-        Fleet::start_with(1, vec![Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", 0); nodes]).await;
+    let fleet = Fleet::start_with(1, vec![Launch::default(); nodes]).await;
     let inner = json!({ "type": "service", "name": "INNER", "service": "ends", "entrypoint": "Inner" });
     let script = Script::new("ends", include_str!("ends.js")).object("BOXES", "Box").binding(inner);
     let app = fleet.deploy(script).await;

@@ -22,13 +22,6 @@ async fn start(nodes: usize) -> (Cluster, App) {
     (cluster, app)
 }
 
-/// Every call goes through the node, and handlers have processes of their own.
-async fn start_apart() -> (Cluster, App) {
-    let cluster = leasehold_testbed::Dev::nodes(1).env("LEASEHOLD_TOGETHER_PERCENT", "0").start().await;
-    let app = cluster.deploy(rooms("rooms")).await;
-    (cluster, app)
-}
-
 #[tokio::test]
 async fn calls_on_one_stub_keep_their_order_while_their_object_moves() {
     let (cluster, app) = start(3).await;
@@ -52,7 +45,7 @@ async fn calls_on_one_stub_keep_their_order_while_their_object_moves() {
 
 #[tokio::test]
 async fn stubs_that_were_passed_on_work_after_their_sender_has_gone() {
-    let (cluster, app) = start_apart().await;
+    let (cluster, app) = start(1).await;
     app.get("/a/callNothing").await.ok();
     let senders = cluster.node(0).process.runtimes();
     app.get("/a/give").await.ok();
@@ -94,7 +87,7 @@ async fn calls_that_could_not_be_sent_to_a_paused_owner_are_held_for_its_heir() 
 
 #[tokio::test]
 async fn stubs_that_an_object_makes_and_drops_leave_no_connections() {
-    let (cluster, app) = start_apart().await;
+    let (cluster, app) = start(1).await;
     let descriptors = || cluster.node(0).process.family().iter().map(|it| it.descriptors()).sum::<usize>();
     let visit = |method, count| {
         let app = &app;
@@ -111,7 +104,7 @@ async fn stubs_that_an_object_makes_and_drops_leave_no_connections() {
 
 #[tokio::test]
 async fn plain_fetches_take_the_lasting_connection() {
-    let node = leasehold_testbed::Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", 0);
+    let node = leasehold_testbed::Launch::default();
     let fleet = leasehold_testbed::Fleet::start_with(1, vec![node]).await;
     let app = fleet.deploy(rooms("rooms")).await;
     app.get_when_served("/a/visit/1").await;
@@ -123,7 +116,7 @@ async fn plain_fetches_take_the_lasting_connection() {
 
 #[tokio::test]
 async fn a_response_can_be_piped_into_another_request() {
-    let (_cluster, app) = start_apart().await;
+    let (_cluster, app) = start(1).await;
     for _ in 0..2 {
         assert_eq!(app.get("/a/pipe").await.ok().json(), "piped");
     }

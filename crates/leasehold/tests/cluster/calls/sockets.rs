@@ -115,8 +115,7 @@ async fn one_node_holds_twenty_thousand_clients_of_one_object() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_short_of_descriptors_serves_on_and_outlives_its_annexes() {
-    // Native calls would need no connection.
-    let launch = Launch::inside(&["prlimit", "--nofile=1000"]).env("LEASEHOLD_TOGETHER_PERCENT", 0);
+    let launch = Launch::inside(&["prlimit", "--nofile=1000"]);
     let fleet = Fleet::start_with(1, vec![launch]).await;
     let app = fleet.deploy(rooms("rooms")).await;
     let mirror =

@@ -5,7 +5,7 @@ use leasehold_testbed::{Dev, Process, expected_failure};
 use super::*;
 
 async fn desks() -> (Cluster, App) {
-    let cluster = Dev::nodes(1).env("LEASEHOLD_TOGETHER_PERCENT", "0").start().await;
+    let cluster = Dev::nodes(1).start().await;
     let inner = json!({ "type": "service", "name": "INNER", "service": "desks", "entrypoint": "Inner" });
     let script = Script::new("desks", include_str!("stubs.js")).object("DESKS", "Desk").binding(inner);
     let app = cluster.deploy(script).await;

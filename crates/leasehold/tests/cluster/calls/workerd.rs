@@ -39,7 +39,7 @@ const CODE: &str = "import { DurableObject } from 'cloudflare:workers';
     } }";
 
 async fn start() -> (Cluster, App) {
-    let cluster = leasehold_testbed::Dev::nodes(1).env("LEASEHOLD_TOGETHER_PERCENT", "100").start().await;
+    let cluster = leasehold_testbed::Dev::nodes(1).start().await;
     let app = cluster.deploy(Script::new("probe", CODE).object("PROBES", "Probe")).await;
     (cluster, app)
 }

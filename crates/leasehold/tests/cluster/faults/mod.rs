@@ -1,7 +1,6 @@
 //! The promises in docs/promises.md, each under a fault and under load, with the whole history checked.
 //!
-//! Trials run as a cluster does by default: whole groups, whose functions run together with their objects.
-//! `layouts` repeats the main faults in the other ways to run.
+//! Trials run as a cluster does by default, on whole groups. `layouts` repeats the main faults on a split one.
 //!
 //! The limits are the promised ones. When one is missed, fix the system.
 

@@ -3,6 +3,7 @@
 mod alarms;
 mod arguments;
 mod blank_facets;
+mod callers;
 mod deploys;
 mod gate;
 mod idle_writes;
@@ -13,7 +14,6 @@ mod overload;
 mod processes;
 mod residence;
 mod sizes;
-mod together;
 mod turns;
 
 use std::path::{Path, PathBuf};

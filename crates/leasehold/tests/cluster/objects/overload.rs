@@ -72,7 +72,7 @@ async fn alarms_that_fall_due_together_all_run_within_the_memory_budget() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_whose_callers_have_left_are_not_started() {
-    let launch = Launch::default().env("LEASEHOLD_TOGETHER_PERCENT", 0);
+    let launch = Launch::default();
     let fleet = Fleet::start_with(1, vec![launch; 2]).await;
     let app = fleet.deploy(carts("carts")).await;
     // One node is the object's own, and the other relays its calls.

@@ -142,9 +142,9 @@ async fn a_process_whose_last_object_exhausted_the_heap_is_replaced_before_the_n
 }
 
 /// What a request that has used up the memory budget gets from a stored object, and how many processes did not start.
-async fn call_past_the_budget(together_percent: &str) -> (Value, usize) {
+async fn call_past_the_budget() -> (Value, usize) {
     let dev = Dev::nodes(1).env("LEASEHOLD_MEMORY_BUDGET_MB", "60");
-    let cluster = dev.env("LEASEHOLD_TOGETHER_PERCENT", together_percent).start().await;
+    let cluster = dev.start().await;
     cluster.deploy(witness()).await;
     // Restoring this takes longer than the start takes to fail.
     call(&cluster.deploy(things(1)).await, "/stored/grow/8").await;
@@ -157,12 +157,7 @@ async fn call_past_the_budget(together_percent: &str) -> (Value, usize) {
 #[tokio::test]
 async fn a_stored_object_whose_process_cannot_start_is_refused_after_one_try() {
     let error = "the Durable Object is unavailable: its process did not start";
-    assert_eq!(call_past_the_budget("0").await, (json!({ "error": error, "retryable": true }), 1));
-}
-
-#[tokio::test]
-async fn a_request_keeps_its_process_for_objects_when_memory_is_short() {
-    assert_eq!(call_past_the_budget("100").await, (json!(1), 0));
+    assert_eq!(call_past_the_budget().await, (json!({ "error": error, "retryable": true }), 1));
 }
 
 #[tokio::test]

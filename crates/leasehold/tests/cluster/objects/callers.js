@@ -53,7 +53,7 @@ export default {
     const argument = url.searchParams.get("with");
     if (action === "health") return Response.json({ isolate: here() });
     const thing = env.THINGS.getByName(name);
-    if (action === "where") return Response.json({ ...(await thing.describe()), handler: here() });
+    if (action === "where") return Response.json(await thing.describe());
     if (action === "copy") return env.THINGS.getByName(argument).fetch("http://thing/", { method: "PUT", body: (await thing.fetch("http://thing/endless")).body });
     if (action === "loop") for (await thing.describe(); ; );
     if (action === "wait") {
@@ -91,7 +91,7 @@ export default {
       return Response.json((await Promise.allSettled(calls)).filter(({ status }) => status === "fulfilled").length);
     }
     if (action === "order") {
-      // The first call opens the object, so some of the others could be native before it has arrived.
+      // The first call opens the object, so the others come before, during and after that.
       const calls = [];
       for (let step = 0; step < 60; step++) {
         calls.push(step % 7 === 3 ? thing.fetch(`http://thing/${step}`) : thing.note(step));
