@@ -115,6 +115,7 @@ impl<'a> Run<'a> {
                 is_worth_keeping: dice.per_mille(500),
                 has_socket,
                 has_facets,
+                call_rate: dice.pick(&[0, 15, 15, 15]),
                 held_calls: Vec::new(),
                 needed_since: None,
                 saved: 0,
@@ -222,7 +223,7 @@ impl<'a> Run<'a> {
         }
         let now = world.now;
         let is_open = matches!(object.phase, Phase::Serving) && matches!(self.moving, Move::At(_));
-        if world.dice.per_mille(15) && !world.process.is_dead() {
+        if world.dice.per_mille(object.call_rate) && !world.process.is_dead() {
             let id = world.runs.len();
             world.runs.push(0);
             match is_open && self.retired_at.is_none() {

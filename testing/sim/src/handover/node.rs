@@ -39,6 +39,8 @@ pub struct Object {
     pub is_worth_keeping: bool,
     pub has_socket: bool,
     pub has_facets: bool,
+    /// In a thousand steps, how often it is called. Only an order moves one that never is.
+    pub call_rate: u64,
     pub held_calls: Vec<usize>,
     /// Since when a move or a deploy has held its calls.
     pub needed_since: Option<Duration>,

@@ -30,7 +30,9 @@ const CODE: &str = "import { DurableObject } from 'cloudflare:workers';
     export default { async fetch(request, env) {
       const probe = (name) => env.PROBES.getByName(name);
       const cases = {
-        '/socket': async () => [await probe('a').make(), await probe('b').use(), blamesRequest()],
+        '/socket': async () => [await probe('a').make(), await probe('b').use()],
+        '/make': () => Probe.prototype.make(),
+        '/use': blamesRequest,
         '/limits': () => probe('a').limits(),
         '/stall': () => probe('a').stall().catch(() => 'undone'),
         '/begun': () => probe('a').begun(),
@@ -47,7 +49,9 @@ async fn start() -> (Cluster, App) {
 #[tokio::test]
 async fn another_contexts_socket_says_whether_a_request_or_an_object_is_running() {
     let (_cluster, app) = start().await;
-    assert_eq!(app.get("/socket").await.ok().json(), json!(["allowed", false, true]));
+    assert_eq!(app.get("/socket").await.ok().json(), json!(["allowed", false]));
+    assert_eq!(app.get("/make").await.ok().json(), "allowed");
+    assert_eq!(app.get("/use").await.ok().json(), true);
 }
 
 #[tokio::test]
