@@ -52,14 +52,15 @@ struct Options {
     cache_key: Option<serde_json::Value>,
 }
 
-/// Options that can't be read may hold a key, so they must not fall back on the URL.
-fn own_key(cf: &[u8]) -> Option<String> {
-    let Ok(Options { cache_key }) = serde_json::from_slice(cf) else {
-        return Some(String::from_utf8_lossy(cf).into());
-    };
-    cache_key
-        .map(|key| key.as_str().map_or_else(|| key.to_string(), str::to_owned))
-        .filter(|key| !key.is_empty())
+/// Only a sound string takes the URL's place. Any other key may be meant to set its request apart, or may be what
+/// every URL has, as `false` is. So it goes with the URL, and so do options that can't be read.
+fn key_of(url: String, cf: &[u8]) -> String {
+    match serde_json::from_slice(cf).map(|Options { cache_key }| cache_key.unwrap_or("".into())) {
+        Ok(serde_json::Value::String(key)) if key.is_empty() => url,
+        Ok(serde_json::Value::String(key)) => key,
+        Ok(other) => format!("{url} {other}"),
+        Err(_) => format!("{url} {}", String::from_utf8_lossy(cf)),
+    }
 }
 
 #[derive(Clone)]
@@ -106,8 +107,8 @@ impl Cache {
     pub async fn binding(&self, tenant: &Tenant, mut request: Request) -> Response {
         // The default cache has no name, which is not the same as an empty one.
         let name = format!("{:?}", request.headers().get("cf-cache-namespace"));
-        let key = request.headers_mut().remove(CF_HEADER).and_then(|cf| own_key(cf.as_bytes()));
-        let key = key.unwrap_or_else(|| request.uri().to_string());
+        let cf = request.headers_mut().remove(CF_HEADER);
+        let key = key_of(request.uri().to_string(), cf.as_ref().map_or(b"{}", |cf| cf.as_bytes()));
         let id = ObjectId(Sha256::digest(format!("{} {name} {key}", tenant.id)).into());
         let shard = ObjectKey { kind: Kind::Kv, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);
         let method = request.method().clone();

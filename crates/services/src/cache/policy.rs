@@ -9,6 +9,9 @@ const KEPT_STATUSES: [u16; 14] = [200, 203, 204, 300, 301, 302, 303, 307, 308, 4
 
 /// It outranks `CDN-Cache-Control`, which outranks `Cache-Control` and `Expires` (RFC 9213), and is not passed on.
 const OURS_ALONE: &str = "cloudflare-cdn-cache-control";
+/// A header for CDNs that has none of these is passed over, as when it is empty.
+const DECIDING: [&str; 7] =
+    ["max-age", "s-maxage", "public", "private", "no-store", "no-cache", "must-revalidate"];
 
 struct Directives(Vec<(String, String)>);
 
@@ -51,7 +54,8 @@ pub(super) fn lifetime_ms(
     response: &mut HeaderMap,
     now_ms: u64,
 ) -> Option<u64> {
-    let for_cdns = [OURS_ALONE, "cdn-cache-control"].into_iter().find(|name| response.contains_key(*name));
+    let has_a_say = |name: &&str| Directives::of(response, name).has_any(&DECIDING);
+    let for_cdns = [OURS_ALONE, "cdn-cache-control"].into_iter().find(has_a_say);
     let directives = Directives::of(response, for_cdns.unwrap_or("cache-control"));
     response.remove(OURS_ALONE);
     for (_, what) in directives.0.iter().filter(|(name, _)| name == "private") {

@@ -85,6 +85,19 @@ export default {
     await caches.default.put(page, new Response("anyone's", { headers: FRESH }));
     return Promise.all([unique, `${page}\ud83d`].map(async (key) => (await caches.default.match(keyed(key)).catch(() => {}))?.text()));
   }),
+  async cacheKeysThatAreNoStringsLeaveUrlsApart({ name }) {
+    const served = async (cacheKey) => {
+      const [ann, bob] = [url(name), url(name)].map((page) => new Request(page, { cf: { cacheKey } }));
+      await caches.default.put(ann, new Response("Ann's", { headers: FRESH }));
+      return Promise.all([ann, bob].map(async (request) => (await caches.default.match(request))?.text()));
+    };
+    return Promise.all([false, 0, null, ""].map(served));
+  },
+  async cachePassesOverHeadersForCdnsThatSayNothing({ name }) {
+    const kept = (header, value, control) => isKept(name, { "cache-control": control, "last-modified": MODIFIED, [header]: value });
+    const headers = ["cdn-cache-control", "cloudflare-cdn-cache-control"];
+    return Promise.all(headers.flatMap((header) => ["", "undefined"].flatMap((value) => ["private", "max-age=600"].map((control) => kept(header, value, control)))));
+  },
   cacheGivesAPartOnlyOfTheSameBody: differs([206, 206, 200, 200], async ({ name }) => {
     const key = url(name);
     await caches.default.put(key, new Response("0123456789", { headers: { ...FRESH, etag: '"v1"', "last-modified": MODIFIED } }));
