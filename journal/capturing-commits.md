@@ -135,7 +135,7 @@ lock once, as it starts (`streams/internal.c++`). A chunk that follows a `put` i
 
 The hold has records of its own, and doesn't end at the next commit, since that may be another facet's. What remains: an object
 that calls `ctx.abort()` after such a chunk and before the next turn rolls the write back, and the chunk still leaves. The library
-can't tell that from the rollback of a `storage.transaction()`, after which output is allowed.
+couldn't tell that from the rollback of a `storage.transaction()`, after which output is allowed. It now [asks SQLite](bugs/idle-write-taken-for-lost.md).
 
 ## Not done
 

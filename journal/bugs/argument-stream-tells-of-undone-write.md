@@ -1,11 +1,24 @@
-# A stream in an RPC's argument tells of a write that is undone (open)
+# A stream in an RPC's argument told of a write that was undone
 
 **Found by.** A model tester of [the fix for an object's own streams](stream-tells-of-undone-write.md). Release 0.2.1 and stock workerd do the same.
 
 **How it showed.** An object passed a stream to another, wrote a key, put a chunk in the stream and aborted. The other read the chunk, and the key was gone, 18 times of 18.
 
-**Cause.** By reading: only calls *into* an object check whether it has lost writes. Calls that it makes pass the gate of the whole process, which doesn't know whose they are.
+**Cause.** Only calls *into* an object checked whether it had lost writes. Calls that it makes pass the gate of the whole process, which didn't know whose they were.
 
-**Fix.** None has been tried yet. Checking the whole process would break off every object's outgoing streams at any abort, so the glue would have to name the caller.
+**Fix.** The address of each RPC from a process that runs objects begins with the time and the calling object. The library stamps each loss by the same clock. The node passes no more of a call's stream
+chunks once its caller has lost a change since that time. A time is needed because the node may read the loss from the ring before it reads the call from the socket.
 
-**Test.** `objects::arguments::a_stream_in_an_argument_never_tells_of_a_write_that_an_abort_undoes`, an expected failure.
+**Other outputs.** `objects::undone` sends a stream out in twelve ways, from an object and a facet, and loses the write in three. Arguments, requests in arguments, callbacks' results, service bindings and passed stubs are all
+this one bug. HTTP bodies (`fetch`, KV, R2, the cache) don't leak, even on stock workerd: we saw none of their bytes written before the reset.
+
+**Tests.** Those, `objects::arguments`, and `another_objects_lost_write_breaks_no_stream`.
+
+**Cost.** An RPC's address is about 115 bytes longer. The glue can't name a facet, a passed stub's proxy, or an object that has set its own WebSocket event timeout. Their calls' streams
+break, as retryable, when any object of the process loses a change. So does a stream in a call that is made in the same millisecond as its own object's loss.
+
+**Still open.** A facet's stream can tell *its parent* of a write that a deferred constraint then undoes. That never leaves the process, so no gate of ours sees it
+(`a_facets_stream_tells_its_parent_of_no_lost_write`, an expected failure). An abort or a throw doesn't leak that way.
+
+**Options that lost.** Delaying `enqueue` until the commit would cover that too, but changes `desiredSize`, errors and BYOB reads for every stream. Ending the process at each loss that follows a
+chunk needs a way from JavaScript to the library, and would reset whole processes when a streaming object moves.

@@ -3,7 +3,8 @@
 //!
 //! An address is `<stub> <lane> <after> <is last> <target>`. The first four are a [`Place`].
 //! `packed ` or `collect <ticket> ` may come before them: see [`CallKind`].
-//! `depth <number> ` may come before those, and `url <URL> ` before all.
+//! `depth <number> ` may come before those, and `url <URL> ` before that. An RPC from a process that runs objects
+//! begins with its [`Origin`]: `from <milliseconds> <namespace> <id> `, with a `?` for each of the two that is unknown.
 //!
 //! | Target | Text |
 //! | --- | --- |
@@ -16,6 +17,7 @@
 use std::str::FromStr;
 
 use leasehold_model::{Kind, ObjectKey};
+use leasehold_runtime::Origin;
 
 use crate::{failure::Failure, order::Place};
 
@@ -26,6 +28,7 @@ pub const INVALID: Failure = Failure::permanent("This stub has no valid address.
 
 #[derive(Clone, Debug)]
 pub struct Address {
+    pub origin: Option<Origin>,
     /// The URL of a `fetch`, where workerd will have sent a tidier one.
     pub url: Option<String>,
     /// How deep in a possible loop the caller is. Only an object knows better than its process.
@@ -66,6 +69,10 @@ impl FromStr for Address {
     type Err = Failure;
 
     fn from_str(text: &str) -> Result<Self, Failure> {
+        let (origin, text) = match text.strip_prefix("from ") {
+            Some(rest) => read_origin(rest).map(|(origin, rest)| (Some(origin), rest)).ok_or(INVALID)?,
+            None => (None, text),
+        };
         let (url, text) = match text.strip_prefix("url ").and_then(|rest| rest.split_once(' ')) {
             Some((url, rest)) => (Some(url.to_owned()), rest),
             None => (None, text),
@@ -88,6 +95,7 @@ impl FromStr for Address {
             Some(Place::new(number()?, number()?, number()?, words.next()?.parse().ok()?))
         };
         Ok(Self {
+            origin,
             url,
             depth,
             kind,
@@ -95,6 +103,14 @@ impl FromStr for Address {
             target: words.next().ok_or(INVALID)?.parse()?,
         })
     }
+}
+
+fn read_origin(text: &str) -> Option<(Origin, &str)> {
+    let mut words = text.splitn(4, ' ');
+    let (at_ms, namespace, id) = (words.next()?.parse().ok()?, words.next()?, words.next()?);
+    let object = namespace.parse().ok().zip(id.parse().ok());
+    let object = object.map(|(namespace, id)| ObjectKey { kind: Kind::Durable, namespace, id });
+    Some((Origin { at_ms, object }, words.next()?))
 }
 
 impl FromStr for Target {

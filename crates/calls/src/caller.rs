@@ -57,10 +57,11 @@ pub async fn serve(node: Arc<CallsNode>, requester: Requester, mut stream: Held<
     let (gate, requester) = (requester.gate.clone(), Arc::new(requester));
     let order = node.orders.of(requester.process);
     let arrive = |line: Line, Arrival { address, cf, is_fetch }| {
-        let Address { url, depth, kind, place, target } = match address {
+        let Address { origin, url, depth, kind, place, target } = match address {
             Ok(address) => address,
             Err(failure) => return line.fail(failure),
         };
+        let line = line.made_by(origin);
         if let CallKind::Collect(ticket) = kind {
             return node.tickets.collect(requester.process, ticket, line);
         }

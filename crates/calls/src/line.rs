@@ -16,13 +16,20 @@ use std::{
 use bytes::BytesMut;
 use futures::{FutureExt, future::MaybeDone};
 use leasehold_model::Epoch;
-use leasehold_runtime::Gate;
+use leasehold_runtime::{Gate, Origin};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::{
-    backlog::Backlog, failure::Failure, outbox::Outbox, passing::StubTranslator, undelivered::Undelivered,
-    wire,
+    backlog::Backlog,
+    failure::Failure,
+    outbox::Outbox,
+    passing::StubTranslator,
+    undelivered::Undelivered,
+    wire::{
+        self,
+        workerd::{START_RESPONSE, is_of_stream},
+    },
 };
 
 /// How many of a line's batches wait at the gate side by side. Later ones merge.
@@ -176,6 +183,7 @@ pub struct Line {
     inbox: Arc<Inbox>,
     /// What everything received on this line must pass, if it comes from an object's process.
     gate: Option<Arc<dyn Gate>>,
+    origin: Option<Box<Origin>>,
     /// Set if all of that goes back into the same process, or nowhere.
     stays_inside: AtomicBool,
     failure: Failure,
@@ -188,7 +196,12 @@ impl Line {
         inbox: Arc<Inbox>,
         gate: Option<Arc<dyn Gate>>,
     ) -> Self {
-        Self { id, carrier, inbox, gate, stays_inside: false.into(), failure: Failure::LOST }
+        Self { id, carrier, inbox, gate, origin: None, stays_inside: false.into(), failure: Failure::LOST }
+    }
+
+    pub fn made_by(mut self, origin: Option<Origin>) -> Self {
+        self.origin = origin.map(Box::new);
+        self
     }
 
     pub fn fail(mut self, failure: Failure) {
@@ -227,7 +240,7 @@ impl Line {
     pub async fn receive_as_sent(&self) -> Result<Batch, Failure> {
         let batch = self.inbox.next().await?;
         self.pass().await?;
-        Ok(batch)
+        if self.tells_of_undone_writes(&batch) { Err(Failure::RESET) } else { Ok(batch) }
     }
 
     pub async fn export(&self, batch: &mut Batch) -> Result<(), Failure> {
@@ -270,10 +283,22 @@ impl Line {
         pass.map(|passed| passed.unwrap_or(Ok(())).map_err(|_| Failure::RESET))
     }
 
-    /// A stream's chunks are calls on its reader, where an error is a return.
+    /// workerd holds back all other output until its commit, but not a stream's chunks or its end.
     fn tells_of_undone_writes(&self, batch: &Batch) -> bool {
-        self.gate.as_ref().is_some_and(|gate| gate.has_undone_writes())
-            && wire::messages(&batch.frames).any(|message| matches!(message, wire::Message::Call(_)))
+        let Some(gate) = &self.gate else { return false };
+        let has_undone_writes = || {
+            gate.has_undone_writes()
+                || self.origin.as_ref().is_some_and(|origin| gate.has_undone_writes_since(origin))
+        };
+        if !has_undone_writes() {
+            return false;
+        }
+        let head = wire::call_of(&batch.frames, START_RESPONSE).ok();
+        if head.and_then(|(_, frame)| wire::http::response_head(frame)?.size).is_some() {
+            gate.begins_sized_response();
+        }
+        let is_chunk = |message| matches!(message, wire::Message::Call(call) if is_of_stream(call.method));
+        has_undone_writes() && wire::messages(&batch.frames).any(is_chunk)
     }
 
     /// Forwards what this line receives, in order, until it ends. `sent` hears of each batch.

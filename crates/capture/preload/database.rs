@@ -12,6 +12,7 @@ use crate::{
     pages::{Disk, Pages},
     ring::Ring,
     sys::{self, EIO, Result},
+    transactions::Kind,
     wal::{Transaction, Wal},
     wire::{NO_ALARM, PAGE, Tag},
 };
@@ -22,6 +23,8 @@ const MAX_PAGES_IN_MEMORY: u32 = 16;
 pub struct Database {
     pub place: Place,
     pub wal: Option<Wal>,
+    /// That of the latest transaction that workerd has opened.
+    pub kind: Kind,
     pages: Pages,
     arrivals: Arrivals,
     /// Zero while the database is blank.
@@ -41,7 +44,7 @@ impl Database {
         // The list of alarms is the process's own, so the node knows nothing of it.
         let arrivals =
             Arrivals::new(place.name, if place.name.file == ALARM_LIST { 0 } else { pages.length() });
-        Ok(Self { place, wal: None, pages, arrivals, published_pages, alarm_table: None })
+        Ok(Self { place, wal: None, kind: Kind::Turn, pages, arrivals, published_pages, alarm_table: None })
     }
 
     pub fn length(&self) -> u64 {

@@ -21,7 +21,7 @@ use crate::{
     ring::Ring,
     sums,
     sys::{self, EBADF, EIO, ENOENT, Errno, File, Result, Stat},
-    transactions::Transactions,
+    transactions::{Kind, Transactions},
     wal::Wal,
     wire::{PAGE, Tag},
 };
@@ -122,8 +122,10 @@ impl Files {
         };
         database.wal = None;
         self.closed.remove(&name);
+        // An earlier connection may be in a transaction, which it can no longer commit.
+        self.abandon_transaction(name);
+        self.conclude_transactions();
         self.removals.opened(name);
-        self.transactions.closed(name);
         self.last_inode += 1;
         self.databases.insert(name, (database, self.last_inode));
         Ok(self.issue(Handle::Database(Connection { name, inode: self.last_inode })))
@@ -150,18 +152,55 @@ impl Files {
             return;
         }
         let Ok(Handle::Scratch(Some(connection @ Connection { name, .. }))) = self.handle(fd) else { return };
-        if database(&mut self.databases, connection).is_err() {
-            return;
-        }
+        let Ok(&mut Database { kind, .. }) = database(&mut self.databases, connection) else { return };
         if is_writing {
-            self.transactions.begin(name, &mut self.ring);
-            self.removals.began(name);
-        } else if self.removals.has_writes(&name) {
-            self.transactions.drop_uncommitted(name);
-            self.removals.ended(name);
+            self.conclude_transactions();
+            self.transactions.begin(name, kind);
         } else {
-            self.transactions.end(name, &mut self.ring);
+            self.transactions.unlocked(name);
         }
+    }
+
+    /// Nothing, unless this is the descriptor of a database's latest connection.
+    fn connected(&mut self, fd: c_int) -> Option<&mut Database> {
+        let Ok(Handle::Database(connection)) = self.handle(fd) else { return None };
+        database(&mut self.databases, connection).ok()
+    }
+
+    /// It takes the write lock only once it writes.
+    pub fn opening_transaction(&mut self, fd: c_int, kind: Kind) {
+        let Some(database) = self.connected(fd) else { return };
+        database.kind = kind;
+        let name = database.place.name;
+        if kind == Kind::Explicit {
+            self.removals.began_explicit_transaction(name);
+        }
+    }
+
+    pub fn is_writing(&mut self, fd: c_int) -> bool {
+        let name = self.connected(fd).map(|database| database.place.name);
+        name.is_some_and(|name| self.transactions.writing(&name).is_some())
+    }
+
+    pub fn has_uncommitted_pages(&mut self, fd: c_int) -> bool {
+        self.connected(fd).and_then(|database| database.wal.as_ref()).is_none_or(Wal::has_open_frames)
+    }
+
+    pub fn rolled_back(&mut self, fd: c_int) {
+        if let Some(name) = self.connected(fd).map(|database| database.place.name) {
+            self.transactions.rolled_back(name);
+        }
+    }
+
+    fn abandon_transaction(&mut self, database: FileName) {
+        if self.transactions.writing(&database).is_some() {
+            self.transactions.rolled_back(database);
+        }
+    }
+
+    /// This must come before whatever could carry a lost write further: output, a commit or a poll.
+    fn conclude_transactions(&mut self) {
+        self.transactions.conclude(&mut self.ring, |database| self.removals.lost_writes(database));
     }
 
     pub fn polls(&self) -> &'static AtomicU32 {
@@ -169,11 +208,12 @@ impl Files {
     }
 
     pub fn is_in_transaction(&self) -> bool {
-        self.transactions.any_open()
+        self.transactions.any_awaited()
     }
 
     /// The process is about to send bytes.
     pub fn before_output(&mut self) {
+        self.conclude_transactions();
         self.transactions.hold_output(&mut self.ring);
     }
 
@@ -205,8 +245,7 @@ impl Files {
             database.wal = None;
             if matches!(handle, Handle::Database(_)) {
                 self.closed.insert(connection.name);
-                self.removals.closed(connection.name);
-                self.transactions.closed(connection.name);
+                self.abandon_transaction(connection.name);
             }
         }
         Ok(())
@@ -253,16 +292,18 @@ impl Files {
 
     pub fn sync(&mut self, fd: c_int) -> Result<()> {
         let Handle::Wal(connection) = self.handle(fd)? else { return Ok(()) };
+        self.conclude_transactions();
         let published = database(&mut self.databases, connection)?.commit(&mut self.disk, &mut self.ring);
         let Some(has_edits) = self.unless_half_done(Some(&connection.name), published)? else {
             return Ok(());
         };
-        self.removals.committed(&connection.name);
+        self.transactions.unlocked(connection.name);
         let object = connection.name.root();
-        if has_edits && self.removals.finish(&object) {
+        if has_edits && self.removals.finish(&object, &self.transactions) {
             self.uncommitted.remove(&object);
             self.ring.publish(Tag::Commit, &object, 0, &[]);
         }
+        self.transactions.end(connection.name, &mut self.ring);
         Ok(())
     }
 
@@ -437,7 +478,8 @@ impl Files {
     /// whether it finished everything.
     pub fn settle(&mut self, is_idle: bool) -> bool {
         self.transactions.poll(is_idle, &mut self.ring);
-        for object in self.removals.poll(is_idle) {
+        self.conclude_transactions();
+        for object in self.removals.poll(is_idle, &self.transactions) {
             self.uncommitted.remove(&object);
             self.ring.publish(Tag::BareRemoval, &object, 0, &[]);
         }
@@ -459,7 +501,7 @@ impl Files {
         self.originals.clear();
         self.parents.forget();
         self.ring.announce();
-        !self.transactions.any_open() && self.uncommitted.is_empty()
+        !self.transactions.any_awaited() && self.uncommitted.is_empty()
     }
 }
 

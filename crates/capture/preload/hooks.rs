@@ -19,7 +19,7 @@ use std::{
 use crate::{
     files::{FIRST_VIRTUAL, Files},
     name::{self, Place, Role},
-    spill,
+    spill, sqlite,
     sys::{self, ENOENT, Result, Stat, check, report, syscall},
 };
 
@@ -36,7 +36,7 @@ thread_local! {
     static IN_TRANSACTION: Cell<bool> = const { Cell::new(false) };
 }
 
-fn with_files<T>(work: impl FnOnce(&mut Files) -> T) -> T {
+pub fn with_files<T>(work: impl FnOnce(&mut Files) -> T) -> T {
     let mut files = FILES.lock().expect("a panic ends the process");
     let files = files.get_or_insert_with(Files::new);
     let result = work(files);
@@ -84,13 +84,14 @@ unsafe extern "C" fn openat(folder: c_int, path: *const c_char, flags: c_int, mo
         return report(spilled(spill::open(folder, CStr::from_ptr(path), flags)).map(Into::into)) as c_int;
     }
     let writing = flags & sys::O_RDWR != 0;
-    by_path(folder, path, theirs, |files, place, role| match role {
+    let mut database = None;
+    let opened = by_path(folder, path, theirs, |files, place, role| match role {
         // SQLite's second try after a failure. It must never get at a file behind our back.
         _ if !writing && flags & sys::O_NOFOLLOW != 0 => Err(sys::EIO),
         // Only the source of a facet's copy is opened just to read.
         Role::Database if !writing => files.check_whole(place).and_then(|()| check(theirs())),
         _ if !writing => check(theirs()),
-        Role::Database => files.open_database(place).map(Into::into),
+        Role::Database => files.open_database(place).inspect(|fd| database = Some(*fd)).map(Into::into),
         Role::Wal => files.open_wal(place).map(Into::into),
         Role::Scratch => Ok(files.open_scratch(Some(place.name)).into()),
         Role::FacetIndex | Role::Copy => {
@@ -99,7 +100,9 @@ unsafe extern "C" fn openat(folder: c_int, path: *const c_char, flags: c_int, mo
             }
             check(theirs()).inspect(|fd| files.watch(*fd as c_int, place, role))
         }
-    })
+    });
+    database.inspect(|fd| sqlite::watch(*fd));
+    opened
 }
 
 #[unsafe(no_mangle)]

@@ -6,6 +6,8 @@
 
 use std::ffi::{c_int, c_ulong};
 
+use crate::sys::getauxval;
+
 const HUGE_PAGE: usize = 2 << 20;
 const AT_PHDR: c_ulong = 3;
 const AT_PHNUM: c_ulong = 5;
@@ -16,7 +18,6 @@ const PR_SET_THP_DISABLE: c_int = 41;
 const MADV_HUGEPAGE: c_int = 14;
 
 unsafe extern "C" {
-    safe fn getauxval(kind: c_ulong) -> c_ulong;
     fn prctl(option: c_int, ...) -> c_int;
     fn madvise(start: usize, length: usize, advice: c_int) -> c_int;
 }

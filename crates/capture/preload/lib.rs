@@ -5,9 +5,10 @@
 //! only in memory, locks and syncs do nothing, and the node wipes the folder when a process ends.
 //!
 //! `hooks` turns C calls into calls on `files`, which knows what each descriptor is. A `database`
-//! collects a transaction in its `wal`, applies it to its `pages` and tells the `ring`.
+//! collects a transaction in its `wal`, applies it to its `pages` and tells the `ring`. `sqlite` learns
+//! how the other transactions end.
 
-// Replacing C functions can't be done in safe Rust. It is confined to `hooks`, `huge`, `ring` and `sys`.
+// Replacing C functions can't be done in safe Rust. It is confined to `hooks`, `huge`, `ring`, `sqlite` and `sys`.
 #![deny(unsafe_code)]
 
 mod alarm;
@@ -25,6 +26,8 @@ mod removals;
 #[allow(unsafe_code)]
 mod ring;
 mod spill;
+#[allow(unsafe_code)]
+mod sqlite;
 mod sums;
 #[allow(unsafe_code)]
 mod sys;

@@ -1,7 +1,7 @@
 //! The kernel, reached without passing through the functions that this library replaces.
 
 use std::{
-    ffi::{CStr, c_int, c_long},
+    ffi::{CStr, c_int, c_long, c_ulong},
     fmt::Display,
 };
 
@@ -9,6 +9,7 @@ use crate::wire::FILES_FAILED;
 
 unsafe extern "C" {
     pub fn syscall(number: c_long, ...) -> c_long;
+    pub safe fn getauxval(kind: c_ulong) -> c_ulong;
     safe fn _exit(code: c_int) -> !;
     safe fn __errno_location() -> *mut c_int;
 }

@@ -11,35 +11,43 @@
 //! So before any bytes are sent, the node is told to hold the output of each object that is in a
 //! transaction. That covers every socket, whichever of workerd's paths wrote to it.
 //!
-//! A transaction that outlasts the loop's queue is one that the code began itself, or one that a
-//! broken instance has left open. It may be awaiting the answer to what is held, so it is forgotten.
-//!
-//! An instance may also close without its commit, as after `ctx.abort()`, with such bytes sent or still queued.
-//! The node hears of that before any more are sent, and breaks off the object's streams.
+//! A turn's writes may also be lost, as after `ctx.abort()`, with such bytes sent or still queued. The
+//! node hears of that before any more are sent, and breaks off the streams that they may be part of.
 
 use std::{
     collections::{HashMap, HashSet},
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use crate::{name::FileName, ring::Ring, wire::Tag};
 
-/// How long a transaction is waited for in a process that is never idle.
+/// How long an explicit transaction is waited for in a process that is never idle.
 pub const LONGEST_PASSED_OVER: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// The one that workerd opens for a turn's writes. Its commit is in the event loop's queue.
+    Turn,
+    /// `storage.transaction()`, which may be awaiting the answer to output that is held.
+    Explicit,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Writing,
-    /// It changed nothing or was rolled back. Only what comes next shows which.
-    Dropped,
-    /// Its instance has closed without committing it. That is no loss if the database is removed next.
-    Abandoned,
+    /// It is explicit, and has outlasted the loop's queue. Output no longer waits for it.
+    PassedOver,
+    /// It has dropped the write lock. It changed nothing, unless SQLite reports a rollback next.
+    Over,
+    /// That is no loss if its database is removed next.
+    RolledBack,
 }
 
 struct Open {
+    kind: Kind,
     stage: Stage,
     /// When a poll first found it open.
-    passed_over: Option<Instant>,
+    polled: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -51,40 +59,55 @@ pub struct Transactions {
 }
 
 impl Transactions {
-    pub fn begin(&mut self, database: FileName, ring: &mut Ring) {
-        self.report_abandoned(ring);
-        self.open.insert(database, Open { stage: Stage::Writing, passed_over: None });
+    pub fn begin(&mut self, database: FileName, kind: Kind) {
+        self.open.insert(database, Open { kind, stage: Stage::Writing, polled: None });
     }
 
     /// It was committed, or its database was removed.
     pub fn end(&mut self, database: FileName, ring: &mut Ring) {
-        let object = database.root();
-        if self.open.remove(&database).is_some()
-            && !self.open.keys().any(|other| other.root() == object)
-            && self.held.remove(&object)
-        {
+        self.open.remove(&database);
+        self.release(database.root(), ring);
+    }
+
+    fn release(&mut self, object: FileName, ring: &mut Ring) {
+        if self.held.contains(&object) && !self.awaited().any(|(other, _)| other.root() == object) {
+            self.held.remove(&object);
             ring.publish(Tag::Release, &object, 0, &[]);
         }
     }
 
-    pub fn drop_uncommitted(&mut self, database: FileName) {
-        self.open.entry(database).and_modify(|open| open.stage = Stage::Dropped);
+    pub fn unlocked(&mut self, database: FileName) {
+        self.open.entry(database).and_modify(|open| open.stage = Stage::Over);
     }
 
-    pub fn closed(&mut self, database: FileName) {
-        self.open.entry(database).and_modify(|open| open.stage = Stage::Abandoned);
+    pub fn rolled_back(&mut self, database: FileName) {
+        self.open.entry(database).and_modify(|open| open.stage = Stage::RolledBack);
     }
 
-    fn report_abandoned(&mut self, ring: &mut Ring) {
-        let abandoned = self.open.iter().filter(|(_, open)| open.stage == Stage::Abandoned);
-        for database in Vec::from_iter(abandoned.map(|(database, _)| *database)) {
-            ring.publish(Tag::Undone, &database.root(), 0, &[]);
-            self.end(database, ring);
+    /// The kind of a database's transaction, while it has the write lock.
+    pub fn writing(&self, database: &FileName) -> Option<Kind> {
+        let open = self.open.get(database)?;
+        matches!(open.stage, Stage::Writing | Stage::PassedOver).then_some(open.kind)
+    }
+
+    /// Ends those that are over. `lost` hears of each that was rolled back, before any of its output is let go.
+    pub fn conclude(&mut self, ring: &mut Ring, lost: impl Fn(&FileName)) {
+        let is_over = |open: &Open| matches!(open.stage, Stage::Over | Stage::RolledBack);
+        let over = Vec::from_iter(self.open.extract_if(|_, open| is_over(open)));
+        for (database, _) in over.iter().filter(|(_, open)| open.stage == Stage::RolledBack) {
+            lost(database);
+            let now_ms = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+            ring.publish(Tag::Undone, database, now_ms, &[]);
         }
+        over.iter().for_each(|(database, _)| self.release(database.root(), ring));
     }
 
-    pub fn any_open(&self) -> bool {
-        !self.open.is_empty()
+    fn awaited(&self) -> impl Iterator<Item = (&FileName, &Open)> {
+        self.open.iter().filter(|(_, open)| open.stage != Stage::PassedOver)
+    }
+
+    pub fn any_awaited(&self) -> bool {
+        self.awaited().next().is_some()
     }
 
     pub fn held(&self) -> &HashSet<FileName> {
@@ -92,7 +115,6 @@ impl Transactions {
     }
 
     pub fn hold_output(&mut self, ring: &mut Ring) {
-        self.report_abandoned(ring);
         let writing = self.open.iter().filter(|(_, open)| open.stage == Stage::Writing);
         for object in writing.map(|(database, _)| database.root()).filter(|object| self.held.insert(*object))
         {
@@ -100,16 +122,20 @@ impl Transactions {
         }
     }
 
-    /// Forgets the transactions whose commit can't be in the loop's queue.
+    /// An idle loop has no commit queued. So a turn that is still open then belongs to a broken instance, and is lost.
     pub fn poll(&mut self, is_idle: bool, ring: &mut Ring) {
-        self.report_abandoned(ring);
-        let lasting = self.open.iter_mut().filter_map(|(database, open)| {
-            let is_overdue =
-                open.passed_over.get_or_insert_with(Instant::now).elapsed() >= LONGEST_PASSED_OVER;
-            (is_idle || is_overdue || open.stage == Stage::Dropped).then_some(*database)
-        });
-        for database in Vec::from_iter(lasting) {
-            self.end(database, ring);
+        let mut passed_over = Vec::new();
+        for (database, open) in self.open.iter_mut().filter(|(_, open)| open.stage == Stage::Writing) {
+            let is_overdue = open.polled.get_or_insert_with(Instant::now).elapsed() >= LONGEST_PASSED_OVER;
+            match open.kind {
+                Kind::Turn if is_idle => open.stage = Stage::RolledBack,
+                Kind::Explicit if is_idle || is_overdue => {
+                    open.stage = Stage::PassedOver;
+                    passed_over.push(database.root());
+                }
+                Kind::Turn | Kind::Explicit => {}
+            }
         }
+        passed_over.into_iter().for_each(|object| self.release(object, ring));
     }
 }

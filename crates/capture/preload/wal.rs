@@ -52,6 +52,10 @@ impl Wal {
         self.length
     }
 
+    pub fn has_open_frames(&self) -> bool {
+        !matches!(&self.open, Frames::Memory(bytes) if bytes.is_empty())
+    }
+
     pub fn truncate(&mut self, length: u64) {
         self.length = length;
     }

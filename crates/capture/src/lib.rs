@@ -10,13 +10,16 @@ pub mod fuzz;
 mod record;
 #[allow(unsafe_code)]
 mod ring;
+mod symbols;
 mod wire;
 
 pub use record::{Edit, Event, FileId, Page, Record};
 pub use ring::{Answer, Answerer, Doorbell, Malformed, Ring};
+pub use symbols::locate_sqlite;
 pub use wire::{FILES_FAILED, LOST_TURN, ON_DEMAND_BYTES};
 
-/// The shared library to preload. It expects [`Ring::new`]'s descriptors as numbers 3 and 4.
+/// The shared library to preload. It expects [`Ring::new`]'s descriptors as numbers 3 and 4, and
+/// [`locate_sqlite`]'s variable.
 pub const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/capture.so"));
 
 const _: () = assert!(wire::MEMORY_FD == 3 && wire::DOORBELL_FD == 4);

@@ -47,8 +47,11 @@ pub enum Event<'a> {
     BareRemoval,
     /// While this is true, the object's output may be ahead of a commit that it depends on.
     Held(bool),
-    /// An instance has closed without committing its writes. Its streams may have told of them.
-    Undone,
+    /// An instance has lost changes that it had not committed. Its streams may have told of them.
+    Undone {
+        file: FileId,
+        at_ms: u64,
+    },
     /// The process is blocked until it has an [`Answer`](crate::Answer) that these pages are in the file.
     Wanted {
         file: FileId,
@@ -166,7 +169,7 @@ impl Head {
             Tag::Removed => edit(Edit::Remove),
             Tag::Alarm => Event::Alarm((self.value != NO_ALARM).then_some(self.value / 1_000_000)),
             Tag::Commit => Event::Commit,
-            Tag::Undone => Event::Undone,
+            Tag::Undone => Event::Undone { file: self.file, at_ms: self.value },
             Tag::BareRemoval => Event::BareRemoval,
             Tag::Hold | Tag::Release => Event::Held(self.tag == Tag::Hold),
             Tag::Wanted => Event::Wanted { file: self.file, pages: index..(self.value >> 32) as u32 },

@@ -36,6 +36,19 @@ pub const FILES_FAILED: i32 = 74;
 /// An instance was reset with a removal made, and the writes of its turn not committed.
 pub const LOST_TURN: i32 = 75;
 
+/// The library finds these functions of workerd's in an environment variable. That has each one's distance
+/// from the program's entry point, with commas between.
+pub const SQLITE_FUNCTIONS: [&str; 7] = [
+    "sqlite3_auto_extension",
+    "sqlite3_db_cacheflush",
+    "sqlite3_exec",
+    "sqlite3_rollback_hook",
+    "sqlite3_set_authorizer",
+    "sqlite3_total_changes64",
+    "sqlite3_trace_v2",
+];
+pub const SQLITE_VARIABLE: &str = "LEASEHOLD_SQLITE";
+
 #[repr(C)]
 pub struct Header {
     /// Bytes ever published. Only the library writes it.
@@ -85,6 +98,6 @@ pub enum Tag {
     Wanted,
     /// The object's edits include a removal that no write has followed.
     BareRemoval,
-    /// An instance has closed without committing its writes.
+    /// The file's uncommitted changes have been lost. The value is the time, in milliseconds since 1970.
     Undone,
 }

@@ -128,6 +128,57 @@ export class Root extends Store {
     return this.sql("SELECT count(*) AS n FROM t WHERE v = zeroblob(1000)")[0].n;
   }
 
+  async prepare() {
+    this.put();
+    this.sql(`CREATE TABLE seats (id PRIMARY KEY); INSERT INTO seats VALUES (1); CREATE VIRTUAL TABLE texts USING fts5 (body);
+      CREATE TABLE plain (id); INSERT INTO plain VALUES (1)`);
+    await this.facet("a").fill(1, 10);
+  }
+
+  writeAndAbort(write) {
+    const { storage } = this.ctx;
+    const writes = {
+      sameValue: () => this.put(),
+      missingKey: () => storage.kv.delete("missing"),
+      ignoredRow: () => this.sql("INSERT OR IGNORE INTO seats VALUES (1)"),
+      noRows: () => this.sql("DELETE FROM seats WHERE id = 2"),
+      newValue: () => storage.kv.put("key", "other"),
+      alarm: () => storage.setAlarm(Date.now() + 1e6),
+      view: () => this.sql("CREATE VIEW everything AS SELECT 1"),
+      sameTableAgain: () => this.sql("DROP TABLE plain; CREATE TABLE plain (id)"),
+      allRows: () => this.sql("DELETE FROM plain"),
+      textIndex: () => this.sql("INSERT INTO texts VALUES ('words')"),
+      unfinishedStatement: () => (this.cursor = storage.sql.exec("INSERT INTO seats VALUES (2), (3), (4) RETURNING id")).next(),
+      orRollback: () => this.sql("INSERT INTO seats VALUES (2); INSERT OR ROLLBACK INTO seats VALUES (1)"),
+    };
+    try {
+      writes[write]();
+    } finally {
+      this.ctx.abort();
+    }
+  }
+
+  removeWriteAndAbort(write) {
+    this.ctx.facets.delete("a");
+    this.writeAndAbort(write);
+  }
+
+  // A timer is always due, so the loop is never idle.
+  async removeAndWaitBusily() {
+    this.ctx.facets.delete("a");
+    await this.ctx.storage.transaction(async () => {
+      this.sql("INSERT INTO seats VALUES (2)");
+      const spin = async () => {
+        for (;;) {
+          const due = scheduler.wait(1);
+          for (let step = 0; step < 5e6; step++) this.step = step;
+          await due;
+        }
+      };
+      await Promise.all([spin(), spin(), spin()]);
+    });
+  }
+
   replaceAll() {
     this.ctx.storage.deleteAll();
     this.put();
@@ -187,7 +238,7 @@ export default {
         await env.ROOT.getByName(name).fill(1, 10);
         return new Response(`${held.length}`);
       }
-      return new Response(`${method === "id" ? stub.id : await stub[method](Number(argument))}`);
+      return new Response(`${method === "id" ? stub.id : await stub[method](/^\d+$/.test(argument) ? Number(argument) : argument)}`);
     } catch (error) {
       return new Response(`error: ${error.message}`);
     }

@@ -8,7 +8,9 @@ use std::{
     time::Duration,
 };
 
-use leasehold_capture::{Answer, Doorbell, Edit, Event, FileId, LIBRARY, Malformed, Page, Record, Ring};
+use leasehold_capture::{
+    Answer, Doorbell, Edit, Event, FileId, LIBRARY, LOST_TURN, Malformed, Page, Record, Ring, locate_sqlite,
+};
 use leasehold_model::ObjectId;
 use leasehold_runtime::Tools;
 use tempfile::TempDir;
@@ -44,17 +46,34 @@ struct State {
     alarm_ms: Option<u64>,
 }
 
-/// An object as the ring describes it.
+/// An object as the ring describes it. It fails at any record that the library should not have sent.
 #[derive(Default)]
 struct Mirror {
     committed: State,
     working: State,
     commits: usize,
     instances: u32,
+    /// Whether its edits since the last commit include a removal, and whether they end with one.
+    has_removal: bool,
+    ends_with_removal: bool,
+    /// A node commits this only once the process has answered a later call.
+    has_bare_removal: bool,
+    is_held: bool,
+    undone: usize,
 }
 
 impl Mirror {
+    fn commit(&mut self) {
+        (self.committed, self.commits) = (self.working.clone(), self.commits + 1);
+        (self.has_removal, self.ends_with_removal, self.has_bare_removal) = (false, false, false);
+    }
+
     fn apply(&mut self, event: Event) {
+        if let Event::Edit(_, edit) = &event {
+            self.ends_with_removal = *edit == Edit::Remove;
+            self.has_removal |= self.ends_with_removal;
+            self.has_bare_removal = false;
+        }
         let State { files, alarm_ms } = &mut self.working;
         match event {
             Event::Opened(_) => self.instances += 1,
@@ -76,10 +95,17 @@ impl Mirror {
                 files.remove(&file);
                 alarm_ms.take_if(|_| file == FileId::DATABASE);
             }
-            Event::Held(_) | Event::Undone | Event::Wanted { .. } => {}
+            Event::Held(is_held) => assert_ne!(std::mem::replace(&mut self.is_held, is_held), is_held),
+            Event::Undone { .. } => self.undone += 1,
+            Event::Wanted { .. } => {}
             Event::Alarm(time) => *alarm_ms = time,
-            Event::Commit | Event::BareRemoval => {
-                (self.committed, self.commits) = (self.working.clone(), self.commits + 1)
+            Event::Commit => {
+                assert!(!self.ends_with_removal, "a removal alone was committed with no check");
+                self.commit();
+            }
+            Event::BareRemoval => {
+                assert!(self.has_removal, "plain writes were left to a check");
+                self.has_bare_removal = true;
             }
         }
     }
@@ -102,9 +128,11 @@ impl Workerd {
         fs::write(folder.path().join("worker.js"), include_str!("worker.js")).unwrap();
         let (ring, doorbell, [memory, bell]) = Ring::new().unwrap();
         let serve = "serve config.capnp --experimental --multithreaded=off";
+        let program = Tools::new(Tools::default_cache()).workerd().await.unwrap();
         let process = Command::new("sh")
             .args(["-c", &format!("{setup} LD_PRELOAD=./capture.so exec \"$0\" {serve} 3<&0 4>&1 <&2 >&2")])
-            .arg(Tools::new(Tools::default_cache()).workerd().await.unwrap())
+            .arg(&program)
+            .envs([locate_sqlite(&program).unwrap()])
             .current_dir(&folder)
             .stdin(Stdio::from(memory))
             .stdout(Stdio::from(bell))
@@ -185,7 +213,11 @@ impl Workerd {
     /// The object once a later call has shown that the event loop has polled.
     async fn mirror(&mut self, name: &str) -> &mut Mirror {
         let id = self.id(name).await;
-        self.mirrors.entry(id).or_default()
+        let mirror = self.mirrors.entry(id).or_default();
+        if mirror.has_bare_removal {
+            mirror.commit();
+        }
+        mirror
     }
 
     /// Restores an object's mirror under another name, and checks that the two read alike.
@@ -220,6 +252,7 @@ async fn the_ring_rebuilds_an_object_after_every_step() {
         assert!(answer == "undefined" || answer.contains("abort()"), "step {seed}: {answer}");
         workerd.check_against_copy("object", &format!("after-step-{seed}")).await;
     }
+    assert_eq!(workerd.mirror("object").await.undone, 0);
 }
 
 #[tokio::test]
@@ -276,10 +309,73 @@ async fn reading_a_missing_object_stores_nothing() {
 async fn deleting_everything_and_writing_again_is_one_commit() {
     let mut workerd = Workerd::start("").await;
     workerd.call("object/large/1").await;
+    let id = workerd.id("object").await;
     workerd.call("object/replaceAll").await;
+    assert_eq!(workerd.mirrors[&id].commits, 2);
     assert_eq!(workerd.mirror("object").await.commits, 2);
     workerd.call("object/clear").await;
     assert!(workerd.mirror("object").await.committed.files.is_empty());
+}
+
+/// Each with whether it changes anything, in the database that `prepare` makes.
+const WRITES: [(&str, bool); 12] = [
+    ("sameValue", false),
+    ("missingKey", false),
+    ("ignoredRow", false),
+    ("noRows", false),
+    ("newValue", true),
+    ("alarm", true),
+    ("view", true),
+    ("sameTableAgain", true),
+    ("allRows", true),
+    ("textIndex", true),
+    ("unfinishedStatement", true),
+    ("orRollback", true),
+];
+
+#[tokio::test]
+async fn a_reset_loses_a_turn_only_if_that_changed_something() {
+    let mut workerd = Workerd::start("").await;
+    for (write, is_change) in WRITES {
+        workerd.call(&format!("{write}/prepare")).await;
+        workerd.call(&format!("{write}/writeAndAbort/{write}")).await;
+        assert_eq!(workerd.mirror(write).await.undone, usize::from(is_change), "{write}");
+    }
+}
+
+#[tokio::test]
+async fn a_removal_is_saved_after_a_reset_only_if_its_turn_lost_nothing() {
+    for (write, is_change) in WRITES {
+        let mut workerd = Workerd::start("").await;
+        workerd.call("object/prepare").await;
+        let (id, before) = (workerd.id("object").await, workerd.mirror("object").await.committed.clone());
+        let socket = workerd.ask(&format!("object/removeWriteAndAbort/{write}")).await;
+        workerd.answer(socket).await;
+        if is_change {
+            assert_eq!(workerd.process.wait().await.unwrap().code(), Some(LOST_TURN), "{write}");
+            workerd.drain();
+            let mirror = &workerd.mirrors[&id];
+            assert!(mirror.committed.files == before.files && !mirror.has_bare_removal, "{write}");
+        } else {
+            assert_eq!(
+                workerd.mirror("object").await.committed.files.len(),
+                before.files.len() - 1,
+                "{write}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_that_follows_a_removal_does_not_hold_it_in_a_busy_process() {
+    let mut workerd = Workerd::start("").await;
+    workerd.call("object/prepare").await;
+    let id = workerd.id("object").await;
+    let _waiting = workerd.ask("object/removeAndWaitBusily").await;
+    while !workerd.mirrors[&id].has_bare_removal {
+        timeout(Duration::from_secs(20), workerd.doorbell.records()).await.expect("the removal is held");
+        workerd.drain();
+    }
 }
 
 #[tokio::test]
@@ -329,6 +425,7 @@ async fn nothing_is_deleted_when_what_replaces_it_has_no_room() {
         let socket = ask_on(socket, &format!("object/{replace}")).await;
         assert_eq!(workerd.answer(socket).await, None, "{replace}");
         assert!(workerd.mirrors[&id].committed.files == before.files, "{replace}");
+        assert!(!workerd.mirrors[&id].has_bare_removal, "{replace}");
     }
 }
 

@@ -17,11 +17,12 @@ use futures::{
     future::{BoxFuture, OptionFuture},
 };
 use leasehold_model::{ObjectKey, flaw};
-use leasehold_runtime::{Closed, Gate, Order};
+use leasehold_runtime::{Closed, Gate, Order, Origin};
+use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 use tokio_util::sync::CancellationToken;
 
-use crate::host::Host;
+use crate::{host::Host, intake::Undone};
 
 /// For output that is known to be one object's. It waits for that object's commits alone.
 pub struct ObjectGate {
@@ -43,14 +44,19 @@ impl Gate for ObjectGate {
 /// An object's gate, as one call sees it.
 pub struct CallGate {
     object: Arc<ObjectGate>,
-    /// As of the call's start.
-    undone_turns: Option<u64>,
+    /// The lost turns that the call can't tell of.
+    harmless: Mutex<Undone>,
 }
 
 impl CallGate {
     pub fn new(object: Arc<ObjectGate>) -> Self {
-        let undone_turns = object.host.intake().undone_turns(&object.key);
-        Self { object, undone_turns }
+        let harmless = object.host.intake().undone(&object.key).unwrap_or_default();
+        Self { object, harmless: harmless.into() }
+    }
+
+    /// Nothing once the object has left. What had passed its gate may still be on its way then.
+    fn undone(&self) -> Undone {
+        self.object.host.intake().undone(&self.object.key).unwrap_or_default()
     }
 }
 
@@ -60,8 +66,13 @@ impl Gate for CallGate {
     }
 
     fn has_undone_writes(&self) -> bool {
-        // Once the object has left, what had passed its gate may still be on its way.
-        self.object.host.intake().undone_turns(&self.object.key) > self.undone_turns
+        let (undone, harmless) = (self.undone(), *self.harmless.lock());
+        undone.own > harmless.own || undone.of_facets > harmless.of_facets
+    }
+
+    fn begins_sized_response(&self) {
+        let of_facets = self.undone().of_facets;
+        self.harmless.lock().of_facets = of_facets;
     }
 }
 
@@ -72,6 +83,12 @@ pub struct ProcessGate(pub Weak<Host>);
 impl Gate for ProcessGate {
     fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
         self.0.upgrade().map_or_else(closed, |host| pass(&host, None))
+    }
+
+    fn has_undone_writes_since(&self, origin: &Origin) -> bool {
+        self.0
+            .upgrade()
+            .is_none_or(|host| host.intake().undone_at_ms(origin.object.as_ref()) >= Some(origin.at_ms))
     }
 
     fn starting_call(&self) -> Option<OwnedRwLockReadGuard<()>> {

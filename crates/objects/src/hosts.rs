@@ -19,6 +19,8 @@ pub struct Hosts {
     pub runtimes: Runtimes,
     pub dir: PathBuf,
     pub library: PathBuf,
+    /// The variable that tells the library where SQLite is.
+    sqlite: (String, String),
 }
 
 /// A process's folder, with one inside it for each namespace.
@@ -36,7 +38,8 @@ impl Hosts {
         fs::create_dir_all(dir)?;
         let dir = dir.canonicalize()?;
         let library = library::install(&dir)?;
-        Ok(Self { runtimes, dir, library })
+        let sqlite = leasehold_capture::locate_sqlite(runtimes.workerd())?;
+        Ok(Self { runtimes, dir, library, sqlite })
     }
 
     pub fn folder(&self, version: &Version) -> io::Result<Folder> {
@@ -55,7 +58,7 @@ impl Hosts {
             dir: dir.to_owned(),
             preload: self.library.clone(),
             fds: ring.into(),
-            env: Vec::new(),
+            env: vec![self.sqlite.clone()],
             gate,
         }
     }

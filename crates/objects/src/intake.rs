@@ -69,6 +69,17 @@ struct Residents {
     paging: Paging,
     /// How many bare removals there have been.
     bare_removals: watch::Sender<u64>,
+    /// When any instance last lost changes.
+    undone_at_ms: Option<u64>,
+}
+
+/// The turns of an object whose changes were lost with their instance.
+#[derive(Clone, Copy, Default)]
+pub struct Undone {
+    pub own: u64,
+    pub of_facets: u64,
+    /// When the last of either kind was, by its process's clock.
+    at_ms: Option<u64>,
 }
 
 /// An object that the process has open, or may open.
@@ -93,8 +104,7 @@ struct Holding {
     change: Option<Change>,
     /// Whether output was sent during a transaction that is still open.
     is_held: bool,
-    /// How many of its turns have been lost with their instance.
-    undone_turns: u64,
+    undone: Undone,
     /// While it is part-way through a commit.
     ticket: Option<Ticket>,
     /// The number of the bare removal that `change` ends with, if it does.
@@ -121,6 +131,7 @@ impl Intake {
             timers: Timers::default(),
             paging: Paging::new(ring.answerer()),
             bare_removals: watch::Sender::new(0),
+            undone_at_ms: None,
         };
         Self { ring: Some(ring), is_breached: false, residents }
     }
@@ -185,7 +196,7 @@ impl Intake {
             name,
             change: None,
             is_held: false,
-            undone_turns: 0,
+            undone: Undone::default(),
             ticket: None,
             bare_removal: None,
             armed: false,
@@ -230,8 +241,13 @@ impl Intake {
         !self.is_breached && !self.holding(key).is_some_and(Holding::is_unfinished)
     }
 
-    pub fn undone_turns(&self, key: &ObjectKey) -> Option<u64> {
-        self.holding(key).map(|holding| holding.undone_turns)
+    pub fn undone(&self, key: &ObjectKey) -> Option<Undone> {
+        self.holding(key).map(|holding| holding.undone)
+    }
+
+    /// When the object or a facet of it last lost changes. For one that is unknown, when any did.
+    pub fn undone_at_ms(&self, key: Option<&ObjectKey>) -> Option<u64> {
+        key.and_then(|key| self.undone(key)).map_or(self.residents.undone_at_ms, |undone| undone.at_ms)
     }
 
     /// When the object last started or committed.
@@ -325,9 +341,12 @@ impl Residents {
                     self.by_key.remove(&key);
                 }
             }
-            Event::Undone => {
+            Event::Undone { file, at_ms } => {
+                self.undone_at_ms = Some(at_ms);
                 if let Some(holding) = self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut()) {
-                    holding.undone_turns += 1;
+                    let Undone { own, of_facets, at_ms: last_ms } = &mut holding.undone;
+                    *(if file == FileId::DATABASE { own } else { of_facets }) += 1;
+                    *last_ms = Some(at_ms);
                 }
             }
             event => self.change(key, event)?,
@@ -427,7 +446,7 @@ impl Holding {
                 }
             }
             Event::Opened(_) | Event::Found { .. } | Event::Read { .. } | Event::Wanted { .. } => {}
-            Event::Closed | Event::Held(_) | Event::Undone | Event::BareRemoval => {}
+            Event::Closed | Event::Held(_) | Event::Undone { .. } | Event::BareRemoval => {}
         }
         Ok(())
     }

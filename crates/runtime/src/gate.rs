@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
-use leasehold_model::Incarnation;
+use leasehold_model::{Incarnation, ObjectKey};
 use leasehold_streams::Brake;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -32,6 +32,13 @@ const CHUNK_OVERHEAD: usize = 256;
 #[error("the object's writes could not be saved")]
 pub struct Closed;
 
+/// When a process that runs objects made a call, by its own clock, and which of them did if it knows.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    pub at_ms: u64,
+    pub object: Option<ObjectKey>,
+}
+
 pub trait Gate: Send + Sync + 'static {
     /// Finishes once output that was read before this call may leave the node.
     fn pass(&self) -> BoxFuture<'static, Result<(), Closed>>;
@@ -41,6 +48,14 @@ pub trait Gate: Send + Sync + 'static {
     fn has_undone_writes(&self) -> bool {
         false
     }
+
+    /// The same question, for a call that the process has made.
+    fn has_undone_writes_since(&self, _: &Origin) -> bool {
+        false
+    }
+
+    /// The object answers with a body of known length. It may do so after a facet has failed, as to report that.
+    fn begins_sized_response(&self) {}
 
     /// To be kept from when the process makes a call on an object until that has started. A move waits for it.
     fn starting_call(&self) -> Option<OwnedRwLockReadGuard<()>> {

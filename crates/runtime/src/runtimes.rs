@@ -99,6 +99,10 @@ impl Runtimes {
         self.pool.launcher.node.network.send_to_origin(tenant, origin, request).await
     }
 
+    pub fn workerd(&self) -> &std::path::Path {
+        &self.pool.launcher.options.workerd
+    }
+
     pub fn versions(&self) -> &Versions {
         &self.pool.versions
     }

@@ -45,6 +45,16 @@ async fn services_on_one_owner() {
 }
 
 #[tokio::test]
+async fn turns() {
+    compare(&Cluster::start(1).await, "turns").await;
+}
+
+#[tokio::test]
+async fn turns_at_an_old_date() {
+    compare(&Cluster::start(1).await, "old-turns").await;
+}
+
+#[tokio::test]
 async fn code() {
     compare(&Cluster::start(NODES).await, "code").await;
 }

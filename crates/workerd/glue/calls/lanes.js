@@ -4,7 +4,7 @@
 // order between those and a `fetch`, so each `fetch` is a lane of its own. Every lane names the
 // one before it, and the node waits for that to end.
 
-import { callOn, fetcher, fitsGateway, gateway } from "leasehold:ways";
+import { callOn, fetcher, fitsGateway, gateway, origin } from "leasehold:ways";
 
 /** Longer than the node holds a call, and shorter than it remembers a lane. */
 const RECENT_MS = 15_000;
@@ -86,7 +86,7 @@ export const canUseGateway = () => isGatewayOpen || openGateway();
 export function remoteProperty(route, key) {
   const way = fitsGateway(key) && canUseGateway() ? gateway : fetcher;
   const lane = route.lane?.way === way ? route.lane : change(route, way);
-  return way(addressOf(route.target, lane), route)?.[key];
+  return way(origin() + addressOf(route.target, lane), route)?.[key];
 }
 
 /**

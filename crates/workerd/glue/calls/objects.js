@@ -9,7 +9,7 @@ import { digitsWithin, fetchLocally, label, secrets } from "leasehold:namespaces
 import { countLoops, fetchAtDepth } from "leasehold:loops";
 import { isFacet, markFacets, nameFacets } from "leasehold:facets";
 import { waitForSaving } from "leasehold:saving";
-import { tagObjects } from "leasehold:ways";
+import { nameRunningObject, tagObjects } from "leasehold:ways";
 
 /**
  * @typedef {object} Order
@@ -24,6 +24,7 @@ import { tagObjects } from "leasehold:ways";
  * @typedef {object} Grant
  * @property {string | null} name
  * @property {boolean} isReady Whether an instance has been made under it. Until then, any that it has is inert.
+ * @property {() => void} [forgetInstance]
  */
 
 /** @typedef {{ time: number, count: number }} Failed How often the alarm for some time has ended a process. */
@@ -73,7 +74,11 @@ export function host(namespace, className, exported) {
       const hex = isFacet(ctx) ? undefined : digitsWithin(namespace, ctx.id);
       if (hex === undefined) return construct(userClass, args);
       const granted = grants.get(namespace + hex);
-      if (granted) granted.isReady = true;
+      if (granted) {
+        granted.isReady = true;
+        granted.forgetInstance?.();
+        granted.forgetInstance = nameRunningObject(namespace, hex);
+      }
       const name = granted?.name;
       // The node is about to end the process. Calls then fail as retryable, and alarms lose no attempt.
       if (name === undefined && !hasBegun) void ctx.blockConcurrencyWhile(() => new Promise(() => {}));
@@ -188,6 +193,7 @@ function confirmGrant(key) {
 
 /** @param {string} key */
 function revoke(key) {
+  grants.get(key)?.forgetInstance?.();
   grants.delete(key);
   failedAlarms.delete(key);
   return null;

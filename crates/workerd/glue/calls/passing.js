@@ -11,7 +11,7 @@ import { apply, defineProperty, getOwnPropertyDescriptor, sealed } from "leaseho
 import "leasehold:requests";
 import { rethrow } from "leasehold:resets";
 import { NOTHING, claimExports, proxyStub } from "leasehold:stubs";
-import { fetcher, fitsGateway, gateway, keepingUrl } from "leasehold:ways";
+import { fetcher, fitsGateway, gateway, keepingUrl, origin } from "leasehold:ways";
 
 /** The method by which a stub of this process is asked what it stands for. */
 const IDENTIFY = "__leasehold_identify";
@@ -148,7 +148,7 @@ export class StubProxy extends workers.WorkerEntrypoint {
         if (props.translator) return translator(props)[key];
         if (key === IDENTIFY) return (/** @type {number} */ ticket) => answer(ticket, { target: props.target });
         if (key in Object.prototype) return Reflect.get(Object.prototype, key);
-        const address = alone(routeOf(props));
+        const address = origin(true) + alone(routeOf(props));
         return onward((fitsGateway(key) ? gateway(address) : fetcher(address, undefined, true))[key]);
       },
     });

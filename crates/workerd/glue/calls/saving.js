@@ -1,6 +1,6 @@
-// Waits for saving where workerd doesn't: in `storage.sync()`, in a pipe to a socket, and between `deleteAll()` and a transaction.
+// Waits for saving where workerd doesn't: in `storage.sync()` and in a pipe to a socket.
 
-import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys, sealed } from "leasehold:primordials";
+import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys } from "leasehold:primordials";
 
 /** Any request that the node answers itself will do, since it passes the gate first. This one asks nothing. */
 const SAVED = "http://failures.leasehold.invalid/";
@@ -98,63 +98,15 @@ function gatePipes() {
 }
 
 /**
- * The capture library must tell a turn that was lost after `deleteAll()` from a `storage.transaction()` that
- * awaits I/O, and sees an open transaction in both. So the first after `deleteAll()` is always the turn's own.
- * @param {any} prototype
- */
-function endDeletionsFirst(prototype) {
-  const { deleteAll, put, transaction, transactionSync } = prototype;
-  /** @type {WeakMap<object, { isEmptied: boolean, starting: number }>} */
-  const states = sealed(new WeakMap());
-  const stateOf = (/** @type {object} */ storage) =>
-    states.get(storage) ?? /** @type {any} */ (states.set(storage, { isEmptied: false, starting: 0 }).get(storage));
-
-  /** @param {object} storage */
-  function openTurnsTransaction(storage) {
-    const state = stateOf(storage);
-    if (!state.isEmptied || state.starting === 0) return;
-    state.isEmptied = false;
-    try {
-      apply(transactionSync, storage, [
-        () => {
-          apply(put, storage, ["", 0]);
-          throw state;
-        },
-      ]);
-    } catch {
-      // That undoes the write. If the storage is broken instead, the caller's own call says so.
-    }
-  }
-
-  Object.assign(prototype, {
-    /** @param {unknown[]} args */
-    deleteAll(...args) {
-      const deleted = apply(deleteAll, this, args);
-      stateOf(this).isEmptied = true;
-      openTurnsTransaction(this);
-      return deleted;
-    },
-    /** @param {unknown[]} args */
-    transaction(...args) {
-      const [closure, state] = [args[0], stateOf(this)];
-      if (typeof closure !== "function") return apply(transaction, this, args);
-      state.starting++;
-      openTurnsTransaction(this);
-      args[0] = (/** @type {unknown} */ txn) => (state.starting--, closure(txn));
-      return apply(transaction, this, args);
-    },
-  });
-}
-
-/**
  * Under an old compatibility date `deleteAll()` writes the alarm back. An abort loses that write, and so the node
  * would undo the deletion. But `await deleteAll(); ctx.abort()` is how an object destroys itself, alarm and all.
+ * Older code throws in `blockConcurrencyWhile` instead.
  * @param {any} storagePrototype
  * @param {any} contextPrototype
  */
 function letObjectsDestroyThemselves(storagePrototype, contextPrototype) {
   const { deleteAlarm, deleteAll } = storagePrototype;
-  const { abort } = contextPrototype;
+  const { abort, blockConcurrencyWhile } = contextPrototype;
   /** @type {any} A storage that was emptied in this turn, and has been given no key or alarm since. */
   let emptied;
 
@@ -165,13 +117,24 @@ function letObjectsDestroyThemselves(storagePrototype, contextPrototype) {
     emptied = undefined;
   }
 
-  function hasTables() {
+  function hasData() {
     try {
-      return emptied.sql.exec("SELECT 1 FROM sqlite_master WHERE name != '_cf_METADATA' LIMIT 1").toArray().length > 0;
+      const tables = emptied.sql.exec("SELECT 1 FROM sqlite_master WHERE name NOT IN ('_cf_METADATA', '_cf_KV') LIMIT 1");
+      return tables.toArray().length > 0 || [...emptied.kv.list({ limit: 1 })].length > 0;
     } catch {
       // Its class has no SQL.
       return false;
     }
+  }
+
+  /** @param {DurableObjectState} ctx It is about to be reset. */
+  function finishDeleting(ctx) {
+    try {
+      if (emptied === ctx.storage && !hasData()) for (const remove of [deleteAlarm, deleteAll]) apply(remove, emptied, []);
+    } catch {
+      // The storage is broken already.
+    }
+    emptied = undefined;
   }
 
   for (const name of ["put", "setAlarm", "transaction"]) {
@@ -198,13 +161,25 @@ function letObjectsDestroyThemselves(storagePrototype, contextPrototype) {
      * @param {unknown[]} args
      */
     abort(...args) {
-      try {
-        if (emptied === this.storage && !hasTables()) for (const remove of [deleteAlarm, deleteAll]) apply(remove, emptied, []);
-      } catch {
-        // The storage is broken already.
-      }
-      emptied = undefined;
+      finishDeleting(this);
       return apply(abort, this, args);
+    },
+    /**
+     * @this {DurableObjectState}
+     * @param {unknown[]} args
+     */
+    blockConcurrencyWhile(...args) {
+      const [work] = args;
+      if (typeof work !== "function") return apply(blockConcurrencyWhile, this, args);
+      const watched = async () => {
+        try {
+          return await work();
+        } catch (error) {
+          finishDeleting(this);
+          throw error;
+        }
+      };
+      return apply(blockConcurrencyWhile, this, [watched]);
     },
   });
 }
@@ -216,7 +191,6 @@ export function waitForSaving(anyContext) {
   if (hasStreamConstructors) gatePipes();
   const prototype = getPrototypeOf(anyContext.storage);
   if (!Cloudflare.compatibilityFlags.delete_all_deletes_alarm) letObjectsDestroyThemselves(prototype, getPrototypeOf(anyContext));
-  endDeletionsFirst(prototype);
   const native = prototype.sync;
   prototype.sync = function sync() {
     return apply(native, this, []).then(async () => void (await send(SAVED)));

@@ -9,7 +9,7 @@ import { DEPTH_PROPERTY, currentDepth, findDepthWith, withDepth } from "leasehol
 import { addressOf, remoteProperty, send } from "leasehold:lanes";
 import { pack, sendPacked } from "leasehold:packing";
 import { apply, defineProperty, deleteProperty, getPrototypeOf, setPrototypeOf } from "leasehold:primordials";
-import { callOn, fetcher, fitsGateway, gateway, keepingUrl, openWays } from "leasehold:ways";
+import { callOn, fetcher, fitsGateway, gateway, keepingUrl, openWays, origin } from "leasehold:ways";
 
 /** @typedef {import("leasehold:lanes").Route} Route */
 const ROUTE = Symbol("route");
@@ -118,7 +118,7 @@ function serviceAddress(route) {
  * @param {string} key
  */
 function remote(route, key) {
-  if (!route.stub) return (fitsGateway(key) ? gateway : fetcher)(serviceAddress(route))?.[key];
+  if (!route.stub) return (fitsGateway(key) ? gateway : fetcher)(origin() + serviceAddress(route))?.[key];
   // Compatibility dates from before RPC have no remote properties.
   if (!(hasRpc ??= gateway("any") !== undefined)) return undefined;
   const depth = fitsGateway(key) ? currentDepth() : 0;

@@ -33,6 +33,8 @@ const connections = sealed(new Map());
 const untagged = sealed(new Map());
 /** Timeouts that objects have set and that look like tags, by the tag that stands in for each. */
 const standIns = sealed(/** @type {Map<number, number>} */ (new Map()));
+/** The namespace and id of each granted object, by its tag. */
+const objectNames = sealed(/** @type {Map<number, string>} */ (new Map()));
 /** By route. User code can reach routes, so they can't hold connections themselves. */
 const lastUsed = sealed(/** @type {WeakMap<object, DebugPortClient>} */ (new WeakMap()));
 /** The tag or timeout of the object that is running, or 0 outside of one. */
@@ -214,6 +216,27 @@ function through(connection, address) {
 let isTagging = false;
 
 /**
+ * Remembers which object is running.
+ * @param {string} namespace
+ * @param {string} hex
+ * @returns {() => void} Forgets it.
+ */
+export function nameRunningObject(namespace, hex) {
+  const tag = runningObject();
+  if (isTag(tag)) objectNames.set(tag, `${namespace} ${hex}`);
+  return () => void objectNames.delete(tag);
+}
+
+/**
+ * The start of an RPC's address. If its caller loses a write from now on, the node breaks off the call's streams,
+ * which may tell of that. A caller with no name, such as a facet, is taken for any object of this process.
+ * @param {boolean} isProxy
+ */
+export function origin(isProxy = false) {
+  return isTagging ? `from ${clock()} ${objectNames.get(isProxy ? 0 : runningObject()) ?? "? ?"} ` : "";
+}
+
+/**
  * Starts telling objects apart.
  *
  * workerd has no way to ask which object is running. But the WebSocket event timeout is read from
@@ -229,7 +252,9 @@ export function tagObjects(anyContext) {
   const write = uncurry(prototype.setHibernatableWebSocketEventTimeout);
   let tags = 0;
   const tag = () => {
-    const next = LAST_TAG - 1 - (tags++ % TAGS);
+    let next;
+    do next = LAST_TAG - 1 - (tags++ % TAGS);
+    while (objectNames.has(next));
     standIns.delete(next);
     write(anyContext, next);
     return next;

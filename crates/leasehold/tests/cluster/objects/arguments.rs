@@ -1,7 +1,5 @@
 //! A stream that an object passes as an argument is its output too.
 
-use leasehold_testbed::expected_failure_at_times;
-
 use super::*;
 
 const APP: &str = r#"
@@ -40,8 +38,5 @@ async fn a_stream_in_an_argument_never_tells_of_a_write_that_an_abort_undoes() {
     let cluster = Cluster::start(1).await;
     let script = Script::new("app", APP).set("compatibility_date", json!("2026-09-01"));
     let seen = cluster.deploy(script.object("DESKS", "Desk")).await.get_when_served("/").await.json();
-    let is_right = async {
-        assert!(!seen.as_array().unwrap().contains(&json!([true, false])), "an undone write was heard of")
-    };
-    expected_failure_at_times("an undone write was heard of", is_right).await;
+    assert!(!seen.as_array().unwrap().contains(&json!([true, false])), "an undone write was heard of");
 }

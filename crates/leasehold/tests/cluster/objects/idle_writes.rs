@@ -1,7 +1,5 @@
 //! A write that changes nothing is no lost write.
 
-use leasehold_testbed::expected_failure_at_times;
-
 use super::*;
 
 const APP: &str = r#"
@@ -33,7 +31,7 @@ async fn a_facet_is_aborted_after(path: &str) {
         assert_eq!(app.get_when_served(path).await.text(), "ok");
     }
     let answer = app.get(path).await.ok().text();
-    expected_failure_at_times("it failed", async { assert_eq!(answer, "ok") }).await;
+    assert_eq!(answer, "ok");
 }
 
 #[tokio::test(flavor = "multi_thread")]

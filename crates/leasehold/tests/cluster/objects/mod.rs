@@ -15,6 +15,7 @@ mod processes;
 mod residence;
 mod sizes;
 mod turns;
+mod undone;
 
 use std::path::{Path, PathBuf};
 

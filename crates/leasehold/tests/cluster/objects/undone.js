@@ -1,0 +1,139 @@
+// An object or a facet opens a stream that leaves it in some way, writes, tells of that in the stream, and loses the write.
+
+import { DurableObject, WorkerEntrypoint } from "cloudflare:workers";
+
+const bytes = (text) => new TextEncoder().encode(text);
+
+export class Hearer extends DurableObject {
+  heard = "";
+
+  async listen(given) {
+    try {
+      const stream = typeof given === "function" ? await given() : (given.body ?? given);
+      for await (const chunk of stream) this.heard += new TextDecoder().decode(chunk);
+    } catch {
+      // It ends with its object.
+    }
+    this.isOver = true;
+  }
+
+  fetch(request) {
+    return this.listen(request).then(() => new Response());
+  }
+
+  async until(what) {
+    while (what === "over" ? !this.isOver : !this.heard) await scheduler.wait(1);
+    return this.heard;
+  }
+
+  echo(value) {
+    return value;
+  }
+}
+
+export class Service extends WorkerEntrypoint {
+  listen(stream, name) {
+    return this.env.HEARERS.getByName(name).listen(stream.pipeThrough(new TransformStream()));
+  }
+}
+
+export class Part extends DurableObject {
+  open({ way, isSized, name }) {
+    const { HEARERS, SERVICE, KV, R2 } = this.env;
+    const hearer = HEARERS.getByName(name);
+    const stream = new ReadableStream({ start: (controller) => (this.news = controller).enqueue(bytes("open")) });
+    const body = isSized || way === "r2" ? stream.pipeThrough(new FixedLengthStream("openSOLD".length)) : stream;
+    if (way === "result" || way === "parent") return body;
+    if (way === "response") return new Response(body);
+    const ways = {
+      argument: () => hearer.listen(body),
+      request: () => hearer.listen(new Request("http://hearer/", { method: "POST", body })),
+      callback: () => hearer.listen(() => body),
+      service: () => SERVICE.listen(body, name),
+      passed: async () => (await hearer.echo(hearer)).listen(body),
+      body: () => hearer.fetch("http://hearer/", { method: "POST", body }),
+      kv: () => KV.put(name, body),
+      r2: () => R2.put(name, body),
+      cache: () => caches.default.put(`http://cache.test/${name}`, new Response(body, { headers: { "cache-control": "max-age=600" } })),
+    };
+    this.sent = ways[way]().catch(() => {});
+  }
+
+  async sell(ending) {
+    const { storage } = this.ctx;
+    const work = async () => {
+      storage.kv.put("sold", true);
+      if (ending === "violate") {
+        storage.sql.exec(`CREATE TABLE parent (id INTEGER PRIMARY KEY);
+          CREATE TABLE child (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED); INSERT INTO child VALUES (1)`);
+      }
+      this.news?.enqueue(bytes("SOLD"));
+      this.news?.close();
+      for (let step = 0; step < 100; step++) await Promise.resolve();
+      if (ending === "abort") this.ctx.abort();
+      if (ending === "throw") throw new Error("thrown");
+    };
+    await (ending === "throw" ? this.ctx.blockConcurrencyWhile(work) : work());
+    await this.sent;
+  }
+
+  isSold() {
+    return this.ctx.storage.kv.get("sold") ?? false;
+  }
+}
+
+export class Seller extends Part {
+  on(isFacet, method, argument) {
+    return (isFacet ? this.ctx.facets.get("part", () => ({ class: this.ctx.exports.Part })) : this)[method](argument);
+  }
+
+  // What it reads from its facet goes on in a call of its own.
+  async relay(plan) {
+    const [stream, hearer] = [await this.on(true, "open", plan), this.env.HEARERS.getByName(plan.name)];
+    let heard = "";
+    const read = async () => {
+      for await (const chunk of stream) heard += new TextDecoder().decode(chunk);
+    };
+    const reading = read().catch(() => {});
+    while (!heard) await scheduler.wait(1);
+    await this.on(true, "sell", plan.ending).catch(() => {});
+    await reading;
+    await hearer.listen([bytes(heard)]);
+  }
+
+  async fetch() {
+    const [client, server] = Object.values(new WebSocketPair());
+    this.ctx.acceptWebSocket(server);
+    return new Response(null, { status: 101, webSocket: client });
+  }
+
+  async webSocketMessage(socket) {
+    socket.send(JSON.stringify(await this.on(true, "sell", "abort").catch(() => "its facet failed")));
+  }
+}
+
+export default {
+  async fetch(request, env) {
+    if (request.headers.has("upgrade")) return env.SELLERS.getByName("socket").fetch(request);
+    const plan = { ...(await request.json()), name: crypto.randomUUID() };
+    const { way, name, isFacet, ending, meanwhile } = plan;
+    const [seller, hearer] = [() => env.SELLERS.getByName(name), env.HEARERS.getByName(name)];
+    const stored = {
+      kv: () => env.KV.get(name),
+      r2: async () => (await env.R2.get(name))?.text(),
+      cache: async () => (await caches.default.match(`http://cache.test/${name}`))?.text(),
+    }[way];
+    if (way === "parent") {
+      await seller().relay(plan);
+    } else {
+      const returned = await seller().on(isFacet, "open", plan);
+      if (returned) hearer.listen(returned).catch(() => {});
+      await (stored ? scheduler.wait(20) : hearer.until("open"));
+      if (meanwhile) await env.SELLERS.getByName(meanwhile === "its facet" ? name : "another").on(true, "sell", "abort").catch(() => {});
+      await seller().on(isFacet, "sell", ending).catch(() => {});
+    }
+    const isSold = await seller().on(isFacet, "isSold");
+    const heard = await (stored ? stored() : hearer.until("over"));
+    return Response.json({ hasHeard: heard?.includes("SOLD") ?? false, isSold });
+  },
+};

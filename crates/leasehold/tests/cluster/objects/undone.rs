@@ -1,0 +1,90 @@
+//! No stream tells of a write that is then lost, however it leaves its object. Other output goes on.
+
+use leasehold_testbed::{api_result, client, expected_failure, expected_failure_at_times};
+use reqwest::Method;
+
+use super::*;
+
+async fn start() -> (Fleet, App) {
+    let fleet = Fleet::start(1, 1).await;
+    let account = fleet.account().await;
+    let create = async |path, body: Value| {
+        api_result(account.request(&client(), Method::POST, path).json(&body)).await.unwrap()
+    };
+    let kv = create("/storage/kv/namespaces", json!({"title": "news"})).await;
+    create("/r2/buckets", json!({"name": "news"})).await;
+    let script = Script::new("undone", include_str!("undone.js"))
+        .set("compatibility_date", json!("2026-12-01"))
+        .object("SELLERS", "Seller")
+        .object("HEARERS", "Hearer")
+        .binding(json!({"type": "service", "name": "SERVICE", "service": "undone", "entrypoint": "Service"}))
+        .binding(json!({"type": "kv_namespace", "name": "KV", "namespace_id": kv["id"]}))
+        .binding(json!({"type": "r2_bucket", "name": "R2", "bucket_name": "news"}));
+    let app = fleet.deploy(script).await;
+    (fleet, app)
+}
+
+/// The sale is heard of if it is saved, and only then.
+async fn check(app: &App, plan: Value) {
+    let is_sold = plan["ending"] == "return";
+    let seen = app.post("/", plan.to_string()).await.ok().json();
+    assert_eq!(seen["isSold"], is_sold, "{plan}");
+    assert!(is_sold || seen["hasHeard"] == false, "an undone write was heard of: {plan}");
+    assert!(!is_sold || seen["hasHeard"] == true, "the stream was broken off: {plan}");
+}
+
+async fn check_ways(ways: &[&str]) {
+    let (_fleet, app) = start().await;
+    for way in ways {
+        for ending in ["return", "abort", "throw", "violate"] {
+            for (is_facet, is_sized) in [(false, false), (false, true), (true, false), (true, true)] {
+                check(&app, json!({"way": way, "ending": ending, "isFacet": is_facet, "isSized": is_sized}))
+                    .await;
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_in_a_call_that_an_object_makes_tells_of_no_lost_write() {
+    check_ways(&["argument", "request", "callback", "service", "passed"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_or_a_result_tells_of_no_lost_write() {
+    check_ways(&["body", "result", "response", "kv", "r2", "cache"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_objects_lost_write_breaks_no_stream() {
+    let (_fleet, app) = start().await;
+    for way in ["argument", "service", "result"] {
+        check(&app, json!({"way": way, "ending": "return", "meanwhile": "another object"})).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_facets_lost_write_closes_no_socket_of_its_parent() {
+    let (_fleet, app) = start().await;
+    let mut socket = app.websocket("/").await;
+    for _ in 0..2 {
+        assert_eq!(exchange(&mut socket).await, Some(json!("its facet failed")));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_facets_lost_write_breaks_no_stream_of_its_parent() {
+    let (_fleet, app) = start().await;
+    let plan = json!({"way": "result", "ending": "return", "meanwhile": "its facet"});
+    expected_failure("the stream was broken off", check(&app, plan)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_facets_stream_tells_its_parent_of_no_lost_write() {
+    let (_fleet, app) = start().await;
+    let plan = |ending| json!({"way": "parent", "ending": ending, "isFacet": true});
+    for ending in ["return", "abort", "throw"] {
+        check(&app, plan(ending)).await;
+    }
+    expected_failure_at_times("an undone write was heard of", check(&app, plan("violate"))).await;
+}
