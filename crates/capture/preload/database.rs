@@ -19,6 +19,7 @@ use crate::{
 
 /// A new object's database stays in memory up to this size, until it is closed.
 const MAX_PAGES_IN_MEMORY: u32 = 16;
+const SCHEMA_VERSION_AT: usize = 40;
 
 pub struct Database {
     pub place: Place,
@@ -35,6 +36,16 @@ pub struct Database {
 
 fn offset(index: u32) -> u64 {
     u64::from(index) * PAGE as u64
+}
+
+/// A view has no page of its own, so a database of one page is blank only if it has never had a schema.
+fn leaves_blank(transaction: &Transaction) -> Result<bool> {
+    let mut is_blank = transaction.page_count == 1;
+    transaction.each_page(..1, |_, page| {
+        is_blank &= page[SCHEMA_VERSION_AT..].starts_with(&[0; 4]);
+        Ok(())
+    })?;
+    Ok(is_blank)
 }
 
 impl Database {
@@ -102,7 +113,7 @@ impl Database {
     /// After an error nothing has changed, and workerd resets the object.
     pub fn commit(&mut self, disk: &mut Disk, ring: &mut Ring) -> Result<Option<bool>> {
         let Some(transaction) = self.wal.as_mut().ok_or(EIO)?.take_transaction()? else { return Ok(None) };
-        let private = self.place.name.file == ALARM_LIST || self.is_blank() && transaction.page_count == 1;
+        let private = self.place.name.file == ALARM_LIST || self.is_blank() && leaves_blank(&transaction)?;
         if private {
             transaction.each_page(.., |index, page| self.pages.write(disk, page, offset(index)))?;
         } else {
@@ -181,11 +192,10 @@ impl Database {
     }
 
     fn publish_alarm(&mut self, disk: &mut Disk, ring: &mut Ring, transaction: &Transaction) -> Result<()> {
-        const SCHEMA_VERSION_AT: u64 = 40;
         let mut known = self.alarm_table;
         let mut version = known.map_or([0; 4], |(version, _)| version);
         if known.is_none() || transaction.writes(0) {
-            self.read(disk, ring, &mut version, SCHEMA_VERSION_AT)?;
+            self.read(disk, ring, &mut version, SCHEMA_VERSION_AT as u64)?;
             known = known.filter(|(seen, _)| *seen == version);
         }
         let mut failed = Ok(());

@@ -128,6 +128,14 @@ export class Root extends Store {
     return this.sql("SELECT count(*) AS n FROM t WHERE v = zeroblob(1000)")[0].n;
   }
 
+  async makeViews() {
+    for (const store of [this, this.facet("a")]) await store.sql("CREATE VIEW answer AS SELECT 42 AS it");
+  }
+
+  async readViews() {
+    return JSON.stringify([this.sql("SELECT it FROM answer"), await this.facet("a").sql("SELECT it FROM answer")]);
+  }
+
   async prepare() {
     this.put();
     this.sql(`CREATE TABLE seats (id PRIMARY KEY); INSERT INTO seats VALUES (1); CREATE VIRTUAL TABLE texts USING fts5 (body);

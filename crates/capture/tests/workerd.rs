@@ -306,6 +306,16 @@ async fn reading_a_missing_object_stores_nothing() {
 }
 
 #[tokio::test]
+async fn a_database_that_has_only_a_view_is_saved() {
+    let mut workerd = Workerd::start("").await;
+    workerd.call("object/makeViews").await;
+    let files = &workerd.mirror("object").await.committed.files;
+    assert_eq!(Vec::from_iter(files.values().map(Vec::len)), [1, 1, 1]);
+    workerd.call("object/abort").await;
+    assert_eq!(workerd.call("object/readViews").await, r#"[[{"it":42}],[{"it":42}]]"#);
+}
+
+#[tokio::test]
 async fn deleting_everything_and_writing_again_is_one_commit() {
     let mut workerd = Workerd::start("").await;
     workerd.call("object/large/1").await;
