@@ -19,12 +19,15 @@ The glue's empty transaction after `deleteAll()` is gone. Its help for an object
 
 After a facet's real loss, the node breaks off only streams, since workerd's own gate holds socket messages and calls. A response of known length that begins after the loss passes too.
 
-**Tests.** `differential::turns` and `turns_at_an_old_date` play 900 random turns each, on four stores, and compare every answer and state with stock workerd's. In `capture/tests/workerd.rs`,
+**Tests.** `differential::turns` and `turns_at_an_old_date` play 1,440 random turns each, on four stores, and compare every answer and state with stock workerd's. In `capture/tests/workerd.rs`,
 twelve kinds of write are aborted with and without a removal. Also `objects::idle_writes` and `a_facets_lost_write_closes_no_socket_of_its_parent`. The mirror in the library's tests now counts a bare
 removal only after a later call, as a node does, and fails on a removal that is committed unchecked.
 
 **Cost.** workerd doesn't export SQLite, so the node reads seven addresses from its symbol table at start-up, and refuses a stripped workerd. The x86-64 and arm64 releases both have the table. Each SQL
 statement costs one more call and a comparison.
+
+**A mistake on the way.** The first version took `put(); deleteAll()` for a loss, since closing the database syncs its log between the rollback and the removal. The earlier testers' scripts
+found that and the model didn't, because its three runs shared their seeds. They no longer do. The test is `a_write_that_is_deleted_in_its_own_turn_is_not_lost`.
 
 **Options that lost.**
 

@@ -292,11 +292,12 @@ impl Files {
 
     pub fn sync(&mut self, fd: c_int) -> Result<()> {
         let Handle::Wal(connection) = self.handle(fd)? else { return Ok(()) };
-        self.conclude_transactions();
         let published = database(&mut self.databases, connection)?.commit(&mut self.disk, &mut self.ring);
         let Some(has_edits) = self.unless_half_done(Some(&connection.name), published)? else {
             return Ok(());
         };
+        // Not sooner: `deleteAll()` syncs for a checkpoint between its rollback and its removal.
+        self.conclude_transactions();
         self.transactions.unlocked(connection.name);
         let object = connection.name.root();
         if has_edits && self.removals.finish(&object, &self.transactions) {

@@ -128,6 +128,11 @@ export class Root extends Store {
     return this.sql("SELECT count(*) AS n FROM t WHERE v = zeroblob(1000)")[0].n;
   }
 
+  putAndClear() {
+    this.ctx.storage.kv.put("key", "doomed");
+    return this.clear();
+  }
+
   async makeViews() {
     for (const store of [this, this.facet("a")]) await store.sql("CREATE VIEW answer AS SELECT 42 AS it");
   }

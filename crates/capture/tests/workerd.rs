@@ -354,6 +354,15 @@ async fn a_reset_loses_a_turn_only_if_that_changed_something() {
 }
 
 #[tokio::test]
+async fn a_write_that_is_deleted_in_its_own_turn_is_not_lost() {
+    let mut workerd = Workerd::start("").await;
+    workerd.call("object/put").await;
+    workerd.call("object/putAndClear").await;
+    let mirror = workerd.mirror("object").await;
+    assert_eq!((mirror.undone, mirror.committed.files.len()), (0, 0));
+}
+
+#[tokio::test]
 async fn a_removal_is_saved_after_a_reset_only_if_its_turn_lost_nothing() {
     for (write, is_change) in WRITES {
         let mut workerd = Workerd::start("").await;

@@ -1,4 +1,4 @@
-// Random turns of an object and its facets, with random endings. Each case is one seed.
+// Random turns of an object and its facets, with random endings. Each run of a case has a seed of its own.
 //
 // No turn here loses a change beside a removal, which is where the cluster differs on purpose. So every answer and
 // every state must be stock workerd's, and no other object may be reset. `old-turns` runs this at a date when
@@ -7,7 +7,7 @@
 import { DurableObject } from "cloudflare:workers";
 import { suite } from "../runner.js";
 
-const [SEEDS, STEPS] = [12, 25];
+const [SEEDS, STEPS] = [12, 40];
 const PATHS = [[], ["a"], ["b"], ["a", "a"]];
 const LATER = 4e12;
 
@@ -40,11 +40,11 @@ const ACTS = { ...CHANGES, ...IDLE_WRITES, ...REMOVALS, ...OTHERS };
 
 function randomStep(random, value) {
   const pick = (choices) => choices[random(choices.length)];
-  const path = pick(PATHS);
+  const path = pick([[], ...PATHS]);
   const ending = pick(["return", "abortedByParent", "abort", "throw", "violate"]);
   const isReset = ["abort", "throw", "violate"].includes(ending);
   const kinds = isReset ? [IDLE_WRITES, ending !== "violate" && random(2) ? REMOVALS : CHANGES] : [IDLE_WRITES, IDLE_WRITES, CHANGES, REMOVALS, OTHERS];
-  const acts = Array.from({ length: 1 + random(3) }, () => pick(Object.keys(pick(kinds))));
+  const acts = Array.from({ length: 1 + random(4) }, () => pick(Object.keys(pick(kinds))));
   return { path, ending, value, acts: acts.filter((act) => act !== "alarm" || path.length === 0), isFetch: random(2) === 0 };
 }
 
@@ -92,12 +92,19 @@ export class Root extends Store {
 
   alarm() {}
 
+  countRun() {
+    const { kv } = this.ctx.storage;
+    kv.put("runs", (kv.get("runs") ?? 0) + 1);
+    return kv.get("runs");
+  }
+
   remember(memory) {
     return (this.memory ??= memory);
   }
 }
 
-async function play({ env: { ROOTS }, name }, seed) {
+async function play({ env: { ROOTS }, name }, index) {
+  let seed = 7919 * (index + SEEDS * (await ROOTS.getByName(name).countRun()));
   const random = (limit) => (seed = (seed * 48271) % 2147483647) % limit;
   const [id, bystander, record] = [ROOTS.newUniqueId(), ROOTS.getByName(`${name} ${crypto.randomUUID()}`), []];
   for (let value = 10; value <= STEPS * 10; value += 10) {
@@ -110,4 +117,4 @@ async function play({ env: { ROOTS }, name }, seed) {
   return record;
 }
 
-export default suite(Object.fromEntries(Array.from({ length: SEEDS }, (_, index) => [`seed${index}`, (context) => play(context, 7919 * (index + 1))])));
+export default suite(Object.fromEntries(Array.from({ length: SEEDS }, (_, index) => [`seed${index}`, (context) => play(context, index)])));
