@@ -151,17 +151,17 @@ const methods = {
     return objectStub(namespace.id, id, digitsOf(namespace, id));
   },
 
-  /** @param {string} name */
-  getByName(name) {
+  /** @param {unknown[]} args */
+  getByName(...args) {
     const namespace = namespaceOf(this);
-    const id = confine(namespace, namespace.jurisdiction, native.idFromName(namespace.native, name));
+    const id = confine(namespace, namespace.jurisdiction, native.idFromName(namespace.native, ...args));
     return objectStub(namespace.id, id, native.hex(id));
   },
 
-  /** @param {string} name */
-  idFromName(name) {
+  /** @param {unknown[]} args */
+  idFromName(...args) {
     const namespace = namespaceOf(this);
-    return confine(namespace, namespace.jurisdiction, native.idFromName(namespace.native, name));
+    return confine(namespace, namespace.jurisdiction, native.idFromName(namespace.native, ...args));
   },
 
   /** @param {string} text */

@@ -19,8 +19,8 @@ const { stringify } = JSON;
 
 let isConnected = false;
 let stubs = 0;
-/** @type {boolean | undefined} */
-let hasRpc;
+/** @type {object | undefined} That of a native remote property, by which libraries know one. */
+let propertyPrototype;
 /** @type {Exports | undefined} */
 let ownExports;
 /** @type {Exports["__leasehold_stub"]} */
@@ -69,7 +69,7 @@ export function connectStubs(bindings) {
   }
   // Any other name is a remote method or property.
   const wildcard = new Proxy(native, {
-    get: (target, key, stub) => (isRemote(key) && stub[ROUTE] ? remote(stub[ROUTE], key) : target[key]),
+    get: (target, key, stub) => (isRemote(key) && key !== "toJSON" && stub[ROUTE] ? remote(stub[ROUTE], key) : target[key]),
     has: (target, key) => isRemote(key) || key in target,
     getPrototypeOf: (target) => target,
   });
@@ -119,8 +119,12 @@ function serviceAddress(route) {
  */
 function remote(route, key) {
   if (!route.stub) return (fitsGateway(key) ? gateway : fetcher)(origin() + serviceAddress(route))?.[key];
-  // Compatibility dates from before RPC have no remote properties.
-  if (!(hasRpc ??= gateway("any") !== undefined)) return undefined;
+  if (!propertyPrototype) {
+    const sample = gateway("any");
+    // Compatibility dates from before RPC have no remote properties.
+    if (!sample) return undefined;
+    propertyPrototype = getPrototypeOf(sample);
+  }
   const depth = fitsGateway(key) ? currentDepth() : 0;
   return lateProperty(depth ? [DEPTH_PROPERTY, `at ${depth}`, key] : [key], route);
 }
@@ -141,12 +145,14 @@ function lateProperty(path, route) {
   };
   return new Proxy(() => {}, {
     apply: (_, __, args) => use((property) => apply(property, undefined, args)),
+    getPrototypeOf: () => propertyPrototype ?? null,
+    // workerd follows a path through a function only by its own properties.
+    getOwnPropertyDescriptor: (_, key) => (isRemote(key) ? { configurable: true } : undefined),
     get(target, key) {
       if (key === "then" || key === "catch" || key === "finally") {
         return (/** @type {unknown[]} */ ...args) => use((property) => property.then((/** @type {unknown} */ value) => value))[key](...args);
       }
-      if (typeof key !== "string" || key in Object.prototype) return Reflect.get(Object.prototype, key, target);
-      return lateProperty([...path, key], route);
+      return isRemote(key) ? lateProperty([...path, key], route) : Reflect.get(propertyPrototype ?? {}, key, target);
     },
   });
 }

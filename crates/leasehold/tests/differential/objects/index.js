@@ -7,6 +7,7 @@ import order from "./order.js";
 import packed from "./packed.js";
 import passing from "./passing.js";
 import pipes from "./pipes.js";
+import properties from "./properties.js";
 import rpc from "./rpc.js";
 import sockets from "./sockets.js";
 import streams from "./streams.js";
@@ -14,6 +15,7 @@ import stubs from "./stubs.js";
 
 export { Broken, Facet, Greeter, Mute, OldStore, Plain, Probe, Unbound } from "./classes.js";
 export { Baseless, Bound, Field, Frozen, FrozenField, FrozenGetter, Getter, Hidden, Methods } from "./handlers.js";
+export { Desk } from "./properties.js";
 export { Sockets } from "./sockets.js";
 
-export default suite({ ...fetches, ...handlers, ...ids, ...lifecycle, ...order, ...packed, ...passing, ...pipes, ...rpc, ...sockets, ...streams, ...stubs });
+export default suite({ ...fetches, ...handlers, ...ids, ...lifecycle, ...order, ...packed, ...passing, ...pipes, ...properties, ...rpc, ...sockets, ...streams, ...stubs });

@@ -1,0 +1,14 @@
+# Through Cap'n Web, an object's property read as `undefined`
+
+**Found by** a model tester of libraries, against stock workerd and 0.2.1. [The fix for kept methods](kept-method.md) caused it.
+
+**How it showed.** A client read a getter of an object's stub through Cap'n Web, and got `undefined` with no error. With no library, `env.SERVICE.stub.property.a` threw.
+
+**Cause.** A remote property became a proxy of a plain function. The library knows one by its prototype, and workerd follows a path through a function only by its own properties.
+
+**Fix.** The proxy shows the native prototype, and has every remote name as an own property.
+
+The same tester found two older differences, which are fixed too. `JSON.stringify(stub)` gave `undefined`, since `toJSON` was taken for a remote method. `getByName()` and `idFromName()` with no
+argument named the object "undefined", where workerd throws.
+
+**Tests.** The cases in `differential/objects/properties.js`.
