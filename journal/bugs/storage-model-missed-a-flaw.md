@@ -4,7 +4,7 @@
 
 **Cause.** The model ended a node's lease in the same instant as it cut the node from the store. An early reply was then lost only if its put had not yet been sent.
 That showed in 25 of 200 seeds. A seed also doesn't fix a run here: three runs of the same binary caught it on three different sets of seeds. So any run of 48 could miss it.
-The first guess, that a change to the store's client had hidden the flaw, was wrong. What makes runs differ was not traced.
+The first guess, that a change to the store's client had hidden the flaw, was wrong. What made runs differ is [tokio's `watch`](model-not-fixed-by-its-seed.md).
 
 **The fix.** A node that is cut off now keeps its lease for up to 1.5 s, as a real one does. The seeds and the assertions are the same.
 

@@ -174,7 +174,8 @@ async fn operator(world: &World, done: &Cell<bool>) {
     done.set(true);
 }
 
-async fn run(seed: u64) {
+/// Returns a number that depends on every step of the run.
+async fn run(seed: u64) -> u64 {
     let mut world = World::seeded(seed);
     let fold_interval = Duration::from_millis(50 + world.roll(1000) as u64);
     world.options = Options { fold_interval, fold_slots: 4 + world.roll(60) as u64, ..Options::default() };
@@ -194,6 +195,12 @@ async fn run(seed: u64) {
     world.live().iter().for_each(|node| node.storage.stop());
     sleep(seconds(60)).await;
     assert_eq!(world.findings().await, []);
+    world.env.random() ^ world.store.written_bytes.load(Relaxed)
+}
+
+fn run_alone(seed: u64) -> u64 {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    runtime.unwrap().block_on(run(seed))
 }
 
 /// Runs seeds eight at a time, and returns those that fail.
@@ -201,10 +208,9 @@ fn failures(seeds: std::ops::Range<u64>, prepare: impl Fn() + Send + Sync + 'sta
     let prepare = Arc::new(prepare);
     let start = |seed| {
         let prepare = prepare.clone();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
         let run = move || {
             prepare();
-            runtime.unwrap().block_on(run(seed));
+            run_alone(seed);
         };
         (seed, std::thread::Builder::new().name(format!("seed {seed}")).spawn(run).unwrap())
     };
@@ -217,6 +223,12 @@ fn failures(seeds: std::ops::Range<u64>, prepare: impl Fn() + Send + Sync + 'sta
 fn confirmed_state_survives_crashes_moves_and_sweeps() {
     let count = std::env::var("SEEDS").map_or(200, |count| count.parse().unwrap());
     assert_eq!(failures(0..count, || {}), [0_u64; 0]);
+}
+
+#[test]
+fn a_seed_fixes_its_run() {
+    let runs = || Vec::from_iter((0..8).map(run_alone));
+    assert_eq!(runs(), runs());
 }
 
 #[cfg(feature = "flaws")]

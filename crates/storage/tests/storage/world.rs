@@ -1,5 +1,8 @@
 //! A store with latency and faults, and just enough of a coordinator to move shards about.
 
+#[path = "ordered.rs"]
+mod ordered;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -165,7 +168,7 @@ impl World {
     }
 
     pub fn seeded(seed: u64) -> Self {
-        let env = Env::paused(seed);
+        let env = ordered::env(seed);
         let (files, down, stormy, slow_answers_ms, cut_off, gets, writes, written_bytes) = Default::default();
         let store = Arc::new(Weather {
             env: env.clone(),
