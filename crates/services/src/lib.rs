@@ -55,7 +55,10 @@ pub use self::{
     cron::check_cron,
     kv::{KvNews, KvWrites},
     revert::RevertError,
-    table::stored::{BodyFile, StoredKey, StoredPartition},
+    table::{
+        partition_ids,
+        stored::{BodyFile, StoredKey, StoredPartition},
+    },
 };
 pub use crate::d1::database_code;
 

@@ -60,10 +60,22 @@ impl Table {
     }
 
     fn partition(&self, index: u8) -> Place {
-        let mut id = ObjectId([0; 32]);
-        id.0[31] = index;
-        Place::new(ObjectKey { kind: self.kind, namespace: self.namespace, id }, self.group)
+        Place::new(
+            ObjectKey { kind: self.kind, namespace: self.namespace, id: partition_id(index) },
+            self.group,
+        )
     }
+}
+
+fn partition_id(index: u8) -> ObjectId {
+    let mut id = ObjectId([0; 32]);
+    id.0[31] = index;
+    id
+}
+
+/// The objects that a KV namespace or an R2 bucket is made of.
+pub fn partition_ids() -> impl Iterator<Item = ObjectId> {
+    (0..PARTITIONS).map(partition_id)
 }
 
 fn partition_of(key: &str) -> u8 {
