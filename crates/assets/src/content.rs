@@ -4,6 +4,7 @@
 use axum::body::Body;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use leasehold_bucket::read_named;
 use leasehold_model::TenantId;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
@@ -106,7 +107,8 @@ impl Assets {
     async fn read_range(self, tenant: TenantId, (pack, range): Place) -> Result<Bytes, AssetError> {
         let read = || async {
             let _turn = self.reads.wait(tenant, 1).await;
-            self.bucket.get_range(&pack, range.clone()).await
+            read_named(&self.env, range.end - range.start, || self.bucket.get_range(&pack, range.clone()))
+                .await
         };
         // A slice of the store's buffer could keep much more alive than a cache counts.
         self.ask(&pack, read).await.map(|bytes| Bytes::copy_from_slice(&bytes))

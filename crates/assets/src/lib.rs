@@ -16,7 +16,7 @@ mod upload;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError, persist_for};
+use leasehold_bucket::{Bucket, BucketError, persist_for, read_named};
 use leasehold_model::{Env, LoadingLru, Shares, TenantId, record::Record};
 
 pub use crate::{
@@ -100,7 +100,7 @@ impl Assets {
     }
 
     async fn read<T: Record + Send + 'static>(&self, key: &str) -> Result<T, AssetError> {
-        let bytes = self.ask(key, || self.bucket.get(key)).await?;
+        let bytes = self.ask(key, || read_named(&self.env, 0, || self.bucket.get(key))).await?;
         let record = self.env.offload(move || T::decode(&bytes)).await;
         record.map_err(|why| AssetError::Damaged { key: key.into(), why: why.to_string() })
     }

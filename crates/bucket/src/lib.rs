@@ -5,6 +5,7 @@
 
 mod buckets;
 mod folder;
+mod hedge;
 pub mod identity;
 mod location;
 mod memory;
@@ -15,6 +16,7 @@ mod s3;
 mod store;
 
 pub use buckets::Buckets;
+pub use hedge::{BYTES_PER_SECOND, first_answer, hedged, read_named};
 pub use location::{BucketUrl, OpenError};
 pub use memory::MemoryStore;
 pub use probe::{ProbeError, probe};

@@ -10,14 +10,14 @@ mod session;
 #[cfg(test)]
 mod tests;
 
-use std::{error::Error, ops::Range};
+use std::{error::Error, ops::Range, time::Duration};
 
 pub(crate) use address::{Service, parameter};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_model::look_up;
 use object_store::{
-    ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig,
+    BackoffConfig, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder},
     client::{HttpClient, HttpConnector},
     path::Path,
@@ -29,8 +29,20 @@ use url::Url;
 use self::{connection::CONNECT_TIMEOUT, exchange::Exchanger, session::Sessions};
 use crate::{BucketError, Listed, OpenError, Store};
 
+const PAGE_RETRIES: RetryConfig = RetryConfig {
+    max_retries: 3,
+    retry_timeout: Duration::from_secs(2),
+    backoff: BackoffConfig {
+        init_backoff: Duration::from_millis(10),
+        max_backoff: Duration::from_millis(50),
+        base: 2.0,
+    },
+};
+
 pub(crate) struct S3Store {
     files: PrefixStore<AmazonS3>,
+    /// A listing may be thousands of requests, so each page that fails is asked for again.
+    lister: PrefixStore<AmazonS3>,
     host: String,
     looked_up: OnceCell<()>,
 }
@@ -82,11 +94,17 @@ impl S3Store {
         if address.is_express {
             http = HttpClient::new(Sessions::new(http, keys, &address.base, service.region));
         }
-        let store = builder.with_http_connector(Through(http)).build();
+        let builder = builder.with_http_connector(Through(http));
         let prefix = Path::from_url_path(url.path()).map_err(|error| unusable(&error))?;
-        let files = PrefixStore::new(store.map_err(|error| unusable(&error))?, prefix);
+        let build = |builder: AmazonS3Builder| {
+            builder
+                .build()
+                .map(|store| PrefixStore::new(store, prefix.clone()))
+                .map_err(|error| unusable(&error))
+        };
         Ok(Self {
-            files,
+            lister: build(builder.clone().with_retry(PAGE_RETRIES))?,
+            files: build(builder)?,
             host: address.base.host_str().unwrap_or_default().into(),
             looked_up: OnceCell::new(),
         })
@@ -151,7 +169,8 @@ impl Store for S3Store {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
-        let files = self.files().await.list(Some(&prefix.into()));
+        self.files().await;
+        let files = self.lister.list(Some(&prefix.into()));
         let files = files.map_ok(|file| Listed { key: file.location.into(), size: file.size });
         let mut files: Vec<_> = files.try_collect().await.map_err(|error| unavailable(&error))?;
         // S3 Express lists in no particular order.

@@ -7,7 +7,6 @@
 mod entry;
 #[doc(hidden)]
 pub mod fuzz;
-mod hedge;
 mod seal;
 mod search;
 mod writer;
@@ -17,7 +16,7 @@ use leasehold_bucket::{Bucket, BucketError};
 use leasehold_model::{Env, Slot, flaw};
 
 pub use entry::Entry;
-pub use hedge::{first_answer, hedged};
+pub use leasehold_bucket::{first_answer, hedged};
 pub use seal::SealedLog;
 pub use writer::{Deposed, LogWriter, MAX_WINDOW, Progress};
 

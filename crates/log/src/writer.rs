@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
-use leasehold_bucket::{Backoff, BucketError};
+use leasehold_bucket::{BYTES_PER_SECOND, Backoff, BucketError};
 use leasehold_model::{Slot, Tick, flaw};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -22,7 +22,6 @@ use tokio::sync::watch;
 use self::pace::Pace;
 use crate::{
     Entry, Log, first_answer,
-    hedge::BYTES_PER_SECOND,
     search::{SIGNPOST, SIGNPOSTS, signposts_between, trimmed_between},
 };
 

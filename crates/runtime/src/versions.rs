@@ -14,7 +14,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError, persist_for};
+use leasehold_bucket::{Bucket, BucketError, persist_for, read_named};
 use leasehold_model::{
     Env, LoadingLru, VersionId,
     version::{Binding, Code, Version},
@@ -108,7 +108,7 @@ impl Versions {
         let key = key(id);
         let read = || async {
             let _turn = self.reads.acquire().await;
-            self.bucket.get(&key).await
+            read_named(&Env::system(), 0, || self.bucket.get(&key)).await
         };
         let file = patiently(id, read).await?;
         counter!("leasehold_runtime_code_reads_total", "from" => "bucket").increment(1);

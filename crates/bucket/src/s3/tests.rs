@@ -18,6 +18,8 @@ struct State {
     key: Option<&'static str>,
     asked: Vec<String>,
     signed_with: String,
+    /// Every second request to the store fails.
+    is_flaky: bool,
 }
 
 #[async_trait::async_trait]
@@ -28,6 +30,9 @@ impl HttpService for Mock {
         // Soon enough that they are due for renewal.
         let end = jiff::Timestamp::now() + Duration::from_secs(60);
         let body = match (uri.port_u16(), state.key) {
+            (Some(9000), _) if state.is_flaky && state.asked.len() % 2 == 0 => {
+                return Ok(http::Response::builder().status(503).body(String::new().into()).unwrap());
+            }
             (Some(9000), _) => {
                 let signature = request.headers()["authorization"].to_str().unwrap();
                 state.signed_with = signature.split(['=', '/']).nth(1).unwrap().into();
@@ -137,6 +142,13 @@ async fn a_bucket_is_named_in_the_path_or_the_host_and_listed_in_order() {
         let asked = &mock.0.lock().asked;
         assert!(asked.iter().all(|asked| asked.starts_with(address)), "{asked:?}");
     }
+}
+
+#[tokio::test]
+async fn a_listing_outlasts_a_page_that_fails() {
+    let mock = Mock::default();
+    mock.0.lock().is_flaky = true;
+    assert_eq!(open(&mock, "", &FIXED_KEYS).unwrap().list("a/").await.unwrap().len(), 4);
 }
 
 #[test]

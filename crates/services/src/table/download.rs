@@ -7,6 +7,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use leasehold_bucket::read_named;
 use leasehold_model::NamespaceId;
 
 use super::{
@@ -77,7 +78,8 @@ impl Tables {
             tracing::error!(file = name, %error, "could not read a body");
             io::Error::other(error.to_string())
         };
-        let fetched = self.with_store(|| self.bucket.get_range(&name, read.stored())).await;
+        let (range, get) = (read.stored(), || self.bucket.get_range(&name, read.stored()));
+        let fetched = self.with_store(|| read_named(&self.node.env, range.end - range.start, get)).await;
         let fetched = fetched.map_err(|error| fail(&error))?;
         let weight = fetched.len();
         let pieces = read.decode(fetched).map_err(|error| fail(&error))?;

@@ -1,19 +1,22 @@
-//! No single request may hold up a log or a failover. One that goes unanswered, as on a pooled
+//! No single request may hold up a log, a failover or a client. One that goes unanswered, as on a pooled
 //! connection that has died, is sent again beside itself, and the first answer counts. One whose bytes
 //! are still moving may only be sharing a narrow link, so it gets one brief copy.
 
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use leasehold_bucket::{BucketError, Progress, persist};
 use leasehold_model::{Env, Tick};
 use tokio::sync::Semaphore;
 
+use crate::{BucketError, Progress, persist};
+
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 /// Large requests get longer, as if the store moved this many bytes a second.
-pub(crate) const BYTES_PER_SECOND: f64 = 8e6;
+pub const BYTES_PER_SECOND: f64 = 8e6;
 /// Each waits three times as long as the last, so that a store that is merely slow gets few of them.
 const EXTRA_COPIES: u32 = 3;
+const READS_OF_A_NAMED_FILE: u32 = 6;
+const BETWEEN_READS: Duration = Duration::from_millis(50);
 /// Copies of requests that are moving. The whole process shares one link, and so this limit.
 static RACES: Semaphore = Semaphore::const_new(2);
 
@@ -45,6 +48,20 @@ pub async fn first_answer<F: Future>(env: &Env, bytes: u64, request: impl Fn() -
         }
     }
     copies.select_next_some().await
+}
+
+/// One try at reading a file that a saved record names. "Not found" is only a hint, so that is asked again.
+pub async fn read_named<T, F>(env: &Env, bytes: u64, read: impl Fn() -> F) -> Result<T, BucketError>
+where
+    F: Future<Output = Result<T, BucketError>>,
+{
+    for _ in 1..READS_OF_A_NAMED_FILE {
+        match first_answer(env, bytes, &read).await {
+            Err(BucketError::NotFound) => env.sleep(BETWEEN_READS).await,
+            answer => return answer,
+        }
+    }
+    first_answer(env, bytes, read).await
 }
 
 /// Finds out whether a request that crawls has a bad connection or a narrow link. On a narrow link the copy is given up.
