@@ -16,4 +16,4 @@ replaces a lost pack in memory first, so it now always waits.
 
 **Tests.** `accepting_the_loss_of_a_live_nodes_pack_serves_what_is_left_and_bars_nothing_later` and the other `losses::accepting_*`.
 
-**Cost.** The command reads every index. It also winds back an open object whose whole state was still in its process. An object whose own patch is damaged, in a pack with a sound index, still needs `import --replace` or `revert`.
+**Cost.** The command reads every index. It also [wound back objects that were whole](accept-loss-discards-whole-objects.md). An object whose own patch is damaged, in a pack with a sound index, still needs `import --replace` or `revert`.

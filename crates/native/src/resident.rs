@@ -85,7 +85,7 @@ impl<O: Object> Resident<O> {
         let mut copy = None;
         let served = match self.open(&storage).await {
             Ok((object, database)) => {
-                copy = Some(database.copy());
+                copy = Some((object.clone(), database.copy()));
                 self.serve(object, database).await
             }
             Err(why) => Err(why),
@@ -97,6 +97,10 @@ impl<O: Object> Resident<O> {
             }
         }
         open.decrement(1);
+        let Some((object, copy)) = copy else { return };
+        let file = copy.clone();
+        object.rescue(move |_| file.try_clone()).await;
+        drop(object);
         // Freeing a large file takes a while, and the object's next holder need not wait for that.
         self.native.node().env.offload(move || drop(copy)).await;
     }

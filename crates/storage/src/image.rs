@@ -96,6 +96,10 @@ impl Image {
         self.files.keys()
     }
 
+    pub fn lengths(&self) -> Vec<(Suffix, u64)> {
+        self.files.iter().map(|(suffix, file)| (suffix.clone(), file.length)).collect()
+    }
+
     pub fn set_length(&mut self, suffix: &Suffix, length: u64) {
         self.file(suffix).length = length;
     }

@@ -61,8 +61,14 @@ impl Drop for Shelf {
 }
 
 impl Kept {
-    /// Gives it back once the object is called, unless its files are dropped before that.
-    pub async fn until_called(self, node: &ObjectsNode, grant: &Grant) -> Option<Self> {
+    /// Saves the files if they are the object's only copy.
+    pub async fn discard(self) {
+        let stem = self.shelf.path().join(self.object.key().id.to_string());
+        self.object.rescue(move |suffix| fs::File::open(stem.with_extension(&suffix[1..]))).await;
+    }
+
+    /// Waits until the object is called. `None` means that its files are to go before that.
+    pub async fn until_called(&self, node: &ObjectsNode, grant: &Grant) -> Option<()> {
         grant.enter_phase(Phase::Kept);
         let mut checks_left = (self.object.size() >> 20).clamp(1, MOST_CHECKS);
         let mut next_check = Instant::now() + IDLE_CHECK;
@@ -80,7 +86,7 @@ impl Kept {
             }
         }
         grant.enter_phase(Phase::Opening);
-        Some(self)
+        Some(())
     }
 
     fn may_stay(&self, node: &ObjectsNode) -> bool {

@@ -110,7 +110,8 @@ impl Stay<'_> {
             is_running,
             is_whole,
             has_facets: files.iter().any(|suffix| *suffix == FileId::FACET_INDEX.suffix()),
-            is_worth_keeping: self.size() >= Size::WorthKeeping && !files.is_empty(),
+            is_worth_keeping: (self.size() >= Size::WorthKeeping || self.object.is_only_copy())
+                && !files.is_empty(),
             has_ended,
             signs: signs.filter(|_| !progress.is_order_waiting.load(Relaxed)),
         }

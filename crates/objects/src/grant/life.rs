@@ -42,7 +42,11 @@ type Ending = Option<Refusal>;
 
 pub async fn live(node: Arc<ObjectsNode>, grant: Arc<Grant>) {
     gauge!("leasehold_objects_granted").increment(1);
-    let Err(refusal) = pass_through_processes(&node, &grant).await;
+    let mut kept = None;
+    let Err(refusal) = pass_through_processes(&node, &grant, &mut kept).await;
+    if let Some(kept) = kept {
+        Box::pin(kept.discard()).await;
+    }
     if let Some(Refusal::Corrupt(reason) | Refusal::Unavailable(reason)) = &refusal {
         counter!("leasehold_object_open_failures_total").increment(1);
         tracing::debug!(object = %grant.key, reason, "an object did not open");
@@ -55,13 +59,13 @@ pub async fn live(node: Arc<ObjectsNode>, grant: Arc<Grant>) {
 async fn pass_through_processes(
     node: &ObjectsNode,
     grant: &Arc<Grant>,
+    kept: &mut Option<Kept>,
 ) -> Result<std::convert::Infallible, Ending> {
-    let mut kept = None;
     loop {
         // Opening and leaving are boxed, so that the many grants that only wait stay small.
         let (stay, place) = Box::pin(Stay::begin(node, grant, kept)).await?;
-        let files = stay.run(place).await?.ok_or(None)?;
-        kept = Some(Box::pin(files.until_called(node, grant)).await.ok_or(None)?);
+        let files = kept.insert(stay.run(place).await?.ok_or(None)?);
+        Box::pin(files.until_called(node, grant)).await.ok_or(None)?;
     }
 }
 
@@ -94,14 +98,14 @@ impl<'a> Stay<'a> {
     async fn begin(
         node: &'a ObjectsNode,
         grant: &'a Arc<Grant>,
-        kept: Option<Kept>,
+        kept: &mut Option<Kept>,
     ) -> Result<(Self, Place), Ending> {
         let (tenant, version) =
             Target::of(&node.member.catalog(), grant.key.namespace).map(|it| (it.tenant.id, it.version))?;
         let place = room::take(node, &grant.key, tenant, version);
         let place = unless_wanted_back(kept.as_ref().map(|kept| &*kept.object), place).await?;
         let storage = node.member.storage().borrow().clone().ok_or(Refusal::NotHere)?;
-        let object = match &kept {
+        let object = match kept {
             Some(kept) => kept.object.clone(),
             None => Arc::new(storage.open(grant.shard, grant.key).await.map_err(Refusal::from)?),
         };
@@ -126,7 +130,7 @@ impl<'a> Stay<'a> {
         let seat = seat.map_err(|error| Refusal::because("its process did not start", error))?;
         let place = place.in_process(&seat.host);
         let needs_restore = kept.is_none() && !object.is_new();
-        if let Some(kept) = kept {
+        if let Some(kept) = kept.take() {
             let moved = kept.move_into(seat.host.folder.of(grant.key.namespace)).await;
             let moved =
                 moved.inspect_err(|error| seat.host.fail(&format!("removing an object's file: {error}")));

@@ -69,6 +69,7 @@ pub struct Grant {
     /// One more than the slot of the latest commit, or zero.
     committed: AtomicU64,
     diverged: AtomicBool,
+    only_copy: AtomicBool,
     wanted: watch::Sender<bool>,
 }
 
@@ -93,6 +94,10 @@ impl Grant {
     /// A commit was refused, so whatever the holder says from now on may rest on it.
     pub fn diverge(&self) {
         self.diverged.store(true, Ordering::SeqCst);
+    }
+
+    pub fn is_only_copy(&self) -> bool {
+        self.only_copy.load(Ordering::SeqCst)
     }
 
     pub fn is_void(&self) -> bool {
@@ -128,6 +133,13 @@ impl GrantTable {
         }
     }
 
+    /// Tells the object's holder, if it has one, that the bucket can no longer restore it.
+    pub fn note_only_copy(&self, (shard, key): &Place) {
+        if let Some(grant) = self.granted.get(shard).and_then(|holders| holders.get(key)) {
+            grant.only_copy.store(true, Ordering::SeqCst);
+        }
+    }
+
     /// Closes the gates of the shard's objects for good.
     pub fn end_shard_use(&mut self, shard: ShardId) {
         if let Some(shard_use) = self.uses.remove(&shard) {
@@ -157,8 +169,8 @@ impl GrantTable {
         }
         let shard_use = self.uses.entry(shard).or_default().clone();
         shard_use.opens.fetch_add(1, Ordering::Relaxed);
-        let (committed, diverged, wanted) = Default::default();
-        let grant = Arc::new(Grant { place, epoch, shard_use, committed, diverged, wanted });
+        let (committed, diverged, only_copy, wanted) = Default::default();
+        let grant = Arc::new(Grant { place, epoch, shard_use, committed, diverged, only_copy, wanted });
         holders.insert(key, grant.clone());
         Some(Ok(grant))
     }

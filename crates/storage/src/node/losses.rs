@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use leasehold_bucket::Backoff;
 
 use super::{
@@ -11,13 +11,23 @@ use super::{
 };
 use crate::{
     Change, Fault,
-    format::{Epochs, Layer, Place, Record, ShardSet},
-    packs::Chain,
+    format::{Epochs, Layer, Place, Record},
+    packs::{Chain, Merge, PackWriter, Walk},
     restore::restore,
 };
 
 /// An object's last readable state is written again as one commit, if it is no larger.
 const MOST_REWRITTEN_BYTES: u64 = 64 << 20;
+const CHECKS_AT_ONCE: usize = 32;
+
+/// Gives packs back to compaction, also if the operator's request is cut short.
+struct Claim<'a>(&'a StorageNode, &'a [Layer]);
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        compact::release(self.0, self.1);
+    }
+}
 
 impl StorageNode {
     /// Returns how many shards were hit.
@@ -31,12 +41,13 @@ impl StorageNode {
         let slot = self.outbox.push(Record::AcceptLoss(shards.clone(), None), 0);
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
 
-        let mut hit = self.drop_lost_packs().await;
+        let mut hit = self.replace_lost_packs().await;
         let (node, places) = (self.clone(), self.holdings.read().places());
         let is_broken = move |place: &Place| node.holdings.read().chain(place).has_gap();
         hit.extend(self.env.offload(move || Vec::from_iter(places.filter(is_broken))).await);
         let mut shards = BTreeSet::from_iter(shards.into_keys());
         shards.extend(hit.iter().map(|(shard, _)| *shard));
+        self.grants.read(|grants| hit.iter().for_each(|place| grants.note_only_copy(place)));
         for place in hit {
             self.wind_back(place).await;
         }
@@ -60,47 +71,78 @@ impl StorageNode {
         forgiven
     }
 
-    /// This node has its packs' indexes in memory, so it bars only the objects in a lost pack. An heir would bar
-    /// whole shards, so this drops what an heir could not read. It returns the objects that were there.
-    async fn drop_lost_packs(&self) -> BTreeSet<Place> {
+    /// This node has its packs' indexes in memory, so it bars only the objects whose own patches are lost. An heir
+    /// would bar whole shards, so this replaces each pack that an heir could not read. It returns those objects.
+    async fn replace_lost_packs(&self) -> BTreeSet<Place> {
         let layers = self.holdings.read().manifest.layers.clone();
         let mut hit = BTreeSet::new();
-        for (layer, lost) in layers.iter().zip(join_all(layers.iter().map(|it| self.lost_shards(it))).await) {
-            if !lost.is_empty() && self.drop_from(layer, &lost).await {
-                hit.extend(
-                    layer.pack.entries.iter().map(|entry| entry.place).filter(|it| lost.contains(it.0)),
-                );
+        for (layer, is_lost) in
+            layers.iter().zip(join_all(layers.iter().map(|it| self.lacks_index(it))).await)
+        {
+            if is_lost {
+                hit.extend(self.salvage(layer).await);
             }
         }
-        // Even if none was dropped: a merge may have copied a lost pack from the cache since the last checkpoint.
+        // Even if none was replaced: a merge may have copied a lost pack from the cache since the last checkpoint.
         self.save_checkpoint().await;
         hit
     }
 
     /// An outage is not among the causes, since it passes.
-    async fn lost_shards(&self, layer: &Layer) -> ShardSet {
+    async fn lacks_index(&self, layer: &Layer) -> bool {
         self.files.forget(&layer.pack.id);
         let (_, faults) = self.files.load(layer).await;
-        let damaged = faults.iter().filter(|(_, fault)| matches!(fault, Fault::Damaged(_)));
-        damaged.flat_map(|(shards, _)| shards.iter()).collect()
+        faults.iter().any(|(_, fault)| matches!(fault, Fault::Damaged(_)))
     }
 
-    /// Fails if the pack has been merged meanwhile, and so was not lost.
-    async fn drop_from(&self, layer: &Layer, lost: &ShardSet) -> bool {
+    /// Replaces a pack with what can be read of it, and returns the objects that are left out.
+    async fn salvage(&self, layer: &Layer) -> BTreeSet<Place> {
         let (layers, mut backoff) = (std::slice::from_ref(layer), Backoff::default());
         while !compact::claim(self, layers) {
+            // It has been merged meanwhile, and so was not lost.
             if !self.holdings.read().has(layer) {
-                return false;
+                return BTreeSet::new();
             }
             backoff.wait(&self.env).await;
         }
-        self.holdings.write().replace(layers, layer.narrowed(|shard| !lost.contains(shard)));
-        compact::release(self, layers);
-        true
+        let _claim = Claim(self, layers);
+        loop {
+            match self.copy_what_is_left(layers).await {
+                Ok((copy, lost)) => {
+                    self.holdings.write().replace(layers, copy);
+                    return lost;
+                }
+                Err(cause) => tracing::debug!(%cause, "could not copy what is left of a pack"),
+            }
+            backoff.wait(&self.env).await;
+        }
     }
 
-    /// Takes an object from its holder, whose copy may rest on what was lost. Later commits can't be applied
-    /// without the missing ones, so the state before those is written over them.
+    async fn copy_what_is_left(&self, layers: &[Layer]) -> Result<(Option<Layer>, BTreeSet<Place>), Fault> {
+        let checks = stream::iter(Walk::new(layers)).map(|(place, chain)| async move {
+            let links = [chain.finished(), chain.unfinished()].concat();
+            let mut merge = Merge::new(&self.files, &links);
+            loop {
+                match merge.next().await {
+                    Ok(Some(_)) => {}
+                    Ok(None) => return Ok(None),
+                    Err(Fault::Damaged(_)) => break,
+                    Err(outage) => return Err(outage),
+                }
+            }
+            // Its holder may be about to leave of its own accord.
+            self.grants.read(|grants| grants.note_only_copy(&place));
+            Ok(Some(place))
+        });
+        let lost: Vec<_> = checks.buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
+        let lost = BTreeSet::from_iter(lost.into_iter().flatten());
+        let (id, left) =
+            (self.pins.lock().new_file(), Walk::new(layers).filter(|(it, _)| !lost.contains(it)));
+        Ok((PackWriter::new(&self.files, &self.bucket, id).write(left).await?, lost))
+    }
+
+    /// Takes an object from its holder, who first saves it whole if it can. Failing that, later commits can't be
+    /// applied without the missing ones, so the state before those is written over them.
     async fn wind_back(self: &Arc<Self>, place: Place) {
         let Ok(hold) = Hold::take(self, place, true).await else { return };
         let chain = self.holdings.read().chain(&place);

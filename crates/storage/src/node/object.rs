@@ -1,6 +1,7 @@
 //! An object in the hands of its one holder.
 
 mod arrival;
+mod rescue;
 
 use std::{
     collections::BTreeMap,
@@ -51,17 +52,16 @@ pub struct OpenObject {
 
 impl OpenObject {
     pub(super) fn new(hold: Hold, chain: &Chain) -> Result<Self, OpenError> {
+        Self::sharing(Arc::new(hold), chain)
+    }
+
+    fn sharing(hold: Arc<Hold>, chain: &Chain) -> Result<Self, OpenError> {
         let head = if chain.head().exists() { chain.head().clone() } else { Head::NOTHING };
         let is_new = head.checksum == Checksum::NOTHING;
         let links = if is_new { Ok(Vec::new()) } else { chain.to_restore() };
         let links = links.map_err(|fault| fault.opening(hold.grant.place.1))?;
         let state = State { head, image: is_new.then(Image::default), links, staged: false, bulk: false };
-        Ok(Self {
-            hold: Arc::new(hold),
-            state: Arc::new(Mutex::new(state)),
-            arriving: OnceLock::new(),
-            is_new,
-        })
+        Ok(Self { hold, state: Arc::new(Mutex::new(state)), arriving: OnceLock::new(), is_new })
     }
 
     fn node(&self) -> &Arc<StorageNode> {

@@ -95,3 +95,49 @@ async fn accepting_losses_saves_a_merge_that_has_replaced_a_lost_pack() {
     assert_eq!(node.storage.accept_losses().await, Ok(0));
     assert_eq!(world.fail_over(&node).await.read(place(0, 0)).await, b"cached");
 }
+
+#[tokio::test(start_paused = true)]
+async fn accepting_the_loss_of_an_index_keeps_the_objects_that_its_node_can_read() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    node.write(place(0, 0), b"confirmed").await;
+    sleep(seconds(60)).await;
+    flip(&world, &world.keys("state/").await.remove(0), |length| length - 1).await;
+    assert_eq!(node.storage.accept_losses().await, Ok(0));
+    assert_eq!(world.fail_over(&node).await.read(place(0, 0)).await, b"confirmed");
+    assert_eq!(world.findings().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_saves_an_object_whose_history_is_lost_unless_its_files_are_damaged() {
+    for is_damaged in [false, true] {
+        let world = World::new();
+        let (node, folder) = (world.owner_of(1), tempfile::tempdir().unwrap());
+        let (content, object) = (world.noise(2_500_000), node.restored(place(0, 0)).await);
+        let mut change = put(&content);
+        change.put_file(".1.sqlite", b"facet");
+        change.set_alarm(Some(u64::MAX));
+        change.set_name("named");
+        object.commit(change).unwrap();
+        std::fs::write(folder.path().join(".sqlite"), &content).unwrap();
+        std::fs::write(folder.path().join(".1.sqlite"), if is_damaged { b"fAcet" } else { b"facet" })
+            .unwrap();
+        sleep(seconds(60)).await;
+        world.store.files.delete(vec![world.keys("state/").await.remove(0)]).await.unwrap();
+
+        let hold = async move {
+            object.wanted_back().await;
+            object.rescue(move |suffix| std::fs::File::open(folder.path().join(suffix))).await;
+        };
+        assert_eq!(tokio::join!(node.storage.accept_losses(), hold).0, Ok(1));
+        let (heir, (shard, key)) = (world.fail_over(&node).await, place(0, 0));
+        let object = heir.storage.open(shard, key).await.unwrap();
+        let files = Vec::from_iter(object.read_files().await.unwrap().into_values());
+        if is_damaged {
+            assert!(files.is_empty());
+        } else {
+            assert!(files == [b"facet".to_vec(), content]);
+            assert_eq!((object.alarm(), object.name()), (Some(u64::MAX), Some("named".into())));
+        }
+    }
+}

@@ -1,11 +1,13 @@
 //! Backups and reverts save what damage has left.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path, sync::Mutex};
 
-use leasehold_testbed::{Fleet, Launch, Minio, Scratch, Script, fails, files_under, printed, succeeds};
+use leasehold_testbed::{
+    App, Fleet, Launch, Minio, Scratch, Script, Treatment, eventually, fails, files_under, printed, succeeds,
+};
 use serde_json::{Value, json};
 
-use super::{backups::offline, text};
+use super::{backups::offline, notes, text};
 
 const PART_BYTES: u64 = 8 << 20;
 const APP: &str = r#"
@@ -39,9 +41,7 @@ fn url(bucket: &Path) -> String {
     format!("file://{}", bucket.display())
 }
 
-/// A bucket restored from the first backup, in which all state lies in packs.
-async fn packed(scratch: &Scratch, writes: &[(String, String)]) -> Minio {
-    let fleet = Fleet::start(1, 1).await;
+async fn with_kv(fleet: &Fleet, script: Script) -> Script {
     let creation = fleet.account().await.request(
         &leasehold_testbed::client(),
         "POST".parse().unwrap(),
@@ -49,8 +49,13 @@ async fn packed(scratch: &Scratch, writes: &[(String, String)]) -> Minio {
     );
     let namespace: Value =
         leasehold_testbed::api_result(creation.json(&json!({ "title": "items" }))).await.unwrap();
-    let binding = json!({ "type": "kv_namespace", "name": "KV", "namespace_id": namespace["id"] });
-    let app = fleet.deploy(Script::new("app", APP).object("BLOBS", "Blob").binding(binding)).await;
+    script.binding(json!({ "type": "kv_namespace", "name": "KV", "namespace_id": namespace["id"] }))
+}
+
+/// A bucket restored from the first backup, in which all state lies in packs.
+async fn packed(scratch: &Scratch, writes: &[(String, String)]) -> Minio {
+    let fleet = Fleet::start(1, 1).await;
+    let app = fleet.deploy(with_kv(&fleet, Script::new("app", APP).object("BLOBS", "Blob")).await).await;
     for (path, body) in writes {
         app.post(path, body.clone()).await.ok();
     }
@@ -110,4 +115,54 @@ async fn a_damaged_namespace_is_reverted() {
     let revert = ["revert", text(&place), "--number=1", "--namespace=items", "--bucket", &url];
     succeeds(fleet.run(&revert).await, "put back: 2.");
     assert_eq!(fleet.app("app").get_when_served("/kv/a").await.json(), json!([value, 2]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepting_a_loss_keeps_what_open_objects_still_hold() {
+    let scratch = Scratch::default();
+    let bucket = scratch.join("bucket");
+    fs::create_dir(&bucket).unwrap();
+    let mut fleet = on_folder(&bucket).await;
+    let kv = fleet.deploy(with_kv(&fleet, Script::new("app", APP).object("BLOBS", "Blob")).await).await;
+    let app = fleet.deploy(notes("notes")).await;
+    app.post("/alice", "first").await.ok();
+    app.get("/alice?tally").await.ok();
+    kv.post("/kv/a", "first").await.ok();
+    let packs = || {
+        let is_pack = |file: &_| fs::read(file).is_ok_and(|bytes| bytes.starts_with(b"LHP"));
+        Vec::from_iter(files_under(&bucket).into_iter().filter(is_pack))
+    };
+    let earlier = packs();
+    app.post("/alice", "second").await.ok();
+    eventually("the log is folded", async || packs().into_iter().find(|it| !earlier.contains(it))).await;
+    packs().iter().for_each(|pack| _ = fs::remove_file(pack));
+    app.post("/alice", "third").await.ok();
+    kv.post("/kv/b", "second").await.ok();
+
+    succeeds(fleet.run(&["accept-loss", "--yes"]).await, "last readable state");
+    fleet.nodes[0].destroy();
+    fleet.add_node(Launch::direct().env("LEASEHOLD_BUCKET", url(&bucket))).await;
+    let heir = |name: &str| App::new(&format!("{name}.dev.localhost"), vec![fleet.nodes[1].address]);
+    assert_eq!(heir("notes").get_when_served("/alice").await.json(), json!(["first", "second", "third"]));
+    assert_eq!(heir("notes").get_when_served("/alice?tally").await.json(), json!(2));
+    assert_eq!(heir("app").get_when_served("/kv/a").await.json(), json!(["first", 2]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn code_and_values_are_read_past_a_stray_not_found_and_a_read_that_hangs() {
+    let fleet = Fleet::start(1, 1).await;
+    let app = fleet.deploy(with_kv(&fleet, Script::new("app", APP).object("BLOBS", "Blob")).await).await;
+    let reads = Mutex::new(BTreeMap::<String, u32>::new());
+    fleet.store.treat(move |request| {
+        if request.method != "GET" || !["/versions/", "/bodies/"].iter().any(|it| request.path.contains(it)) {
+            return Treatment::Pass;
+        }
+        match reads.lock().unwrap().entry(request.path.into()).and_modify(|count| *count += 1).or_default() {
+            0 => Treatment::Forget,
+            1 => Treatment::LandInSilence,
+            _ => Treatment::Pass,
+        }
+    });
+    let value = "large".repeat(100_000);
+    assert!(app.post("/kv/a", value.clone()).await.ok().json() == json!([value, 1]));
 }

@@ -1,0 +1,69 @@
+//! Saves an object again from its holder's files, when the bucket has lost part of its history.
+
+use std::{
+    fs::File,
+    io::{self, Read, Seek, SeekFrom},
+    sync::Arc,
+};
+
+use super::OpenObject;
+use crate::{Change, format::PAGE_BYTES, image::offset, packs::Chain};
+
+const PIECE_BYTES: u64 = 1 << 20;
+
+type Cause = Box<dyn std::error::Error + Send + Sync>;
+
+impl OpenObject {
+    /// Whether the holder must [`rescue`](Self::rescue) the object before it lets go.
+    pub fn is_only_copy(&self) -> bool {
+        self.hold.grant.is_only_copy() && self.is_whole()
+    }
+
+    /// If the holder's files are the only copy, commits them whole. It must have made its last commit, and `open` gives
+    /// each file by its suffix. Files that differ from that commit are not saved.
+    pub async fn rescue(&self, open: impl Fn(&str) -> io::Result<File> + Send + Sync + 'static) {
+        if self.is_only_copy()
+            && let Err(cause) = self.commit_whole(Arc::new(open)).await
+        {
+            tracing::error!(object = %self.key(), cause, "could not save an object from its local files");
+        }
+    }
+
+    async fn commit_whole(
+        &self,
+        open: Arc<impl Fn(&str) -> io::Result<File> + Send + Sync + 'static>,
+    ) -> Result<(), Cause> {
+        let (head, lengths) = {
+            let state = self.state.lock();
+            (state.head.clone(), state.image.as_ref().ok_or("it was not restored")?.lengths())
+        };
+        let anew = Self::sharing(self.hold.clone(), &Chain::default())?;
+        for (suffix, length) in lengths {
+            let mut change = Change::new();
+            change.set_pages(suffix.as_str(), 0);
+            anew.stage(change)?;
+            for start in (0..length).step_by(PIECE_BYTES as usize) {
+                let (open, suffix) = (open.clone(), suffix.clone());
+                let read = move || {
+                    let (mut change, suffix) = (Change::new(), suffix.as_str());
+                    let (mut file, size) = (open(suffix)?, PIECE_BYTES.min(length - start));
+                    file.seek(SeekFrom::Start(start))?;
+                    // A file that ends within a page is stored with zeros to the end of that page.
+                    let mut piece = Vec::new();
+                    file.chain(io::repeat(0)).take(size).read_to_end(&mut piece)?;
+                    let pages = ((start / offset(1)) as u32..).zip(piece.chunks(PAGE_BYTES));
+                    pages.for_each(|(index, page)| change.put_page(suffix, index, page));
+                    io::Result::Ok(change)
+                };
+                anew.room().await?;
+                anew.stage(self.node().env.offload(read).await?)?;
+            }
+        }
+        if anew.state.lock().head.checksum != head.checksum {
+            return Err("they do not match its last commit".into());
+        }
+        let mut last = Change::new();
+        (last.alarm_ms, last.name) = (Some(head.alarm_ms), head.name);
+        Ok(anew.commit(last)?)
+    }
+}
