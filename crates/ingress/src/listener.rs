@@ -1,5 +1,6 @@
 //! Accepts clients over HTTP/1.1 and HTTP/2, with or without TLS. A slow or silent client holds
 //! one connection for a bounded time, and connections are bounded in number, WebSockets included.
+//! Each counts for the tenant that it last asked for, and no tenant may have them all.
 
 use std::{convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
@@ -12,7 +13,9 @@ use hyper_util::{
     server::conn::auto,
 };
 use leasehold_annex::{Held, Purpose, Turn, afford};
+use leasehold_model::{Share, Shares, TenantId};
 use leasehold_tasks::Executor;
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -24,6 +27,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     Tls,
     limits::{MAX_HEADER_BYTES, MAX_URL_BYTES},
+    refusal::Refusal,
 };
 
 /// For a new connection to finish its handshake and send a whole request head.
@@ -48,11 +52,31 @@ pub struct Connection {
     pub tls: Option<rustls::CipherSuite>,
 }
 
+/// A connection's place among those that the node can hold. Each of its requests has it as an extension.
+pub(crate) struct Place {
+    _permit: OwnedSemaphorePermit,
+    shares: Shares,
+    share: Mutex<Option<(TenantId, Share)>>,
+}
+
+impl Place {
+    /// Counts a request's connection as the tenant's, until it closes or asks for another's function.
+    pub fn claim(request: &mut Request<Body>, tenant: TenantId) -> Result<(), Refusal> {
+        let Some(place) = request.extensions_mut().remove::<Arc<Self>>() else { return Ok(()) };
+        let mut share = place.share.lock();
+        if share.as_ref().is_none_or(|(holder, _)| *holder != tenant) {
+            *share = Some((tenant, place.shares.take(tenant, 1).ok_or(Refusal::TooManyConnections)?));
+        }
+        Ok(())
+    }
+}
+
 /// All of a node's client-facing listeners.
 #[derive(Clone)]
 pub struct Listeners {
     http: Arc<auto::Builder<Executor>>,
     room: Arc<Semaphore>,
+    shares: Shares,
     closing: CancellationToken,
     tasks: TaskTracker,
 }
@@ -78,6 +102,7 @@ impl Default for Listeners {
         Self {
             http: Arc::new(http),
             room: Arc::new(Semaphore::new(connections)),
+            shares: Shares::new(connections as u64),
             closing: CancellationToken::new(),
             tasks: TaskTracker::new(),
         }
@@ -94,7 +119,7 @@ impl Listeners {
         let this = self.clone();
         let accept = async move {
             for accepted in 1u64.. {
-                let Ok(place) = this.room.clone().acquire_owned().await else { return };
+                let Ok(permit) = this.room.clone().acquire_owned().await else { return };
                 let (stream, from) = leasehold_peer::accept(&listener).await;
                 let connection = Connection { peer: from.ip().to_canonical(), tls: None };
                 let turn = match afford(&stream, Purpose::Lasting) {
@@ -102,7 +127,7 @@ impl Listeners {
                     Err(_) => Some(Turn::wait().await),
                 };
                 let serve =
-                    this.clone().accepted(stream, turn, place, connection, tls.clone(), handle.clone());
+                    this.clone().accepted(stream, turn, permit, connection, tls.clone(), handle.clone());
                 leasehold_tasks::spawn(this.tasks.track_future(async move {
                     if let Err(error) = serve.await {
                         tracing::trace!(%from, %error, "a client connection failed");
@@ -128,7 +153,7 @@ impl Listeners {
         self,
         stream: TcpStream,
         turn: Option<Turn>,
-        place: OwnedSemaphorePermit,
+        permit: OwnedSemaphorePermit,
         connection: Connection,
         tls: Option<Tls>,
         handle: H,
@@ -144,7 +169,12 @@ impl Listeners {
             Some(turn) => turn.hold(stream, Purpose::Lasting).await?,
             None => Held::from(stream),
         };
-        let stream = stream.with(place);
+        let place = Arc::new(Place { _permit: permit, shares: self.shares.clone(), share: Mutex::default() });
+        let stream = stream.with(place.clone());
+        let handle = move |connection, mut request: Request<Body>| {
+            request.extensions_mut().insert(place.clone());
+            handle(connection, request)
+        };
         match tls {
             Some(tls) => {
                 let stream =

@@ -3,7 +3,10 @@
 //! Proxies and client libraries repeat a request that got 503, so only one that has not run gets it.
 
 use axum::response::{IntoResponse, Response};
-use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
+use http::{
+    HeaderValue, StatusCode,
+    header::{CONNECTION, RETRY_AFTER},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Refusal {
@@ -21,6 +24,10 @@ pub(crate) enum Refusal {
     Suspended,
     #[error("This function is overloaded. The request was not run; try again.")]
     Overloaded { retry_seconds: u16 },
+    #[error(
+        "This function's tenant has too many connections on this node. The request was not run; try again."
+    )]
+    TooManyConnections,
     #[error("This function's code could not be loaded. The request was not run; try again.")]
     CodeUnavailable,
     #[error("The node that runs this function could not be reached. The request was not run; try again.")]
@@ -51,14 +58,19 @@ impl IntoResponse for Refusal {
             Self::Suspended => StatusCode::FORBIDDEN,
             Self::NodeLost | Self::OriginLost => StatusCode::BAD_GATEWAY,
             Self::Loop => StatusCode::LOOP_DETECTED,
-            Self::Overloaded { .. } | Self::CodeUnavailable | Self::NodeUnreachable | Self::OutOfDate => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::Overloaded { .. }
+            | Self::CodeUnavailable
+            | Self::NodeUnreachable
+            | Self::OutOfDate
+            | Self::TooManyConnections => StatusCode::SERVICE_UNAVAILABLE,
         };
         let mut response = (status, format!("{self}\n")).into_response();
         if status == StatusCode::SERVICE_UNAVAILABLE {
             let seconds = if let Self::Overloaded { retry_seconds } = self { retry_seconds } else { 1 };
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(seconds));
+        }
+        if self == Self::TooManyConnections {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
     }
