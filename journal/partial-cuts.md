@@ -17,7 +17,7 @@ only on the word of two of its three neighbours on a ring, within its region, an
 | **Drain one end of every link that is down, and make that end say that it is not ready** | Chosen, in da8fbaa. Only this was built |
 
 The price is capacity, and it is highest between regions: if a call can't cross between two of three, one whole region is drained, where a relay through the third would do.
-That is the case for adding a relay later. It would sit below this rule, which would then see fewer links down.
+That is the case for adding a relay later. It would sit below this rule, which would then see fewer links down. A drained node does [forward whole requests](bugs/node-cut-from-one-peer.md) to nodes that serve.
 
 ## How the leader learns of a cut
 

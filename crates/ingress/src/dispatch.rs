@@ -9,19 +9,32 @@ use http::{Request, Response, header::UPGRADE};
 use leasehold_assets::Routed;
 use leasehold_control::Node;
 
-use crate::{Ingress, admission::Fingerprint, homes::Rate, refusal::Refusal, resolve::Target};
+use crate::{
+    Ingress,
+    admission::Fingerprint,
+    homes::{Rate, detours},
+    listener::Place,
+    refusal::Refusal,
+    resolve::Target,
+};
 
 impl Ingress {
     pub(crate) async fn dispatch(
         &self,
         target: Target,
-        request: Request<Body>,
+        mut request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
+        Place::claim(&mut request, target.tenant.id)?;
         // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it. A depth is not passed between nodes.
         if !request.headers().contains_key(UPGRADE) && target.depth == 0 {
             let rate = self.homes.arrive(&self.member, target.function);
             // Rare steps are boxed, here and below, since every request's future is copied several times.
+            if !self.member.is_ready()
+                && let Some(node) = Box::pin(self.find_detour(&target)).await
+            {
+                return Box::pin(self.forwarder.send(&self.member, &node, &target, request)).await;
+            }
             if !self.runtimes.is_warm(target.version)
                 && let Some(home) = Box::pin(self.find_process(&target, rate)).await
             {
@@ -35,6 +48,21 @@ impl Ingress {
     async fn find_process(&self, target: &Target, rate: Rate) -> Option<Arc<Node>> {
         for node in self.homes.elsewhere(&self.member, target, rate, &self.runtimes) {
             if self.forwarder.offer(&self.member, &node.address, target).await {
+                return Some(node);
+            }
+        }
+        None
+    }
+
+    /// Another node for a request, if this one has lost a cut and that one can still reach every owner.
+    async fn find_detour(&self, target: &Target) -> Option<Arc<Node>> {
+        for node in detours(&self.member, target) {
+            // Waiting for silence also has the node pinged, so that later requests know not to ask it.
+            let takes_it = tokio::select! {
+                takes_it = self.forwarder.offer(&self.member, &node.address, target) => takes_it,
+                () = self.member.until_silent(&node.address) => false,
+            };
+            if takes_it {
                 return Some(node);
             }
         }

@@ -33,6 +33,8 @@ const RATE_FOR_OWN_PROCESS: f64 = 10.0;
 const FEW_PROCESSES: usize = 32;
 /// How many homes are tried before the request is run here after all.
 const TRIES: usize = 2;
+/// The same, for a node that has lost a cut.
+const DETOURS: usize = 3;
 
 /// A function's requests a second.
 #[derive(Clone, Copy)]
@@ -96,6 +98,27 @@ impl Functions {
     }
 }
 
+/// By name, so that a node keeps its functions across a restart.
+fn rank_for(target: &Target) -> impl Fn(&Arc<Node>) -> u64 + Copy + use<> {
+    let seed = xxh3_64_with_seed(&target.function.0, 0);
+    move |node| xxh3_64_with_seed(node.name.as_bytes(), seed)
+}
+
+/// The nodes to try in turn from one that is not ready, if some that serve are silent here. The leader drains one end
+/// of each link that is down, so those that serve reach each other. Only the first few in rank are tried, since
+/// a node that is cut from all should soon run its requests itself.
+pub(crate) fn detours(member: &Member, target: &Target) -> Vec<Arc<Node>> {
+    let mut nodes = [member.nodes_in_region(), member.nodes_of(target.tenant.group)].concat();
+    if nodes.iter().all(|node| member.is_answering(&node.address)) {
+        return Vec::new();
+    }
+    nodes.retain(|node| node.address != *member.address());
+    nodes.sort_by_cached_key(rank_for(target));
+    nodes.dedup_by_key(|node| node.incarnation);
+    nodes.truncate(DETOURS);
+    nodes
+}
+
 impl Homes {
     /// Counts a client's request. The rate is its function's before it.
     pub fn arrive(&self, member: &Member, function: FunctionId) -> Rate {
@@ -126,9 +149,7 @@ impl Homes {
         if runtimes.has_room() && !member.has_bad_disk() && (earns_process || ran_here() || costs_little()) {
             return Vec::new();
         }
-        // By name, so that a node keeps its functions across a restart.
-        let seed = xxh3_64_with_seed(&target.function.0, 0);
-        let rank = |node: &Arc<Node>| xxh3_64_with_seed(node.name.as_bytes(), seed);
+        let rank = rank_for(target);
         nodes.sort_by_cached_key(rank);
         let wanted = (rate.everywhere / RATE_PER_HOME) as usize + 1;
         // From another region a request is best taken to the objects' nodes, however few they are.

@@ -9,6 +9,7 @@ mod coordinators;
 mod cuts;
 mod damage;
 mod deploys;
+mod detours;
 mod layouts;
 pub mod local;
 mod moves;

@@ -1,0 +1,17 @@
+# A node that was cut from one peer failed calls to that peer's objects
+
+**Found by** a model tester of recorded histories, on release 0.2.1. [Draining one end](../partial-cuts.md) and failing its `/ready` helped only behind a load balancer that heeds it. A client
+that kept to that node had errors for the whole cut.
+
+**Cause.** The drained node ran requests itself, and a call goes straight to its owner.
+
+**Fix.** A node that is not ready, and finds a serving node silent, offers each request to others that serve. Those reach each other, or one would have been drained. This uses the
+forwarding that was there. Relaying the calls instead would need a new kind of connection for stubs, and another path for KV, R2 and queues.
+
+Only the first three nodes in the function's rank are tried. Taking any three that aren't known to be silent would walk a node that is cut from all through the whole fleet, at 0.6 s for each.
+
+**Cost.** One more hop during such a cut. On a node that is cut from all, a function's first requests may wait up to 1.8 s before they run there.
+
+**Left.** A request for a WebSocket is not forwarded. A request that is running on a node when it is cut, or is given to it before the leader has drained it, shares its fate.
+
+**Test.** `faults::detours::a_node_that_is_cut_from_one_peer_serves_its_objects_through_a_third`.
