@@ -88,6 +88,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Held<S> {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        forward!(self.poll_shutdown(cx))
+        match &mut self.get_mut().place {
+            Place::Own(stream) => Pin::new(stream).poll_shutdown(cx),
+            Place::Lent(lent) => Pin::new(lent.stream_to_end()).poll_shutdown(cx),
+        }
     }
 }

@@ -6,6 +6,10 @@ use std::{
     io::{self, IoSliceMut},
     mem::MaybeUninit,
     os::fd::{AsFd, OwnedFd},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -14,17 +18,18 @@ use http::{Method, Request, Response};
 use http_body_util::Empty;
 use hyper::{body::Incoming, server::conn::http2::Builder, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use leasehold_streams::Resetting;
 use parking_lot::Mutex;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use tokio::{
-    io::{AsyncBufRead, AsyncWrite, AsyncWriteExt, BufReader, copy_buf, sink},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, copy_buf, sink, split},
     net::UnixStream,
     sync::oneshot,
     task::JoinHandle,
     time::timeout,
 };
 
-use crate::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES, then_wait};
+use crate::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES, TUNNEL_HEADER, then_wait};
 
 /// Every connection has two, and most are idle.
 const BUFFER_BYTES: usize = 2048;
@@ -33,13 +38,25 @@ const LINGER: Duration = Duration::from_secs(60);
 
 struct Relay {
     wanted: oneshot::Sender<()>,
+    is_cut: Arc<AtomicBool>,
     task: JoinHandle<io::Result<()>>,
 }
 
 impl Relay {
     fn start(descriptor: OwnedFd, request: Request<Incoming>) -> Self {
         let (wanted, unwanted) = oneshot::channel();
-        Self { wanted, task: tokio::spawn(relay(descriptor, request, unwanted)) }
+        let is_cut = Arc::new(AtomicBool::new(false));
+        let was_cut = is_cut.clone();
+        let task = tokio::spawn(async move {
+            // Reading, writing and shutting down are the same calls on a TCP socket.
+            let connection = UnixStream::from_std(descriptor.into())?;
+            if request.headers().contains_key(TUNNEL_HEADER) {
+                relay(Resetting::surely(connection), request, &was_cut, unwanted).await
+            } else {
+                relay(connection, request, &was_cut, unwanted).await
+            }
+        });
+        Self { wanted, is_cut, task }
     }
 
     async fn close(mut self) {
@@ -52,12 +69,16 @@ impl Relay {
 /// Runs an annex until its node has gone.
 pub async fn serve() -> io::Result<()> {
     let shared = UnixStream::from_std(io::stdin().as_fd().try_clone_to_owned()?.into())?;
-    let (arrived, relays) = (Mutex::new(HashMap::new()), Mutex::new(HashMap::new()));
+    let (arrived, relays) = (Mutex::new(HashMap::new()), Mutex::new(HashMap::<u64, Relay>::new()));
     let answer = |request: Request<Incoming>| {
         let number = request.uri().host().and_then(|number| number.parse().ok());
         let to_close = number.ok_or(io::ErrorKind::InvalidInput.into()).and_then(|number| {
             if request.method() == Method::DELETE {
                 return Ok(relays.lock().remove(&number));
+            }
+            if request.method() == Method::PATCH {
+                relays.lock().get(&number).inspect(|relay| relay.is_cut.store(true, SeqCst));
+                return Ok(None);
             }
             let descriptor = take(&mut arrived.lock(), number)?;
             relays.lock().insert(number, Relay::start(descriptor, request));
@@ -97,30 +118,30 @@ fn take(arrived: &mut HashMap<u64, OwnedFd>, wanted: u64) -> io::Result<OwnedFd>
 }
 
 async fn relay(
-    descriptor: OwnedFd,
+    connection: impl AsyncRead + AsyncWrite,
     request: Request<Incoming>,
+    is_cut: &AtomicBool,
     unwanted: oneshot::Receiver<()>,
 ) -> io::Result<()> {
-    // Reading, writing and shutting down are the same calls on a TCP socket.
-    let mut connection = UnixStream::from_std(descriptor.into())?;
     let stream = TokioIo::new(hyper::upgrade::on(request).await.map_err(io::Error::other)?);
-    let ((from_far, to_far), (from_node, to_node)) = (connection.split(), tokio::io::split(stream));
+    let ((from_far, mut to_far), (from_node, mut to_node)) = (split(connection), split(stream));
     let mut from_node = BufReader::with_capacity(BUFFER_BYTES, from_node);
     // Each way ends by itself: a process may answer and close while the node is still sending.
     let outward = async {
-        pass_on(&mut from_node, to_far).await;
+        if copy_buf(&mut from_node, &mut to_far).await.is_ok() && !is_cut.load(SeqCst) {
+            _ = to_far.shutdown().await;
+        }
         _ = copy_buf(&mut from_node, &mut sink()).await;
         _ = unwanted.await;
     };
+    // An error is passed on as the end. The node reads only protocols that can tell that from their own.
+    let inward = async {
+        _ = copy_buf(&mut BufReader::with_capacity(BUFFER_BYTES, from_far), &mut to_node).await;
+        _ = to_node.shutdown().await;
+    };
     tokio::select! {
-        () = then_wait(pass_on(BufReader::with_capacity(BUFFER_BYTES, from_far), to_node)) => {}
+        () = then_wait(inward) => {}
         () = outward => {}
     }
     Ok(())
-}
-
-/// An error at either end is passed on as the end.
-async fn pass_on(mut from: impl AsyncBufRead + Unpin, mut to: impl AsyncWrite + Unpin) {
-    _ = copy_buf(&mut from, &mut to).await;
-    _ = to.shutdown().await;
 }

@@ -1,5 +1,6 @@
 //! The node's side. A descriptor goes to an annex with a number, and a `CONNECT` to that number
 //! then opens its stream. A `DELETE` closes it, which the stream's end can't: that shuts only one way.
+//! A `PATCH` says that the stream's coming end is no clean end of its tunnel.
 
 use std::{
     io::{self, IoSlice},
@@ -16,6 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use http::Method;
 use http_body_util::Empty;
 use hyper::{
     client::conn::http2::{Builder, SendRequest},
@@ -31,7 +33,8 @@ use tokio::{
 };
 
 use crate::{
-    COMMAND, CONNECTION_WINDOW_BYTES, MOST_ANNEXES, STREAM_WINDOW_BYTES, Turn, annex_capacity, then_wait,
+    COMMAND, CONNECTION_WINDOW_BYTES, MOST_ANNEXES, Purpose, STREAM_WINDOW_BYTES, TUNNEL_HEADER, Turn,
+    annex_capacity, then_wait,
 };
 
 /// An annex that has sent nothing for the first time is asked, and is killed if it takes the second to answer.
@@ -55,12 +58,24 @@ struct Loan {
     annex: Arc<Annex>,
     number: u64,
     stream: TokioIo<Upgraded>,
+    /// It may be a tunnel, and has not been shut down.
+    would_reset: bool,
     _place: OwnedSemaphorePermit,
 }
 
 impl Lent {
     pub fn stream(&mut self) -> &mut TokioIo<Upgraded> {
-        &mut self.0.as_mut().expect("only `drop` takes it").stream
+        &mut self.loan().stream
+    }
+
+    /// The stream, for a caller that is about to shut it down.
+    pub fn stream_to_end(&mut self) -> &mut TokioIo<Upgraded> {
+        self.loan().would_reset = false;
+        self.stream()
+    }
+
+    fn loan(&mut self) -> &mut Loan {
+        self.0.as_mut().expect("only `drop` takes it")
     }
 }
 
@@ -86,8 +101,14 @@ impl Loan {
     /// The place is kept until the annex has closed the descriptor. So is the stream, since dropping
     /// it would reset it, and lose what the annex has yet to pass on.
     async fn end(mut self) {
-        let request = http::Request::delete(format!("http://{}/", self.number)).body(Empty::new());
-        let closed = self.annex.streams.clone().send_request(request.expect("a number is a host"));
+        let ask = |method| {
+            let request = http::Request::builder().method(method).uri(format!("http://{}/", self.number));
+            self.annex.streams.clone().send_request(request.body(Empty::new()).expect("a number is a host"))
+        };
+        if self.would_reset && ask(Method::PATCH).await.is_err() {
+            return;
+        }
+        let closed = ask(Method::DELETE);
         let finish = async {
             self.stream.shutdown().await?;
             tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await
@@ -99,16 +120,21 @@ impl Loan {
     }
 }
 
-pub(crate) async fn lend(stream: impl AsFd, turn: Turn) -> io::Result<Lent> {
+pub(crate) async fn lend(stream: impl AsFd, turn: Turn, purpose: Purpose) -> io::Result<Lent> {
     let (annex, place) = find_room().await?;
     let number = annex.last_number.fetch_add(1, Relaxed);
     let descriptor = stream.as_fd();
     annex.descriptors.async_io(Interest::WRITABLE, || send(&annex.descriptors, number, descriptor)).await?;
     drop((stream, turn));
-    let request = http::Request::connect(number.to_string()).body(Empty::new()).map_err(io::Error::other)?;
+    let mut request = http::Request::connect(number.to_string());
+    let would_reset = matches!(purpose, Purpose::RequestOrTunnel);
+    if would_reset {
+        request = request.header(TUNNEL_HEADER, 1);
+    }
+    let request = request.body(Empty::new()).map_err(io::Error::other)?;
     let response = annex.streams.clone().send_request(request).await.map_err(io::Error::other)?;
     let upgraded = hyper::upgrade::on(response).await.map_err(io::Error::other)?;
-    Ok(Lent(Some(Loan { annex, number, stream: TokioIo::new(upgraded), _place: place })))
+    Ok(Lent(Some(Loan { annex, number, stream: TokioIo::new(upgraded), would_reset, _place: place })))
 }
 
 fn send(socket: &UnixDatagram, number: u64, descriptor: BorrowedFd) -> io::Result<usize> {

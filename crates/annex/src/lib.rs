@@ -29,6 +29,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 /// The argument with which this program must call [`serve`].
 pub const COMMAND: &str = "annex";
 
+/// On the request that opens the stream of a [`Purpose::RequestOrTunnel`].
+const TUNNEL_HEADER: &str = "may-tunnel";
 const MOST_ANNEXES: usize = 8;
 const MOST_TURNS: usize = 32;
 /// What each stream may have on its way, in each direction.
@@ -36,20 +38,33 @@ const STREAM_WINDOW_BYTES: u32 = 64 << 10;
 /// The most that HTTP/2 allows, so that streams which have stalled don't stop the others.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 
-/// What a new connection is for, and so how many eighths of the descriptors may be in use before it.
+/// What a new connection is for.
 #[derive(Clone, Copy)]
 pub enum Purpose {
-    Lasting = 4,
-    Request = 6,
+    Lasting,
+    Request,
+    /// A process's requests, of which one may be for a TCP tunnel. An annex passes that tunnel's reset on.
+    RequestOrTunnel,
     /// One that is refused then, and never lent.
-    Kept = 7,
+    Kept,
+}
+
+impl Purpose {
+    /// How many eighths of the descriptors may be in use before such a connection.
+    fn eighths(self) -> usize {
+        match self {
+            Self::Lasting => 4,
+            Self::Request | Self::RequestOrTunnel => 6,
+            Self::Kept => 7,
+        }
+    }
 }
 
 /// Fails if the node can't spare a descriptor that was just made.
 pub fn afford(descriptor: impl AsFd, purpose: Purpose) -> io::Result<()> {
     // The kernel gives out the lowest number that is free, so all below it are in use.
     let in_use = descriptor.as_fd().as_raw_fd() as usize;
-    if in_use < descriptor_limit() / 8 * purpose as usize {
+    if in_use < descriptor_limit() / 8 * purpose.eighths() {
         return Ok(());
     }
     Err(io::Error::other("the node is short of descriptors"))
@@ -94,7 +109,7 @@ impl Turn {
             Ok(()) => Ok(stream.into()),
             Err(error) if matches!(purpose, Purpose::Kept) => Err(error),
             // A lending that stopped halfway would leave the descriptor in the annex for good.
-            Err(_) => tokio::spawn(lender::lend(stream, self)).await?.map(Held::lent),
+            Err(_) => tokio::spawn(lender::lend(stream, self, purpose)).await?.map(Held::lent),
         }
     }
 }

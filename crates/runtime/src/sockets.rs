@@ -8,7 +8,7 @@ use std::{
     os::fd::AsFd,
     pin::pin,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -19,6 +19,7 @@ use http::{Method, StatusCode, header::UPGRADE};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use leasehold_annex::{Held, Purpose, Turn, descriptor_limit};
+use leasehold_model::{Shares, TenantId};
 use leasehold_outbound::Egress;
 use leasehold_streams::{Braked, MOST_HEADERS, Resetting, drained, vouched};
 use tokio::{
@@ -48,6 +49,9 @@ fn most_connections() -> usize {
 fn most_stub_connections() -> usize {
     (descriptor_limit() / 3).min(65_536)
 }
+
+/// The connections of all processes together. The node's other half is for clients, and for reaching the processes.
+static CONNECTIONS: LazyLock<Shares> = LazyLock::new(|| Shares::new(leasehold_annex::capacity() as u64 / 2));
 
 /// What processes ask of their node. It waits until there is a [`Backend`], whose parts need the runtime in turn.
 #[must_use]
@@ -97,14 +101,17 @@ impl Listeners {
     async fn serve(self, backend: Arc<dyn Backend>) {
         let Self { sockets: [node, stub, gateway], requester, events, launcher, .. } = self;
         let egress = Egress::new(launcher.node.network.clone(), requester.tenant, requester.brake());
+        let tenant = requester.tenant;
         let sockets = Arc::new(Sockets { requester, events, launcher, egress, backend });
         let for_stubs = sockets.clone();
         let serve_stub = move |it| for_stubs.clone().serve_stub(it);
         tokio::join!(
-            accept(node, most_connections(), Purpose::Request, move |it| sockets.clone().serve_http(it)),
-            accept(stub, most_stub_connections(), Purpose::Lasting, serve_stub.clone()),
+            accept(node, tenant, most_connections(), Purpose::RequestOrTunnel, move |it| sockets
+                .clone()
+                .serve_http(it)),
+            accept(stub, tenant, most_stub_connections(), Purpose::Lasting, serve_stub.clone()),
             // It must not break with an annex, since workerd reorders calls while it connects again.
-            accept(gateway, most_connections(), Purpose::Kept, serve_stub),
+            accept(gateway, tenant, most_connections(), Purpose::Kept, serve_stub),
         );
     }
 }
@@ -112,10 +119,11 @@ impl Listeners {
 /// Connections are lent side by side, as many as have a [`Turn`]. They may be served out of order,
 /// which no call relies on: those that must keep their order say so themselves.
 ///
-/// One past `most` is closed, which fails its call. Left to wait, it would still take the process's descriptors,
+/// One past `most`, or past its tenant's share, is closed, which fails its call. Left to wait, it would still take the process's descriptors,
 /// and those ahead of it may last for ever.
 async fn accept<F>(
     listener: UnixListener,
+    tenant: TenantId,
     most: usize,
     purpose: Purpose,
     serve: impl FnOnce(Held<UnixStream>) -> F + Clone + Send + 'static,
@@ -126,7 +134,8 @@ async fn accept<F>(
     loop {
         match listener.accept().await {
             Ok((stream, _)) => {
-                let Ok(permit) = room.clone().try_acquire_owned() else {
+                let Some(permit) = room.clone().try_acquire_owned().ok().zip(CONNECTIONS.take(tenant, 1))
+                else {
                     metrics::counter!("leasehold_process_connections_refused_total").increment(1);
                     continue;
                 };
@@ -232,5 +241,26 @@ impl Sockets {
             // A `fetch` throws only if its connection closes, and a socket only if it is refused.
             if is_socket { Ok(StatusCode::BAD_GATEWAY.into_response()) } else { Err(error) }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_tenant_whose_other_processes_hold_its_share_leaves_connections_for_another() {
+        let (folder, [greedy, other]) = (tempfile::tempdir().unwrap(), [1, 2].map(|id| TenantId([id; 16])));
+        let _held = Vec::from_iter(std::iter::from_fn(|| CONNECTIONS.take(greedy, 1)));
+        for (tenant, expected) in [(greedy, ""), (other, "served")] {
+            let path = folder.path().join(tenant.to_string());
+            let serve = async |mut stream: Held<_>| stream.write_all(b"served").await.unwrap();
+            tokio::spawn(accept(UnixListener::bind(&path).unwrap(), tenant, 10, Purpose::Request, serve));
+            let mut answer = String::new();
+            UnixStream::connect(path).await.unwrap().read_to_string(&mut answer).await.unwrap();
+            assert_eq!(answer, expected);
+        }
     }
 }

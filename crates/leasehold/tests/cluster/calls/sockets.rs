@@ -4,8 +4,7 @@ use std::process::Stdio;
 
 use futures::{StreamExt, stream};
 use leasehold_testbed::{
-    Fleet, Launch, Process, Reply, Signal, WebSocket, eventually, exchange, expected_failure,
-    expected_failure_at_times, tools,
+    Fleet, Launch, Process, Reply, Signal, WebSocket, eventually, exchange, expected_failure, tools,
 };
 use socket2::SockRef;
 use tokio::{
@@ -221,7 +220,6 @@ async fn crowded() -> (Fleet, App, Vec<WebSocket>) {
     (fleet, app, sockets)
 }
 
-/// An annex passes every end on as a clean one.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tcp_reset_reaches_a_function_whose_connection_is_lent() {
     let (fleet, _, _sockets) = crowded().await;
@@ -239,8 +237,31 @@ async fn a_tcp_reset_reaches_a_function_whose_connection_is_lent() {
     sleep(Duration::from_secs(1)).await;
     connections.into_iter().for_each(|it| SockRef::from(&it).set_linger(Some(Duration::ZERO)).unwrap());
     let replies = Vec::from_iter(join_all(replies).await.into_iter().map(|it| it.unwrap().ok().text()));
-    let all_threw = async { assert!(replies.iter().all(|it| it == "threw"), "a reset was read as the end") };
-    expected_failure_at_times("read as the end", all_threw).await;
+    assert!(replies.iter().all(|it| it == "threw"), "a reset was read as the end");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tcp_connection_that_is_lent_carries_all_its_bytes_and_ends_cleanly() {
+    let (fleet, _, _sockets) = crowded().await;
+    let server = tokio::net::TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let code = "import { connect } from 'cloudflare:sockets';
+        export default { async fetch(_, { TO }) {
+            const socket = connect(TO);
+            await socket.writable.getWriter().write(new Uint8Array(300_000));
+            return Response.json((await new Response(socket.readable).bytes()).length);
+        } }";
+    let app = fleet.deploy(Script::new("writer", code).var("TO", server.local_addr().unwrap())).await;
+    let (mut replies, mut connections) = (Vec::new(), Vec::new());
+    while connections.len() < 100 {
+        replies.push(tokio::spawn(Reply::to(app.request(Method::GET, "/"))));
+        connections.push(server.accept().await.unwrap().0);
+    }
+    for mut connection in connections {
+        let mut bytes = vec![0; 300_000];
+        connection.read_exact(&mut bytes).await.unwrap();
+        connection.write_all(&bytes).await.unwrap();
+    }
+    join_all(replies).await.into_iter().for_each(|it| assert_eq!(it.unwrap().ok().text(), "300000"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
