@@ -3,7 +3,7 @@
 use leasehold_model::version::{Code, Version};
 use serde_json::json;
 
-use super::{Config, FUNCTION, Source, Target, Worker, es_module};
+use super::{Config, FUNCTION, Source, Target, Worker, es_module, prepend};
 
 const ENTRYPOINT: &str = "__leasehold_exports";
 
@@ -23,11 +23,7 @@ pub(super) fn describe(worker: &mut Worker, config: &mut Config, version: &Versi
             modules.push(es_module(&format!("{ENTRYPOINT}.js"), include_str!("../../glue/exports.js")));
             config.serve(Target::entrypoint(FUNCTION, ENTRYPOINT));
         }
-        (Source::ServiceWorker(script), _) => {
-            // On one line, so that errors give the script's own line numbers.
-            let listeners = include_str!("../../glue/listeners.js").lines();
-            script.insert_str(0, &listeners.filter(|line| !line.starts_with("//")).collect::<String>());
-        }
+        (Source::ServiceWorker(script), _) => prepend(script, &[include_str!("../../glue/listeners.js")], ""),
         (Source::Modules(_), _) => unreachable!("a script is never turned into modules"),
     }
 }

@@ -5,6 +5,7 @@ mod calls;
 mod encode;
 mod exports;
 mod extras;
+mod script;
 mod tree;
 mod wire;
 
@@ -17,6 +18,7 @@ use leasehold_model::{
     catalog::Tenant,
     version::{Binding, Code, Module, ModuleKind, Version},
 };
+use script::prepend;
 use serde_json::json;
 pub use tree::*;
 
@@ -235,20 +237,6 @@ pub fn channel_service(name: &str) -> String {
 
 pub fn es_module(name: &str, source: impl Into<Bytes>) -> Module {
     Module { name: name.to_owned(), kind: ModuleKind::EsModule, content: source.into() }
-}
-
-/// Runs some of the glue's modules, and then `statements`, before a service-worker script. They go on
-/// its first line, to keep its line numbers.
-fn prepend(script: &mut String, modules: &[&str], statements: &str) {
-    let lines = modules.iter().flat_map(|source| source.lines()).map(str::trim_start);
-    let code = lines.filter(|line| !line.starts_with("//") && !line.starts_with("import "));
-    let code: Vec<_> = code.map(|line| line.strip_prefix("export ").unwrap_or(line)).collect();
-    let is_strict = ["'use strict'", "\"use strict\""].iter().any(|it| script.trim_start().starts_with(it));
-    let directive = if is_strict { "'use strict';" } else { "" };
-    // The script's own declarations are in scope here, and may have these names.
-    let built_ins = "{ Cloudflare, Proxy, Reflect }";
-    let glue = format!("(() => {{ 'use strict'; {} {statements} }})()", code.join(" "));
-    script.insert_str(0, &format!("{directive}(({built_ins}) => {glue})(this);"));
 }
 
 /// `None` for the bindings that the glue provides.

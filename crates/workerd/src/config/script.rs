@@ -1,0 +1,97 @@
+//! Puts glue in front of a service-worker script, and keeps what only the start of a script can say.
+
+const LINE_ENDS: [char; 4] = ['\n', '\r', '\u{2028}', '\u{2029}'];
+
+/// Runs some of the glue's modules, and then `statements`, before the script. They go on
+/// its first line, to keep its line numbers.
+pub(super) fn prepend(script: &mut String, modules: &[&str], statements: &str) {
+    let lines = modules.iter().flat_map(|source| source.lines()).map(str::trim_start);
+    let code = lines.filter(|line| !line.starts_with("//") && !line.starts_with("import "));
+    let code: Vec<_> = code.map(|line| line.strip_prefix("export ").unwrap_or(line)).collect();
+    if script.starts_with("#!") {
+        script.replace_range(..2, "//");
+    }
+    let directive = if is_strict(script) { "'use strict';" } else { "" };
+    // The script's own declarations are in scope here, and may have these names.
+    let built_ins = "{ Cloudflare, Proxy, Reflect }";
+    let glue = format!("(() => {{ 'use strict'; {} {statements} }})()", code.join(" "));
+    script.insert_str(0, &format!("{directive}(({built_ins}) => {glue})(this);"));
+}
+
+/// Whether one of the strings that are the script's first statements is `use strict`.
+fn is_strict(mut rest: &str) -> bool {
+    while let Some((text, after)) = string_at(skip_comments(rest)) {
+        rest = skip_comments(after);
+        let is_on_new_line = after[..after.len() - rest.len()].contains(LINE_ENDS);
+        match rest.strip_prefix(';') {
+            Some(next) => rest = next,
+            None if rest.is_empty() || (is_on_new_line && !goes_on(rest)) => {}
+            None => return false,
+        }
+        if text == "use strict" {
+            return true;
+        }
+    }
+    false
+}
+
+/// Whether a line continues the expression before it.
+fn goes_on(line: &str) -> bool {
+    let word = line.split(|it: char| !it.is_alphanumeric() && it != '_' && it != '$').next();
+    let is_operator = line.starts_with(|it| "([`.,?=<>+-*/%&|^".contains(it)) || line.starts_with("!=");
+    (is_operator && !line.starts_with("++") && !line.starts_with("--"))
+        || matches!(word, Some("in" | "instanceof"))
+}
+
+fn skip_comments(mut code: &str) -> &str {
+    loop {
+        code = code.trim_start_matches(|it: char| it.is_whitespace() || it == '\u{feff}');
+        code = if let Some(comment) = code.strip_prefix("/*") {
+            comment.split_once("*/").map_or("", |(_, rest)| rest)
+        } else if ["//", "<!--", "-->"].iter().any(|start| code.starts_with(start)) {
+            code.trim_start_matches(|it| !LINE_ENDS.contains(&it))
+        } else {
+            return code;
+        };
+    }
+}
+
+/// The source text of the string that `code` starts with, and what follows it.
+fn string_at(code: &str) -> Option<(&str, &str)> {
+    let quote = code.chars().next().filter(|it| matches!(it, '\'' | '"'))?;
+    let mut is_escaped = false;
+    code[1..].split_once(|it| {
+        let is_end = it == quote && !is_escaped;
+        is_escaped = it == '\\' && !is_escaped;
+        is_end
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_directive_makes_a_script_strict() {
+        for script in [
+            "'use strict'",
+            "\u{feff}/* a */ // b\r\"use strict\"; x",
+            "'it\\'s'; 'b'\n'use strict' // c\n!function () {}()",
+            "'use strict'/*\n*/index = 1",
+        ] {
+            assert!(is_strict(script), "{script}");
+        }
+        for script in [
+            "x; 'use strict'",
+            "// 'use strict'",
+            "'use strict'.length",
+            "'use strict'\n(function () {})",
+            "'use strict'\nin {}",
+            "'use\\x20strict'",
+            "'a' + 1; 'use strict'",
+            "/* 'use strict'",
+        ] {
+            assert!(!is_strict(script), "{script}");
+        }
+    }
+}
