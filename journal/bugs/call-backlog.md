@@ -10,3 +10,5 @@ and a call's first frames went into the process's outbox without waiting for roo
 **Cost.** A tenant with several processes or peers has 256 MiB on a node, where it had that much on each connection.
 
 **Test.** `calls::stubs::calls_to_a_process_that_reads_nothing_are_refused_before_they_fill_the_node`.
+Its first form paused the process, which the watchdog kills after 1.2 s. The second raised the tenant's memory and killed the process itself, so it no longer showed that the waiting calls
+can be taken afterwards. Now the object computes for 12 s under the default limits, and the same process must serve after that.

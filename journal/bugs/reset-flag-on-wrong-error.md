@@ -8,3 +8,4 @@
 
 **Test.** `calls::stubs::only_the_error_of_a_reset_is_marked_as_one_on_a_passed_stub`. Its first form, with four errors of each kind through passed stubs, passed on the old code.
 With a hundred of each, the others on direct stubs, it fails there.
+That change had dropped the first form, in which the other errors pass through a proxy too. The test now runs both.

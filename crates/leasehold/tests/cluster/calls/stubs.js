@@ -33,18 +33,18 @@ export class Desk extends DurableObject {
   }
 
   /** The flags of errors that have the same message, and of which every second one comes of a reset. */
-  tellApart(stubs) {
+  tellApart(stubs, mimics) {
     const flags = ({ message, durableObjectReset }) => [message, durableObjectReset ?? false];
-    const direct = (index) => this.env.DESKS.getByName(`judged ${index}`);
-    return Promise.all(stubs.map((stub, index) => (index % 2 ? stub.reset() : direct(index).mimic()).catch(flags)));
+    const mimic = (index) => (mimics === "passed" ? stubs[index] : this.env.DESKS.getByName(`${mimics} ${index}`));
+    return Promise.all(stubs.map((stub, index) => (index % 2 ? stub.reset() : mimic(index).mimic()).catch(flags)));
   }
 
   mimic() {
     throw new Error("the same words");
   }
 
-  spin() {
-    for (;;);
+  spin(ms) {
+    for (const end = Date.now() + ms; Date.now() < end; );
   }
 
   take(bytes) {
@@ -91,7 +91,7 @@ const cases = {
     return [error, await waiting];
   },
 
-  resets: (desk) => desk("judge").tellApart(Array.from({ length: 200 }, (_, index) => desk(`judged ${index}`))),
+  resets: (desk, mimics) => desk("judge").tellApart(Array.from({ length: 200 }, (_, index) => desk(`${mimics} ${index}`)), mimics),
 
   /** Each request takes turns with the others, and then stays until it is released. */
   async overlap(desk, _, env) {
@@ -105,14 +105,15 @@ const cases = {
   /** Makes large calls on an object that is computing, without waiting for them, until one fails. */
   async flood(desk, _, env) {
     const bytes = new ArrayBuffer(8 << 20);
-    const stub = desk("overlap");
     let failure;
-    stub.spin().catch(() => {});
+    const spun = desk("overlap").spin(12_000);
+    await env.INNER.nothing();
     for (let sent = 0; sent < 64 && !failure; sent++) {
-      stub.take(bytes).catch(({ overloaded, message }) => (failure = { overloaded, message }));
+      desk("overlap").take(bytes).catch(({ overloaded, message }) => (failure = { overloaded, message }));
       // This follows on the same connection, so the bytes don't pile up in this process.
       await env.INNER.nothing();
     }
+    await spun;
     return failure ?? null;
   },
 

@@ -50,7 +50,9 @@ async fn an_error_that_no_process_can_send_fails_only_its_own_call() {
 async fn only_the_error_of_a_reset_is_marked_as_one_on_a_passed_stub() {
     let (_cluster, app) = desks().await;
     let expected = Vec::from_iter((0..200).map(|index| json!(["the same words", index % 2 == 1])));
-    assert_eq!(app.get("/resets").await.ok().json(), json!(expected));
+    for mimics in ["passed", "direct"] {
+        assert_eq!(app.get(&format!("/resets/{mimics}")).await.ok().json(), json!(expected), "{mimics}");
+    }
 }
 
 #[tokio::test]
@@ -74,14 +76,14 @@ async fn requests_that_overlap_keep_to_one_connection_each() {
 async fn calls_to_a_process_that_reads_nothing_are_refused_before_they_fill_the_node() {
     let (cluster, app) = desks().await;
     until_waiting(&app, 0).await;
-    assert!(cluster.run(&["tenant", "limits", "dev", "--memory-mb", "512"]).await.status.success());
+    let host = host(&cluster);
     let refusal = app.get("/flood").await.ok().json();
-    host(&cluster).kill();
     assert_eq!(
         refusal,
         json!({ "overloaded": true, "message": "Too many calls or too much data are queued." })
     );
     app.get_when_served("/waiting").await;
+    assert!(host.is_running(), "the process did not survive the calls that had waited for it");
 }
 
 /// workerd makes this error itself when the stream's sender is gone, and has no way to be told why.
