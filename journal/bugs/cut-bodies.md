@@ -21,8 +21,8 @@ It copies a stream body through a pipe of its own, and aborts the `fetch` if *re
 [piping-between-calls.md](../piping-between-calls.md) had turned such a pipe down for two reasons:
 
 - **It loses the length,** which R2 needs. The length can be read through the symbol that `console.log` uses.
-- **A `Request`'s string body looks like a stream,** and a redirect must be able to send it again. We found no way to tell them apart. A body that may be
-  one, up to 1 MiB, is sent as it is while the glue reads a clone. Its length is known, so the reader can't be fooled, and only needs to be told.
+- **A `Request`'s string body looks like a stream,** and a redirect must be able to send it again. workerd doesn't say which it is. A body that may be
+  one, up to 128 KiB, is sent as it is while the glue reads a clone. Its length is known, so the reader can't be fooled, and only needs to be told.
 
 The signal of a request that a handler was given must not be followed without `request_signal_passthrough`, and nothing says which signal that is. It is known by its reason.
 
@@ -50,9 +50,8 @@ A model tester compared it with 0.2.1, and found:
 ## Cost
 
 - Each chunk of a streamed request body passes through JavaScript, unless it has a known length and goes outside.
-- A `Request` of up to 1 MiB that may follow redirects is held in memory until its stub has read it.
-- A `Request` made from a string or buffer of over 1 MiB can't follow a stub's redirect other than 303, and throws. Passing the body in the options still can.
-  `a_large_request_follows_a_stubs_redirect` is expected to fail.
+- A `Request` of up to 128 KiB that may follow redirects is held in memory until its stub has read it.
+- A larger one is [tried first](large-request-not-redirected.md), which delays its call by a turn of the event loop.
 - An answer that comes before a stub's body has ended has headers that can be changed.
 - A service-worker script with no stubs now gets this part of the glue on its first line.
 

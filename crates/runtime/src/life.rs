@@ -118,6 +118,10 @@ pub(crate) struct Life {
     pub events: EventCount,
     /// Has a clone for each connection that its bindings and outbound traffic have open.
     pub connections: Arc<()>,
+    /// Has a clone for each request with a large body that it has yet to answer.
+    pub uploads: Arc<()>,
+    /// The most of those that it has had at once. Its allocator keeps what they took.
+    pub most_uploads: AtomicU32,
     pub objects: AtomicU32,
     pub polls_and_calls: OnceLock<Box<dyn Fn() -> (u32, u32) + Send + Sync>>,
     pub alarm_signs: AtomicU64,
@@ -173,6 +177,8 @@ impl Life {
             exited,
             turns: 0.into(),
             in_flight: 0.into(),
+            uploads: Arc::default(),
+            most_uploads: 0.into(),
             requests: 0.into(),
             has_afterwork: false.into(),
             events,
@@ -297,6 +303,7 @@ impl Life {
             is_probed: watch.probe.is_some(),
             events: requests + self.events.0.load(Relaxed) + alarms,
             in_flight: self.in_flight.load(Relaxed) + calls,
+            most_uploads: self.most_uploads.load(Relaxed),
             objects: self.objects.load(Relaxed).max(self.hosts_objects().into()),
             lingering: if self.has_afterwork.load(Relaxed) { requests } else { 0 },
         }

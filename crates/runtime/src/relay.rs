@@ -2,6 +2,7 @@
 
 use std::{
     pin::Pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll},
 };
 
@@ -12,7 +13,7 @@ use http::{
     header::{CONNECTION, HOST},
     uri::{Authority, Scheme},
 };
-use http_body::{Frame, SizeHint};
+use http_body::{Body as _, Frame, SizeHint};
 use hyper::{body::Incoming, upgrade::OnUpgrade};
 use leasehold_streams::{drained, websocket::splice};
 
@@ -21,6 +22,7 @@ use crate::{
 };
 
 const RAY: HeaderName = HeaderName::from_static("cf-ray");
+const SMALL_BODY_BYTES: u64 = 16 << 10;
 
 /// A request extension: the JSON text of `request.cf`.
 #[derive(Clone, Debug)]
@@ -38,7 +40,9 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
     address(&mut request);
     let visitor = request.extensions_mut().remove::<OnUpgrade>();
     let ray = request.headers().get(RAY).cloned();
+    let upload = count_upload(&booking, &request);
     let (mut response, connection) = booking.process().send(request.map(drained)).await?;
+    drop(upload);
     if response.status() == StatusCode::SWITCHING_PROTOCOLS {
         let visitor = visitor.ok_or(RunError::failed("this connection can't be upgraded"))?;
         tokio::spawn(booking.hold_for_socket(splice(visitor, hyper::upgrade::on(&mut response))));
@@ -49,6 +53,16 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
     }
     response.headers_mut().remove(CONNECTION);
     Ok(response.map(|body| Body::new(Booked { body, connection: Some(connection), booking })))
+}
+
+/// Lets the watchdog allow for the buffers of a large body, which are not the function's own.
+fn count_upload(booking: &Booking, request: &Request) -> Option<Arc<()>> {
+    let (life, body) = (booking.process().life(), request.body());
+    if body.is_end_stream() || body.size_hint().upper().is_some_and(|bytes| bytes <= SMALL_BODY_BYTES) {
+        return None;
+    }
+    life.most_uploads.fetch_max(Arc::strong_count(&life.uploads) as u32, Relaxed);
+    Some(life.uploads.clone())
 }
 
 /// Puts the request in the form that workerd's socket takes: a whole URL, and `cf` in a header.

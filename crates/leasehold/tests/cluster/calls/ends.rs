@@ -223,12 +223,11 @@ async fn a_fetch_with_a_streamed_body_keeps_its_options() {
     assert_eq!(app.post("/manual", "sent").await.ok().json(), json!([0x1f, 0x8b]));
 }
 
-/// The glue can't tell its body from a stream, and copies it.
 #[tokio::test]
 async fn a_large_request_follows_a_stubs_redirect() {
     let (_fleet, app) = boxes(1).await;
     let outcome = app.get("/large").await.ok().text();
-    leasehold_testbed::expected_failure("one-time-use body", async { assert_eq!(outcome, "followed") }).await;
+    assert_eq!(outcome, "followed");
 }
 
 #[tokio::test(flavor = "multi_thread")]

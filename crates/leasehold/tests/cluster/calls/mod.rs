@@ -1,8 +1,11 @@
 //! The call path where stock workerd can't be the oracle: moves, failures, scale and tenants.
 
+mod crowding;
 mod ends;
+mod scripts;
 mod sockets;
 mod stubs;
+mod uploads;
 mod workerd;
 
 use std::{cell::Cell, time::Duration};

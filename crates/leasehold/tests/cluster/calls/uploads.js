@@ -1,0 +1,60 @@
+// Large bodies of known length on their way to an object.
+
+import { DurableObject } from "cloudflare:workers";
+
+const LENGTH = 3_000_000;
+
+export class Sink extends DurableObject {
+  waiting = 0;
+  gate = Promise.withResolvers();
+
+  async fetch({ url, body }) {
+    const { pathname } = new URL(url);
+    if (pathname === "/waiting") return Response.json(this.waiting);
+    if (pathname === "/release") return new Response(this.gate.resolve());
+    if (pathname === "/held") await (this.waiting++, this.gate.promise);
+    const count = async () => {
+      let bytes = 0;
+      for await (const chunk of body) bytes += chunk.length;
+      return `${bytes}`;
+    };
+    if (pathname === "/early") {
+      const { readable, writable } = new IdentityTransformStream();
+      const writer = writable.getWriter();
+      count().catch(() => "threw").then((text) => writer.write(text)).then(() => writer.close());
+      return new Response(readable);
+    }
+    const bytes = await count();
+    return pathname === "/redirect" ? Response.redirect("http://sink/count", 307) : new Response(bytes);
+  }
+}
+
+const put = (path, body) => new Request(`http://sink/${path}`, { method: "PUT", body });
+
+const cases = {
+  held: (sink, request) => sink.fetch(request),
+  heldAnew: (sink, request) => sink.fetch(put("held", request.body)),
+  bytes: (sink) => sink.fetch(put("redirect", new Uint8Array(LENGTH))),
+  blob: (sink) => sink.fetch("http://sink/redirect", put("other", new Blob(["x".repeat(LENGTH)]))),
+  /** The stream has nothing to give until its request has been answered. */
+  async late(sink) {
+    const { readable, writable } = new FixedLengthStream(LENGTH);
+    const response = await sink.fetch(put("early", readable));
+    const [, text] = await Promise.all([new Blob([new Uint8Array(LENGTH)]).stream().pipeTo(writable), response.text()]);
+    return new Response(text);
+  },
+  /** More than one read's worth is there at once, and the rest never comes. */
+  broken(sink) {
+    const { readable, writable } = new FixedLengthStream(LENGTH);
+    const writer = writable.getWriter();
+    void writer.write(new Uint8Array(LENGTH / 2)).then(() => writer.abort());
+    return sink.fetch(put("count", readable)).catch(() => new Response("threw"));
+  },
+};
+
+export default {
+  fetch(request, env) {
+    const run = cases[new URL(request.url).pathname.slice(1)] ?? cases.held;
+    return run(env.SINKS.getByName("sink"), request);
+  },
+};

@@ -1,0 +1,45 @@
+//! Large bodies of known length on their way to an object.
+
+use leasehold_testbed::Reply;
+
+use super::*;
+
+async fn sinks_on(cluster: &Cluster) -> App {
+    let app = cluster.deploy(Script::new("sinks", include_str!("uploads.js")).object("SINKS", "Sink")).await;
+    app.get_when_served("/waiting").await;
+    app
+}
+
+#[tokio::test]
+async fn a_large_request_is_sent_again_if_it_is_in_memory_and_streamed_if_it_is_not() {
+    let cluster = Cluster::start(1).await;
+    let app = sinks_on(&cluster).await;
+    for case in ["/bytes", "/blob", "/late"] {
+        assert_eq!(app.get(case).await.ok().text(), "3000000", "{case}");
+    }
+    assert_eq!(app.get("/broken").await.ok().text(), "threw");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_that_wait_for_their_object_are_not_taken_for_their_functions_memory() {
+    const UPLOADS: usize = 600;
+    let cluster = Cluster::start(1).await;
+    assert!(cluster.run(&["tenant", "limits", "dev", "--memory-mb", "48"]).await.status.success());
+    let app = sinks_on(&cluster).await;
+    let (body, mut replies) = (axum::body::Bytes::from(vec![0; 1_000_000]), Vec::new());
+    // A few at a time, so that none is shed however slow the machine is.
+    while replies.len() < UPLOADS {
+        for path in ["/held", "/heldAnew"].repeat(5) {
+            replies.push(tokio::spawn(Reply::to(app.request(Method::PUT, path).body(body.clone()))));
+        }
+        let have_come = async || {
+            assert!(!replies.iter().any(|reply| reply.is_finished()), "an upload has failed");
+            (app.get("/waiting").await.ok().json() == replies.len()).then_some(())
+        };
+        eventually("they wait", have_come).await;
+    }
+    app.get("/release").await.ok();
+    for reply in replies {
+        assert_eq!(reply.await.unwrap().ok().text(), "1000000");
+    }
+}
