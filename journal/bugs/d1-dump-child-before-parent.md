@@ -16,4 +16,4 @@ At first it ran under the looser rules for files that switch keys off themselves
 
 **The same mistake elsewhere.** A file that switches keys off and on again itself had both gaps. A `DELETE` behind a `WITH` is now seen. An `UPDATE` that renumbered a parent, whose old key was
 then used again, skipped its cascade. Refusing every `UPDATE` of such a parent would refuse ordinary migrations, so only one that sets the key's columns is refused.
-`a_file_that_turns_keys_back_on_cascades_or_is_refused` has both. These checks read the statement's text, so a trigger that removes or renumbers a parent is seen only if it leaves a row without one.
+`a_file_that_turns_keys_back_on_cascades_or_is_refused` has both. What these checks still missed is in [d1-file-skips-cascades.md](d1-file-skips-cascades.md).

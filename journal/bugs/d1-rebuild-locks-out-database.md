@@ -11,4 +11,4 @@ indexes cost far more. The kill undid the rebuild, nothing recorded it, and the 
 
 **Test.** `services::d1::a_table_is_not_rebuilt_if_that_would_take_long_or_was_killed_before`.
 
-**Cost.** More tables stay as 0.2.1 left them: a conflict there resets the database's process.
+**Cost.** More tables stay as 0.2.1 left them: [d1-old-rollback-resets.md](d1-old-rollback-resets.md) has what a conflict there does.

@@ -6,7 +6,7 @@
 import { dump } from "./dump.js";
 import { SqlFile } from "./files.js";
 import { KeysCheckedLast, UnenforcedKeys, checkDeferredKeys, hasDeferredKeys, switched } from "./keys.js";
-import { beginRewrite, removeRollbacks } from "./rollbacks.js";
+import { beginRewrite, removeRollbacks, rollbacksLeft, withAbort } from "./rollbacks.js";
 import { rowsOf, split, withParameters, withoutRollback } from "./statements.js";
 
 /** @typedef {{ sql: string, params?: unknown[] | null }} Query */
@@ -47,6 +47,10 @@ export class Database {
   /** Whether the transaction has run anything but queries. */
   #hasWritten = false;
   #mayHaveSwitched = false;
+  /** Whether a table may still have 0.2.1's `ON CONFLICT ROLLBACK`. No statement can make another. */
+  #mayRollBack;
+  /** @type {ReturnType<typeof rollbacksLeft>} It is read anew in each transaction, and after a change of the schema. */
+  #rollbacks;
   /** @type {Promise<unknown> | null} Set while an import, an export or a script needs the database to itself. */
   #reserved = null;
 
@@ -57,6 +61,7 @@ export class Database {
     this.#sql = ctx.storage.sql;
     this.#mayDefer = hasDeferredKeys(this.#sql);
     new SqlFile(ctx.storage).discard();
+    this.#mayRollBack = rollbacksLeft(this.#sql) !== undefined;
     const old = beginRewrite(ctx.storage);
     // If this fails it is undone, and the database serves as it was.
     if (old.length > 0) this.#reserve(this.#withKeysOff(() => ctx.storage.transactionSync(() => removeRollbacks(ctx.storage, old))));
@@ -106,6 +111,8 @@ export class Database {
     try {
       return this.#storage.transactionSync(() => {
         this.#hasWritten = false;
+        this.#rollbacks = this.#mayRollBack ? rollbacksLeft(this.#sql) : undefined;
+        this.#mayRollBack = this.#rollbacks !== undefined;
         const result = work();
         keys?.endPart();
         if (this.#mayDefer && this.#hasWritten) checkDeferredKeys(this.#storage);
@@ -153,8 +160,9 @@ export class Database {
   #execute(text, params, take) {
     this.#mayDefer ||= /defer/i.test(text);
     this.#mayHaveSwitched ||= /pragma/i.test(text);
-    const cursor = this.#sql.exec(withoutRollback(text), ...params);
+    const cursor = this.#sql.exec(withoutRollback(this.#rollbacks ? withAbort(text, this.#rollbacks) : text), ...params);
     for (const row of rowsOf(cursor)) take(row);
+    if (this.#rollbacks && /\b(create|alter|drop)\b/i.test(text)) this.#rollbacks = rollbacksLeft(this.#sql);
     this.#hasWritten ||= !/^select\b[^;]*$/i.test(text);
     return cursor;
   }
@@ -235,7 +243,6 @@ export class Database {
     const run = (/** @type {UnenforcedKeys | null} */ keys) => {
       const before = { ...this.#counters(), size, at };
       const work = { statements: 0, rowsRead: 0, rowsWritten: 0 };
-      this.#execute("PRAGMA defer_foreign_keys = TRUE", [], () => {});
       for (const statement of file.statements()) {
         keys?.before(statement);
         const [text, ...params] = withParameters(statement);

@@ -1,6 +1,6 @@
 // Writes a database out as the SQL that rebuilds it.
 
-import { asWritten, rowsOf } from "./statements.js";
+import { asWritten, folded, quoted, rowsOf } from "./statements.js";
 
 /** @typedef {{ no_schema?: boolean, no_data?: boolean, tables?: string[] | null }} Options */
 /** @typedef {{ type: string, name: string, tbl_name: string, sql: string }} Definition */
@@ -8,12 +8,6 @@ import { asWritten, rowsOf } from "./statements.js";
 /** By these an import can tell an export that was cut short. */
 export const FIRST_LINE = "-- Start of a D1 export";
 export const LAST_LINE = "-- End of a D1 export";
-
-/** @param {string} name */
-const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
-
-/** SQLite ignores the case of ASCII letters in names, and of no others. @param {string} name */
-const folded = (name) => name.replace(/[A-Z]/g, (letter) => letter.toLowerCase());
 
 /**
  * SQLite writes a number's literal itself, since a JavaScript number can't hold every integer, and

@@ -1,12 +1,14 @@
 // Foreign keys, where workerd's transactions get in the way of SQLite's own rules.
 
-import { isUpsert } from "./statements.js";
+import { isUpsert, quoted, tokensOf } from "./statements.js";
+import { Consequences } from "./writes.js";
 
-const SWITCH = /^pragma\s+(?:main\s*\.\s*)?["`[]?foreign_keys["`\]]?\s*[=(]\s*["']?(\w+)/i;
-const REMOVAL =
-  /^(?:with\b[^]*?\)\s*)?(?:delete\s+from|drop\s+table(?:\s+if\s+exists)?|(?:insert\s+or\s+)?replace\s+into)\s*(?:main\.)?(?:["`'[]([^"`'\]]+)|([^\s(]+))/i;
-/** What an `UPDATE` or an upsert sets: a column, or several in brackets. Finding too many only refuses a file. */
-const ASSIGNMENT = /(?:\bset\b|,)\s*(\([^()]*\)|[^=,()]+)\s*=/gi;
+const SWITCH = /^pragma (?:\S+ \. )?["'`[]?foreign_keys["'`\]]? [=(] ["'`[]?(\w+)/i;
+/** Whether setting the columns in `target` may change what a foreign key with an action refers to. A generated column may follow any. */
+const SETS_KEY = `key.on_update != 'NO ACTION' AND EXISTS (
+  SELECT 1 FROM pragma_table_xinfo(key."table") AS part, target
+  WHERE coalesce(part.name = key."to" COLLATE NOCASE, part.pk > 0)
+    AND (target.value = lower(part.name) OR part.hidden > 0 OR part.pk > 0 AND target.value IN ('rowid', '_rowid_', 'oid')))`;
 const UNDO = Symbol("undo");
 const MIXED =
   "The file runs as one transaction, so foreign keys can't be off for only a part of it. " +
@@ -17,7 +19,7 @@ const MIXED =
  * @param {string} statement
  */
 export function switched(statement) {
-  const value = SWITCH.exec(statement)?.[1];
+  const value = /^pragma\b/i.test(statement) ? SWITCH.exec(tokensOf(statement).map(({ text }) => text).join(" "))?.[1] : undefined;
   return value === undefined ? undefined : /^(on|yes|true|0*[1-9]\d*)$/i.test(value);
 }
 
@@ -60,8 +62,10 @@ export function checkDeferredKeys(storage) {
 export class UnenforcedKeys {
   #sql;
   #areWanted = true;
-  /** @type {number | null} How many rows had no parent before this part first wrote. */
+  /** @type {Map<string, number> | null} The rows that had no parent before this part first wrote. */
   #orphans = null;
+  /** @type {Consequences | undefined} */
+  #consequences;
 
   /** @param {SqlStorage} sql */
   constructor(sql) {
@@ -73,48 +77,75 @@ export class UnenforcedKeys {
     const wanted = switched(statement);
     if (wanted === false) this.endPart();
     this.#areWanted = wanted ?? this.#areWanted;
-    if (!this.#areWanted || !/^(insert|replace|update|delete|with|drop\s+table)\b/i.test(statement)) return;
-    this.#orphans ??= this.#countOrphans();
-    const [, quoted, bare] = REMOVAL.exec(statement) ?? [];
-    if ((quoted ?? bare) !== undefined) {
-      this.#refuse(statement, "remove", `key."table" = ? COLLATE NOCASE AND key.on_delete != 'NO ACTION'`, quoted ?? bare);
+    if (/^(create|alter|drop)\b/i.test(statement)) this.#consequences = undefined;
+    if (!this.#areWanted || !/^(insert|replace|update|delete|with|drop)\b/i.test(statement)) return;
+    this.#orphans ??= orphansOf(this.#sql);
+    const consequences = this.#consequences ?? new Consequences(this.#sql);
+    if (!/^drop/i.test(statement)) this.#consequences = consequences;
+    if (consequences.areNone && /^insert\s+into\b/i.test(statement) && !isUpsert(statement)) return;
+    const writes = consequences.writesOf(statement);
+    for (const { event, table, columns } of writes) {
+      if (event === "insert") continue;
+      const [verb, condition] = event === "update" ? ["renumber", SETS_KEY] : ["remove", "key.on_delete != 'NO ACTION'"];
+      const child = this.#childOf(table, condition, columns, writes);
+      if (child === undefined) continue;
+      throw new Error(`"${statement.slice(0, 60)}" may ${verb} rows that ${child} refers to, while foreign keys are on. ${MIXED}`);
     }
-    if (!/\bupdate\b[^]*\bset\b/i.test(statement)) return;
-    const columns = Array.from(statement.matchAll(ASSIGNMENT), ([, target]) => target.split(",")).flat();
-    const names = JSON.stringify(columns.map((column) => column.replace(/^[\s("`'[]+|[\s)"`'\]]+$/g, "").toLowerCase()));
-    const setsKey = `key.on_update != 'NO ACTION' AND instr(lower(?), lower(key."table")) AND EXISTS (
-      SELECT 1 FROM pragma_table_info(key."table") AS part, json_each(?) AS target
-      WHERE coalesce(part.name = key."to" COLLATE NOCASE, part.pk > 0)
-        AND (target.value = lower(part.name) OR part.pk > 0 AND target.value IN ('rowid', '_rowid_', 'oid')))`;
-    this.#refuse(statement, "renumber", setsKey, statement, names);
   }
 
   /**
-   * Throws if a table with rows has a foreign key that meets the condition, since that key's action would be skipped.
-   * @param {string} statement
-   * @param {string} verb
+   * A table whose foreign key meets the condition, so that its action would be skipped. It has rows, or may be given some.
+   * @param {string} parent
    * @param {string} condition
-   * @param {string[]} values
+   * @param {string[]} columns
+   * @param {import("./writes.js").Write[]} writes
    */
-  #refuse(statement, verb, condition, ...values) {
-    const children = `SELECT child.name FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS key
-      WHERE child.sql LIKE '%references%' AND ${condition}`;
-    for (const { name } of this.#sql.exec(children, ...values).toArray()) {
-      if (this.#sql.exec(`SELECT 1 FROM "${`${name}`.replaceAll('"', '""')}" LIMIT 1`).toArray().length === 0) continue;
-      throw new Error(`"${statement.slice(0, 60)}" may ${verb} rows that ${name} refers to, while foreign keys are on. ${MIXED}`);
-    }
+  #childOf(parent, condition, columns, writes) {
+    const children = `WITH target AS (SELECT value FROM json_each(?))
+      SELECT child.name, lower(child.name) AS lower FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS key
+      WHERE child.sql LIKE '%references%' AND key."table" = ? COLLATE NOCASE AND ${condition}`;
+    const hasRows = (/** @type {unknown} */ name) => this.#sql.exec(`SELECT 1 FROM ${quoted(name)} LIMIT 1`).toArray().length > 0;
+    const getsRows = (/** @type {unknown} */ name) => writes.some(({ event, table }) => event === "insert" && table === name);
+    const found = this.#sql.exec(children, JSON.stringify(columns), parent).toArray();
+    return found.find(({ name, lower }) => getsRows(lower) || hasRows(name))?.name;
   }
 
   endPart() {
-    if (this.#orphans !== null && this.#countOrphans() > this.#orphans) throw new Error(`FOREIGN KEY constraint failed. ${MIXED}`);
+    const before = this.#orphans;
     this.#orphans = null;
+    if (before === null) return;
+    for (const [key, count] of orphansOf(this.#sql)) {
+      if (count > (before.get(key) ?? 0)) throw new Error(`FOREIGN KEY constraint failed. ${MIXED}`);
+    }
   }
+}
 
-  #countOrphans() {
-    let count = 0;
-    for (const _ of this.#sql.exec("PRAGMA foreign_key_check").raw()) count++;
-    return count;
+/**
+ * How many rows refer to each parent that is missing. A total would let an old orphan that was mended hide a new one.
+ * @param {SqlStorage} sql
+ */
+function orphansOf(sql) {
+  /** @type {Map<string, SqlStorageValue[]>} */
+  const broken = new Map();
+  for (const [table, , parent, id] of sql.exec("PRAGMA foreign_key_check").raw()) broken.set(`${id} ${table}`, [table, parent, id]);
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  for (const [table, parent, id] of broken.values()) {
+    const parts = sql.exec(`SELECT key."from", part.name FROM pragma_foreign_key_list(?) AS key
+      LEFT JOIN pragma_table_xinfo(key."table") AS part ON coalesce(part.name = key."to" COLLATE NOCASE, part.pk = key.seq + 1)
+      WHERE key.id = ? ORDER BY key.seq`, table, id).toArray();
+    const values = parts.map(({ from }) => `child.${quoted(from)}`);
+    const conditions = values.map((value) => `${value} NOT NULL`);
+    // The plus leaves the comparison to the parent's affinity, as a foreign key does.
+    const matches = parts.map(({ name }, index) => `parent.${quoted(name)} = +${values[index]}`).join(" AND ");
+    if (parts[0].name !== null) conditions.push(`NOT EXISTS (SELECT 1 FROM ${quoted(parent)} AS parent WHERE ${matches})`);
+    const orphans = `SELECT ${values.map((value) => `quote(${value})`)} FROM ${quoted(table)} AS child WHERE ${conditions.join(" AND ")}`;
+    for (const row of sql.exec(orphans).raw()) {
+      const key = `${quoted(table)} ${quoted(parent)} ${row}`;
+      counts.set(key, (counts.get(key) ?? 0) + 1);
+    }
   }
+  return counts;
 }
 
 /** Statements that change no row which exists, unless the schema makes them. */

@@ -1,7 +1,9 @@
 // Rewrites tables and triggers whose conflict action is still `ROLLBACK`, as 0.2.1 stored it.
 // `withoutRollback` says why. workerd allows no edit of the schema, so they are made again.
+// For a table that is too large for that, each statement that writes it names another action.
 
-import { withoutRollback } from "./statements.js";
+import { quoted, split, withoutRollback } from "./statements.js";
+import { Consequences } from "./writes.js";
 
 /** @typedef {import("./dump.js").Definition} Definition */
 
@@ -11,9 +13,6 @@ const MOST_ROWS = 50_000;
 /** A key that is saved before a rewrite, and deleted with it. If one was killed, the next would be too. */
 const BEGUN = "rewriting";
 const OLD = "leasehold table being rewritten";
-
-/** @param {string} name */
-const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
 
 /**
  * @param {SqlStorage} sql
@@ -86,4 +85,32 @@ function rebuild(sql, { name, sql: definition }) {
   }
   sql.exec(`DROP TABLE ${quoted(OLD)}`);
   for (const index of indexes) sql.exec(index.sql);
+}
+
+/**
+ * What is needed to spare the tables that still have the action, if there are any.
+ * @param {SqlStorage} sql
+ */
+export function rollbacksLeft(sql) {
+  if (schema(sql, "type = 'table' AND sql LIKE '%rollback%'").every((it) => withoutRollback(it.sql) === it.sql)) return undefined;
+  return new Consequences(sql);
+}
+
+/**
+ * Adds `OR ABORT` to statements that may meet a table's `ROLLBACK`. That overrides every other action too, even
+ * in triggers, so one that may ignore or replace a row stays as it is.
+ * @param {string} text
+ * @param {Consequences} consequences
+ */
+export function withAbort(text, consequences) {
+  // The schema may be another by the time that a later statement runs.
+  let isKnown = true;
+  const statements = split(text, true, false).statements.map((statement) => {
+    isKnown &&= !/^(create|alter|drop)\b/i.test(statement);
+    const writes = isKnown && /^(insert|update|with)\b/i.test(statement) ? consequences.writesOf(statement) : [];
+    const [at, actions] = [writes[0]?.verbEnd, writes.flatMap((write) => consequences.actionsOf(write))];
+    if (at === undefined || !actions.includes("rollback") || actions.includes("ignore") || actions.includes("replace")) return statement;
+    return `${statement.slice(0, at)} OR ABORT${statement.slice(at)}`;
+  });
+  return statements.join(";");
 }

@@ -85,6 +85,23 @@ export function withoutRollback(text) {
   });
 }
 
+/**
+ * Text's tokens without its comments, and where each ends.
+ * @param {string} text
+ */
+export function tokensOf(text) {
+  /** @type {{ text: string, end: number }[]} */
+  const tokens = [];
+  for (const { 0: token, 1: comment, index } of text.matchAll(TOKEN)) {
+    if (comment !== undefined) continue;
+    const [last, end] = [tokens.at(-1), index + token.length];
+    const isDoubledQuote = last?.end === index && /^["'`]/.test(token) && last.text[0] === token[0];
+    if (isDoubledQuote) Object.assign(last, { text: last.text + token, end });
+    else tokens.push({ text: token, end });
+  }
+  return tokens;
+}
+
 /** @param {string} insert */
 export const isUpsert = (insert) => /update/i.test(insert) && (insert.match(TOKEN) ?? []).some((token) => /^update$/i.test(token));
 
@@ -138,3 +155,9 @@ export function withParameters(statement) {
     });
   return [text + statement.slice(at), ...values];
 }
+
+/** @param {unknown} name */
+export const quoted = (name) => `"${`${name}`.replaceAll('"', '""')}"`;
+
+/** SQLite ignores the case of ASCII letters in names, and of no others. @param {string} name */
+export const folded = (name) => name.replace(/[A-Z]/g, (letter) => letter.toLowerCase());

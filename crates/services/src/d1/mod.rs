@@ -98,6 +98,7 @@ pub fn database_code(database: &Namespace) -> Version {
         ("rollbacks.js", include_str!("../../glue/rollbacks.js")),
         ("keys.js", include_str!("../../glue/keys.js")),
         ("statements.js", include_str!("../../glue/statements.js")),
+        ("writes.js", include_str!("../../glue/writes.js")),
     ];
     let modules = modules.map(|(name, source)| Module {
         name: name.into(),

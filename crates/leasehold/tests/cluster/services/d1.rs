@@ -117,6 +117,41 @@ async fn a_table_is_not_rebuilt_if_that_would_take_long_or_was_killed_before() {
 }
 
 #[tokio::test]
+async fn a_rollback_in_a_table_that_is_not_rebuilt_fails_only_its_own_query() {
+    let more = "CREATE TABLE mixed (a UNIQUE ON CONFLICT ROLLBACK, b UNIQUE ON CONFLICT IGNORE);
+        INSERT INTO mixed VALUES (1, 1); CREATE TABLE orders (code);
+        CREATE TRIGGER use AFTER INSERT ON orders BEGIN INSERT INTO codes VALUES (new.code); END";
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(old_database().var("SAVED_KEY", "rewriting").var("MORE_SQL", more)).await;
+    let sql = async |text: &'static str| app.post("/", text).await;
+    let is_refused = async |statement| {
+        let answer = sql(statement).await.text();
+        assert!(answer.contains("constraint failed"), "the database was reset: {statement}: {answer}");
+    };
+    for statement in [
+        "INSERT INTO seats (name) VALUES ('e'); /* taken */ insert into \"Seats\" (name) VALUES ('a')",
+        "WITH taken AS (SELECT 'a') UPDATE seats SET name = (SELECT * FROM taken) WHERE id = 2",
+        "INSERT INTO holds VALUES (1, NULL)",
+        "INSERT INTO orders VALUES ('x')",
+    ] {
+        is_refused(statement).await;
+    }
+    for statement in [
+        "INSERT OR IGNORE INTO codes VALUES ('x')",
+        "INSERT INTO codes VALUES ('x') ON CONFLICT DO NOTHING",
+        "INSERT INTO mixed VALUES (2, 1)",
+    ] {
+        assert_eq!(sql(statement).await.ok().json(), json!([]), "{statement}");
+    }
+    assert_eq!(sql("SELECT name FROM seats ORDER BY id").await.ok().json(), json!([["a"], ["b"]]));
+    leasehold_testbed::expected_failure(
+        "the database was reset",
+        is_refused("INSERT INTO mixed VALUES (1, 2)"),
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn a_rollback_that_an_earlier_release_stored_fails_only_its_own_query() {
     let cluster = Cluster::start(1).await;
     let app = cluster.deploy(old_database()).await;

@@ -254,6 +254,98 @@ async fn a_file_that_turns_keys_back_on_cascades_or_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_turns_keys_back_on_skips_no_cascade_in_a_trigger_or_a_replacement() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows(
+        r#"CREATE TABLE "the ""shows" (id INTEGER PRIMARY KEY, title UNIQUE, changed);
+        CREATE TABLE tickets (show REFERENCES "the ""shows" ON DELETE CASCADE ON UPDATE CASCADE);
+        CREATE TABLE halls (name PRIMARY KEY ON CONFLICT REPLACE);
+        CREATE TABLE seats (hall REFERENCES halls ON DELETE CASCADE);
+        CREATE TABLE orders (n); CREATE TABLE notes (n); CREATE VIEW latest AS SELECT n FROM notes;
+        INSERT INTO "the ""shows" VALUES (1, 'a', 0), (2, 'b', 0); INSERT INTO tickets VALUES (1), (2);
+        INSERT INTO halls VALUES ('big'); INSERT INTO seats VALUES ('big')"#,
+    )
+    .await;
+    let on = |event: &str, body: &str| format!("CREATE TRIGGER [{event}] {event} BEGIN {body}; END;");
+    let (shows, order) = (r#"main."The ""Shows""#, "INSERT INTO orders VALUES (1);");
+    let inner = &shows["main.".len()..];
+    let remove = format!("DELETE FROM {inner} WHERE id = 1");
+    let renumber = format!("UPDATE {inner} SET /* the key */ id = 3, title = 'c' WHERE id = 1");
+    let on_order = |body: &str| on("AFTER INSERT ON orders", body);
+    for (verb, sql) in [
+        ("remove", on_order(&remove) + order),
+        ("renumber", on_order(&renumber) + order),
+        ("remove", on_order("UPDATE latest SET n = 1") + &on("INSTEAD OF UPDATE ON latest", &remove) + order),
+        (
+            "remove",
+            on_order(&format!("INSERT INTO {inner} (id) VALUES (1)")) + "REPLACE INTO orders VALUES (1);",
+        ),
+        ("remove", format!("UPDATE OR REPLACE {shows} SET title = 'a' WHERE id = 2;")),
+        (
+            "renumber",
+            format!("UPDATE {shows} -- set the key\n SET title = 'c', -- and\n id = 3 WHERE id = 1;"),
+        ),
+        (
+            "renumber",
+            format!("INSERT INTO {shows} SELECT 3, 'a', 0 WHERE true ON CONFLICT DO UPDATE SET id = 3;"),
+        ),
+        ("remove", format!("DELETE -- all\n FROM 'main'.{inner};")),
+        ("remove", "DROP /* it */ TABLE IF EXISTS [main].[halls];".to_owned()),
+        ("remove", "INSERT INTO halls VALUES ('big');".to_owned()),
+    ] {
+        // With the parent's key back, no row is left without one.
+        let file = format!(
+            "PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; INSERT INTO notes VALUES (0);
+            {sql} INSERT OR IGNORE INTO {shows} (id) VALUES (1);"
+        );
+        for done in [db.import(&file).await, db.script(&file).await] {
+            assert!(
+                done.as_ref().is_err_and(|it| it.contains(&format!("may {verb} rows"))),
+                "{sql}: {done:?}"
+            );
+        }
+    }
+
+    let stamp = format!("UPDATE {inner} SET changed = 1 WHERE id = 1");
+    let harmless = on_order(&stamp) + &on("AFTER DELETE ON orders", &remove);
+    db.import(&format!("PRAGMA foreign_keys=OFF; {harmless} PRAGMA foreign_keys=ON; {order}")).await.unwrap();
+    assert_eq!(
+        db.rows(&format!("SELECT changed FROM {shows}, tickets ON show = id")).await,
+        json!([[1], [0]])
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_makes_no_orphan_and_heeds_restrict_while_its_keys_are_on() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows(
+        "PRAGMA foreign_keys=OFF; CREATE TABLE shows (id INTEGER PRIMARY KEY);
+        CREATE TABLE tickets (show REFERENCES shows ON DELETE RESTRICT); CREATE TABLE notes (about REFERENCES gone);
+        INSERT INTO shows VALUES (1); INSERT INTO tickets VALUES (1), (8); INSERT INTO notes VALUES (1)",
+    )
+    .await;
+    let switch = "PRAGMA foreign_keys=OFF; PRAGMA /* again */ foreign_keys=ON;";
+    for file in [
+        "DELETE FROM shows; INSERT INTO shows VALUES (1);",
+        "INSERT INTO tickets VALUES (9); PRAGMA defer_foreign_keys=ON; PRAGMA defer_foreign_keys=OFF;",
+        &format!("{switch} DELETE FROM tickets WHERE show = 8; INSERT INTO tickets VALUES (9);"),
+    ] {
+        let done = db.import(file).await;
+        assert!(
+            done.as_ref().is_err_and(|it| it.contains("FOREIGN KEY constraint failed")),
+            "{file}: {done:?}"
+        );
+    }
+    db.import(&format!("{switch} INSERT INTO tickets VALUES ('1'), (NULL);")).await.unwrap();
+    db.import("PRAGMA defer_foreign_keys=ON; INSERT INTO tickets VALUES (2); INSERT INTO shows VALUES (2);")
+        .await
+        .unwrap();
+    assert_eq!(db.rows("SELECT * FROM tickets").await, json!([[1], [8], ["1"], [null], [2]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes minutes"]
 async fn a_dump_of_over_300_megabytes_goes_out_and_in() {
     let shop = Shop::start(1).await;
