@@ -26,10 +26,14 @@ within a dial, which on loopback takes well under a millisecond. The test's serv
 has been paused. Before the fix it failed 3 runs of 3, each time by both ways; after it, none of 3. CI's own test showed no overlap in 4 runs before the fix or
 8 after, so it proves nothing either way. Half of those runs, on both builds, failed on a machine with a load of over 200, in their set-up or with a store that had stopped answering.
 
-**Cost.** A repeated run starts 3.75 s later. On a node with no lease, a run stands still while a pass of the gate takes over 3 s. That was 1 s at first, which a model
-tester of the fixes showed to stop runs on a store that answers in 0.6 s. We expected 3 s to cover answers in 1.1 s, and it did not. No fixed time ends this: a proof that took longer than the heir waits proves nothing. The runner would have to
-save a longer wait for its heir, which was not built (`a_run_goes_on_with_no_coordinator_and_a_slow_store`, whose second half is an expected failure). A function that crons call has one more process, and its output waits for the node's gate. Its `waitUntil` work is cut if the node is deposed.
+**Cost.** A repeated run starts 3.75 s later. On a node with no lease, a run stood still while a pass of the gate took over 3 s. That was 1 s at first, which a model
+tester of the fixes showed to stop runs on a store that answers in 0.6 s. We expected 3 s to cover answers in 1.1 s, and it did not. [cron-run-stands-still.md](cron-run-stands-still.md) has the fix. A function that crons call has one more process, and its output waits for the node's gate. Its `waitUntil` work is cut if the node is deposed.
 
 **What no check on the sender can stop.** Bytes that the kernel already has, or a pause in the instant between the check and the write. For a
 call within the cluster, or to a route's origin, that instant includes the hand-over to the connection's own task. What has reached an object, or
 a function by its hostname, is that receiver's own work.
+
+**No fix is possible for those.** A request that has left the node can be delayed for any time: by the kernel's retransmissions, a proxy, or the receiver's own queue. The receiver is the
+tenant's choice and checks no epoch, and a paused node can't withdraw anything. The heir sees the same in two cases: the old node is dead with nothing on its way, or is paused with a request on its way. It must repeat the run in
+the first, after some finite wait, so it does in the second, and the request can arrive later than that. Only never repeating a run avoids it, and that loses runs. `TCP_USER_TIMEOUT` would bound the kernel's part alone, and
+under the heir's 3.75 s it would cut honest uploads to a server that stops reading for that long. `bytes_that_a_paused_run_had_sent_do_not_arrive_beside_its_heir` shows it, as an expected failure.

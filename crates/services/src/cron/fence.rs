@@ -2,7 +2,9 @@
 //!
 //! An object's output may arrive late and still be right. A run's may not, since its heir may have begun. So
 //! what has passed the gate is also checked as it is written: the node must have its lease, or have been known
-//! to be unsealed so lately that no heir can have waited out [`HEIRS_WAIT`].
+//! to be unsealed so lately that no heir can have waited out its [`heirs_wait`].
+//!
+//! A slow store may take longer than that to show it. The runner then saves that its heir must wait longer.
 
 use std::{
     io,
@@ -16,12 +18,38 @@ use leasehold_runtime::{Closed, Gate};
 use leasehold_storage::Storage;
 use leasehold_streams::{Brake, Hold};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio_util::task::TaskTracker;
 
 /// How long a passing of the gate stands in for the lease, as while no coordinator leads. It counts from when
-/// the passing began, and that takes several requests, so on a slower store a run with no lease waits.
+/// the passing began, and that takes several requests.
 const PROOF_LASTS: Duration = Duration::from_secs(3);
-/// Longer than that, even if the two nodes' clocks run at different rates.
-pub(super) const HEIRS_WAIT: Duration = Duration::from_millis(3750);
+/// The same for a run that is saved as slow.
+const SLOW_PROOF_LASTS: Duration = Duration::from_secs(30);
+/// Far less than [`PROOF_LASTS`], since saving that a run is slow takes as long again.
+const SLOW_PASS: Duration = Duration::from_millis(500);
+
+/// Longer than a proof lasts, even if the two nodes' clocks run at different rates.
+pub(super) fn heirs_wait(is_slow: bool) -> Duration {
+    (if is_slow { SLOW_PROOF_LASTS } else { PROOF_LASTS }) * 5 / 4
+}
+
+/// What the fences of a node share, since one callee's process serves all of its runs.
+pub(super) struct Pace {
+    /// The runs in progress that are not saved as slow.
+    pub brisk_runs: TaskTracker,
+    /// Told of each slow passing with no lease.
+    pub is_slow: Notify,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        let brisk_runs = TaskTracker::new();
+        // It still counts, and can now be waited on to be empty.
+        brisk_runs.close();
+        Self { brisk_runs, is_slow: Notify::new() }
+    }
+}
 
 /// An incarnation that has saved the end of its last run. No heir repeats any, so what its runs' callees still
 /// do in `waitUntil` needs no fence, and goes on after the node has handed its shards over.
@@ -32,13 +60,22 @@ pub(super) struct Fence {
     env: Env,
     runner: Incarnation,
     storage: Storage,
-    proven_until: Arc<Mutex<Tick>>,
+    /// When the latest passing that succeeded began.
+    proven_at: Arc<Mutex<Option<Tick>>>,
     retired: Retired,
+    pace: Arc<Pace>,
 }
 
 impl Fence {
-    pub fn new(env: Env, runner: Incarnation, storage: Storage, retired: Retired) -> Self {
-        Self { env, runner, storage, proven_until: Arc::default(), retired }
+    pub fn new(env: Env, runner: Incarnation, storage: Storage, retired: Retired, pace: Arc<Pace>) -> Self {
+        Self { env, runner, storage, proven_at: Arc::default(), retired, pace }
+    }
+
+    fn is_proven(&self) -> bool {
+        let lasts = if self.pace.brisk_runs.is_empty() { SLOW_PROOF_LASTS } else { PROOF_LASTS };
+        // A deposed node's runs have ended, and so are not counted.
+        !self.storage.is_deposed()
+            && self.proven_at.lock().is_some_and(|at| self.env.lease_now() < at + lasts)
     }
 
     fn is_lifted(&self) -> bool {
@@ -51,12 +88,26 @@ impl Gate for Fence {
         if self.is_lifted() {
             return futures::future::ok(()).boxed();
         }
-        let (until, proven_until) = (self.env.lease_now() + PROOF_LASTS, self.proven_until.clone());
+        let (began, was_leased, fence) = (self.env.lease_now(), self.storage.is_leased(), self.clone());
         let prove = move |()| {
-            let mut proven_until = proven_until.lock();
-            *proven_until = until.max(*proven_until);
+            let mut proven_at = fence.proven_at.lock();
+            *proven_at = Some(began).max(*proven_at);
+            if !was_leased && !fence.storage.is_leased() && fence.env.lease_now() - began > SLOW_PASS {
+                fence.pace.is_slow.notify_waiters();
+            }
         };
-        self.storage.gate().pass().map_ok(prove).map_err(|_| Closed).boxed()
+        let passing = self.storage.gate().pass().map_ok(prove).map_err(|_| Closed).boxed();
+        if was_leased {
+            return passing;
+        }
+        // A slow run goes on by its last proof, while this one is made.
+        let (passing, fence) = (passing.shared(), self.clone());
+        self.env.spawn(passing.clone().map(drop));
+        async move {
+            let goes_on = fence.pace.brisk_runs.wait().map(|()| fence.is_proven());
+            tokio::select! { biased; passed = passing => passed, true = goes_on => Ok(()) }
+        }
+        .boxed()
     }
 
     fn runner(&self) -> Option<Incarnation> {
@@ -70,7 +121,7 @@ impl Gate for Fence {
 
 impl Brake for Fence {
     fn hold(&self) -> Option<Hold> {
-        let is_safe = self.storage.is_leased() || self.env.lease_now() < *self.proven_until.lock();
+        let is_safe = self.storage.is_leased() || self.is_proven();
         (!is_safe && !self.is_lifted()).then(|| self.pass().map_err(io::Error::other).boxed())
     }
 }

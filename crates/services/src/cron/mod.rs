@@ -26,8 +26,8 @@ use tokio_util::task::TaskTracker;
 
 use self::{
     expression::Expression,
-    fence::{Fence, HEIRS_WAIT, Retired},
-    schedule::{Claim, Finish, Offer, Run, Schedule},
+    fence::{Fence, Pace, Retired, heirs_wait},
+    schedule::{Claim, Finish, MarkSlow, Offer, Run, Schedule},
 };
 
 const ASK_AGAIN: Duration = Duration::from_millis(500);
@@ -46,6 +46,7 @@ pub(crate) struct Crons {
     taken: Arc<Mutex<HashSet<(ObjectKey, Run)>>>,
     runs: TaskTracker,
     retired: Retired,
+    pace: Arc<Pace>,
 }
 
 impl Crons {
@@ -57,6 +58,7 @@ impl Crons {
             taken: Arc::default(),
             runs: TaskTracker::new(),
             retired: Retired::default(),
+            pace: Arc::default(),
         };
         jobs.run_with(crons.clone(), Self::consider);
         crons.schedules.follow_catalog(Self::configured);
@@ -76,7 +78,10 @@ impl Crons {
     }
 
     pub fn router(&self) -> Router {
-        self.schedules.route::<Finish>().merge(self.schedules.route::<Claim>())
+        self.schedules
+            .route::<Finish>()
+            .merge(self.schedules.route::<Claim>())
+            .merge(self.schedules.route::<MarkSlow>())
     }
 
     /// Leaves further runs to other nodes, and waits for those in progress.
@@ -91,7 +96,7 @@ impl Crons {
         }
     }
 
-    async fn consider(self, place: Place, Offer { run, runner }: Offer) {
+    async fn consider(self, place: Place, Offer { run, runner, is_slow }: Offer) {
         let member = &self.schedules.node().member;
         let Some((me, storage)) = member.incarnation() else { return };
         let is_free = runner.is_none_or(|runner| member.has_departed(runner));
@@ -99,12 +104,20 @@ impl Crons {
         if !is_free || self.runs.is_closed() || !self.taken.lock().insert(key.clone()) {
             return;
         }
-        if self.insist(&storage, place, Claim { run: run.clone(), from: runner, by: me }).await == Some(true)
+        if self.insist(&storage, place, Claim { run: run.clone(), from: runner, by: me, is_slow }).await
+            == Some(true)
         {
             if runner.is_some() {
-                self.schedules.node().env.sleep(HEIRS_WAIT).await;
+                self.schedules.node().env.sleep(heirs_wait(is_slow)).await;
             }
-            self.run(place, run, me, &storage).await;
+            let brisk = (!is_slow).then(|| self.pace.brisk_runs.token());
+            let keep_pace = async {
+                self.pace.is_slow.notified().await;
+                let is_slow = self.insist(&storage, place, MarkSlow { run: run.clone(), by: me }).await;
+                let _brisk = brisk.filter(|_| is_slow != Some(true));
+                std::future::pending().await
+            };
+            tokio::select! { biased; () = keep_pace => {}, () = self.run(place, run.clone(), me, &storage) => {} }
         }
         self.taken.lock().remove(&key);
     }
@@ -120,7 +133,8 @@ impl Crons {
         let retry = loop {
             let Some((tenant, version)) = wanted() else { break false };
             let is_current = || wanted().is_some_and(|(_, now)| now == version);
-            let gate = Arc::new(Fence::new(node.env.clone(), me, storage.clone(), self.retired.clone()));
+            let (retired, pace) = (self.retired.clone(), self.pace.clone());
+            let gate = Arc::new(Fence::new(node.env.clone(), me, storage.clone(), retired, pace));
             let ran = tokio::select! {
                 biased;
                 () = storage.deposed() => return,

@@ -36,6 +36,7 @@ pub(super) struct Run {
 pub(super) struct Offer {
     pub run: Run,
     pub runner: Option<Incarnation>,
+    pub is_slow: bool,
 }
 
 /// As the column `lease` holds it.
@@ -53,7 +54,11 @@ impl Object for Schedule {
 
     type Job = Offer;
 
-    fn open(_: &Turn) -> Result<Self> {
+    fn open(turn: &Turn) -> Result<Self> {
+        // As a step of the schema, this would keep an older release from opening the object.
+        let slow = "CREATE TABLE IF NOT EXISTS slow_runs (cron TEXT, time_ms INTEGER, failures INTEGER,
+                    PRIMARY KEY (cron, time_ms, failures)) WITHOUT ROWID";
+        turn.execute(slow, [])?;
         Ok(Self)
     }
 
@@ -62,11 +67,12 @@ impl Object for Schedule {
         let runs = crate::runnable(turn.catalog, function).and(turn.catalog.function(function));
         follow(turn, runs.map_or(&[], |function| &function.crons))?;
 
-        let due = "SELECT cron, time_ms, failures, lease FROM runs WHERE due_ms <= ? ORDER BY time_ms";
+        let due = "SELECT cron, time_ms, failures, lease, (cron, time_ms, failures) IN slow_runs
+                   FROM runs WHERE due_ms <= ? ORDER BY time_ms";
         jobs.extend(turn.rows(due, [turn.now_ms], |row| {
-            let (cron, time_ms, failures, lease) = <(_, _, _, Option<i64>)>::try_from(row)?;
+            let (cron, time_ms, failures, lease, is_slow) = <(_, _, _, Option<i64>, _)>::try_from(row)?;
             let runner = lease.map(|lease| Incarnation(lease.to_le_bytes()));
-            Ok(Offer { run: Run { cron, time_ms, failures }, runner })
+            Ok(Offer { run: Run { cron, time_ms, failures }, runner, is_slow })
         })?);
         let next = [
             turn.value("SELECT min(next_ms) FROM crons", [])?,
@@ -108,6 +114,9 @@ pub(super) struct Claim {
     /// An incarnation that had the run, and has been sealed.
     pub from: Option<Incarnation>,
     pub by: Incarnation,
+    /// Whether the caller knows that the run is slow. It may have become so since the offer.
+    #[serde(default)]
+    pub is_slow: bool,
 }
 
 impl Call for Claim {
@@ -120,10 +129,32 @@ impl Call for Claim {
         let Run { cron, time_ms, failures } = self.run;
         let claimed = turn.execute(
             "UPDATE runs SET lease = ?5
-             WHERE (cron, time_ms, failures) = (?1, ?2, ?3) AND (lease IS ?4 OR lease = ?5)",
-            params![cron, time_ms, failures, self.from.map(lease), lease(self.by)],
+             WHERE (cron, time_ms, failures) = (?1, ?2, ?3) AND (lease IS ?4 OR lease = ?5)
+                   AND (?6 OR (?1, ?2, ?3) NOT IN slow_runs)",
+            params![cron, time_ms, failures, self.from.map(lease), lease(self.by), self.is_slow],
         )?;
         Ok(claimed > 0)
+    }
+}
+
+/// Makes every heir of a run wait longer, and says whether that was in time: whether the run is still the caller's.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct MarkSlow {
+    pub run: Run,
+    pub by: Incarnation,
+}
+
+impl Call for MarkSlow {
+    type Object = Schedule;
+    type Reply = bool;
+    const NAME: &'static str = "cron.slow";
+    const REPEATABLE: bool = true;
+
+    fn run(self, _: &mut Schedule, turn: &Turn) -> Result<bool> {
+        let Run { cron, time_ms, failures } = self.run;
+        let mark = "REPLACE INTO slow_runs SELECT cron, time_ms, failures FROM runs
+                    WHERE (cron, time_ms, failures, lease) = (?, ?, ?, ?)";
+        Ok(turn.execute(mark, params![cron, time_ms, failures, lease(self.by)])? > 0)
     }
 }
 
@@ -163,6 +194,8 @@ impl Call for Finish {
                 turn.execute("DELETE FROM runs WHERE rowid = ?", [row])?;
             }
         }
-        Ok(())
+        let ended = "DELETE FROM slow_runs
+                     WHERE (cron, time_ms, failures) NOT IN (SELECT cron, time_ms, failures FROM runs)";
+        turn.execute(ended, []).map(drop)
     }
 }

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use super::{
     check_cron,
     expression::Expression,
-    schedule::{Claim, Finish, OFFER_EVERY_MS, Schedule},
+    schedule::{Claim, Finish, MarkSlow, OFFER_EVERY_MS, Schedule},
 };
 use crate::testing::{Driven, FUNCTION, START_MS, function};
 
@@ -79,7 +79,7 @@ const SECOND: Incarnation = Incarnation([2; 8]);
 fn finish(schedule: &mut Driven<Schedule>, retry: bool) -> Vec<u64> {
     let mut minutes = Vec::new();
     for offer in schedule.jobs() {
-        if schedule.call(Claim { run: offer.run.clone(), from: offer.runner, by: FIRST }) {
+        if schedule.call(Claim { run: offer.run.clone(), from: offer.runner, by: FIRST, is_slow: false }) {
             minutes.push((offer.run.time_ms - START_MS) / MINUTE);
             schedule.call(Finish::new(offer.run, FIRST, retry));
         }
@@ -92,7 +92,7 @@ fn a_run_has_one_runner_and_is_offered_until_that_one_finishes_it() {
     let mut schedule = every_minute();
     schedule.pass(MINUTE);
     let run = schedule.jobs().remove(0).run;
-    let claim = |from, by| Claim { run: run.clone(), from, by };
+    let claim = |from, by| Claim { run: run.clone(), from, by, is_slow: false };
     assert!(schedule.call(claim(None, FIRST)) && schedule.call(claim(None, FIRST)));
     assert!(!schedule.call(claim(None, SECOND)));
 
@@ -134,4 +134,23 @@ fn a_deleted_function_stops() {
     let mut schedule = every_minute();
     schedule.edit(Edit::DeleteFunction(FUNCTION));
     assert_eq!((schedule.wake_ms, schedule.count("crons")), (None, 0));
+}
+
+#[test]
+fn every_heir_of_a_slow_run_knows_that_it_is() {
+    let mut schedule = every_minute();
+    schedule.pass(MINUTE);
+    let run = schedule.jobs().remove(0).run;
+    let claim = |from, by, is_slow| Claim { run: run.clone(), from, by, is_slow };
+    let mark = |by| MarkSlow { run: run.clone(), by };
+    assert!(schedule.call(claim(None, FIRST, false)));
+    assert!(!schedule.call(mark(SECOND)) && !schedule.jobs().pop().unwrap().is_slow);
+    assert!(schedule.call(mark(FIRST)));
+    assert!(!schedule.call(claim(Some(FIRST), SECOND, false)));
+    assert!(schedule.call(claim(Some(FIRST), SECOND, true)) && !schedule.call(mark(FIRST)));
+
+    schedule.fail_over();
+    assert!(schedule.jobs().pop().unwrap().is_slow);
+    schedule.call(Finish::new(run.clone(), SECOND, true));
+    assert_eq!(schedule.count("slow_runs"), 0);
 }

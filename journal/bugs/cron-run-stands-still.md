@@ -1,0 +1,16 @@
+# A cron run stood still with no coordinator and a slow store
+
+**Found by** a model tester of the fix for [overlapping runs](cron-run-outlives-its-seal.md), which caused it.
+
+**How it showed.** With no leader, and a store that answered in 1.1 s or more, a run sent nothing until one of the two was mended.
+
+**Cause.** With no lease, a write to the log proves that the node wasn't sealed when it was sent. That proof was good for 3 s, since an heir waits 3.75 s. Such a write takes up to three requests in a row, so it had run out when it came back.
+
+**Fix.** Once a proof takes over 0.5 s, the runner saves in the schedule that its run is slow. A proof is then good for 30 s, and every heir of that run waits 37.5 s. The mark is refused once an heir has claimed the run,
+and a claim is refused unless it knows of the mark. Callees' processes serve all of a node's runs, so the longer time holds only while all of them are marked.
+
+**A wrong guess.** At first each request of a slow run still waited for a proof of its own. The test passed, but with answers of 4 s, steps came 16 to 28 s apart, so it passed by its phase. A slow run now goes on by its last proof while the next is made.
+
+**Tests.** `services::cron_fence::a_run_goes_on_with_no_coordinator_and_a_slow_store`, and `cron::tests::every_heir_of_a_slow_run_knows_that_it_is`.
+
+**Cost.** A slow run is repeated 37.5 s after its node's seal. A schedule has a new table, `slow_runs`, which older builds ignore, as they do the claim's new field. A run still stands while a proof takes over 30 s, or its schedule's owner can't be reached.
