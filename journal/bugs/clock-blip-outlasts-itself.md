@@ -22,5 +22,5 @@ A model tester of the fixes found that an idle queue was still woken by the mach
 
 **Tests.** `services::clock::an_hour_ahead_expires_no_key_and_holds_no_message`, and `witnessed::tests` for corrections in both directions.
 
-**Cost.** Three store requests every 5 s while a node disbelieves its clock. A node that *starts* with a wrong clock believes it, within the 15 minutes that S3 allows.
-A store on the node's own machine shares its jumps, and so bears them out.
+**Cost.** Three store requests every 5 s while a node disbelieves its clock. A wrong clock at the start, and one that the store shares, are in
+[wrong-clock-at-start.md](wrong-clock-at-start.md).

@@ -108,7 +108,10 @@ impl Api {
     async fn sweep_assets(&self, tenant: TenantId) -> Result<bool> {
         let stored = self.assets.stored(tenant).await?;
         let unused = self.unused(&self.member.catalog(), tenant, stored).await?;
-        let expired_ms = self.env.wall_ms().saturating_sub(2 * Uploading::LIFETIME.as_millis() as u64);
+        let expired_ms = self
+            .env
+            .at_earliest_ms(self.env.wall_ms())
+            .saturating_sub(2 * Uploading::LIFETIME.as_millis() as u64);
         let Some(newest_ms) = unused.iter().map(|file| file.started_ms).max() else { return Ok(true) };
         if unused.iter().any(|file| file.started_ms < expired_ms) {
             self.fence_uploads(tenant, expired_ms).await?;

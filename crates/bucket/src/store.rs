@@ -38,9 +38,9 @@ pub trait Store: Send + Sync + 'static {
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError>;
     /// Keys that are already gone are no error.
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError>;
-    /// When a file was written, by the store's own clock, in milliseconds since 1970.
+    /// When a file was written, by the store's own clock, in milliseconds since 1970. Zero if it keeps no times.
     async fn written_ms(&self, _key: &str) -> Result<u64, BucketError> {
-        Err(BucketError::Unavailable("it keeps no times".into()))
+        Ok(0)
     }
 }
 
@@ -104,17 +104,19 @@ impl Bucket {
         measured("delete", self.store.delete(keys)).await
     }
 
-    /// `env`, with a wall clock that follows a jump only if the store's clock bears it out.
+    /// `env`, with a wall clock that is checked against the store's.
     pub fn as_witness_of(&self, env: &Env) -> Env {
-        let (bucket, key) = (self.clone(), format!("probes/{:016x}", env.random()));
-        env.witnessed_by(move || bucket.clone().clock_ms(key.clone()))
+        let (bucket, machine) = (self.clone(), env.clone());
+        env.witnessed_by(move || bucket.clone().clock_ms(machine.clone()))
     }
 
-    async fn clock_ms(self, key: String) -> Option<u64> {
+    async fn clock_ms(self, machine: Env) -> Option<u64> {
+        let key = format!("probes/{:016x}", machine.random());
         self.put(&key, Bytes::new()).await.ok()?;
         let written_ms = measured("get", self.store.written_ms(&key)).await;
         _ = self.delete(vec![key]).await;
-        written_ms.ok()
+        // A store that dates no file has nothing to say against the machine.
+        written_ms.ok().map(|ms| if ms == 0 { machine.wall_ms() } else { ms })
     }
 }
 

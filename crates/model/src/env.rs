@@ -18,7 +18,10 @@ use futures::{
 };
 use rustix::time::{ClockId, clock_gettime};
 
-use self::{jumps::Jumps, witnessed::Witnessed};
+use self::{
+    jumps::Jumps,
+    witnessed::{Readings, Witnessed},
+};
 
 /// What a jump of a clock adds to [`Env::lease_now`]. It is longer than any lease.
 const LEAP: Duration = Duration::from_secs(24 * 3600);
@@ -109,20 +112,34 @@ pub struct Env {
     machine: Arc<dyn Machine>,
     jumps: Arc<Mutex<Jumps>>,
     witnessed: Option<Arc<Witnessed>>,
+    keeps_witness_time: bool,
 }
 
 impl Env {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self { machine, jumps: Arc::default(), witnessed: None }
+        Self { machine, jumps: Arc::default(), witnessed: None, keeps_witness_time: false }
     }
 
     /// The same machine, whose [`Self::wall_ms`] follows a jump only if that brings it nearer to the witness's time.
+    /// Where the two differ it is the earlier, so nothing falls due early while either is right.
     pub fn witnessed_by<F>(&self, witness: impl Fn() -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Option<u64>> + Send + 'static,
     {
-        let witnessed = Witnessed::new(self.clone(), Box::new(move || witness().boxed()));
-        Self { witnessed: Some(witnessed.into()), ..self.clone() }
+        let witnessed = Witnessed::start(self.clone(), Box::new(move || witness().boxed()));
+        Self { witnessed: Some(witnessed), ..self.clone() }
+    }
+
+    /// The same, but with the witness's time where the two differ, which is the same on all its machines.
+    pub fn by_witness(&self) -> Self {
+        Self { keeps_witness_time: true, ..self.clone() }
+    }
+
+    /// Waits for the witness's first answer, if there is a witness. Before that, the machine's clock is unchecked.
+    pub async fn until_witnessed(&self) {
+        if let Some(clock) = &self.witnessed {
+            clock.until_heard().await;
+        }
     }
 
     /// The operating system and the current tokio runtime.
@@ -142,7 +159,25 @@ impl Env {
     }
 
     pub fn wall_ms(&self) -> u64 {
-        self.witnessed.as_ref().map_or_else(|| self.machine.wall_ms(), Witnessed::wall_ms)
+        match self.witnessed.as_ref().map(Witnessed::read) {
+            Some(Readings { witness_ms, .. }) if self.keeps_witness_time => witness_ms,
+            Some(Readings { own_ms, witness_ms, .. }) => own_ms.min(witness_ms),
+            None => self.machine.wall_ms(),
+        }
+    }
+
+    /// The earliest that it may be, given a reading of [`Self::wall_ms`]. Delete by this.
+    pub fn at_earliest_ms(&self, now_ms: u64) -> u64 {
+        self.possible_ms().fold(now_ms, u64::min)
+    }
+
+    /// The latest that it may be. Count a lifetime from this.
+    pub fn at_latest_ms(&self, now_ms: u64) -> u64 {
+        self.possible_ms().fold(now_ms, u64::max)
+    }
+
+    fn possible_ms(&self) -> impl Iterator<Item = u64> {
+        self.witnessed.iter().map(Witnessed::read).flat_map(|it| [it.own_ms, it.witness_ms, it.former_ms])
     }
 
     pub fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {

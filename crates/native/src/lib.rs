@@ -177,9 +177,12 @@ impl<O: Object> Native<O> {
             let mut open = self.0.open.lock();
             let mailbox = open.entry(place.key).or_insert_with(|| {
                 let [(calls, mailbox), (urgent, urgent_mail)] = [(); 2].map(|()| mpsc::unbounded_channel());
-                self.node()
-                    .env
-                    .spawn(Resident { native: self.clone(), place, mailbox, urgent_mail }.run(storage));
+                let resident = Resident { native: self.clone(), place, mailbox, urgent_mail };
+                let env = self.node().env.clone();
+                self.node().env.spawn(async move {
+                    env.until_witnessed().await;
+                    resident.run(storage).await;
+                });
                 Mailbox { calls, urgent, admission: Arc::new(Semaphore::new(ADMIT_BYTES)) }
             });
             let (lane, weight) = match C::URGENT {

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 /// object, so a refusal that is the caller's fault belongs in the reply instead.
 pub type Result<T> = rusqlite::Result<T>;
 
+const DOUBT_MS: u64 = 30_000;
+
 /// Where an object is found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
@@ -73,6 +75,24 @@ pub struct Turn<'a> {
 }
 
 impl Turn<'_> {
+    /// A time that has passed whichever clock is right. Only what was due by then may be deleted.
+    pub fn earliest_ms(&self) -> u64 {
+        self.env.at_earliest_ms(self.now_ms)
+    }
+
+    /// What a lifetime counts from, so that an owner with another clock doesn't cut it short.
+    pub fn latest_ms(&self) -> u64 {
+        self.env.at_latest_ms(self.now_ms)
+    }
+
+    /// When to wake for a deletion. One that is due by some clocks only is looked at again before long.
+    pub fn deletion_ms(&self, due_ms: u64) -> u64 {
+        match due_ms.saturating_sub(self.earliest_ms()) {
+            left_ms @ 1.. if due_ms <= self.now_ms => self.now_ms + left_ms.min(DOUBT_MS),
+            _ => due_ms,
+        }
+    }
+
     /// Runs a statement and returns how many rows it changed.
     pub fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
         self.db.prepare_cached(sql)?.execute(params)

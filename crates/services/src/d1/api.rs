@@ -130,8 +130,11 @@ impl D1 {
     }
 
     async fn set(&self, files: &Table, file: &str, head: &'static [u8], content: Content) -> Result<()> {
-        let entry =
-            Entry { head: head.into(), expires_ms: Some(self.tables.now_ms() + FILE_LIFE_MS), content };
+        let entry = Entry {
+            head: head.into(),
+            expires_ms: Some(self.tables.latest_ms().await? + FILE_LIFE_MS),
+            content,
+        };
         Ok(self.tables.write(files, vec![(file.to_owned(), Some(entry))]).await?)
     }
 }

@@ -181,7 +181,7 @@ pub fn fuzz(input: &[u8]) {
             expiration_ttl: ttl.as_deref(),
             length: None,
         };
-        let _ = (put.check(1_800_000_000_000), wire::decode_key(&pair.key));
+        let _ = (put.check(1_800_000_000_000, 1_800_000_000_000), wire::decode_key(&pair.key));
     }
     if let Ok(get) = serde_json::from_slice::<super::rules::BulkGet>(input) {
         let _ = (get.check(), get.render(input));

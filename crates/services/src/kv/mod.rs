@@ -77,7 +77,8 @@ impl Kv {
         put: Put<'_>,
         value: &mut (impl Stream<Item = std::result::Result<Bytes, E>> + Unpin),
     ) -> Result<(Entry, Upload)> {
-        let (head, expires_ms) = put.check(self.tables.now_ms())?;
+        let latest_ms = self.tables.latest_ms().await?;
+        let (head, expires_ms) = put.check(self.tables.now_ms(), latest_ms)?;
         let sink = Sink { table, key: put.key, limit: put.length.unwrap_or(VALUE_BYTES), may_inline: true };
         let (upload, ()) = self.tables.upload(sink, value, ()).await.map_err(|error| match error {
             UploadError::TooLarge(length) => rules::value_too_large(length),

@@ -29,14 +29,15 @@ pub(super) struct Put<'a> {
 }
 
 impl Put<'_> {
-    /// The entry's head and expiry.
-    pub fn check(&self, now_ms: u64) -> Result<(Bytes, Option<u64>)> {
+    /// The entry's head and expiry. A TTL counts from `latest_ms`.
+    pub fn check(&self, now_ms: u64, latest_ms: u64) -> Result<(Bytes, Option<u64>)> {
         check_key(self.key)?;
         if let Some(length) = self.length.filter(|length| *length > VALUE_BYTES) {
             return Err(value_too_large(length));
         }
+        let from_ms = if self.expiration_ttl.is_some() { latest_ms } else { now_ms };
         let expires_ms =
-            self.expiration_seconds((now_ms / 1000) as i64)?.map(|seconds| seconds as u64 * 1000);
+            self.expiration_seconds((from_ms / 1000) as i64)?.map(|seconds| seconds as u64 * 1000);
         let head = self.metadata.unwrap_or_default();
         if head.len() > METADATA_BYTES {
             let length = head.len();

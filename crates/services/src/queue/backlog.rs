@@ -184,12 +184,14 @@ impl Backlog {
     /// Drops messages that have been ready for the whole retention, and says when more will be.
     /// It doesn't count from `sent_ms`, which for a dead letter is the time of its first send.
     fn expire(&mut self, turn: &Turn, retention_ms: u64) -> Result<Option<u64>> {
-        let next = || Ok(front(turn, 1)?.first().map(|first| first.due_ms + retention_ms));
+        let next = || Ok(front(turn, 1)?.first().map(|first| turn.deletion_ms(first.due_ms + retention_ms)));
         match next()? {
             Some(expiry_ms) if expiry_ms <= turn.now_ms => {}
             later => return Ok(later),
         }
-        for ready in take(turn, front(turn, EXPIRE_AT_ONCE)?, turn.now_ms - retention_ms)? {
+        for ready in
+            take(turn, front(turn, EXPIRE_AT_ONCE)?, turn.earliest_ms().saturating_sub(retention_ms))?
+        {
             self.delete(turn, ready.seq)?;
         }
         next()

@@ -71,7 +71,7 @@ impl Call for Begin {
         if crate::capacity::is_full(turn)? {
             return Ok(Err(Refusal::Full.into()));
         }
-        let (id, expires_ms) = (new_id(turn), turn.now_ms + UPLOAD_LIFE_MS);
+        let (id, expires_ms) = (new_id(turn), turn.latest_ms() + UPLOAD_LIFE_MS);
         partition.wake_at(expires_ms);
         let row = params![id, self.key, expires_ms, Cbor(self.metadata)];
         turn.execute("INSERT INTO uploads VALUES (?, ?, ?, ?)", row)?;

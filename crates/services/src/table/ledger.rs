@@ -35,7 +35,7 @@ impl Partition {
 
     fn record(&mut self, turn: &Turn, parts: &[Files], claimable: bool) -> Result<()> {
         let Some(first) = parts.first() else { return Ok(()) };
-        let due_ms = turn.now_ms + KEEP_MS;
+        let due_ms = turn.latest_ms() + KEEP_MS;
         let sweeps = if claimable { 2 } else { 1 };
         self.wake_at(due_ms);
         let row = params![first.id.bytes(), due_ms, claimable, sweeps, Cbor(parts)];
@@ -51,7 +51,7 @@ impl Partition {
             "UPDATE loose SET claimable = 0
              WHERE rowid IN (SELECT rowid FROM loose WHERE due_ms <= ? ORDER BY due_ms LIMIT ?)
              RETURNING files",
-            params![turn.now_ms, SWEEP_AT_ONCE],
+            params![turn.earliest_ms(), SWEEP_AT_ONCE],
             |row| row.get(0).map(|Cbor(parts)| parts),
         )?;
         if due.is_empty() {
@@ -115,7 +115,7 @@ impl Call for Hold {
 
     fn run(self, _: &mut Partition, turn: &Turn) -> Result<()> {
         let sql = "UPDATE loose SET due_ms = max(due_ms, ?) WHERE id = ?";
-        turn.execute(sql, params![turn.now_ms + KEEP_MS, self.0.bytes()]).map(drop)
+        turn.execute(sql, params![turn.latest_ms() + KEEP_MS, self.0.bytes()]).map(drop)
     }
 }
 

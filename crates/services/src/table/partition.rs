@@ -66,7 +66,7 @@ impl Object for Partition {
                 turn.value("SELECT min(expires_ms) FROM uploads", [])?,
                 self.next_sweep(turn)?,
             ];
-            self.wake_ms = due.into_iter().flatten().min();
+            self.wake_ms = due.into_iter().flatten().map(|due_ms| turn.deletion_ms(due_ms)).min();
         }
         Ok(self.wake_ms)
     }
@@ -143,7 +143,7 @@ impl Partition {
     }
 
     fn expire(&mut self, turn: &Turn) -> Result<()> {
-        let due = params![turn.now_ms, EXPIRE_AT_ONCE];
+        let due = params![turn.earliest_ms(), EXPIRE_AT_ONCE];
         let keys = "SELECT key FROM entries WHERE expires_ms <= ? LIMIT ?";
         for key in turn.rows(keys, due, |row| row.get::<_, Vec<u8>>(0))? {
             self.remove(turn, &key)?;

@@ -1,12 +1,24 @@
 //! Spreads a write of several keys over their partitions. Each key changes atomically, but not all
 //! of them together, so no error of such a write may say that nothing ran.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 use leasehold_native::Failure;
 
-use super::{Entry, PARTITIONS, Refusal, Write, calls, partition_of};
+use super::{Entry, PARTITIONS, Refusal, Tables, Write, calls, partition_of};
 
 const CALL_BYTES: usize = 1 << 20;
+const CLOCK_PATIENCE: Duration = Duration::from_secs(30);
+
+impl Tables {
+    /// What a lifetime counts from, so that an owner with another clock doesn't cut it short.
+    pub async fn latest_ms(&self) -> Result<u64, Failure> {
+        let env = &self.node.env;
+        env.timeout(CLOCK_PATIENCE, env.until_witnessed()).await.map_err(|_| Failure::Unavailable)?;
+        Ok(env.at_latest_ms(env.wall_ms()))
+    }
+}
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub(crate) enum WriteError {

@@ -129,7 +129,7 @@ async fn a_node_whose_folder_for_objects_is_emptied_exits() {
     assert!(fs::read_to_string(&node.log).unwrap().contains("lost the use of"));
 }
 
-/// Shifts a process's wall clock by as many hours as the file `$CLOCK_SHIFT` has bytes, less one.
+/// Shifts a process's wall clock by as many steps as the file `$CLOCK_SHIFT` has bytes, less one.
 const CLOCK_SHIFT: &str = r#"
 #include <stdlib.h>
 #include <sys/stat.h>
@@ -139,16 +139,21 @@ const CLOCK_SHIFT: &str = r#"
 int clock_gettime(clockid_t clock, struct timespec *time) {
     struct stat shift;
     int result = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME && stat(getenv("CLOCK_SHIFT"), &shift) == 0) time->tv_sec += 3600 * (shift.st_size - 1);
+    if (clock == CLOCK_REALTIME && stat(getenv("CLOCK_SHIFT"), &shift) == 0) time->tv_sec += STEP * (shift.st_size - 1);
     return result;
 }
 "#;
 
 /// A launch whose wall clock follows the file `hours` in the folder.
 pub fn with_shifted_clock() -> (Scratch, Launch) {
+    with_clock_shifted_in_steps(3600)
+}
+
+/// The same, with steps of other than an hour.
+pub fn with_clock_shifted_in_steps(seconds: u32) -> (Scratch, Launch) {
     let folder = Scratch::with_files(&[("shift.c", CLOCK_SHIFT)]);
     let compiled = Command::new("cc")
-        .args(["-shared", "-fPIC", "-o", "shift.so", "shift.c"])
+        .args(["-shared", "-fPIC", &format!("-DSTEP={seconds}"), "-o", "shift.so", "shift.c"])
         .current_dir(&folder)
         .status();
     assert!(compiled.unwrap().success());

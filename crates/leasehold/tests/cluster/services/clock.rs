@@ -1,12 +1,12 @@
-//! A node's wall clock is wrong for a moment, and nothing that lasts comes of it.
+//! A node's wall clock is wrong, and nothing that lasts comes of it.
 
 use std::time::Duration;
 
-use leasehold_testbed::{Fleet, eventually};
+use leasehold_testbed::{Fleet, Launch, eventually, reqwest::Method};
 use serde_json::json;
 
 use super::{Shop, attempt};
-use crate::faults::local::with_shifted_clock;
+use crate::faults::local::{with_clock_shifted_in_steps, with_shifted_clock};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_hour_ahead_expires_no_key_and_holds_no_message() {
@@ -32,4 +32,39 @@ async fn an_hour_ahead_expires_no_key_and_holds_no_message() {
     assert_eq!(shop.run(0, "call", json!(["KV", "get", "session"])).await, "open");
     let arrived = async || (shop.run(0, "queueAudit", json!([])).await == json!([1, 2])).then_some(());
     eventually("both messages arrive", arrived).await;
+}
+
+/// A key and a message that have five minutes to live are written on one node, and read on its heir.
+async fn outlive_a_change_of_clock(first: Launch, heir: Launch) {
+    let mut shop = Shop::on(Fleet::start_with(1, vec![first]).await).await;
+    let settings = json!({"settings": {"message_retention_period": 300}});
+    shop.api(Method::PATCH, &format!("/queues/{}", shop.queue), settings).await;
+    shop.run(0, "call", json!(["KV", "put", "session", "open", {"expirationTtl": 300}])).await;
+    shop.run(0, "queueWrite", json!([1])).await;
+
+    shop.fleet.nodes[0].destroy();
+    shop.fleet.add_node(heir).await;
+    shop.fleet.ready().await;
+    shop.account = shop.fleet.account().await;
+    assert_eq!(shop.run(0, "call", json!(["KV", "get", "session"])).await, "open");
+    shop.add_consumer(json!({"max_wait_time_ms": 0})).await;
+    let arrived = async || (shop.run(0, "queueAudit", json!([])).await == json!([1])).then_some(());
+    eventually("the message arrives", arrived).await;
+}
+
+/// The store would refuse a node that is 15 minutes out.
+const TEN_MINUTES: u32 = 600;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_starts_ahead_expires_nothing_early() {
+    let (folder, ahead) = with_clock_shifted_in_steps(TEN_MINUTES);
+    folder.write("hours", [0; 2]);
+    outlive_a_change_of_clock(Launch::default(), ahead).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_node_that_starts_behind_writes_has_its_whole_life() {
+    let (folder, behind) = with_clock_shifted_in_steps(TEN_MINUTES);
+    folder.write("hours", [0; 0]);
+    outlive_a_change_of_clock(behind, Launch::default()).await;
 }

@@ -1,0 +1,35 @@
+# A node that started with a wrong clock deleted live keys
+
+**Found by** the model that fixed [jumps of the clock](clock-blip-outlasts-itself.md), as what its fix left.
+
+**How it showed.** A key with five minutes to live was gone once its partition moved to a node that had started ten minutes ahead. So was one that a node
+ten minutes behind had written, once a node with a right clock owned it. S3 accepts requests from both.
+
+**Cause.** The clock was checked against the store's only after a jump, so its first reading was believed.
+
+**Fix.** It is checked at the start too, and no service's object opens before that. Two clocks that differ don't say which is right, so each use takes the reading that can't lose data:
+
+| Use | Reading |
+| --- | --- |
+| Hiding an expired key; running a cron | The earlier of the two |
+| Deleting keys, messages, multipart uploads, unused bodies and unused assets | The earliest |
+| Counting a TTL, an upload's 7 days, a body's 60 s or a D1 file's hour | The latest |
+| A queue's due times | The store's, which every owner shares |
+
+"Earliest" and "latest" also count what the store's clock would say without a jump of the last 15 minutes. So a blip of a clock that node and store share deletes nothing.
+
+| Option | Why not |
+| --- | --- |
+| Always follow the store | A MinIO with a wrong clock would expire keys early on nodes that are right |
+| Refuse to start | A store that is a few seconds out would keep a whole cluster down |
+| The earlier clock for everything | A node that is behind would save expiry times that are already past |
+
+**Tests.** In `services::clock`: `a_node_that_starts_ahead_expires_nothing_early` and `what_a_node_that_starts_behind_writes_has_its_whole_life`. Both read `null` before the fix.
+`witnessed::tests` has the shared jump.
+
+**Cost.** Six store requests at a node's start, and six every 5 s while the clocks differ. Keys then expire, and crons run, late by up to the difference. That is new where it is the store that is wrong.
+
+**No fix is possible if both stay wrong.** Take a cluster on one machine that is stopped, has its clock set an hour ahead, and is started. Take another that was off for an hour. Every
+clock and every file that either can read is the same, since the steady clock begins anew. The second must treat a key with half an hour left as expired, so the first does too. The same holds for a
+jump while it runs, which is what a frozen machine sees when it is set right; there deletion can wait, and does, but reads can't. More witnesses only move the question to a clock that they all share.
+No test is kept for this, as it would have to fail on a cluster whose clock is right.
