@@ -13,4 +13,4 @@
 **Cost.** Each request to a database with such a table reads its schema, and each statement is read as tokens.
 
 **What is left.** `OR ABORT` would also override an `IGNORE` or `REPLACE` that the statement may meet, so such a statement stays as it is; the test's last step is that, as an expected failure. So does a `DELETE`,
-which takes no action, and what follows a change of the schema in one query.
+which takes no action.

@@ -30,8 +30,9 @@ let failedImport;
 function statementsOf(queries, apart) {
   const work = queries.flatMap(({ sql, params }) => {
     const { statements } = split(sql, true, apart);
-    const texts = apart || statements.length === 0 ? statements : [statements.join(";")];
-    return texts.map((text, index) => ({ text, params: index === texts.length - 1 ? (params ?? []) : [] }));
+    // Given several at once, workerd leaves all but the last unfinished, and so holding their locks.
+    const groups = apart || statements.length === 0 ? statements.map((text) => [text]) : [statements];
+    return groups.map((texts, index) => ({ texts, params: index === groups.length - 1 ? (params ?? []) : [] }));
   });
   if (work.length === 0) throw new Error("No SQL statements detected.");
   return work;
@@ -84,7 +85,7 @@ export class Database {
           if (json.length > LONGEST_ANSWER) throw new Error(TOO_LONG);
           return json;
         });
-      const turnsKeysOff = isScript && work.some(({ text }) => switched(text) === false);
+      const turnsKeysOff = isScript && work.some(({ texts }) => switched(texts[0]) === false);
       const json = turnsKeysOff ? await this.#reserve(this.#withKeysOff(answer)) : answer(null);
       return new Response(json, { headers: { [BOOKMARK]: this.#bookmark() } });
     } catch (error) {
@@ -162,7 +163,7 @@ export class Database {
     this.#mayHaveSwitched ||= /pragma/i.test(text);
     const cursor = this.#sql.exec(withoutRollback(this.#rollbacks ? withAbort(text, this.#rollbacks) : text), ...params);
     for (const row of rowsOf(cursor)) take(row);
-    if (this.#rollbacks && /\b(create|alter|drop)\b/i.test(text)) this.#rollbacks = rollbacksLeft(this.#sql);
+    if (this.#rollbacks && /^(create|alter|drop)\b/i.test(text)) this.#rollbacks = rollbacksLeft(this.#sql);
     this.#hasWritten ||= !/^select\b[^;]*$/i.test(text);
     return cursor;
   }
@@ -173,7 +174,7 @@ export class Database {
   }
 
   /**
-   * @param {{ text: string, params: unknown[] }[]} work
+   * @param {{ texts: string[], params: unknown[] }[]} work Each gives the result of its last statement.
    * @param {UnenforcedKeys | null} keys
    * @param {string | null} format
    */
@@ -187,13 +188,14 @@ export class Database {
       if (leastBytes > LONGEST_ANSWER) throw new Error(TOO_LONG);
       return result;
     };
-    return work.map(({ text, params }) => {
-      keys?.before(text);
+    return work.map(({ texts, params }) => {
+      keys?.before(texts[0]);
       const before = this.#counters();
+      for (const text of texts.slice(0, -1)) this.#execute(text, [], () => {});
       const values = params.map((value) => (Array.isArray(value) ? new Uint8Array(value).buffer : value));
       /** @type {unknown[][]} */
       const rows = [];
-      const cursor = this.#execute(text, values, (row) => rows.push(row.map(plain)));
+      const cursor = this.#execute(texts[texts.length - 1], values, (row) => rows.push(row.map(plain)));
       const columns = cursor.columnNames;
       const results =
         format === "ROWS_AND_COLUMNS"

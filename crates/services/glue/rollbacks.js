@@ -2,7 +2,7 @@
 // `withoutRollback` says why. workerd allows no edit of the schema, so they are made again.
 // For a table that is too large for that, each statement that writes it names another action.
 
-import { quoted, split, withoutRollback } from "./statements.js";
+import { quoted, withoutRollback } from "./statements.js";
 import { Consequences } from "./writes.js";
 
 /** @typedef {import("./dump.js").Definition} Definition */
@@ -97,20 +97,14 @@ export function rollbacksLeft(sql) {
 }
 
 /**
- * Adds `OR ABORT` to statements that may meet a table's `ROLLBACK`. That overrides every other action too, even
+ * Adds `OR ABORT` to a statement that may meet a table's `ROLLBACK`. That overrides every other action too, even
  * in triggers, so one that may ignore or replace a row stays as it is.
- * @param {string} text
+ * @param {string} statement
  * @param {Consequences} consequences
  */
-export function withAbort(text, consequences) {
-  // The schema may be another by the time that a later statement runs.
-  let isKnown = true;
-  const statements = split(text, true, false).statements.map((statement) => {
-    isKnown &&= !/^(create|alter|drop)\b/i.test(statement);
-    const writes = isKnown && /^(insert|update|with)\b/i.test(statement) ? consequences.writesOf(statement) : [];
-    const [at, actions] = [writes[0]?.verbEnd, writes.flatMap((write) => consequences.actionsOf(write))];
-    if (at === undefined || !actions.includes("rollback") || actions.includes("ignore") || actions.includes("replace")) return statement;
-    return `${statement.slice(0, at)} OR ABORT${statement.slice(at)}`;
-  });
-  return statements.join(";");
+export function withAbort(statement, consequences) {
+  const writes = /^(insert|update|with)\b/i.test(statement) ? consequences.writesOf(statement) : [];
+  const [at, actions] = [writes[0]?.verbEnd, writes.flatMap((write) => consequences.actionsOf(write))];
+  if (at === undefined || !actions.includes("rollback") || actions.includes("ignore") || actions.includes("replace")) return statement;
+  return `${statement.slice(0, at)} OR ABORT${statement.slice(at)}`;
 }

@@ -209,3 +209,18 @@ async fn a_burst_of_queries_is_answered_or_refused_and_never_taken_for_a_runaway
         assert!(error.contains("too many requests are waiting"), "{error}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_of_several_statements_leaves_none_open() {
+    let shop = Shop::start(1).await;
+    let sql = async |text: &str| shop.run(0, "sql", json!([text])).await;
+    sql("CREATE TABLE shows (id INTEGER PRIMARY KEY); INSERT INTO shows VALUES (1), (2);
+        CREATE TABLE tickets (show REFERENCES shows DEFERRABLE INITIALLY DEFERRED)")
+    .await;
+    for count in 1..=2 {
+        assert_eq!(sql("SELECT * FROM shows; SELECT 7").await, json!([[7]]));
+        let sale = "INSERT INTO tickets VALUES (1) RETURNING show; SELECT count(*) FROM tickets";
+        assert_eq!(sql(sale).await, json!([[count]]));
+    }
+    sql("DROP TABLE tickets").await;
+}
