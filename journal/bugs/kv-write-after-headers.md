@@ -13,4 +13,4 @@ length ends before its trailers.
 **Test.** `services::kv::a_read_follows_a_write_that_a_forwarded_request_makes_while_it_streams`.
 
 **Cost.** A round trip for each piece of a forwarded answer that follows a write of its tenant on that node. The envelope has a new field, `entry`, which 0.2.1 ignores and doesn't send.
-Work in `waitUntil` after the last byte is not covered, and nothing in the answer can show that it has happened.
+Work after the last byte is in [kv-write-after-the-answer.md](kv-write-after-the-answer.md).

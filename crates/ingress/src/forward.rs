@@ -31,7 +31,7 @@ use leasehold_services::KvWrites;
 use crate::{
     Ingress,
     envelope::{Envelope, to_header},
-    late_news::{self, LateNews},
+    late_news::{self, Entries, LateNews},
     offer::{ASK_TIMEOUT, READY_PATH, ready},
     refusal::Refusal,
     resolve::Target,
@@ -50,12 +50,13 @@ const SHUNNED: Duration = Duration::from_secs(3);
 pub(crate) struct Forwarder {
     pub peers: Peers,
     pub kv_writes: KvWrites,
+    pub entries: Entries,
     pub shunned: Shunned,
 }
 
 impl Forwarder {
     pub fn new(peers: Peers, kv_writes: KvWrites) -> Self {
-        Self { peers, kv_writes, shunned: Shunned::new(SHUNNED) }
+        Self { peers, kv_writes, entries: Entries::default(), shunned: Shunned::new(SHUNNED) }
     }
 
     pub async fn send(
@@ -135,6 +136,9 @@ async fn run(
     let is_head = request.method() == Method::HEAD;
     let working = ingress.forwarded.token();
     let running = kv_news.map(|news| ingress.forwarder.kv_writes.hear(target.tenant.id, &news));
+    let entered = entry.as_ref().zip(running.as_ref());
+    let entered =
+        entered.map(|(node, running)| ingress.forwarder.entries.enter(target.tenant.id, node, running));
     let mut response = match ingress.run_here(&target, request).await {
         // With no body, the sender has nothing to cancel.
         Err(Refusal::Overloaded { retry_seconds }) if entry.is_some() => {
@@ -149,7 +153,10 @@ async fn run(
     if let Some(mut running) = running {
         response.headers_mut().insert(KV_NEWS, to_header(&running.news())?);
         if let Some(entry) = entry {
-            let more_news = Box::new(move || running.more_news());
+            let more_news = Box::new(move || {
+                let _until_the_body_ends = &entered;
+                running.more_news()
+            });
             response = response
                 .map(|body| LateNews::follow(body, more_news, ingress.forwarder.peers.clone(), entry));
         }

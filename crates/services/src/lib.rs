@@ -53,7 +53,7 @@ use self::{
 };
 pub use self::{
     cron::check_cron,
-    kv::{KvNews, KvWrites},
+    kv::{KvNews, KvWrites, Running},
     revert::RevertError,
     table::{
         partition_ids,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::http::Method;
 use leasehold_annex::Held;
 use leasehold_assets::Assets;
 use leasehold_calls::Calls;
@@ -24,6 +25,11 @@ impl Backend for Bindings {
         match binding {
             Binding::Assets => self.assets.fetch(&requester.version, request).await,
             Binding::Service { function, .. } => self.calls.fetch_service(requester, function, request).await,
+            Binding::Kv(_) if matches!(*request.method(), Method::PUT | Method::DELETE) => {
+                let response = self.services.binding(requester, binding, request).await;
+                self.ingress.announce_kv_write(requester.tenant).await;
+                response
+            }
             _ => self.services.binding(requester, binding, request).await,
         }
     }

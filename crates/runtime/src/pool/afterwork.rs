@@ -15,10 +15,13 @@ use std::{
 
 use axum::body::Body;
 use http::{StatusCode, header::HOST};
+use leasehold_model::TenantId;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{RunError, config::AFTERWORK_HOST, connections::Connections, life::Life, watchdog::TICK};
+use crate::{
+    RunError, Runtimes, config::AFTERWORK_HOST, connections::Connections, life::Life, watchdog::TICK,
+};
 
 /// How long work may go on after a response.
 pub(super) const AFTERWORK_TIME: Duration = Duration::from_secs(30);
@@ -71,6 +74,17 @@ impl Afterwork {
             });
         }
         false
+    }
+}
+
+impl Runtimes {
+    /// How long work may go on after a response.
+    pub const AFTERWORK_TIME: Duration = AFTERWORK_TIME;
+
+    /// Whether any of a tenant's processes here has ever asked to work on after a response.
+    pub fn uses_afterwork(&self, tenant: TenantId) -> bool {
+        let lives = self.pool.launcher.lives();
+        lives.iter().any(|life| life.version.tenant == tenant && life.has_afterwork.load(Relaxed))
     }
 }
 

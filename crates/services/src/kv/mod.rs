@@ -21,7 +21,7 @@ use serde_json::{Value, value::RawValue};
 
 pub use self::{
     api::fuzz,
-    news::{KvNews, KvWrites},
+    news::{KvNews, KvWrites, Running},
 };
 use self::{
     cache::{Found, ReadCache},

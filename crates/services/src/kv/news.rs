@@ -148,6 +148,7 @@ pub struct Told<'a> {
 }
 
 /// A request that was forwarded to this node.
+#[derive(Clone)]
 pub struct Running {
     tenant: TenantId,
     known: Arc<Mutex<Known>>,

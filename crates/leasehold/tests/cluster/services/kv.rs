@@ -109,6 +109,35 @@ async fn a_read_follows_a_write_that_a_forwarded_request_makes_while_it_streams(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_read_follows_a_write_that_a_forwarded_request_makes_after_its_answer() {
+    const LATER: &str = "export default { fetch(request, { KV, WITNESS }, ctx) {
+        const write = () => KV.put('price', new URL(request.url).pathname.slice(1));
+        ctx.waitUntil(scheduler.wait(100).then(write).then(() => fetch(WITNESS)));
+        return new Response('done');
+    } }";
+    let mut shop = Shop::start(1).await;
+    shop.fleet.add_node(Launch::default().env("LEASEHOLD_REGION", "far")).await.ready().await;
+    let witness = tokio::net::TcpListener::bind((shop.fleet.outside, 0)).await.unwrap();
+    let kv = json!({"type": "kv_namespace", "name": "KV", "namespace_id": shop.kv});
+    let later =
+        Script::new("later", LATER).var("WITNESS", format!("http://{}/", witness.local_addr().unwrap()));
+    let (writer, reader) = (shop.fleet.deploy(later.binding(kv)).await.via(1), shop.app(1));
+    // A socket is never forwarded, so the reader stays on the far node.
+    Reply::to(reader.request(Method::GET, "/").header("upgrade", "websocket")).await;
+
+    let read = async || attempt(&reader, "call", json!(["KV", "get", "price"])).await.unwrap();
+    // Kept open, so that each request dials once.
+    let mut calls = Vec::new();
+    for price in 0..8 {
+        read().await;
+        writer.get(&format!("/{price}")).await.ok();
+        calls.push(witness.accept().await.unwrap());
+        assert_eq!(read().await, price.to_string());
+    }
+    assert!(shop.metric("leasehold_requests_forwarded_total").await[1] > 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keys_and_messages_expire_under_an_owner_that_never_saw_them_written() {
     let mut shop = Shop::start(1).await;
     let retention = json!({"settings": {"message_retention_period": 60}});
