@@ -15,3 +15,7 @@ short requests were mixed.
 **Cost.** A request that has made such a `fetch` has the file `/tmp/.leasehold-request`. Service-worker scripts can't use it, and still open a connection for each turn, up to the bound.
 
 **Test.** `calls::stubs::requests_that_overlap_keep_to_one_connection_each`.
+
+**Still open for service-worker scripts.** Ten requests of 100 fetches left about 2,000 descriptors open on the node. We looked again for anything else that is kept for each request and can be read at once: timers'
+ids belong to the isolate, and a debug port's client has no `close`. A worker of our own could make each `fetch` in a request that then ends. But every error would arrive as `remote` and without
+`durableObjectReset`, in all such scripts. `calls::scripts::a_scripts_requests_that_overlap_keep_to_one_connection_each` is expected to fail.

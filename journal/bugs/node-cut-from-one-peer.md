@@ -12,6 +12,12 @@ Only the first three nodes in the function's rank are tried. Taking any three th
 
 **Cost.** One more hop during such a cut. On a node that is cut from all, a function's first requests may wait up to 1.8 s before they run there.
 
-**Left.** A request for a WebSocket is not forwarded. A request that is running on a node when it is cut, or is given to it before the leader has drained it, shares its fate.
+**Left.** Both of these need calls to be relayed, and have tests that are expected to fail.
+
+- A request for a WebSocket can't be forwarded: `a_node_that_is_cut_from_one_peer_opens_sockets_to_its_objects`.
+- A node takes forwarded requests until the leader has drained it, and their calls fail as retryable: `a_request_is_not_forwarded_to_a_node_that_has_just_been_cut_from_the_owners`.
+  It could refuse offers once an owner is silent, but that takes 1.5 s to know. And after any node's death every home would refuse, so each entry node would start the function just when the heirs need their cores.
+
+The two reproductions from 0.2.1 assume that a tenant has objects on every node, which is no longer the default, so they stop before their cut. The tests ask for that layout.
 
 **Test.** `faults::detours::a_node_that_is_cut_from_one_peer_serves_its_objects_through_a_third`.

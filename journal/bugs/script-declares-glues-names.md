@@ -10,4 +10,10 @@
 
 **Test.** `calls::ends::a_service_worker_script_may_declare_names_that_the_glue_uses`.
 
+**That fixed only the names that were tried.** The next tester broke it with `var Request = { retries: 3 }`, after which every `fetch` threw, and with the usual polyfill of `TextEncoder`.
+workerd's globals are inherited, so a hoisted `var` hides the property as well as the name. And `const Map` had never worked beside a stub. Now every capitalised word in the glue is a parameter of the function
+around it, and `glue/shield.js` puts the inherited values back on the global object while that function runs. Test: `calls::scripts::a_script_may_declare_the_name_of_any_built_in`.
+
+**Left.** A top-level `function` with the name of one of the language's own globals, such as `function Map() {}`, replaces it before any glue can run, and the glue then uses the script's.
+
 **Cost.** None. A script that declares `function Cloudflare` hides the compatibility flags from the glue, which then takes them for off.

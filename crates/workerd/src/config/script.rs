@@ -1,21 +1,40 @@
 //! Puts glue in front of a service-worker script, and keeps what only the start of a script can say.
 
+use std::collections::BTreeSet;
+
+use serde_json::json;
+
+const SHIELD: &str = include_str!("../../glue/shield.js");
+/// Those that the glue uses.
+const LOWERCASE_GLOBALS: [&str; 3] = ["crypto", "globalThis", "setTimeout"];
 const LINE_ENDS: [char; 4] = ['\n', '\r', '\u{2028}', '\u{2029}'];
 
 /// Runs some of the glue's modules, and then `statements`, before the script. They go on
 /// its first line, to keep its line numbers.
 pub(super) fn prepend(script: &mut String, modules: &[&str], statements: &str) {
-    let lines = modules.iter().flat_map(|source| source.lines()).map(str::trim_start);
-    let code = lines.filter(|line| !line.starts_with("//") && !line.starts_with("import "));
-    let code: Vec<_> = code.map(|line| line.strip_prefix("export ").unwrap_or(line)).collect();
     if script.starts_with("#!") {
         script.replace_range(..2, "//");
     }
     let directive = if is_strict(script) { "'use strict';" } else { "" };
-    // The script's own declarations are in scope here, and may have these names.
-    let built_ins = "{ Cloudflare, Proxy, Reflect }";
-    let glue = format!("(() => {{ 'use strict'; {} {statements} }})()", code.join(" "));
-    script.insert_str(0, &format!("{directive}(({built_ins}) => {glue})(this);"));
+    let code = modules.iter().map(|source| on_one_line(source)).collect::<String>();
+    let names = Vec::from_iter(possible_globals(&code));
+    let glue = format!("({{ {} }}) => (() => {{ 'use strict'; {code} {statements} }})()", names.join(","));
+    script.insert_str(0, &format!("{directive}({})(this, {}, {glue});", on_one_line(SHIELD), json!(names)));
+}
+
+fn on_one_line(module: &str) -> String {
+    let lines = module.lines().map(str::trim_start);
+    let code = lines.filter(|line| !line.starts_with("//") && !line.starts_with("import "));
+    code.flat_map(|line| [line.strip_prefix("export ").unwrap_or(line), " "]).collect()
+}
+
+/// A word that is no global does no harm among these.
+fn possible_globals(code: &str) -> BTreeSet<&str> {
+    let words = code.split(|it: char| !it.is_ascii_alphanumeric());
+    words
+        .filter(|word| word.starts_with(|it: char| it.is_ascii_uppercase()))
+        .chain(LOWERCASE_GLOBALS)
+        .collect()
 }
 
 /// Whether one of the strings that are the script's first statements is `use strict`.

@@ -1,5 +1,7 @@
 //! Service-worker scripts, which get the glue on their first line.
 
+use leasehold_testbed::expected_failure;
+
 use super::*;
 
 fn classic(name: &str, code: &str) -> Script {
@@ -26,4 +28,56 @@ async fn a_script_keeps_its_shebang_its_strictness_and_its_line_numbers() {
         let app = cluster.deploy(classic(&format!("classic{index}"), &code)).await;
         assert_eq!(app.get_when_served("/").await.text(), "2", "{start}");
     }
+}
+
+const ECHO: &str = "export default { fetch: async (request) => new Response(await request.text()) }";
+
+fn with_echo(script: Script) -> Script {
+    script.binding(json!({ "type": "service", "name": "ECHO", "service": "echo" }))
+}
+
+#[tokio::test]
+async fn a_script_may_declare_the_name_of_any_built_in() {
+    let cluster = Cluster::start(1).await;
+    cluster.deploy(Script::new("echo", ECHO)).await;
+    let of_workerd = "AbortController FixedLengthStream Headers IdentityTransformStream ReadableStream Request Response \
+        TextDecoder TextEncoder URL setTimeout";
+    let of_the_language = "Array ArrayBuffer Date Error Function JSON Map Math Number Object Promise Proxy Reflect Set \
+        Symbol TypeError Uint8Array WeakMap globalThis";
+    let all = format!("{of_workerd} {of_the_language}");
+    let declarations = [
+        (&*all, "const NAME = 1;", "number"),
+        (&*all, "var NAME = 1;", "number"),
+        (of_workerd, "function NAME() {}", "function"),
+    ];
+    for (index, (names, declaration, kind)) in declarations.into_iter().enumerate() {
+        let code = String::from_iter(names.split_whitespace().map(|name| declaration.replace("NAME", name)))
+            + "addEventListener('fetch', (event) => event.respondWith((async () => {
+                const { body } = await ECHO.fetch('http://echo/', { method: 'PUT', body: `${typeof Request} ${'text' in (Request.prototype ?? {})}` });
+                return ECHO.fetch('http://echo/', { method: 'PUT', body });
+            })()));";
+        let app = cluster.deploy(with_echo(classic(&format!("classic{index}"), &code))).await;
+        assert_eq!(app.get_when_served("/").await.text(), format!("{kind} false"), "{declaration}");
+    }
+}
+
+/// A script can't ask which request is running, and so can't find that request's connection.
+#[tokio::test]
+async fn a_scripts_requests_that_overlap_keep_to_one_connection_each() {
+    let cluster = Cluster::start(1).await;
+    cluster.deploy(Script::new("echo", ECHO)).await;
+    let code = "async function answer(event) {
+            for (let i = 0; i < 100; i++) await (await ECHO.fetch('http://echo/')).text();
+            event.waitUntil(scheduler.wait(30_000));
+            return new Response();
+        }
+        addEventListener('fetch', (event) => event.respondWith(answer(event)));";
+    let app = cluster.deploy(with_echo(classic("classic", code))).await;
+    app.get_when_served("/").await;
+    let node = cluster.node(0).process;
+    let before = node.descriptors();
+    join_all((0..10).map(|_| app.get("/"))).await.into_iter().for_each(|reply| drop(reply.ok()));
+    let during = node.descriptors();
+    let are_few = async { assert!(during < before + 150, "they piled up, from {before} to {during}") };
+    expected_failure("piled up", are_few).await;
 }

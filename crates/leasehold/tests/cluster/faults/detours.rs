@@ -1,7 +1,9 @@
 //! Requests that enter at, or are forwarded to, a node that can't reach every owner.
 
 use futures::future::join_all;
-use leasehold_testbed::{App, Cut, Fleet, client, eventually};
+use leasehold_testbed::{
+    App, Cut, Fleet, Launch, client, eventually, expected_failure, expected_failure_at_times, reqwest::Method,
+};
 
 use crate::calls::rooms;
 
@@ -11,22 +13,73 @@ async fn failures(app: &App) -> Vec<String> {
     replies.iter().filter(|reply| !reply.status.is_success()).map(|reply| reply.text()).collect()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_is_cut_from_one_peer_serves_its_objects_through_a_third() {
+/// Three nodes that all have objects and run the function.
+async fn three_nodes() -> (Fleet, App) {
     let fleet = Fleet::start(1, 3).await;
     let app = fleet.deploy(rooms("rooms")).await;
-    let pair = [app.via(0), app.via(1)];
-    let all_are_served =
-        async |app| eventually("all are served", async || failures(app).await.is_empty().then_some(())).await;
-    join_all(pair.iter().map(all_are_served)).await;
+    for node in 0..3 {
+        let are_served = async || failures(&app.via(node)).await.is_empty().then_some(());
+        eventually("all are served", are_served).await;
+    }
+    (fleet, app)
+}
 
+/// Cuts the first two nodes from each other, and gives the one that is drained for it.
+async fn cut_a_pair(fleet: &Fleet) -> usize {
     fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[fleet.nodes[1].ip]);
     let has_lost = async |node: usize| {
         let ready = client().get(format!("http://{}/ready", fleet.nodes[node].admin)).send().await.unwrap();
-        !ready.status().is_success() && fleet.shards_of(&fleet.nodes[node]).await.unwrap_or(0) == 0
+        let is_empty = fleet.shards_of(&fleet.nodes[node]).await.unwrap_or(0) == 0;
+        (!ready.status().is_success() && is_empty).then_some(node)
     };
-    eventually("one has lost the cut", async || (has_lost(0).await || has_lost(1).await).then_some(())).await;
-    for app in &pair {
-        assert_eq!(failures(app).await, [""; 0]);
+    eventually("one has lost the cut", async || has_lost(0).await.or(has_lost(1).await)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_cut_from_one_peer_serves_its_objects_through_a_third() {
+    let (fleet, app) = three_nodes().await;
+    cut_a_pair(&fleet).await;
+    for node in [0, 1] {
+        assert_eq!(failures(&app.via(node)).await, [""; 0]);
     }
+}
+
+/// A request for a WebSocket is never forwarded.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_cut_from_one_peer_opens_sockets_to_its_objects() {
+    let (fleet, app) = three_nodes().await;
+    let app = app.via(cut_a_pair(&fleet).await);
+    let open = async |room| {
+        let mut request = app.request(Method::GET, &format!("/{room}/socket"));
+        request = request.header("connection", "upgrade").header("upgrade", "websocket");
+        request =
+            request.header("sec-websocket-version", 13).header("sec-websocket-key", "A".repeat(22) + "==");
+        request.send().await.unwrap().status().as_u16()
+    };
+    let statuses = join_all((0..40).map(open)).await;
+    assert!(statuses.iter().all(|status| [101, 502].contains(status)), "{statuses:?}");
+    expected_failure("were refused", async { assert!(!statuses.contains(&502), "some were refused") }).await;
+}
+
+/// It takes requests until the leader has drained it, and their calls to other nodes then have no way there.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_is_not_forwarded_to_a_node_that_has_just_been_cut_from_the_owners() {
+    let (mut fleet, _) = three_nodes().await;
+    fleet.add_node(Launch { arguments: vec!["--region=edge".into()], ..Launch::default() }).await;
+    fleet.ready().await;
+    let edge = fleet.app("rooms").via(3);
+    eventually("all are served", async || failures(&edge).await.is_empty().then_some(())).await;
+    let sent_to = |node: usize| fleet.network.bytes_between(fleet.nodes[3].ip, fleet.nodes[node].ip);
+    let before = [0, 1, 2].map(sent_to);
+    edge.post("/0/about", vec![0; 100_000]).await.ok();
+    let home = (0..3).max_by_key(|node| sent_to(*node) - before[*node]).unwrap();
+
+    let owners = Vec::from_iter(fleet.nodes[..3].iter().map(|node| node.ip));
+    fleet.network.cut(owners[home], Cut::Dialing, &owners);
+    let failures = failures(&edge).await;
+    assert!(
+        failures.iter().all(|it| it.contains(r#""retryable":true"#) || it.contains("was lost")),
+        "{failures:?}"
+    );
+    expected_failure_at_times("calls failed", async { assert!(failures.is_empty(), "calls failed") }).await;
 }

@@ -79,6 +79,24 @@ async fn a_node_whose_disk_has_no_room_for_a_process_forwards_even_a_busy_functi
     }
 }
 
+/// A node's other limits leave a quarter for the next tenant.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_leaves_a_share_of_a_local_disk_for_another() {
+    let disk = Scratch::default();
+    let fleet = Fleet::start_with(1, vec![on_small_disk(&disk, "size=200m")]).await;
+    let code = "import { DurableObject } from 'cloudflare:workers';
+        export class Heap extends DurableObject { add(key) { this.ctx.storage.kv.put(key, new Uint8Array(1e6)) } }
+        export default { fetch: ({ url }, env) => env.HEAP.getByName('').add(url).then(() => new Response()) }";
+    let app = fleet.deploy(Script::new("heap", code).object("HEAP", "Heap")).await;
+    app.get_when_served("/first").await;
+    let mut megabytes = 0;
+    while megabytes < 165 && app.get(&format!("/{megabytes}")).await.status.is_success() {
+        megabytes += 1;
+    }
+    let is_refused = async { assert!(megabytes < 165, "it took over three quarters") };
+    leasehold_testbed::expected_failure_at_times("over three quarters", is_refused).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_local_disk_fills_up() {
     let disk = Scratch::default();
