@@ -14,7 +14,7 @@ use leasehold_bucket::Bucket;
 use leasehold_log::{Entry, ReadError, SealedLog, hedged};
 use leasehold_model::{Slot, flaw};
 
-use self::shared::Kept;
+use self::shared::{Kept, KeptAnywhere};
 use super::Home;
 use crate::{
     Fault,
@@ -139,7 +139,8 @@ impl Home {
         let tail = async {
             match self.roster(None, end).await? {
                 Some(roster) if !roster.logs.is_empty() => {
-                    Ok((Some(roster), self.files.read_copy(estate, Kept::PART).await?))
+                    let kept = self.saved_kept(estate, &roster).await?;
+                    Ok((Some(roster), kept))
                 }
                 _ => Ok(Default::default()),
             }
@@ -149,10 +150,23 @@ impl Home {
 
     /// Scribes drop a settled owner's batches, so a loss can be mended only from a copy of those.
     pub(super) async fn save_kept(&self, bucket: &Bucket, estate: &FileId, log: &SealedLog) {
-        if let Ok(Some(roster)) = self.roster(Some(log), log.end()).await
-            && let Ok(kept) = self.read_roster(&roster, true).await
-        {
-            self.files.write(bucket, estate.key(Kept::PART), kept.to_frame()).await;
+        let copy = match self.roster(Some(log), log.end()).await {
+            Ok(None) => return,
+            Ok(Some(roster)) => self.read_roster(&roster, true).await.map(|it| (Kept::PART, it.to_frame())),
+            Err(_) => self.read_every_shared().await.map(|it| (KeptAnywhere::PART, it.to_frame())),
+        };
+        if let Ok((part, frame)) = copy {
+            self.files.write(bucket, estate.key(part), frame).await;
+        }
+    }
+
+    async fn saved_kept(&self, estate: &FileId, roster: &Roster) -> Result<Kept, Fault> {
+        match self.files.read_copy(estate, Kept::PART).await {
+            Err(absent @ Fault::Damaged(_)) => {
+                let anywhere: KeptAnywhere = self.files.read_copy(estate, KeptAnywhere::PART).await?;
+                anywhere.of(roster).ok_or(absent)
+            }
+            kept => kept,
         }
     }
 

@@ -193,3 +193,19 @@ async fn a_sweep_reads_only_the_last_second_of_an_owners_commits() {
     let read: usize = world.store.tap.lock().iter().flatten().map(Bytes::len).sum();
     assert!((BYTES..2 * BYTES).contains(&read), "{read} bytes were read");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_last_segment_that_is_put_back_brings_the_writes_that_only_scribes_had() {
+    let (world, owner) = with_scribes().await;
+    write_through_scribes(&world, &owner).await;
+    world.live().iter().for_each(|node| node.storage.stop());
+    let last = world.keys(&format!("logs/{}/", owner.id)).await.pop().unwrap();
+    let sound = crate::damage::flip(&world, &last, |length| length - 1).await;
+    let heir = world.fail_over(&owner).await;
+    assert!(matches!(heir.try_read(place(0, 4)).await, Err(OpenError::Corrupt(_))));
+
+    world.store.files.delete(world.keys("shared/").await).await.unwrap();
+    world.store.files.put(&last, sound).await.unwrap();
+    sleep(seconds(15)).await;
+    assert_eq!(heir.read(place(0, 4)).await, b"only with scribes");
+}

@@ -12,7 +12,7 @@ pub const SHARED_PREFIX: &str = "shared/";
 pub const RELEASED: &str = "-released";
 
 /// A scribe starts its next log when one is sealed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SharedLogId {
     pub scribe: Incarnation,
     pub number: u64,
@@ -28,6 +28,12 @@ impl SharedLogId {
     /// Where the log's [`Released`] lies: beside its folder, so that emptying that leaves it.
     pub fn released_key(&self) -> String {
         format!("{}{RELEASED}", self.folder())
+    }
+
+    /// The log that a slot or a mark belongs to.
+    pub fn of(key: &str) -> Option<Self> {
+        let number = key.strip_prefix(SHARED_PREFIX)?.split_once('/')?.1.get(..16)?;
+        Some(Self { scribe: Self::scribe_of(key)?, number: u64::from_str_radix(number, 16).ok()? })
     }
 
     pub fn scribe_of(key: &str) -> Option<Incarnation> {

@@ -3,21 +3,26 @@
 //! Either scribe's receipt confirms, so both logs are read, and a settler first seals both. It asks
 //! nothing of any node, so it makes no difference whether the scribes live, and all settlers agree.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use leasehold_log::{Log, hedged};
 use leasehold_model::{Slot, flaw};
 
 use crate::{
     Fault,
     format::{Framed, LogEnd, Segment, wire_struct},
-    node::scribes::format::{Released, Roster, SharedLogId, SharedSlot},
+    node::scribes::format::{Released, Roster, SHARED_PREFIX, SharedLogId, SharedSlot},
     recovery::Home,
 };
 
 const READS_IN_FLIGHT: usize = 64;
+const LOGS_AT_ONCE: usize = 16;
 
 /// What some shared logs hold of one owner.
 #[derive(Debug, Default, PartialEq)]
@@ -38,6 +43,17 @@ impl Framed for Kept {
 impl Kept {
     /// Where it lies beside an estate that has lost shards.
     pub const PART: u64 = LogEnd::PART + 1;
+
+    fn merged(mut self, other: Self) -> Self {
+        if flaw("shortest-copy") {
+            self.batches.retain(|batch| other.batches.contains(batch));
+        } else {
+            self.batches.extend(other.batches);
+        }
+        self.logged = self.logged.max(other.logged);
+        self.damage.extend(other.damage);
+        self
+    }
 
     /// The batches that carry on from the owner's log, and why a confirmed one may be missing. Any
     /// that follow a gap were never confirmed, unless damage made the gap.
@@ -61,42 +77,74 @@ impl Kept {
     }
 }
 
+/// What one shared log holds of an owner.
+#[derive(Debug, PartialEq)]
+struct LogCopy {
+    id: SharedLogId,
+    /// The slots below this one are accounted for.
+    reach: Slot,
+    kept: Kept,
+}
+
+wire_struct!(LogCopy { id, reach, kept });
+
+/// Takes the place of [`Kept`] when the segment that names the owner's scribes can't be read.
+#[derive(Debug, PartialEq)]
+pub(super) struct KeptAnywhere(Vec<LogCopy>);
+
+wire_struct!(KeptAnywhere { 0 });
+
+impl Framed for KeptAnywhere {
+    const MAGIC: [u8; 3] = *b"LHW";
+}
+
+impl KeptAnywhere {
+    pub const PART: u64 = Kept::PART + 1;
+
+    /// `None` unless it has all of each log that the roster names.
+    pub fn of(mut self, roster: &Roster) -> Option<Kept> {
+        let copies = roster.logs.iter().map(|(id, saved)| {
+            let at = self.0.iter().position(|copy| copy.id == *id && copy.reach >= *saved)?;
+            Some(self.0.swap_remove(at).kept)
+        });
+        copies.collect::<Option<Vec<_>>>()?.into_iter().reduce(Kept::merged)
+    }
+}
+
 impl Home {
+    /// Seals and reads every shared log that the bucket lists. Their scribes go on in new ones.
+    pub(super) async fn read_every_shared(&self) -> Result<KeptAnywhere, Fault> {
+        let bucket = self.files.buckets.named(self.bucket.as_ref())?;
+        let listed = hedged(&self.files.env, 0, || bucket.list(SHARED_PREFIX)).await.unwrap_or_default();
+        let logs = BTreeSet::from_iter(listed.iter().filter_map(|file| SharedLogId::of(&file.key)));
+        let reads = stream::iter(logs).map(|id| self.read_shared(id, Slot(0), true));
+        reads.buffered(LOGS_AT_ONCE).try_collect().await.map(KeptAnywhere)
+    }
+
     pub(super) async fn read_roster(&self, roster: &Roster, seals: bool) -> Result<Kept, Fault> {
         let logs = roster.logs.iter().take(if flaw("one-scribe-read") { 1 } else { usize::MAX });
         let copies = try_join_all(logs.map(|(id, saved)| async move {
             let read = self.read_shared(*id, *saved, seals && !flaw("scribes-unsealed"));
             if flaw("silent-log-is-empty") {
-                return self
-                    .files
-                    .env
-                    .timeout(Duration::from_secs(1), read)
-                    .await
-                    .unwrap_or(Ok(Kept::default()));
+                return self.files.env.timeout(Duration::from_secs(1), read).await.unwrap_or(Ok(LogCopy {
+                    id: *id,
+                    reach: *saved,
+                    kept: Kept::default(),
+                }));
             }
             read.await
         }));
-        let merge = |mut all: Kept, one: Kept| {
-            if flaw("shortest-copy") {
-                all.batches.retain(|batch| one.batches.contains(batch));
-            } else {
-                all.batches.extend(one.batches);
-            }
-            all.logged = all.logged.max(one.logged);
-            all.damage.extend(one.damage);
-            all
-        };
-        Ok(copies.await?.into_iter().reduce(merge).unwrap_or_default())
+        Ok(copies.await?.into_iter().map(|copy| copy.kept).reduce(Kept::merged).unwrap_or_default())
     }
 
-    async fn read_shared(&self, id: SharedLogId, saved: Slot, seals: bool) -> Result<Kept, Fault> {
+    async fn read_shared(&self, id: SharedLogId, saved: Slot, seals: bool) -> Result<LogCopy, Fault> {
         let (env, bucket) = (&self.files.env, self.files.buckets.named(self.bucket.as_ref())?);
         let reported = self.shared_lengths.get(&id.scribe).and_then(|logs| logs.get(&id.number));
         let saved = saved.max(reported.copied().unwrap_or_default());
         let log = Log::new(env.clone(), bucket.clone(), &id.folder()).reaching(saved);
         let end = if seals { log.seal().await.end() } else { log.current_end().await };
         let read = |slot| read_slot(log.clone(), Slot(slot));
-        let mut kept = Kept::default();
+        let (mut kept, mut reach) = (Kept::default(), end);
         let account = match read(end.0.saturating_sub(1)).await {
             Ok(last) => last.accounts.into_iter().find(|account| account.owner == self.incarnation),
             Err(fault) => (kept.damage.push((Slot(u64::MAX), fault.damage()?)), None).1,
@@ -124,11 +172,12 @@ impl Home {
                     let own = owners.into_iter().filter(|(owner, _)| *owner == self.incarnation);
                     kept.logged = own.map(|(_, logged)| logged).fold(kept.logged, Slot::max);
                     kept.damage.clear();
+                    reach = Slot(u64::MAX);
                 }
                 Err(cause) => kept.damage.push((Slot(u64::MAX), Fault::undecodable(&key, cause).damage()?)),
             }
         }
-        Ok(kept)
+        Ok(LogCopy { id, reach, kept })
     }
 }
 
@@ -140,6 +189,14 @@ async fn read_slot(log: Log, slot: Slot) -> Result<SharedSlot, Fault> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn batches_kept_anywhere_of_version_1_are_still_read() {
+        let kept = Kept { batches: vec![(Slot(4), "a batch".into())], logged: Slot(3), damage: Vec::new() };
+        let id = SharedLogId { scribe: "00000000000000ab".parse().unwrap(), number: 2 };
+        let anywhere = KeptAnywhere(vec![LogCopy { id, reach: Slot(7), kept }]);
+        crate::format::tests::matches_golden("kept-anywhere.v1", anywhere);
+    }
 
     #[test]
     fn kept_batches_of_version_1_are_still_read() {
