@@ -64,7 +64,8 @@ impl<O: Object> Native<O> {
             let mut wakes = Vec::new();
             for (place, settings) in &objects {
                 let Some(Owner::Local(storage)) = node.member.owner(place.shard) else { continue };
-                let (place, state) = (*place, (node.member.epoch(place.shard), settings.clone()));
+                let (place, state) =
+                    (*place, (node.member.epoch(place.shard), storage.wind_backs(), settings.clone()));
                 if before.remove(&place.key).as_ref() == Some(&state) {
                     woken.insert(place.key, state);
                 } else {

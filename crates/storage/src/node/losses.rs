@@ -1,6 +1,9 @@
 //! Gives up what can't be read, when an operator says so, so that the rest serves again.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use leasehold_bucket::Backoff;
@@ -11,7 +14,7 @@ use super::{
 };
 use crate::{
     Change, Fault,
-    format::{Epochs, Layer, Place, Record},
+    format::{Epochs, Layer, PART_BYTES, Place, Record},
     packs::{Chain, Merge, PackWriter, Walk},
     restore::restore,
 };
@@ -45,11 +48,14 @@ impl StorageNode {
         let (node, places) = (self.clone(), self.holdings.read().places());
         let is_broken = move |place: &Place| node.holdings.read().chain(place).has_gap();
         hit.extend(self.env.offload(move || Vec::from_iter(places.filter(is_broken))).await);
+        // A deleted namespace is erased pack by pack, which leaves gaps meanwhile.
+        hit.retain(|(_, key)| !self.compaction.forgotten.lock().contains(&key.namespace));
         let mut shards = BTreeSet::from_iter(shards.into_keys());
         shards.extend(hit.iter().map(|(shard, _)| *shard));
         self.grants.read(|grants| hit.iter().for_each(|place| grants.note_only_copy(place)));
         for place in hit {
             self.wind_back(place).await;
+            self.wind_backs.fetch_add(1, Relaxed);
         }
         let slot = self.outbox.fresh_slot();
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
@@ -72,13 +78,11 @@ impl StorageNode {
     }
 
     /// This node has its packs' indexes in memory, so it bars only the objects whose own patches are lost. An heir
-    /// would bar whole shards, so this replaces each pack that an heir could not read. It returns those objects.
+    /// would bar whole shards, so this replaces each pack that is not all there. It returns those objects.
     async fn replace_lost_packs(&self) -> BTreeSet<Place> {
         let layers = self.holdings.read().manifest.layers.clone();
         let mut hit = BTreeSet::new();
-        for (layer, is_lost) in
-            layers.iter().zip(join_all(layers.iter().map(|it| self.lacks_index(it))).await)
-        {
+        for (layer, is_lost) in layers.iter().zip(join_all(layers.iter().map(|it| self.is_lost(it))).await) {
             if is_lost {
                 hit.extend(self.salvage(layer).await);
             }
@@ -88,11 +92,17 @@ impl StorageNode {
         hit
     }
 
-    /// An outage is not among the causes, since it passes.
-    async fn lacks_index(&self, layer: &Layer) -> bool {
+    /// Whether it lacks a part or its index. An outage is not among the causes, since it passes.
+    async fn is_lost(&self, layer: &Layer) -> bool {
         self.files.forget(&layer.pack.id);
         let (_, faults) = self.files.load(layer).await;
-        faults.iter().any(|(_, fault)| matches!(fault, Fault::Damaged(_)))
+        let (id, length) = (&layer.pack.id, layer.pack.total_bytes());
+        let ends = (1..=length.div_ceil(PART_BYTES)).map(|count| length.min(count * PART_BYTES));
+        let parts = stream::iter(ends).map(|end| self.files.read_uncached(id, end - 1..end));
+        let parts: Vec<_> = parts.buffer_unordered(CHECKS_AT_ONCE).collect().await;
+        let mut faults =
+            faults.into_iter().map(|(_, fault)| fault).chain(parts.into_iter().filter_map(Result::err));
+        faults.any(|fault| matches!(fault, Fault::Damaged(_)))
     }
 
     /// Replaces a pack with what can be read of it, and returns the objects that are left out.
@@ -119,7 +129,8 @@ impl StorageNode {
     }
 
     async fn copy_what_is_left(&self, layers: &[Layer]) -> Result<(Option<Layer>, BTreeSet<Place>), Fault> {
-        let checks = stream::iter(Walk::new(layers)).map(|(place, chain)| async move {
+        let chains = || Walk::new(layers).map(|(place, chain)| (place, chain.without_needless_patches()));
+        let checks = stream::iter(chains()).map(|(place, chain)| async move {
             let links = [chain.finished(), chain.unfinished()].concat();
             let mut merge = Merge::new(&self.files, &links);
             loop {
@@ -136,8 +147,7 @@ impl StorageNode {
         });
         let lost: Vec<_> = checks.buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
         let lost = BTreeSet::from_iter(lost.into_iter().flatten());
-        let (id, left) =
-            (self.pins.lock().new_file(), Walk::new(layers).filter(|(it, _)| !lost.contains(it)));
+        let (id, left) = (self.pins.lock().new_file(), chains().filter(|(it, _)| !lost.contains(it)));
         Ok((PackWriter::new(&self.files, &self.bucket, id).write(left).await?, lost))
     }
 

@@ -26,7 +26,11 @@ pub(crate) mod scribes;
 mod ship;
 mod storage;
 
-use std::{collections::BTreeSet, pin::pin, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    pin::pin,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use futures::future::{Either, select};
 use leasehold_bucket::Bucket;
@@ -99,6 +103,7 @@ struct StorageNode {
     pins: Mutex<pins::Pins>,
     compaction: compact::Compaction,
     fold_now: Notify,
+    wind_backs: AtomicU64,
     /// The namespaces that adoptions have brought, until they are asked for.
     inherited: watch::Sender<BTreeSet<(Kind, NamespaceId)>>,
 }

@@ -1,6 +1,10 @@
 //! The handle on one incarnation's storage.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{Stream, stream};
 use leasehold_bucket::{Bucket, Buckets};
@@ -135,6 +139,7 @@ impl Storage {
             alarms: Default::default(),
             compaction: Default::default(),
             fold_now: Default::default(),
+            wind_backs: Default::default(),
             inherited: Default::default(),
         });
         let (sent, to_apply) = mpsc::unbounded_channel();
@@ -277,6 +282,11 @@ impl Storage {
     /// shards were hit.
     pub async fn accept_losses(&self) -> Result<usize, Deposed> {
         self.node.unless_deposed(self.node.accept_losses()).await
+    }
+
+    /// It rises when an accepted loss may have made an object forget something that it was told.
+    pub fn wind_backs(&self) -> u64 {
+        self.node.wind_backs.load(Relaxed)
     }
 
     /// The alarms of one kind of object as they fall due, for one consumer. Each is offered again,

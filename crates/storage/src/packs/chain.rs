@@ -66,8 +66,7 @@ impl Chain {
     /// The links that make up the object's files, each checked to follow the one before.
     pub fn to_restore(&self) -> Result<Vec<Link>, Fault> {
         let links = since_base(self.finished());
-        let joined = links.windows(2).all(|pair| pair[0].step.after.checksum == pair[1].step.before);
-        if !joined || links.first().is_some_and(|first| !first.step.is_base()) {
+        if !are_joined(links) || links.first().is_some_and(|first| !first.step.is_base()) {
             return Err(Fault::Damaged("part of its history is missing".into()));
         }
         Ok(links.to_vec())
@@ -76,6 +75,17 @@ impl Chain {
     /// Whether its files can't be restored for a missing link. An object that has no files now needs none.
     pub fn has_gap(&self) -> bool {
         self.head().checksum != Head::NOTHING.checksum && self.to_restore().is_err()
+    }
+
+    /// The same history, which needs no stored patch if it ends with the removal of all files.
+    pub fn without_needless_patches(mut self) -> Self {
+        if self.finished > 0 && self.head().checksum == Head::NOTHING.checksum {
+            let after = self.head().clone();
+            let step = Step { continues: false, unfinished: false, before: after.checksum, after };
+            self.links.splice(..self.finished, [Link { step, body: Body::Memory(Arc::default()) }]);
+            self.finished = 1;
+        }
+        self
     }
 
     /// The longest start of it that has no link missing.
@@ -97,19 +107,24 @@ pub fn since_base(links: &[Link]) -> &[Link] {
     &links[links.iter().rposition(|link| link.step.is_base()).unwrap_or(0)..]
 }
 
+/// Whether no link is missing between these. To compose them otherwise would hide the gap, and make a state that never was.
+pub fn are_joined(links: &[Link]) -> bool {
+    links.windows(2).all(|pair| pair[0].step.after.checksum == pair[1].step.before)
+}
+
 /// Commits in memory, composed as they arrive: at most one finished step an object, and one
-/// unfinished. A hot object therefore costs its changed bytes once, not once a commit.
+/// unfinished, unless a lost segment has left a gap. A hot object therefore costs its changed bytes once, not once a commit.
 #[derive(Default)]
 pub struct Table(BTreeMap<Place, Vec<(Step, Arc<Patch>)>>);
 
 impl Table {
     pub fn push(&mut self, place: Place, step: Step, patch: Patch) {
         let steps = self.0.entry(place).or_insert_with(|| Vec::with_capacity(1));
-        if !step.continues {
-            steps.pop_if(|(last, _)| last.unfinished);
-        }
+        while !step.continues && steps.pop_if(|(last, _)| last.unfinished).is_some() {}
         let (mut step, mut patch) = (step, patch);
-        while let Some((earlier, files)) = steps.pop_if(|(last, _)| last.unfinished || !step.unfinished) {
+        while let Some((earlier, files)) = steps.pop_if(|(last, _)| {
+            (last.unfinished || !step.unfinished) && (step.is_base() || last.after.checksum == step.before)
+        }) {
             if !step.is_base() {
                 let later = std::mem::replace(&mut patch, Arc::unwrap_or_clone(files));
                 patch.then(later);

@@ -12,7 +12,7 @@ use leasehold_model::Task;
 
 use super::{
     Body, Chain, Files, Link, Merge,
-    chain::since_base,
+    chain::{are_joined, since_base},
     merge::{Frames, SMALL_BYTES},
 };
 use crate::{
@@ -74,8 +74,12 @@ impl PackWriter {
                 return Ok(self.finish().await);
             }
             for (place, chain) in batch {
-                self.add(place, chain.finished()).await?;
-                self.add(place, chain.unfinished()).await?;
+                for links in [chain.finished(), chain.unfinished()] {
+                    let together = if are_joined(since_base(links)) { links.len().max(1) } else { 1 };
+                    for links in links.chunks(together) {
+                        self.add(place, links).await?;
+                    }
+                }
             }
         }
     }

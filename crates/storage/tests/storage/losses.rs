@@ -141,3 +141,69 @@ async fn a_holder_saves_an_object_whose_history_is_lost_unless_its_files_are_dam
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_replay_nor_a_merge_hides_the_gap_that_a_lost_segment_leaves() {
+    for is_first_folded in [false, true] {
+        let world = World::new();
+        let node = world.owner_of(1);
+        let object = node.restored(place(0, 0)).await;
+        let mut segments = Vec::new();
+        for index in 0..4 {
+            let mut change = Change::new();
+            change.put_page(".sqlite", index, b"page");
+            object.commit(change).unwrap();
+            object.gate().pass().await.unwrap();
+            segments.extend(world.keys("logs/").await.pop());
+            sleep(seconds(if index == 0 && is_first_folded { 5 } else { 0 })).await;
+        }
+        node.storage.stop();
+        flip(&world, &segments[1], |length| length - 1).await;
+        let heir = world.fail_over(&node).await;
+        for number in 1..10 {
+            heir.write(place(0, number), b"so that packs are merged").await;
+            sleep(seconds(5)).await;
+        }
+        assert_eq!(heir.storage.accept_losses().await, Ok(1));
+        assert_eq!(heir.read(place(0, 0)).await, b"page");
+        assert_ne!(heir.storage.wind_backs(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn accepting_the_loss_of_one_part_of_a_pack_leaves_no_record_that_needs_it() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    let objects = Vec::from_iter((0..10).map(|number| (place(0, number), world.noise(1_000_000))));
+    for (place, content) in &objects {
+        node.write(*place, content).await;
+    }
+    sleep(seconds(60)).await;
+    world.store.files.delete(vec![world.keys("state/").await.remove(0)]).await.unwrap();
+    let mut left = Vec::new();
+    for (place, _) in &objects {
+        left.push(node.try_read(*place).await.unwrap_or_default());
+    }
+    assert!(left.iter().any(Vec::is_empty) && !left.iter().all(Vec::is_empty));
+    assert_eq!(node.storage.accept_losses().await, Ok(1));
+    assert_eq!(world.findings().await, []);
+    for ((place, _), content) in objects.iter().zip(left) {
+        assert!(node.read(*place).await == content);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_outlasts_the_loss_of_its_own_pack() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    node.write(place(0, 0), b"first").await;
+    sleep(seconds(5)).await;
+    let (earlier, mut deletion) = (world.keys("state/").await, Change::new());
+    deletion.remove_file(".sqlite");
+    node.save(place(0, 0), deletion).await;
+    sleep(seconds(5)).await;
+    let pack = world.keys("state/").await.into_iter().find(|key| !earlier.contains(key)).unwrap();
+    world.store.files.delete(vec![pack]).await.unwrap();
+    node.storage.accept_losses().await.unwrap();
+    assert_eq!(world.fail_over(&node).await.read(place(0, 0)).await, b"");
+}
