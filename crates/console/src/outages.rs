@@ -1,12 +1,15 @@
 //! What makes `status` and `doctor` fail while a coordinator answers. It goes by what is not being served,
 //! whatever the cause.
 
+use std::collections::BTreeMap;
+
 use leasehold_control::{NodeStatus, Standing, Status};
 
 use crate::{Figures, Finding};
 
 /// Longer than a change of leader or a slow put takes.
 const LASTING_SECONDS: u64 = 5;
+const CHECK_LINKS: &str = "check the network between the nodes, and read the leader's log";
 
 pub fn outages(status: &Status, figures: &Figures) -> Vec<Finding> {
     let mut findings = Vec::new();
@@ -17,7 +20,17 @@ pub fn outages(status: &Status, figures: &Figures) -> Vec<Finding> {
             "if no failover is under way, start a node that may own them; jurisdictions need --jurisdiction";
         findings.push(Finding::failure("shards", format!("{vacant} shards have no owner"), fix));
     }
-    for NodeStatus { node, shards, silent_ms, log_lag_ms, .. } in &status.nodes {
+    let standing = |wanted| status.nodes.iter().filter(move |it| it.node.standing == wanted);
+    let (sidelined, serving) = (standing(Standing::Sidelined).count(), standing(Standing::Serving).count());
+    if sidelined > serving {
+        let detail =
+            format!("{sidelined} nodes are unreachable or have a bad disk, and only {serving} serve");
+        findings.push(Finding::failure("nodes", detail, CHECK_LINKS));
+    }
+    let owners =
+        status.nodes.iter().filter(|it| it.shards > 0).map(|it| (it.node.incarnation, &it.node.name));
+    let owners = BTreeMap::from_iter(owners);
+    for NodeStatus { node, shards, silent_ms, log_lag_ms, cannot_reach, .. } in &status.nodes {
         let levels = figures.nodes.get(&node.name).map(|vitals| vitals.levels).unwrap_or_default();
         let mut fail = |subject, detail: String, fix| {
             findings.push(Finding { node: node.name.clone(), ..Finding::failure(subject, detail, fix) });
@@ -25,6 +38,12 @@ pub fn outages(status: &Status, figures: &Figures) -> Vec<Finding> {
         if *shards > 0 && (node.standing == Standing::Expired || silent_ms / 1000 >= LASTING_SECONDS) {
             let fix = "if this lasts, check its log bucket, and read the leader's log";
             fail("shards", format!("it is lost, and its {shards} shards have no heir yet"), fix);
+        }
+        // A cut that leaves too few nodes to drain the rest shows in no standing.
+        let lasting = cannot_reach.iter().filter(|(_, ms)| ms / 1000 >= LASTING_SECONDS);
+        let lost = Vec::from_iter(lasting.filter_map(|(peer, _)| Some(owners.get(peer)?.as_str())));
+        if node.standing == Standing::Serving && !lost.is_empty() {
+            fail("peers", format!("it can't reach the objects on {}", lost.join(", ")), CHECK_LINKS);
         }
         let unsaved = levels.unsaved_seconds.max(log_lag_ms / 1000);
         if unsaved >= LASTING_SECONDS {

@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http::Request;
 use leasehold_api::{ApiError, Reply, ok};
 use leasehold_bucket::{Bucket, BucketError, persist};
+use leasehold_control::Node;
 use leasehold_member::NodeConfig;
 use leasehold_model::{Address, Env, Task};
 use serde::{Deserialize, Serialize};
@@ -145,7 +146,10 @@ pub async fn show(State(console): State<Console>) -> Reply {
         Err(_) => Some(format!("no answer in {STORE_PATIENCE:?}")),
     };
     let mut others = Vec::from_iter(console.enrolled.lock().values().cloned());
-    others.retain(|process| process.role == Role::Coordinator || !mapped.contains(&process.name));
+    let is_mapped = |RosterEntry { name, address, .. }: &RosterEntry| {
+        mapped.contains(name) || mapped.contains(&Node::namesake(name, address))
+    };
+    others.retain(|process| process.role == Role::Coordinator || !is_mapped(process));
     others.sort_by(|a, b| a.name.cmp(&b.name));
     let console = &console;
     let ask = |process: RosterEntry| async move {

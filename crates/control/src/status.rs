@@ -43,6 +43,9 @@ pub struct NodeStatus {
     /// It lost its shards by a fault, and gets some again once it has been well for this much longer.
     #[serde(default)]
     pub held_off_ms: u64,
+    /// The peers that it has tried and can't reach, each with for how many milliseconds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cannot_reach: Vec<(Incarnation, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,10 +1,13 @@
 //! What nodes ask of the leader and of each other. Every request is safe to send twice.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use leasehold_model::{
-    Epoch, GroupId, Incarnation, ShardId, Slot,
+    Address, Epoch, GroupId, Incarnation, ShardId, Slot,
     catalog::{Conflict, Transaction},
 };
 use leasehold_storage::{Estate, EstateId};
@@ -15,6 +18,7 @@ use crate::{
     settlement::Settlement,
     state::StateVersion,
     term::{Claim, Term},
+    timing::{HEARTBEAT, SUSPICION},
 };
 use leasehold_model::record::Record;
 
@@ -40,12 +44,19 @@ pub enum Request {
     /// Someone wants an object in a group that is not yet in use.
     Open(GroupId),
     Status,
-    /// A node answers at once, and the leader once it has shown that it still leads.
+    /// The leader answers once it has shown that it still leads. A node answers at once: `Done` if it could
+    /// serve its shards without the leader, and otherwise `NotYet`.
     Ping,
     /// From a new leader to a node, which then need not find it in the bucket.
     Leads(Claim),
     /// From the leader to a node in the jurisdiction of a dead node's objects.
     Settle(Settlement),
+    /// From a node that has no lease, and can't list the control bucket.
+    LastChange,
+    /// From a standby to the leader.
+    StandsBy(Address),
+    /// From the leader to a standby, which says `Done` if this is the last term that it has seen.
+    IsLatest(Term),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +86,8 @@ pub enum Reply {
     Group(Result<GroupId, ChooseError>),
     Status(Box<Status>),
     Settled(Handover),
+    /// No later change to the catalog was confirmed before the question was asked.
+    LastChange(StateVersion),
 }
 
 impl Record for Request {
@@ -94,6 +107,12 @@ pub struct Renewal {
     pub log_lag_ms: u64,
     /// Which of the peers that it watches don't answer.
     pub unreachable: Vec<Incarnation>,
+    /// Which of them have just answered that they are well. Release 0.2.1 doesn't say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reached: Option<Vec<Incarnation>>,
+    /// By its own clock, if it has just woken from one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pauses: Option<Pauses>,
     /// Its disk is full or hung.
     #[serde(default)]
     pub bad_disk: bool,
@@ -109,6 +128,26 @@ pub struct Renewal {
     pub shared_lengths: BTreeMap<u64, Slot>,
     /// Sent with every fourth renewal, or every second one while the node is busy.
     pub load: Option<Load>,
+}
+
+/// The pauses that a node has had since it last ran for long enough to serve.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pauses {
+    pub count: u32,
+    pub total: Duration,
+}
+
+impl Pauses {
+    /// Takes the time between two signs of life.
+    pub fn after(self, gap: Duration) -> Self {
+        if gap > SUSPICION {
+            Self { count: self.count.saturating_add(1), total: self.total.saturating_add(gap) }
+        } else if gap >= HEARTBEAT {
+            Self::default()
+        } else {
+            self
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

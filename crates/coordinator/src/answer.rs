@@ -8,7 +8,7 @@ use leasehold_control::{
     watch::until,
     wire::{Renewal, Reply, Request},
 };
-use leasehold_model::{Tick, flaw};
+use leasehold_model::{Tick, Transport, flaw};
 
 use super::leadership::Leadership;
 use crate::leader::Leader;
@@ -17,7 +17,7 @@ use crate::leader::Leader;
 const MAX_UNLOGGED: usize = 4096;
 
 impl Leadership {
-    pub async fn answer(&self, request: Request) -> Reply {
+    pub async fn answer(&self, request: Request, transport: &dyn Transport) -> Reply {
         match request {
             Request::Renew(Renewal { applied, .. }) | Request::Follow { have: Some(applied), .. }
                 if self.is_behind(applied) =>
@@ -30,6 +30,12 @@ impl Leadership {
                 if flaw("early-grant") || self.saved(slot).await.is_ok() { reply } else { Reply::Interrupted }
             }
             Request::Hello => Reply::Done,
+            Request::LastChange => self.last_change(transport).await,
+            Request::StandsBy(standby) => {
+                self.core.lock().standbys.hear(self.env.now(), standby);
+                Reply::Done
+            }
+            Request::IsLatest(_) => Reply::NotLeader,
             // This address was a node's once.
             Request::Leads(_) | Request::Settle(_) => Reply::NotLeader,
             Request::Join(term, node) => self.promptly(|leader, now| leader.join(now, term, node)).await,

@@ -3,7 +3,7 @@
 
 mod scribes;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use leasehold_bucket::{BucketError, BucketUrl};
@@ -27,7 +27,7 @@ use super::{
     settling::settle_node,
     stored::{Base, SNAPSHOTS, snapshot_keys},
 };
-use crate::leader::Effect;
+use crate::leader::{Effect, LONGEST_KNOCK};
 
 const TICK: Duration = Duration::from_millis(50);
 /// A settling holds a log's tail in memory. The limit is for each bucket, so that one which is down
@@ -36,6 +36,9 @@ const SETTLINGS_AT_ONCE: usize = 32;
 
 /// A leader that none of so many nodes answers is cut off.
 const WITNESSES: usize = 8;
+
+/// A stalled node's kernel holds only so many connections that the node has yet to accept.
+const KNOCK_EVERY: Duration = Duration::from_secs(2);
 
 /// A sweep reads from every node's log, so a larger fleet is swept less often, at the same cost.
 const SWEEP_TIME_PER_NODE: Duration = Duration::from_millis(300);
@@ -46,6 +49,7 @@ pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: V
     let _announcer = leadership.env.task(announce(leadership.clone(), shared.transport.clone()));
     let _hand_over_watcher =
         leadership.env.task(watch_hand_overs(leadership.clone(), shared.transport.clone()));
+    let _knocker = leadership.env.task(knock(leadership.clone(), shared.transport.clone()));
     let _marker = leadership.env.task(mark_progress(leadership.clone()));
     let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, sealed));
     let _sweeper =
@@ -117,6 +121,29 @@ async fn watch_hand_overs(leadership: Arc<Leadership>, transport: Arc<dyn Transp
         core.wants_successor = has_answered && silence >= patience;
         if core.wants_successor {
             leadership.wanted.notify_one();
+        }
+    }
+}
+
+/// Finds out which of the silent nodes are more than slow.
+async fn knock(leadership: Arc<Leadership>, transport: Arc<dyn Transport>) {
+    let (leadership, transport, env) = (&*leadership, &*transport, &leadership.env);
+    let (mut knocks, mut knocking) = (FuturesUnordered::new(), BTreeSet::new());
+    loop {
+        let sent = env.now();
+        let silent = leadership.core.lock().leader.silent_nodes(sent);
+        for (silence, address) in silent.into_iter().filter(|(silence, _)| knocking.insert(*silence)) {
+            knocks.push(async move {
+                let answer = env.timeout(LONGEST_KNOCK, transport.is_listening(&address)).await;
+                leadership.core.lock().leader.knocked(silence, answer.unwrap_or(false));
+                env.sleep_until(sent + KNOCK_EVERY).await;
+                silence
+            });
+        }
+        tokio::select! {
+            biased;
+            Some(silence) = knocks.next() => { knocking.remove(&silence); }
+            () = env.sleep(HEARTBEAT) => {}
         }
     }
 }

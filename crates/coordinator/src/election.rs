@@ -17,7 +17,7 @@ use leasehold_control::{
     timing::{HEARTBEAT, LONG_POLL, QUICK_HEARTBEAT},
 };
 use leasehold_log::{Log, ReadError, first_answer, hedged};
-use leasehold_model::{Address, Slot, Tick, flaw, record::Record};
+use leasehold_model::{Slot, Tick, flaw, record::Record};
 
 use super::{
     Shared,
@@ -56,8 +56,6 @@ pub(super) struct Standby<'a> {
     term: Term,
     /// Whether that term was this coordinator's. If it resigned, the others get the first chance.
     was_mine: bool,
-    /// Where that term's leader is, if it is another.
-    leader: Option<Address>,
     /// While that leader is moving shards.
     pinger: Option<Pinger>,
     short_patience: Duration,
@@ -83,7 +81,6 @@ impl<'a> Standby<'a> {
             shared,
             bucket,
             term,
-            leader: None,
             pinger: None,
             short_patience: PATIENCE,
             was_mine,
@@ -106,7 +103,7 @@ impl<'a> Standby<'a> {
             if !matches!(env.timeout(limit, self.look()).await, Ok(Ok(()))) {
                 // A leader can't be blamed for standing still while the store is down.
                 self.still_since = None;
-            } else if self.short_looks > 0 {
+            } else if self.short_looks > 0 && !self.has_resigned {
                 continue;
             } else if self.is_time(began, env.now() - began)
                 && let (sighting, Some(claim)) = (self.sighting, self.claim().await)
@@ -140,7 +137,7 @@ impl<'a> Standby<'a> {
         );
         if let Some((term, claim)) = newer? {
             self.enter(term, false);
-            self.leader = claim.map(|claim| claim.address);
+            self.shared.latest.lock().1 = claim.map(|claim| claim.address);
             return Box::pin(self.look()).await;
         }
         let LogProgress { last, may_be_behind, is_far } = next;
@@ -151,7 +148,7 @@ impl<'a> Standby<'a> {
             self.sighting = entry.is_some().then(|| Sighting { slot, at: env.now() });
             let Entry { resigned, patience, .. } = entry.unwrap_or_default();
             (self.has_resigned, self.short_patience) = (resigned, patience.unwrap_or(PATIENCE));
-            let leader = self.leader.clone().filter(|_| patience.is_some());
+            let leader = self.shared.latest.lock().1.clone().filter(|_| patience.is_some());
             self.pinger = leader.map(|leader| Pinger::keep(self.pinger.take(), env, transport, vec![leader]));
         }
         Ok(())
@@ -228,7 +225,8 @@ impl<'a> Standby<'a> {
     fn enter(&mut self, term: Term, is_mine: bool) {
         let was_empty = self.last_slot.is_none() && self.term != Term::default();
         self.empty_terms = if was_empty && !self.was_mine { self.empty_terms + 1 } else { self.empty_terms };
-        (self.term, self.was_mine, self.leader, self.pinger) = (term, is_mine, None, None);
+        (self.term, self.was_mine, self.pinger) = (term, is_mine, None);
+        *self.shared.latest.lock() = (term, None);
         (self.last_slot, self.sighting, self.has_resigned, self.still_since) = (None, None, false, None);
     }
 }

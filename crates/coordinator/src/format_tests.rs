@@ -77,6 +77,8 @@ fn request() -> Request {
         applied: StateVersion(8),
         log_lag_ms: 600,
         unreachable: vec![NODE],
+        reached: None,
+        pauses: None,
         bad_disk: false,
         needed_slots: None,
         owners_lengths: Default::default(),

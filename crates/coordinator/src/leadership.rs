@@ -23,6 +23,7 @@ use super::{
     lengths::Lengths,
     reached,
     recover::{self, Recovered},
+    standbys::Standbys,
     stored::{Base, Entry, log_of, snapshot_keys},
 };
 use crate::leader::{LONGEST_MOVE, Leader};
@@ -52,6 +53,7 @@ pub(super) struct Core {
     pub leader: Leader,
     pub base: Base,
     pub lengths: Lengths,
+    pub standbys: Standbys,
     /// Asks the standbys to take over. With none, this leader goes on.
     pub wants_successor: bool,
     /// Batches that are sent and not yet saved: their echo's slot, the versions round them, their bytes.
@@ -91,6 +93,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
             leader,
             base,
             lengths,
+            standbys: Standbys::default(),
             wants_successor: false,
             unsaved: VecDeque::new(),
             logged: (state, base.slot),
@@ -262,6 +265,7 @@ impl Leadership {
         while self.writer.saved(next).await.is_ok() {
             next = next.next();
             self.publish_below(next);
+            self.core.lock().standbys.forget_silent(self.env.now());
         }
         Deposed
     }

@@ -23,6 +23,7 @@ mod reached;
 mod recover;
 mod seed;
 mod settling;
+mod standbys;
 mod stored;
 
 use std::{sync::Arc, time::Duration};
@@ -30,10 +31,12 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use leasehold_bucket::Buckets;
 use leasehold_control::{
+    term::Term,
     watch::until,
     wire::{Reply, Request},
 };
 use leasehold_model::{Address, Env, Task, Transport, record::Record};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::recover::{Saved, Unread, Unrecoverable, read_saved};
@@ -65,6 +68,8 @@ struct Shared {
     transport: Arc<dyn Transport>,
     config: CoordinatorConfig,
     leadership: watch::Sender<Option<Arc<Leadership>>>,
+    /// The last term that it has seen, and where that term's leader is, if it is another.
+    latest: Mutex<(Term, Option<Address>)>,
     stopping: watch::Sender<bool>,
     stopped: watch::Sender<bool>,
 }
@@ -83,9 +88,17 @@ impl Coordinator {
         transport: Arc<dyn Transport>,
         config: CoordinatorConfig,
     ) -> Self {
-        let (leadership, stopping, stopped) = Default::default();
-        let shared =
-            Arc::new(Shared { env: env.clone(), buckets, transport, config, leadership, stopping, stopped });
+        let (leadership, latest, stopping, stopped) = Default::default();
+        let shared = Arc::new(Shared {
+            env: env.clone(),
+            buckets,
+            transport,
+            config,
+            leadership,
+            latest,
+            stopping,
+            stopped,
+        });
         Self { _task: Arc::new(env.task(run(shared.clone()))), shared }
     }
 
@@ -98,7 +111,8 @@ impl Coordinator {
     pub async fn handle(&self, message: Bytes) -> Bytes {
         let leadership = self.shared.leadership.borrow().clone();
         let reply = match (Request::decode(&message), leadership) {
-            (Ok(request), Some(leadership)) => leadership.answer(request).await,
+            (Ok(request), Some(leadership)) => leadership.answer(request, &*self.shared.transport).await,
+            (Ok(Request::IsLatest(term)), None) if term == self.shared.latest.lock().0 => Reply::Done,
             (Ok(_), None) => Reply::NotLeader,
             (Err(error), _) => Reply::Unreadable(error.to_string()),
         };
@@ -120,6 +134,7 @@ async fn run(shared: Arc<Shared>) {
             biased;
             () = until(&shared.stopping, |stopping| *stopping) => break,
             won = standby.win() => won,
+            never = standbys::report(&shared) => never,
         };
         leadership::lead(&shared, &claim, sighting).await;
     }

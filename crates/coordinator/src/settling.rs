@@ -95,9 +95,7 @@ async fn in_jurisdiction(
     let map = leadership.core.lock().leader.state().map.clone();
     let node = map.nodes.get(&incarnation).filter(|_| !settlement.held.is_empty())?;
     let declared = &node.jurisdictions;
-    // One that has never had an object has no data to keep in.
-    let jurisdictions =
-        Vec::from_iter(declared.iter().copied().filter(|it| map.homes.contains_key(&it.group())));
+    let jurisdictions = map.jurisdictions_in_use(node);
     if declared.is_empty() {
         return None;
     }

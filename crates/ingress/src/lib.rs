@@ -149,10 +149,14 @@ impl Ingress {
                 self.admission.check(target.function, fingerprint)?;
             }
             self.identifier.introduce(connection, ray.clone(), &mut request)?;
-            self.member.check_up_to_date().await.map_err(|_| Refusal::OutOfDate)?;
             let (url, headers) = (request.uri(), request.headers());
-            let destination = resolve(&self.member.catalog(), &self.base_domain, is_developer, url, headers)?;
-            let response = match destination {
+            let find = || resolve(&self.member.catalog(), &self.base_domain, is_developer, url, headers);
+            let whose = || match find().ok()? {
+                Destination::Function(target) => Some(target.tenant.id),
+                Destination::Origin(tenant, _) => Some(tenant),
+            };
+            self.member.check_up_to_date(whose).await.map_err(|_| Refusal::OutOfDate)?;
+            let response = match find()? {
                 Destination::Function(mut target) => {
                     target.depth =
                         mark.filter(|(of, _)| *of == target.function).map_or(0, |(_, depth)| depth);

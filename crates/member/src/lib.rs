@@ -9,6 +9,7 @@ mod follow;
 mod life;
 mod link;
 mod missed;
+mod pauses;
 mod peers;
 mod ready;
 mod renew;
@@ -41,7 +42,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::{
-    catch_up::Awaited, link::Link, missed::Marks, peers::Peers, shards::Holder, workload::StorageOnly,
+    catch_up::Awaited, link::Link, missed::Marks, pauses::PauseCounter, peers::Peers, shards::Holder,
+    workload::StorageOnly,
 };
 pub use self::{
     missed::OutOfDate,
@@ -117,6 +119,7 @@ struct Shared {
     has_left: watch::Sender<bool>,
     /// It has had the map and the catalog, in this incarnation or an earlier one.
     has_joined: AtomicBool,
+    pauses: PauseCounter,
     peers: Peers,
     /// What the storage was last told of scribes.
     advised: Mutex<Option<ScribeReport>>,
@@ -160,6 +163,7 @@ impl Member {
             wish: watch::Sender::new(Intent::Serve),
             has_left: watch::Sender::default(),
             has_joined: AtomicBool::new(false),
+            pauses: PauseCounter::default(),
             peers: Peers::default(),
             advised: Mutex::default(),
             unreachable_peers: watch::Sender::default(),
@@ -178,6 +182,7 @@ impl Member {
             env.task(async move { searcher.link.search().await }),
             env.task(follow::run(shared.clone())),
             env.task(life::run(shared.clone(), Box::new(workload))),
+            env.task(pauses::run(shared.clone())),
             env.task(peers::run(shared.clone())),
             env.task(scribes::run(shared.clone(), shared.transport.clone())),
         ]);
@@ -300,7 +305,8 @@ impl Member {
             return answer;
         }
         let reply = match Request::decode(&message) {
-            Ok(Request::Ping) => Reply::Done,
+            Ok(Request::Ping) if self.is_well() => Reply::Done,
+            Ok(Request::Ping) => Reply::NotYet,
             Ok(Request::Leads(claim)) => {
                 self.shared.link.learn(claim);
                 Reply::Done

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use leasehold_bucket::{Backoff, Bucket, persist};
 use leasehold_control::{
     LEASE, Node, Standing, test_write,
-    timing::{LONG_POLL, RENEW_EVERY},
+    timing::{HEARTBEAT, LONG_POLL, RENEW_EVERY},
     watch::{until, update},
     wire::{Intent, Reply, Request},
 };
@@ -115,6 +115,10 @@ async fn join(shared: &Shared, bucket: &Bucket) -> Option<Incarnation> {
         () = takes_writes(env, bucket) => {}
     }
     until(&link.leader, Option::is_some).await;
+    // Nor one that only surfaces between pauses. Its leader may have forgotten that, or never have known.
+    while shared.pauses.read(env.now()).count > 0 {
+        env.sleep(HEARTBEAT).await;
+    }
     let incarnation = Incarnation::random(env);
     let node = Node {
         incarnation,

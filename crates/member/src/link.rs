@@ -13,6 +13,7 @@ use std::{
 use bytes::Bytes;
 use leasehold_bucket::Bucket;
 use leasehold_control::{
+    StateVersion,
     term::{self, Claim, Term},
     timing::{LEASE, LONG_POLL, SUSPICION},
     watch::{until, update},
@@ -167,10 +168,25 @@ impl Link {
         }
     }
 
+    /// The last change to the catalog, if the leader can show that it has no successor.
+    pub async fn last_change(&self) -> Option<StateVersion> {
+        let address = self.leader.borrow().as_ref()?.address.clone();
+        match Reply::decode(&self.transport.call(&address, Request::LastChange.encode()).await.ok()?) {
+            Ok(Reply::LastChange(version)) => Some(version),
+            // A leader of 0.2.1 can't show it, and functions must serve through an outage during an upgrade too.
+            Ok(Reply::Unreadable(_)) => Some(StateVersion::default()),
+            _ => None,
+        }
+    }
+
     /// Asks until the leader answers. Only for requests whose every answer means the same.
     pub async fn tell(&self, request: &Request) {
+        let mut term = self.term();
         while self.ask(request, LEASE).await.is_err() {
-            self.pause(Duration::from_millis(100)).await;
+            // A successor that cut the wait short has announced itself already.
+            if std::mem::replace(&mut term, self.term()) == term {
+                self.pause(Duration::from_millis(100)).await;
+            }
         }
     }
 

@@ -1,17 +1,16 @@
 //! Keeps a node that has missed a confirmed change from serving as if it had not.
 //!
-//! A change can't wait for a node whose lease is over, since that node may be dead. Nor can the node
-//! stop serving when its lease ends, since the coordinators may be what is dead. The bucket tells the
-//! two apart. A change leaves an empty file, `changes/<state version>`, before it is confirmed, and a
-//! node with no lease lists that folder after a request arrives and before it runs.
-//!
-//! If the store is silent too, the fault may be the store's, so the node serves on unless it has also lost its peers.
+//! A change can't wait for a node whose lease is over, since that node may be dead. Nor should the node
+//! stop serving when its lease ends, since the coordinators or the store may be what is dead. So a node with
+//! no lease runs a request once a [`Witness`] has spoken, who was asked after that request arrived. Silence
+//! is no evidence: nodes that hear no witness can't tell an outage from a cut with a working cluster beyond it.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, persist};
 use leasehold_control::{LEASE, state::StateVersion, timing::LONG_POLL, watch::until};
+use leasehold_model::TenantId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -22,30 +21,65 @@ const FOLDER: &str = "changes/";
 const KEPT_MARKS: usize = 4;
 /// With every coordinator dead, the whole fleet looks. Requests that arrive meanwhile share the next look.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// Once a look has taken this long, requests wait for none until one is quicker.
+/// Once a look has taken this long, the next begins beside it.
 const SLOW_LOOK: Duration = Duration::from_millis(500);
-/// How long a request waits for a change that this node lacks.
+/// A look is given up when this many later ones have begun.
+const MOST_LOOKS: usize = 10;
+/// How long a request waits for a change that this node lacks, and half of its wait for a witness.
 const CATCH_UP: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq, thiserror::Error)]
-#[error("this node is cut off from its cluster, and may have missed a change")]
-pub struct OutOfDate;
+pub enum OutOfDate {
+    #[error("this node is cut off from its cluster, and has missed a change")]
+    Behind,
+    #[error("this node is cut off from its cluster, and may have missed a change")]
+    NoWitness,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Witness {
+    /// A change leaves an empty file, `changes/<state version>`, before it is confirmed.
+    ControlBucket,
+    /// It speaks if it can show that it has no successor. It is asked only while the control bucket is
+    /// silent, since it can't know of a successor that never stood by.
+    Leader,
+    /// A log that is unsealed speaks for the tenants whose changes wait for this node.
+    OwnLog,
+}
 
 #[derive(Default)]
 pub(super) struct Marks {
     /// The newest that this node has left.
     left: Mutex<StateVersion>,
-    /// How many requests have asked for a look.
-    asked: watch::Sender<u64>,
     seen: watch::Sender<Seen>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Seen {
-    /// The requests that had asked when the last look began.
-    answers: u64,
+    /// How many requests have asked for a look. That gives each its turn.
+    asked: u64,
+    /// The last turn that each witness has spoken for.
+    turns: [u64; 3],
     newest: StateVersion,
     store_is_silent: bool,
+    /// No witness has spoken since a request last gave up waiting for one.
+    has_no_witness: bool,
+}
+
+impl Seen {
+    fn answers(&self, turn: u64, witness: Witness) -> bool {
+        self.turns[witness as usize] >= turn
+    }
+
+    fn answers_for_all(&self, turn: u64) -> bool {
+        self.answers(turn, Witness::ControlBucket) || self.answers(turn, Witness::Leader)
+    }
+
+    fn needs(&self, witness: Witness) -> bool {
+        !self.answers(self.asked, witness)
+            && !self.answers(self.asked, Witness::ControlBucket)
+            && (witness != Witness::Leader || self.store_is_silent)
+    }
 }
 
 fn key(version: StateVersion) -> String {
@@ -80,58 +114,125 @@ impl Member {
         Ok(())
     }
 
-    /// Whether a request that has just arrived may run on [`Self::catalog`]. While the lease holds, it costs nothing.
-    pub async fn check_up_to_date(&self) -> Result<(), OutOfDate> {
+    /// Whether a request that has just arrived may run on [`Self::catalog`]. While the lease holds, it costs
+    /// nothing, and `tenant` is not called.
+    pub async fn check_up_to_date(&self, tenant: impl FnOnce() -> Option<TenantId>) -> Result<(), OutOfDate> {
+        if self.is_caught_up() {
+            return Ok(());
+        }
         // Boxed, since this future is part of every request's.
-        if self.is_caught_up() { Ok(()) } else { Box::pin(self.ask_the_bucket()).await }
+        Box::pin(self.hear_a_witness(self.take_turn(), tenant())).await
     }
 
-    /// Whether work that is already running should end too. A node that hears its leader is only slow.
-    pub async fn is_left_behind(&self) -> bool {
-        self.check_up_to_date().await.is_err() && self.shared.link.unheard_for() >= LONG_POLL + LEASE
+    /// Says for each tenant whether work that is already running should end too.
+    pub async fn left_behind(&self) -> Option<impl Fn(TenantId) -> bool> {
+        let Shared { link, marks, .. } = &*self.shared;
+        let turn = (!self.is_caught_up()).then(|| self.take_turn())?;
+        let lost_for = match self.hear_a_witness(turn, None).await.err()? {
+            // A node that hears its leader is only slow.
+            OutOfDate::Behind => link.unheard_for(),
+            OutOfDate::NoWitness => link.unanswered_for(),
+        };
+        let is_unsealed = marks.seen.borrow().answers(turn, Witness::OwnLog);
+        (lost_for >= LONG_POLL + LEASE).then_some(move |tenant| !is_unsealed || !self.is_awaited_by(tenant))
     }
 
-    async fn ask_the_bucket(&self) -> Result<(), OutOfDate> {
-        let Shared { env, marks, link, peers, applied, .. } = &*self.shared;
+    /// Whether requests are being refused for want of a witness.
+    pub(super) fn has_no_witness(&self) -> bool {
+        self.shared.marks.seen.borrow().has_no_witness && !self.is_caught_up()
+    }
+
+    /// Whether no change to the tenant is confirmed without this node, while its log is unsealed.
+    fn is_awaited_by(&self, tenant: TenantId) -> bool {
+        let view = self.shared.view.borrow().clone();
+        let Some((me, _)) = view.local else { return false };
+        self.catalog().groups_of(tenant).into_iter().any(|group| view.map.awaits(group, me))
+    }
+
+    fn take_turn(&self) -> u64 {
+        let Shared { env, marks, config, .. } = &*self.shared;
         let mut turn = 0;
-        marks.asked.send_modify(|asked| (*asked, turn) = (*asked + 1, *asked + 1));
+        marks.seen.send_modify(|seen| (seen.asked, turn) = (seen.asked + 1, seen.asked + 1));
         if turn == 1 {
-            self.tasks.lock().push(env.task(look_when_asked(self.shared.clone())));
+            let own_log = config.log_bucket.is_some().then_some(Witness::OwnLog);
+            let witnesses = [Witness::ControlBucket, Witness::Leader].into_iter().chain(own_log);
+            self.tasks.lock().extend(witnesses.map(|it| env.task(look_when_needed(self.shared.clone(), it))));
         }
-        until(&marks.seen, |seen| seen.answers >= turn || seen.store_is_silent).await;
-        let Seen { newest, store_is_silent, .. } = *marks.seen.borrow();
-        if store_is_silent && link.unheard_for() >= LEASE && peers.most_neighbours_are_silent() {
-            return Err(OutOfDate);
-        }
-        env.timeout(CATCH_UP, until(applied, |applied| *applied >= newest)).await.map_err(|_| OutOfDate)
+        turn
+    }
+
+    async fn hear_a_witness(&self, turn: u64, tenant: Option<TenantId>) -> Result<(), OutOfDate> {
+        let Shared { env, marks, applied, .. } = &*self.shared;
+        let mut seen = marks.seen.subscribe();
+        let has_spoken = async {
+            loop {
+                let now = *seen.borrow_and_update();
+                if now.answers_for_all(turn) {
+                    return now.newest;
+                }
+                if now.answers(turn, Witness::OwnLog) && tenant.is_some_and(|it| self.is_awaited_by(it)) {
+                    return StateVersion::default();
+                }
+                _ = seen.changed().await;
+            }
+        };
+        // In two steps, so that witnesses have time to speak after a pause of this process.
+        let patience = async {
+            env.sleep(CATCH_UP).await;
+            env.sleep(CATCH_UP).await;
+        };
+        let newest = tokio::select! {
+            biased;
+            Ok(()) = self.catch_up() => return Ok(()),
+            newest = has_spoken => newest,
+            () = patience => {
+                marks.seen.send_if_modified(|seen| {
+                    seen.has_no_witness = seen.turns.iter().all(|last| *last < turn);
+                    false
+                });
+                return Err(OutOfDate::NoWitness);
+            }
+        };
+        let caught_up = until(applied, |applied| *applied >= newest);
+        env.timeout(CATCH_UP, caught_up).await.map_err(|_| OutOfDate::Behind)
     }
 }
 
-async fn look_when_asked(shared: Arc<Shared>) {
-    let Shared { env, buckets, marks: Marks { asked, seen, .. }, .. } = &*shared;
+async fn look_when_needed(shared: Arc<Shared>, witness: Witness) {
+    let Shared { env, marks: Marks { seen, .. }, .. } = &*shared;
+    let mut slow_looks = VecDeque::new();
     loop {
-        let last = *seen.borrow();
-        let is_asked = until(asked, |asked| *asked > last.answers);
-        if last.store_is_silent {
-            // Or the first requests of the next fault would take the store to be silent still.
-            let _ = env.timeout(LEASE, is_asked).await;
-        } else {
-            is_asked.await;
+        until(seen, |seen| seen.needs(witness)).await;
+        let start = env.now();
+        let mut look = env.task(look(shared.clone(), witness, seen.borrow().asked));
+        let outcome = env.timeout(SLOW_LOOK, &mut look).await;
+        if outcome.is_err() {
+            slow_looks.push_front(look);
+            slow_looks.truncate(MOST_LOOKS);
         }
-        let (answers, start) = (*asked.borrow(), env.now());
-        let mut look = pin!(env.timeout(LONG_POLL, list(buckets.control())));
-        let (found, was_slow) = match env.timeout(SLOW_LOOK, &mut look).await {
-            Ok(found) => (found, false),
-            Err(_) => {
-                seen.send_modify(|seen| seen.store_is_silent = true);
-                (look.await, true)
-            }
-        };
-        let found = found.ok().and_then(Result::ok);
-        seen.send_modify(|seen| {
-            let newest = found.iter().flatten().copied().fold(seen.newest, Ord::max);
-            *seen = Seen { answers, newest, store_is_silent: was_slow || found.is_none() };
-        });
+        if witness == Witness::ControlBucket {
+            seen.send_modify(|seen| seen.store_is_silent = !matches!(outcome, Ok(Some(()))));
+        }
         env.sleep_until(start + LOOK_EVERY).await;
     }
+}
+
+async fn look(shared: Arc<Shared>, witness: Witness, turn: u64) -> Option<()> {
+    let Shared { env, buckets, link, marks, view, .. } = &*shared;
+    let ask = async {
+        match witness {
+            Witness::ControlBucket => Some(list(buckets.control()).await.ok()?.pop().unwrap_or_default()),
+            Witness::Leader => link.last_change().await,
+            Witness::OwnLog => {
+                let (_, storage) = view.borrow().local.clone()?;
+                storage.gate().pass().await.ok().map(|()| StateVersion::default())
+            }
+        }
+    };
+    let newest = env.timeout(LONG_POLL, ask).await.ok()??;
+    marks.seen.send_modify(|seen| {
+        seen.turns[witness as usize] = turn.max(seen.turns[witness as usize]);
+        (seen.newest, seen.has_no_witness) = (newest.max(seen.newest), false);
+    });
+    Some(())
 }

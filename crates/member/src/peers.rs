@@ -18,9 +18,9 @@ use leasehold_control::{
     state::Map,
     timing::{HEARTBEAT, LONG_POLL, RENEW_EVERY},
     watch::{until, update},
-    wire::Request,
+    wire::{Reply, Request},
 };
-use leasehold_model::{Address, record::Record};
+use leasehold_model::{Address, Incarnation, Tick, record::Record};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -34,6 +34,8 @@ const MISSES: u32 = 3;
 const PING_LIMIT: Duration = LONG_POLL.saturating_mul(2);
 /// More than a packet holds. A link with a wrong MTU passes small messages, and nothing that an owner needs.
 const PING_BYTES: usize = 2048;
+/// For how long after a ping was sent its answer shows that the peer is well: until the next is overdue.
+const FRESH: Duration = RENEW_EVERY.saturating_add(HEARTBEAT);
 
 #[derive(Default)]
 pub(super) struct Peers {
@@ -52,6 +54,15 @@ struct Watched {
     has_answered: bool,
     unanswered: u32,
     round_trip: Duration,
+    /// The incarnations that the map has at its address.
+    lives: Vec<Incarnation>,
+    /// How many of the unanswered pings were sent before the last of those joined.
+    excused: u32,
+    /// It has missed enough pings since then.
+    is_unreachable: bool,
+    well_until: Tick,
+    /// A peer that wakes from a pause answers the last ping promptly, and may pause again at once.
+    doubted_until: Tick,
 }
 
 impl Peers {
@@ -68,6 +79,38 @@ impl Peers {
         let neighbours = || watched.iter().filter(|(_, peer)| peer.is_neighbour);
         let silent = self.silent.borrow();
         2 * neighbours().filter(|(address, _)| silent.contains(address)).count() > neighbours().count()
+    }
+
+    /// The watched peers that have just answered that they are well.
+    pub fn reached(&self, now: Tick) -> Vec<Incarnation> {
+        let watched = self.watched.lock();
+        // An answer doesn't say which of two at one address gave it.
+        let well = watched.values().filter(|peer| now < peer.well_until && peer.lives.len() == 1);
+        well.map(|peer| peer.lives[0]).collect()
+    }
+
+    fn unreachable(&self) -> Vec<Incarnation> {
+        let watched = self.watched.lock();
+        watched.values().filter(|peer| peer.is_unreachable).flat_map(|peer| peer.lives.clone()).collect()
+    }
+
+    /// Returns the addresses that don't answer, and at which another incarnation has joined.
+    fn note_lives(&self, map: &Map) -> Vec<Address> {
+        let mut reborn = Vec::new();
+        for (address, peer) in self.watched.lock().iter_mut() {
+            let lives = map.live_nodes().filter(|node| node.address == *address);
+            let lives = Vec::from_iter(lives.map(|node| node.incarnation));
+            if lives.iter().any(|life| !peer.lives.contains(life)) {
+                peer.well_until = Tick::default();
+                // The first is the ping of this round.
+                if peer.unanswered > 1 {
+                    (peer.excused, peer.is_unreachable) = (peer.unanswered - 1, false);
+                    reborn.push(address.clone());
+                }
+            }
+            peer.lives = lives;
+        }
+        reborn
     }
 
     /// Judges the last rounds, and returns the peers to ping in this one.
@@ -90,14 +133,20 @@ impl Peers {
         let silent = BTreeSet::from_iter(silent.map(|(address, _)| address.clone()));
         update(&self.silent, silent);
         for peer in watched.values_mut() {
+            peer.is_unreachable = peer.unanswered - peer.excused >= misses;
             (peer.unanswered, peer.has_answered) = (peer.unanswered.saturating_add(1), false);
         }
         watched.keys().cloned().collect()
     }
 
-    fn answered(&self, address: &Address, round_trip: Duration) {
+    fn answered(&self, address: &Address, sent: Tick, now: Tick, is_well: bool) {
         if let Some(peer) = self.watched.lock().get_mut(address) {
-            (peer.has_answered, peer.unanswered, peer.round_trip) = (true, 0, round_trip);
+            (peer.has_answered, peer.unanswered, peer.excused, peer.round_trip) = (true, 0, 0, now - sent);
+            if now - sent > RENEW_EVERY {
+                peer.doubted_until = now;
+            }
+            peer.well_until =
+                if is_well && sent > peer.doubted_until { sent + FRESH } else { Tick::default() };
             self.silent.send_if_modified(|silent| silent.remove(address));
         }
     }
@@ -142,17 +191,19 @@ pub(super) async fn run(shared: Arc<Shared>) {
                 && view.map.is_live(node.incarnation)
         });
         let neighbours = Vec::from_iter(ring.take(NEIGHBOURS).map(|node| &node.address));
-        for peer in peers.next_round(&view.map, &config.address, &neighbours) {
+        let round = peers.next_round(&view.map, &config.address, &neighbours);
+        // A connection to a machine that has restarted is silent until TCP next sends something again.
+        peers.note_lives(&view.map).iter().for_each(|peer| shared.transport.reconnect(peer));
+        for peer in round {
             pings.push(async move {
                 let sent = env.now();
-                if link.ask_at(&peer, ping.clone(), PING_LIMIT).await.is_ok() {
-                    peers.answered(&peer, env.now() - sent);
+                if let Ok(reply) = link.ask_at(&peer, ping.clone(), PING_LIMIT).await {
+                    peers.answered(&peer, sent, env.now(), matches!(reply, Reply::Done));
                 }
             });
         }
         // Once a round, since each change is a renewal.
-        let silent = view.map.live_nodes().filter(|node| peers.silent.borrow().contains(&node.address));
-        update(&shared.unreachable_peers, silent.map(|node| node.incarnation).collect());
+        update(&shared.unreachable_peers, peers.unreachable());
         peers.had_lost_a_cut.store(shared.has_lost_a_cut(&view), Ordering::Relaxed);
         drop(view);
         let mut next = env.sleep(RENEW_EVERY);
@@ -163,5 +214,39 @@ pub(super) async fn run(shared: Arc<Shared>) {
                 () = &mut next => break,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leasehold_control::{Node, Standing};
+
+    use super::*;
+
+    #[test]
+    fn a_node_is_not_reported_for_the_pings_that_its_last_incarnation_missed() {
+        let (peers, mut map, address) = (Peers::default(), Map::default(), Address::from("peer"));
+        let mut join = |life| {
+            let node = Node {
+                incarnation: Incarnation([life; 8]),
+                name: "peer".into(),
+                address: address.clone(),
+                region: String::new(),
+                jurisdictions: Vec::new(),
+                log_bucket: None,
+                release: String::new(),
+                knows_scribes: true,
+                standing: Standing::Serving,
+            };
+            map.nodes.insert(node.incarnation, node.into());
+            map.clone()
+        };
+        let round = |map: &Map| {
+            peers.next_round(map, &"me".into(), &[&address]);
+            (peers.note_lives(map).len(), peers.unreachable().len())
+        };
+        let (before, after) = (join(1), join(2));
+        assert_eq!([&before; 4].map(round), [(0, 0), (0, 0), (0, 0), (0, 1)]);
+        assert_eq!([&after; 4].map(round), [(1, 0), (0, 0), (0, 0), (0, 2)]);
     }
 }

@@ -6,7 +6,8 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use leasehold_control::{EXPIRY, Standing, wire::Intent};
+use leasehold_control::{EXPIRY, Standing, timing::RENEW_EVERY, wire::Intent};
+use leasehold_storage::Storage;
 
 use super::{Member, Shared, View};
 
@@ -45,7 +46,19 @@ impl Member {
                 return Err("cut off from the coordinators and from the store");
             }
         }
+        if self.has_no_witness() {
+            return Err("cut off from the store, and from every leader that could speak for it");
+        }
         Ok(())
+    }
+
+    /// Whether its shards may as well stay with it, if it is cut off from the leader.
+    pub(super) fn is_well(&self) -> bool {
+        let is_saving = |(_, storage): (_, Storage)| storage.health().failing_for < Some(RENEW_EVERY);
+        self.incarnation().is_some_and(is_saving)
+            && !self.has_bad_disk()
+            && !self.shared.peers.most_neighbours_are_silent()
+            && self.is_ready()
     }
 }
 

@@ -52,6 +52,8 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
             applied: *shared.applied.borrow(),
             log_lag_ms: storage.health().failing_for.unwrap_or_default().as_millis() as u64,
             unreachable: unreachable.borrow().clone(),
+            reached: Some(shared.peers.reached(sent)),
+            pauses: Some(shared.pauses.read(sent)).filter(|pauses| pauses.count > 0),
             bad_disk: *bad_disk.borrow(),
             needed_slots: Some(storage.needed_slots()),
             checkpoint: storage.last_checkpoint(),

@@ -54,7 +54,7 @@ impl Member {
     }
 
     /// Waits until every node has applied `version`, or has been silent for longer than its lease.
-    /// An owner of any of `groups`' shards has no such excuse: it must apply it, or lose them.
+    /// A node that any of `groups` awaits has no such excuse: it must apply it, or be sealed.
     pub async fn everywhere(
         &self,
         version: StateVersion,

@@ -36,4 +36,12 @@ pub enum CallError {
 #[async_trait::async_trait]
 pub trait Transport: Send + Sync + 'static {
     async fn call(&self, to: &Address, message: Bytes) -> Result<Bytes, CallError>;
+
+    /// Whether the peer's machine takes a connection for it, as it does even while the peer gets no processor.
+    async fn is_listening(&self, _peer: &Address) -> bool {
+        true
+    }
+
+    /// Sends later calls on a new connection, since the present one may lead to a process that is gone.
+    fn reconnect(&self, _peer: &Address) {}
 }

@@ -30,6 +30,7 @@ use crate::{
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const HANG_UP: Duration = Duration::from_millis(500);
 /// A connection with calls on it is pinged after this much silence, and closed if no answer comes.
 /// Failover does not wait for that: a change of owner cuts the calls first.
 const PING_AFTER: Duration = Duration::from_secs(2);
@@ -144,18 +145,20 @@ impl Peers {
         Ok(sender)
     }
 
+    async fn open_socket(&self, to: &Address) -> io::Result<TcpStream> {
+        match (self.0.source, to.0.parse::<SocketAddr>()) {
+            (Some(source @ IpAddr::V4(_)), Ok(target @ SocketAddr::V4(_))) if target.ip().is_loopback() => {
+                let socket = TcpSocket::new_v4()?;
+                socket.bind((source, 0).into())?;
+                socket.connect(target).await
+            }
+            _ => TcpStream::connect(&*addresses_of(to).await?).await,
+        }
+    }
+
     async fn dial(&self, to: &Address, protocol: Option<&[u8]>) -> io::Result<TlsStream<TcpStream>> {
         let dial = async {
-            let stream = match (self.0.source, to.0.parse::<SocketAddr>()) {
-                (Some(source @ IpAddr::V4(_)), Ok(target @ SocketAddr::V4(_)))
-                    if target.ip().is_loopback() =>
-                {
-                    let socket = TcpSocket::new_v4()?;
-                    socket.bind((source, 0).into())?;
-                    socket.connect(target).await?
-                }
-                _ => TcpStream::connect(&*addresses_of(to).await?).await?,
-            };
+            let stream = self.open_socket(to).await?;
             stream.set_nodelay(true)?;
             let protocols = protocol.into_iter().map(<[u8]>::to_vec).collect();
             let handshake = self.0.connector.with_alpn(protocols).connect(tls::server_name(), stream);
@@ -209,5 +212,15 @@ impl Transport for Peers {
         }
         let answer = to_bytes(response.into_body(), MAX_CONTROL_BYTES).await;
         answer.map_err(|error| CallError::OutcomeUnknown(explain(to, &error)))
+    }
+
+    async fn is_listening(&self, peer: &Address) -> bool {
+        let Ok(socket) = self.open_socket(peer).await else { return false };
+        // A peer waits for the handshake to begin. A proxy with nothing behind it hangs up.
+        tokio::time::timeout(HANG_UP, socket.peek(&mut [0])).await.is_err()
+    }
+
+    fn reconnect(&self, peer: &Address) {
+        self.0.links.lock().entry(peer.clone()).and_modify(|link| link.attempt = Arc::default());
     }
 }

@@ -158,7 +158,7 @@ impl Cluster {
         )
     }
 
-    fn start_coordinator(self: &Arc<Self>, seat: usize) {
+    pub fn start_coordinator(self: &Arc<Self>, seat: usize) {
         let (process, machine, buckets) = self.boot(Side::Coordinators, seat);
         let Shape { snapshot_slots, sweep_every, group_width, .. } = self.shape;
         let config =
@@ -246,6 +246,12 @@ impl Cluster {
     /// Loses the large packets of the control messages to and from a process, as a link with a wrong MTU does.
     pub fn lose_large_packets(&self, process: ProcessId) {
         self.network.narrow.lock().insert(process);
+    }
+
+    /// Stops a process for good, on a machine that goes on taking connections for it.
+    pub fn freeze(&self, process: ProcessId) {
+        self.network.frozen.lock().insert(process);
+        self.sim.kill(process);
     }
 
     pub fn cut(&self, from: Side, to: Side, kind: CutKind, time: Duration) {
@@ -382,5 +388,10 @@ impl Transport for Socket {
             }
         };
         cluster.network.call(self.process, to, handler).await
+    }
+
+    async fn is_listening(&self, peer: &Address) -> bool {
+        let Some(cluster) = self.cluster.upgrade() else { return false };
+        cluster.network.connect(self.process, process_at(peer)).await
     }
 }

@@ -53,12 +53,14 @@ pub struct Network {
     pub lags: Mutex<BTreeMap<ProcessId, Duration>>,
     /// The processes whose control messages vanish unless they fit one packet.
     pub narrow: Mutex<BTreeSet<ProcessId>>,
+    /// The dead processes whose ports are still open.
+    pub frozen: Mutex<BTreeSet<ProcessId>>,
 }
 
 impl Network {
     pub fn new(sim: &Sim) -> Arc<Self> {
-        let (places, cuts, lags, narrow) = Default::default();
-        Arc::new(Self { sim: sim.clone(), places, cuts, lags, narrow })
+        let (places, cuts, lags, narrow, frozen) = Default::default();
+        Arc::new(Self { sim: sim.clone(), places, cuts, lags, narrow, frozen })
     }
 
     pub fn attach(&self, side: Side, region: usize) -> ProcessId {
@@ -99,6 +101,13 @@ impl Network {
             }
         }
         Ok(())
+    }
+
+    /// Opens a connection, which the kernel of a paused process takes too.
+    pub async fn connect(&self, from: ProcessId, to: ProcessId) -> bool {
+        let is_taken =
+            self.carry(from, to).await.is_ok() && (self.sim.is_alive(to) || self.frozen.lock().contains(&to));
+        self.carry(to, from).await.is_ok() && is_taken
     }
 
     /// Runs `handler` in the process `to`, and brings its answer back. Once sent, a call travels and

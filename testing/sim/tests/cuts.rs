@@ -217,12 +217,8 @@ fn a_node_that_loses_large_packets_loses_its_shards_and_is_not_ready() {
     with_each_seed(SEEDS, |seed| Sim::run(seed, run).unwrap());
 }
 
-// Bugs that are open, and in the README's known issues. Each test asserts the right behaviour, and may fail
-// only with its bug's symptom.
-
 #[test]
-#[should_panic(expected = "healthy nodes were deposed")]
-fn expected_failure_a_leader_on_a_lossy_link_deposes_no_node() {
+fn a_leader_on_a_lossy_link_deposes_no_node() {
     let run = async |sim: Sim| {
         let cluster = Cluster::start(sim.clone(), Shape { nodes: 5, ..Shape::default() }).await;
         sim.sleep(Duration::from_secs(5)).await;
@@ -251,8 +247,7 @@ fn expected_failure_a_leader_on_a_lossy_link_deposes_no_node() {
 }
 
 #[test]
-#[should_panic(expected = "an unreachable newcomer owned objects")]
-fn expected_failure_a_newcomer_that_no_peer_has_reached_never_owns_an_object() {
+fn a_newcomer_that_no_peer_has_reached_never_owns_an_object() {
     let run = async |sim: Sim| {
         let cluster = Cluster::start(sim.clone(), Shape { objects: 64, ..Shape::default() }).await;
         sim.sleep(Duration::from_secs(10)).await;

@@ -6,7 +6,7 @@ mod common;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use common::with_each_seed;
-use leasehold_sim::{Clients, Cluster, ProcessId, Shape, Sim, Weather};
+use leasehold_sim::{Clients, Cluster, CutKind, ProcessId, Shape, Side, Sim, Weather};
 
 const NODES: usize = 60;
 const SEEDS: u64 = 24;
@@ -84,12 +84,16 @@ async fn casualties(sim: Sim, ills: &'static [Ill]) -> usize {
 
 /// How long it takes until an owner that dies in the thick of it has heirs.
 async fn burial(sim: Sim, ill: Ill) -> Duration {
+    burial_after(sim, ill, |cluster, owner| cluster.sim.kill(owner)).await
+}
+
+async fn burial_after(sim: Sim, ill: Ill, kill: fn(&Cluster, ProcessId)) -> Duration {
     let (cluster, _clients) = under_load(&sim).await;
     let death = async {
         sim.sleep(SPELL / 3).await;
         let owner = (0..).find_map(|object| cluster.owners(object).pop()).expect("an owner");
         let (dead, died) = (cluster.member(owner).incarnation().expect("it is live").0, sim.now());
-        sim.kill(owner);
+        kill(&cluster, owner);
         // A node whose map is behind has never heard of an owner that has just joined.
         let mut witnesses = Vec::from_iter(cluster.nodes().into_iter().map(|node| cluster.member(node)));
         witnesses.retain(|member| !member.has_departed(dead));
@@ -240,32 +244,85 @@ fn however_many_nodes_keep_pausing_no_object_stalls_for_fifteen_seconds() {
     }
 }
 
-// Bugs that are open, and in the README's known issues. Each test asserts the right behaviour, and may fail
-// only with its bug's symptom.
-
 fn longest_burial(seeds: u64, ill: Ill) -> Duration {
     let times = with_each_seed(seeds, |seed| Sim::run(seed, move |sim| burial(sim, ill)).unwrap());
     times.into_iter().max().unwrap()
 }
 
 #[test]
-#[should_panic(expected = "a dead node had heirs only after")]
-fn expected_failure_a_node_that_dies_among_long_stalls_has_heirs_in_fifteen_seconds() {
+fn a_node_that_dies_among_long_stalls_has_heirs_in_fifteen_seconds() {
     let time = longest_burial(4, Ill::Stalls(20_000));
     assert!(time <= Duration::from_secs(15), "a dead node had heirs only after {time:?}");
 }
 
 #[test]
-#[should_panic(expected = "a dead node had heirs only after")]
-fn expected_failure_late_messages_leave_heirs_their_share_of_the_fifteen_seconds() {
+fn late_messages_leave_heirs_their_share_of_the_fifteen_seconds() {
     let time = longest_burial(SEEDS, Ill::LateMessages(4000));
     assert!(time <= Duration::from_millis(13_200), "a dead node had heirs only after {time:?}");
 }
 
 #[test]
-#[should_panic(expected = "an object stalled for")]
-fn expected_failure_most_nodes_pausing_for_just_under_a_lease_stall_nothing_for_fifteen_seconds() {
+fn most_nodes_pausing_for_just_under_a_lease_stall_nothing_for_fifteen_seconds() {
     let stall = |sim| stall_while_most_keep_pausing(sim, (6, 2), Duration::from_secs(3), 20);
     let stall = with_each_seed(SEEDS, |seed| Sim::run(seed, stall).unwrap()).into_iter().max().unwrap();
     assert!(stall <= Duration::from_secs(15), "an object stalled for {stall:?}");
+}
+
+#[test]
+fn a_machine_that_vanishes_from_a_swamped_fleet_has_heirs_in_fifteen_seconds() {
+    let vanish = |cluster: &Cluster, owner| {
+        cluster.cut_both_ways(Side::One(owner), Side::Everything, CutKind::Drop, 2 * SPELL);
+        cluster.sim.kill(owner);
+    };
+    for ill in [Ill::Stalls(20_000), Ill::LateMessages(4000)] {
+        let times =
+            with_each_seed(8, |seed| Sim::run(seed, move |sim| burial_after(sim, ill, vanish)).unwrap());
+        assert!(times.iter().all(|time| *time <= Duration::from_millis(13_200)), "{ill:?}: {times:?}");
+    }
+}
+
+/// Every process dies under load, and they start again over five seconds, each short of processor time for ten.
+#[test]
+fn after_every_machine_has_lost_power_objects_answer_within_fifteen_seconds_of_the_last_start() {
+    const STARTING: Duration = Duration::from_secs(5);
+    let run = async |sim: Sim| {
+        let shape = Shape { nodes: 18, regions: 3, objects: 36, ..Shape::default() };
+        let cluster = Cluster::start(sim.clone(), shape).await;
+        let clients = Clients::start(&cluster, 150, 900);
+        sim.sleep(Duration::from_secs(5)).await;
+        [cluster.nodes(), cluster.coordinators()].concat().into_iter().for_each(|process| sim.kill(process));
+        let back = sim.now() + STARTING;
+        let delay = || sim.sleep(sim.dice.millis(0..STARTING.as_millis() as u64));
+        let coordinator = async |seat| {
+            delay().await;
+            cluster.start_coordinator(seat);
+        };
+        let node = async |seat| {
+            delay().await;
+            cluster.start_node(seat);
+            let (node, end) = (*cluster.nodes().last().unwrap(), sim.now() + 2 * STARTING);
+            while sim.now() < end {
+                let time = sim.dice.millis(0..2000);
+                sim.pause(node, 0, time);
+                sim.sleep(time + sim.dice.millis(300..2000)).await;
+            }
+        };
+        let coordinators = futures::future::join_all((0..3).map(coordinator));
+        futures::join!(coordinators, futures::future::join_all((0..18).map(node)));
+        sim.sleep(Duration::from_secs(30)).await;
+        clients.longest_stall(back)
+    };
+    let stalls = with_each_seed(12, |seed| Sim::run(seed, run).unwrap());
+    println!("the longest stalls were {stalls:.1?}");
+    assert!(stalls.iter().all(|stall| *stall <= Duration::from_secs(15)));
+}
+
+/// An open bug. A frozen node looks like any other that stalls, and the living need longer than the promise allows.
+#[test]
+#[should_panic(expected = "a frozen node had heirs only after")]
+fn expected_failure_a_node_that_freezes_among_long_stalls_has_heirs_in_fifteen_seconds() {
+    let run =
+        |seed| Sim::run(seed, move |sim| burial_after(sim, Ill::Stalls(20_000), Cluster::freeze)).unwrap();
+    let time = with_each_seed(8, run).into_iter().max().unwrap();
+    assert!(time <= Duration::from_secs(15), "a frozen node had heirs only after {time:?}");
 }

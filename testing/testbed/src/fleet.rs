@@ -22,6 +22,8 @@ pub(crate) const SECRET: &str = "5ec4e75ec4e75ec4e75ec4e75ec4e75ec4e75ec4e75ec4e
 /// How to start one process.
 #[derive(Clone, Default)]
 pub struct Launch {
+    /// In place of one that no other process has.
+    pub name: Option<&'static str>,
     /// A command that is given the process's own command line to run, such as `taskset -c 0,1`.
     pub wrapper: Vec<String>,
     pub arguments: Vec<String>,
@@ -206,7 +208,7 @@ impl Fleet {
         let log = self.scratch.join(format!("{name}.log"));
 
         let mut command = launch.command(&self.binary);
-        command.args([role, "--name", name]).env("LEASEHOLD_BUCKET", self.minio.url());
+        command.args([role, "--name", launch.name.unwrap_or(name)]).env("LEASEHOLD_BUCKET", self.minio.url());
         command.arg(format!("--peer-listen={peer}")).arg("--announce").arg(log.with_extension("json"));
         command.envs(self.minio.variables()).env("LEASEHOLD_SECRET", SECRET);
         if role == "node" {

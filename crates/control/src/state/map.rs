@@ -34,6 +34,18 @@ pub struct Node {
     pub standing: Standing,
 }
 
+impl Node {
+    /// What the leader calls a node that has joined under another's name.
+    pub fn namesake(name: &str, address: &Address) -> String {
+        format!("{name}@{address}")
+    }
+
+    /// The region whose tenants it goes on serving if it is cut off from the control bucket.
+    pub fn region_with_own_bucket(&self) -> Option<&String> {
+        self.log_bucket.is_some().then_some(&self.region)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Standing {
@@ -112,6 +124,27 @@ impl Map {
 
     pub fn runs_of(&self, node: Incarnation) -> impl Iterator<Item = (Span, Holding)> {
         self.runs().filter(move |(_, holding)| holding.owner == Some(node))
+    }
+
+    /// Whether changes to a group's tenants wait for a node until it has applied them or its log is sealed.
+    /// Beside the owners, they wait for the nodes that serve the group's home with a log bucket of their own.
+    pub fn awaits(&self, group: GroupId, node: Incarnation) -> bool {
+        let stays = |(_, holding): (_, Holding)| holding.owner == Some(node) && !holding.leaving;
+        let home = self.nodes.get(&node).and_then(|node| node.region_with_own_bucket());
+        (home.is_some() && home == self.homes.get(&group))
+            || self.holdings.runs(Span::of_group(group)).any(stays)
+    }
+
+    /// The node's jurisdictions that have had an object. Only a node with all of them may read its log.
+    pub fn jurisdictions_in_use(&self, node: &Node) -> Vec<Jurisdiction> {
+        node.jurisdictions.iter().copied().filter(|it| self.homes.contains_key(&it.group())).collect()
+    }
+
+    /// Whether its shards could move if it were lost, since someone else may read its log.
+    pub fn is_replaceable(&self, node: Incarnation) -> bool {
+        let needed = self.jurisdictions_in_use(&self.nodes[&node]);
+        let mut others = self.live_nodes().filter(|other| other.incarnation != node);
+        needed.is_empty() || others.any(|other| needed.iter().all(|it| other.jurisdictions.contains(it)))
     }
 
     pub fn standing(&self, node: Incarnation) -> Option<Standing> {

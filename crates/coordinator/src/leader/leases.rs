@@ -9,7 +9,7 @@ use leasehold_control::{
     EXPIRY, Node, Standing,
     state::{Change, StateVersion},
     term::Term,
-    timing::SUSPICION,
+    timing::{RENEW_EVERY, SUSPICION},
     wire::{Grant, Intent, Renewal, Reply},
 };
 use leasehold_model::{Address, GroupId, Incarnation, Tick};
@@ -34,6 +34,8 @@ pub(super) struct Lease {
     pub health: Health,
     /// The nodes that were there before it are not yet known to reach it, or to reach it again.
     pub is_newcomer: bool,
+    /// It has joined in this term, and no peer has said since that it answers.
+    pub is_unreached: bool,
     /// It is granted nothing more.
     pub dismissed: bool,
     /// Since when it has been draining with no shards left.
@@ -80,14 +82,18 @@ impl Leader {
             !self.state.map.homes.is_empty() && !self.leases.values().any(|lease| lease.is_responsive(now));
         self.schedule.joined(now, is_restart);
         self.resume_hold_off(now, &node.name);
-        self.leases
-            .insert(incarnation, Lease { has_spoken: true, is_newcomer: true, ..Lease::inherited(now) });
+        let is_unreached = self.has_watchers(now, &node.region);
+        let lease = Lease { has_spoken: true, is_newcomer: true, is_unreached, ..Lease::inherited(now) };
+        self.leases.insert(incarnation, lease);
         self.record(Change::Join(Node { standing: Standing::Serving, ..node }));
         Reply::Done
     }
 
     pub fn renew(&mut self, now: Tick, renewal: Renewal) -> Reply {
-        let Renewal { node, intent, applied, log_lag_ms, unreachable, bad_disk, load, .. } = renewal;
+        let Renewal {
+            node, intent, applied, log_lag_ms, unreachable, reached, pauses, bad_disk, load, ..
+        } = renewal;
+        let was_serving = self.leases.contains_key(&node) && self.is_vouched_for(now, node);
         let Some(lease) = self.leases.get_mut(&node) else { return Reply::Expired };
         if intent == Intent::Surrender {
             self.expire(now, node, "it gave its lease up");
@@ -96,12 +102,13 @@ impl Leader {
         if lease.dismissed {
             return Reply::GiveUp;
         }
-        let gap = now - std::mem::replace(&mut lease.heard, now);
+        let last_heard = std::mem::replace(&mut lease.heard, now);
+        let gap = if was_serving { RENEW_EVERY } else { now - last_heard };
         // If a node finds a new leader at once, its silence was the last leader's fault.
         let earlier = std::mem::take(&mut lease.earlier_silence);
         let silence = if gap > SUSPICION { gap + earlier } else { gap };
         lease.has_spoken = true;
-        lease.health.note_silence(silence);
+        lease.health.note_silence(silence, pauses);
         lease.applied = lease.applied.max(applied);
         lease.health.note(now, gap, Duration::from_millis(log_lag_ms), bad_disk, &unreachable);
         let grant = Grant {
@@ -118,8 +125,11 @@ impl Leader {
             self.stand(node, Standing::Draining);
         }
         self.note_silence(now, node, silence);
+        self.note_reached(node, reached);
         if let Verdict::Seal(symptom) = self.verdict(now, node) {
             tracing::info!(name = self.state.map.nodes[&node].name, ?symptom, "ending a node's lease");
+            // This renewal is not granted, so there is no need to wait it out.
+            self.leases.entry(node).and_modify(|lease| lease.heard = last_heard);
         } else if !self.has_drained(now, node) {
             return Reply::Granted(grant);
         }
@@ -137,8 +147,8 @@ impl Leader {
         leases.map(|lease| lease.applied).min().unwrap_or(self.state.version)
     }
 
-    /// The groups with an owner that may not have applied `version`. A node serves its objects without
-    /// a lease, and even once it is expired, until its log is sealed.
+    /// The groups that [await](leasehold_control::state::Map::awaits) a node which may not have applied `version`.
+    /// Such a node serves them without a lease, and even once it is expired, until its log is sealed.
     pub fn groups_behind(&self, version: StateVersion) -> BTreeSet<GroupId> {
         let is_behind =
             |node: &&Incarnation| self.leases.get(node).is_none_or(|lease| lease.applied < version);
@@ -148,7 +158,10 @@ impl Leader {
         }
         let runs = self.state.map.runs();
         let held = runs.filter(|(_, holding)| holding.owner.is_some_and(|owner| nodes.contains(&owner)));
-        held.map(|(span, _)| span.group()).collect()
+        let regions = nodes.iter().filter_map(|node| self.state.map.nodes[*node].region_with_own_bucket());
+        let regions = BTreeSet::from_iter(regions);
+        let at_home = self.state.map.homes.iter().filter(|(_, home)| regions.contains(home));
+        held.map(|(span, _)| span.group()).chain(at_home.map(|(group, _)| *group)).collect()
     }
 
     /// The nodes that may not know of this term yet.

@@ -34,6 +34,7 @@ use leasehold_model::{
     catalog::{Conflict, Edit, Transaction},
 };
 
+pub(crate) use self::health::LONGEST_KNOCK;
 use self::{
     buckets::BucketWatch,
     health::{Cuts, HoldOffs, Patience},

@@ -20,7 +20,7 @@ impl Leader {
             let [earlier, later] = [holder, node].map(|node| &self.leases[&node.incarnation]);
             // A dead node's last renewal may arrive after its successor has joined.
             if holder.address != node.address && earlier.heard.min(later.heard) > later.began + SUSPICION {
-                let name = format!("{}@{}", node.name, node.address);
+                let name = Node::namesake(&node.name, &node.address);
                 renamed.push((holder.name.clone(), Node { name, ..Node::clone(node) }));
             }
         }

@@ -28,6 +28,7 @@ impl Leader {
             let lease = self.leases.get(&node.incarnation);
             let (shards, load, cpu) = totals.get(&Some(node.incarnation)).copied().unwrap_or_default();
             let used = cpu + self.weights.base(node.incarnation);
+            let cut = lease.iter().flat_map(|lease| &lease.health.cannot_reach);
             NodeStatus {
                 node: node.clone(),
                 silent_ms: lease.map_or(0, |lease| (now - lease.heard).as_millis() as u64),
@@ -38,6 +39,7 @@ impl Leader {
                 log_lag_ms: lease.map_or(0, |lease| lease.health.log_lag.as_millis() as u64),
                 bad_disk: lease.is_some_and(|lease| lease.health.bad_disk_since.is_some()),
                 held_off_ms: self.held_off_for(now, node.incarnation).as_millis() as u64,
+                cannot_reach: cut.map(|(peer, since)| (*peer, (now - *since).as_millis() as u64)).collect(),
             }
         };
         let tenants = self.tenants_by_group();

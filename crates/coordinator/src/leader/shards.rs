@@ -191,7 +191,9 @@ impl Leader {
         let mut balancer = std::mem::take(&mut self.balancer);
         let mut fleet = self.fleet(now);
         fleet.evacuate();
-        if now >= self.schedule.settling.until.max(self.schedule.loads_known) {
+        let Schedule { settling, loads_known, .. } = &self.schedule;
+        let is_early = self.has_unreached_newcomer(now) && now < settling.began + SETTLE * BURST_LIMIT;
+        if now >= settling.until.max(*loads_known) && !is_early {
             balancer.plan(&mut fleet);
         }
         let moves = fleet.moves;

@@ -54,8 +54,8 @@ pub fn peer_router(objects: Objects) -> Router {
 pub async fn stop_while_left_behind(member: Member, runtimes: Runtimes) {
     loop {
         sleep(Duration::from_secs(1)).await;
-        if member.is_left_behind().await {
-            runtimes.stop_tenants(|_| true);
+        if let Some(is_barred) = member.left_behind().await {
+            runtimes.stop_tenants(is_barred);
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! | Symptom | Avoid | Drain | Seal |
 //! | --- | --- | --- | --- |
-//! | It is silent | At once | | Once its lease has run out |
+//! | It is silent | At once | | Once its lease has run out, unless [its peers reach it](signs) |
 //! | It keeps pausing | At once | | Once it is away more than it is there |
 //! | It only surfaces between pauses | At once | | As if it were silent, if a third of the fleet is steady |
 //! | Its log stalls, though its bucket is well | At once | | If that lasts |
@@ -15,17 +15,20 @@
 mod cuts;
 mod hold_off;
 mod patience;
+mod signs;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use leasehold_control::{
     EXPIRY, Standing,
     state::Change,
-    timing::{HEARTBEAT, RENEW_EVERY, SUSPICION},
+    timing::{RENEW_EVERY, SUSPICION},
+    wire::Pauses,
 };
 use leasehold_model::{Incarnation, Tick, flaw};
 
 use self::patience::LONGEST;
+pub(crate) use self::signs::LONGEST_KNOCK;
 pub(super) use self::{
     cuts::Cuts,
     hold_off::HoldOffs,
@@ -69,11 +72,15 @@ pub(super) struct Health {
     pub log_lag: Duration,
     pub bad_disk_since: Option<Tick>,
     /// The peers that it says it can't reach, and since when.
-    cannot_reach: BTreeMap<Incarnation, Tick>,
+    pub cannot_reach: BTreeMap<Incarnation, Tick>,
+    /// The peers that it says are well, if its release says.
+    reached: Option<Vec<Incarnation>>,
+    /// Whether its machine takes connections for it, if that has been tried since it was last heard.
+    is_listening: Option<bool>,
     /// By how much its recent silences exceed the time between them.
     absence: Duration,
-    /// The silences that it has had since it last stayed for long enough to serve: how many, and how long in all.
-    submerged: (u32, Duration),
+    /// By its own count, or else by its silences, which a bad link causes too.
+    submerged: Pauses,
     /// When it last came back from a silence.
     came_back: Option<Tick>,
     /// Since when it has had shards to hand over for a fault.
@@ -84,12 +91,8 @@ pub(super) struct Health {
 
 impl Health {
     /// Takes the time between two renewals, under this leader or the last.
-    pub fn note_silence(&mut self, silence: Duration) {
-        if silence > SUSPICION {
-            self.submerged = (self.submerged.0 + 1, self.submerged.1 + silence);
-        } else if silence >= HEARTBEAT {
-            self.submerged = Default::default();
-        }
+    pub fn note_silence(&mut self, silence: Duration, pauses: Option<Pauses>) {
+        self.submerged = pauses.unwrap_or(self.submerged.after(silence));
     }
 
     /// Takes what a renewal says, and the time since the one before.
@@ -103,7 +106,7 @@ impl Health {
     ) {
         let more = (self.absence + gap.min(EXPIRY)).min(MOST_ABSENCE);
         self.absence = if gap > SUSPICION { more } else { self.absence.saturating_sub(gap) };
-        self.log_lag = log_lag;
+        (self.log_lag, self.is_listening) = (log_lag, None);
         self.bad_disk_since = bad_disk.then(|| self.bad_disk_since.unwrap_or(now));
         let since = |peer| self.cannot_reach.get(peer).copied().unwrap_or(now);
         self.cannot_reach = peers.iter().map(|peer| (*peer, since(peer))).collect();
@@ -123,9 +126,10 @@ impl Leader {
         } else {
             self.cuts.must_drain(node).then_some(Symptom::CutFromPeers)
         };
+        let keeps_pausing = (absence >= MOST_ABSENCE && !is_held_off) || self.only_surfaces(node);
         if self.is_gone(now, node) {
             Verdict::Seal(Symptom::Silent)
-        } else if (absence >= MOST_ABSENCE && !is_held_off) || self.only_surfaces(node) {
+        } else if keeps_pausing && self.state.map.is_replaceable(node) {
             Verdict::Seal(Symptom::KeepsPausing)
         } else if self.has_better_owner
             && health.log_lag >= patience.extend(LONGEST_LAG)
@@ -149,26 +153,31 @@ impl Leader {
     fn is_gone(&self, now: Tick, node: Incarnation) -> bool {
         let least = if flaw("early-expiry") { SUSPICION } else { EXPIRY };
         let head_start = self.head_start(node);
-        let (silences, submerged) = self.leases[&node].health.submerged;
+        let Pauses { count: silences, total: submerged } = self.leases[&node].health.submerged;
         let is_overdue = |silence| {
-            silence + head_start >= self.patience.extend(least)
+            silence + head_start >= self.wait_for(node, least)
                 || (self.patience.has_steady_heirs && silences > 0 && silence + submerged >= LONGEST)
                 || self.has_restarted(now, node)
         };
         now - self.leases[&node].heard + head_start >= least
             && self.unexcused_silence(now, node).is_some_and(is_overdue)
+            && !self.is_vouched_for(now, node)
     }
 
     /// Whether its lease must end now to have run out in time, though no one silence is long enough for that.
     fn only_surfaces(&self, node: Incarnation) -> bool {
-        let (silences, time) = self.leases[&node].health.submerged;
-        self.patience.has_steady_heirs && silences > 2 && time + EXPIRY >= LONGEST
+        let Pauses { count, total } = self.leases[&node].health.submerged;
+        self.patience.has_steady_heirs
+            && count > 1
+            && total + EXPIRY >= LONGEST
+            && self.state.map.runs_of(node).next().is_some()
     }
 
     /// Whether the node will probably be sealed in about the time that its heirs need to start processes.
     pub(super) fn is_failing(&self, now: Tick, node: Incarnation) -> bool {
-        let (lease, wait) = (&self.leases[&node], self.patience.extend(EXPIRY) - (EXPIRY - SUSPICION));
-        lease.dismissed || now - lease.heard + self.head_start(node) > wait || lease.health.log_lag >= wait
+        let (lease, wait) = (&self.leases[&node], self.wait_for(node, EXPIRY) - (EXPIRY - SUSPICION));
+        let is_late = now - lease.heard + self.head_start(node) > wait;
+        lease.dismissed || (is_late && !self.is_vouched_for(now, node)) || lease.health.log_lag >= wait
     }
 
     /// Acts on every node's verdict, but for the seal of one that still renews: that is told to give its

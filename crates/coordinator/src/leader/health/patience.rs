@@ -16,15 +16,15 @@ use leasehold_control::{
 };
 use leasehold_model::{Incarnation, Tick};
 
-use super::LONGEST_STALL;
+use super::{Health, LONGEST_STALL};
 use crate::leader::{Leader, leases::Lease};
 
 /// The shortest wait while many nodes are in trouble.
-const SHORTEST: Duration = LONGEST_STALL.checked_div(3).unwrap();
+pub(super) const SHORTEST: Duration = LONGEST_STALL.checked_div(3).unwrap();
 /// The longest while most nodes are steady. It leaves the heirs time to keep the promise.
 pub(super) const LONGEST: Duration = LONGEST_STALL.saturating_sub(EXPIRY).saturating_sub(SUSPICION);
 /// The dead are replaced in the end, whatever the living do.
-const LONGEST_IN_OVERLOAD: Duration = LONGEST_STALL.saturating_mul(2);
+pub(super) const LONGEST_IN_OVERLOAD: Duration = LONGEST_STALL.saturating_mul(2);
 /// A node is always given this much longer than the slowest that came back, within those limits.
 const MARGIN: Duration = EXPIRY.saturating_sub(SUSPICION);
 /// Nodes that fail together have all been silent for this long by the time of their verdict.
@@ -43,6 +43,8 @@ pub(in crate::leader) struct Patience {
     pub is_overloaded: bool,
     /// A third of the nodes are in no trouble, and would have room for the load of the rest.
     pub has_steady_heirs: bool,
+    /// How many have lately come back from a silence, or are silent on a machine that is up.
+    pub slow_nodes: usize,
 }
 
 impl Patience {
@@ -83,11 +85,12 @@ impl Leader {
         while self.patience.silences.pop_front_if(|(at, _)| now - *at > MEMORY).is_some() {}
         // Trouble that stays, as behind a bucket that is down, must not slow verdicts for good.
         let is_news = |time: Duration| (SUSPICION..LONGEST_IN_OVERLOAD).contains(&time);
+        let came_back = |health: &Health| health.came_back.is_some_and(|at| now - at <= MEMORY);
         let is_in_trouble = |Lease { heard, health, .. }: &&Lease| {
             is_news(now - *heard)
                 || is_news(health.log_lag)
                 || health.bad_disk_since.is_some_and(|since| is_news(now - since + SUSPICION))
-                || health.came_back.is_some_and(|at| now - at <= MEMORY)
+                || came_back(health)
         };
         // A node that is held off has shown that its trouble is its own.
         let counted = self.leases.iter().filter(|(node, _)| !self.is_held_off(now, **node));
@@ -95,6 +98,8 @@ impl Leader {
         let (fleet, troubled) = (counted.len(), counted.iter().copied().filter(is_in_trouble).count());
 
         let patience = &mut self.patience;
+        let is_slow = |lease: &&&Lease| came_back(&lease.health) || lease.health.is_listening == Some(true);
+        patience.slow_nodes = counted.iter().filter(is_slow).count();
         let mut returns = Vec::from_iter(patience.silences.iter().map(|(_, silence)| *silence));
         returns.sort_unstable();
         patience.has_steady_heirs = 3 * (fleet - troubled) >= fleet.max(1);

@@ -16,7 +16,7 @@ mod weights;
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_control::{Node, Span, Standing, state::Map};
-use leasehold_model::{GroupId, Incarnation, Jurisdiction, ShardId, Tick};
+use leasehold_model::{GroupId, Incarnation, ShardId, Tick};
 
 pub(super) use self::{balance::Balancer, usage::Usages, weights::Weights};
 
@@ -125,8 +125,8 @@ pub(super) struct Fleet<'a> {
     fit: Vec<&'a Node>,
     /// Those that are given shards only if no other may take them.
     last_resorts: Vec<&'a Node>,
-    /// For each jurisdiction, the node that is to hold no other objects.
-    kept_clear: [Option<Incarnation>; Jurisdiction::ALL.len()],
+    /// The nodes whose logs no other may read.
+    irreplaceable: Vec<Incarnation>,
     /// The regions that have a node.
     regions: BTreeSet<&'a String>,
     pub moves: Vec<Move>,
@@ -147,7 +147,8 @@ impl<'a> Fleet<'a> {
             (*node, Tally { cores, base: weights.base(*node), ..Tally::default() })
         };
         let (tallies, holders, moves) = (map.nodes.keys().map(tally).collect(), BTreeMap::new(), Vec::new());
-        let kept_clear = Jurisdiction::ALL.map(|jurisdiction| kept_clear_for(map, jurisdiction));
+        let live = map.live_nodes().map(|node| node.incarnation);
+        let irreplaceable = live.filter(|node| !map.is_replaceable(*node)).collect();
         let mut fleet = Self {
             now,
             map,
@@ -158,7 +159,7 @@ impl<'a> Fleet<'a> {
             holders,
             fit,
             last_resorts,
-            kept_clear,
+            irreplaceable,
             regions: map.nodes.values().map(|node| &node.region).collect(),
             moves,
         };
@@ -294,43 +295,37 @@ impl<'a> Fleet<'a> {
     /// The nodes that a group's shards may go to. A home region gives way when it has no fit
     /// node. A jurisdiction never does.
     fn pool(&self, group: GroupId) -> Vec<Incarnation> {
-        let may_leave = group.jurisdiction().is_none();
-        let choices = [
-            (&self.fit, false),
-            (&self.fit, may_leave),
-            (&self.last_resorts, false),
-            (&self.last_resorts, may_leave),
-        ];
+        let choices =
+            [(&self.fit, false), (&self.fit, true), (&self.last_resorts, false), (&self.last_resorts, true)];
         let mut pools = choices.into_iter().map(|(nodes, anywhere)| self.allowed(group, nodes, anywhere));
         pools.find(|pool| !pool.is_empty()).unwrap_or_default()
     }
 
     fn allowed(&self, group: GroupId, nodes: &[&Node], anywhere: bool) -> Vec<Incarnation> {
         let belongs = self.belongs(group);
-        nodes.iter().filter(|node| anywhere || belongs(node)).map(|node| node.incarnation).collect()
+        let is_allowed = |node: &Node| if anywhere { may_hold(node, group) } else { belongs(node) };
+        nodes.iter().filter(|node| is_allowed(node)).map(|node| node.incarnation).collect()
     }
 
     /// A group whose home region has no node at all, as when that was renamed, belongs anywhere.
+    ///
+    /// If a node is lost whose log nobody else may read, all its shards wait for another like it. So it
+    /// holds only the groups that no other node in their place could.
     fn belongs(&self, group: GroupId) -> impl Fn(&Node) -> bool + use<'a> {
         let home = self.map.homes.get(&group).filter(|home| self.regions.contains(home));
-        let kept_clear = self.kept_clear;
-        move |node| match group.jurisdiction() {
-            Some(jurisdiction) => node.jurisdictions.contains(&jurisdiction),
-            None => {
-                home.is_none_or(|home| *home == node.region) && !kept_clear.contains(&Some(node.incarnation))
-            }
-        }
+        let is_in_place = move |node: &Node| match group.jurisdiction() {
+            Some(_) => may_hold(node, group),
+            None => home.is_none_or(|home| *home == node.region),
+        };
+        let is_safer = |node: &Node| !self.irreplaceable.contains(&node.incarnation) && is_in_place(node);
+        let has_choice = self.map.serving_nodes().any(|node| is_safer(node));
+        let kept_clear = if has_choice { self.irreplaceable.clone() } else { Vec::new() };
+        move |node| is_in_place(node) && !kept_clear.contains(&node.incarnation)
     }
 }
 
-/// The last node of a jurisdiction that is in use, if its region has another. Nobody may read its log
-/// when it dies, so no other objects should wait for that.
-fn kept_clear_for(map: &Map, jurisdiction: Jurisdiction) -> Option<Incarnation> {
-    map.homes.get(&jurisdiction.group())?;
-    let mut within = map.live_nodes().filter(|node| node.jurisdictions.contains(&jurisdiction));
-    let (Some(last), None) = (within.next(), within.next()) else { return None };
-    let mut others = map.serving_nodes().filter(|node| node.jurisdictions.is_empty());
-    others.any(|node| node.region == last.region).then_some(last.incarnation)
+fn may_hold(node: &Node, group: GroupId) -> bool {
+    group.jurisdiction().is_none_or(|jurisdiction| node.jurisdictions.contains(&jurisdiction))
 }
 
 fn shards_of(spans: &[Span]) -> impl Iterator<Item = ShardId> {

@@ -298,3 +298,17 @@ fn a_newcomer_is_not_blamed_for_a_node_that_is_cut_from_everyone() {
         assert_eq!(world.owners(GroupId(0)), [World::nth(1), World::nth(2), newcomer]);
     }
 }
+
+#[test]
+fn a_jurisdictions_only_node_is_not_sealed_for_pausing() {
+    let mut world = World::with_tenants(2, 1);
+    let (eu, node) = (leasehold_model::Jurisdiction::Eu, world.node("a"));
+    let only = world.admit(Node { jurisdictions: vec![eu], ..node });
+    world.leader.open(world.now, eu.group());
+    world.run(10.0);
+    for renewal in 1..=60 {
+        world.actor(2).is_heard = renewal % 5 == 0;
+        world.run(0.5);
+        assert_eq!(world.owners(eu.group()), [only]);
+    }
+}

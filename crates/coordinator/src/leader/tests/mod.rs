@@ -216,6 +216,8 @@ impl World {
                 applied: self.leader.state.version,
                 log_lag_ms: actor.stalled_since.map_or(0, |since| (self.now - since).as_millis() as u64),
                 unreachable: actor.unreachable.clone(),
+                reached: None,
+                pauses: None,
                 bad_disk: actor.has_bad_disk,
                 load: loads.remove(&Some(*node)),
             };

@@ -416,3 +416,22 @@ fn groups_whose_home_region_has_no_node_any_more_are_still_balanced() {
     world.run(20.0);
     assert_eq!([renamed[0], added[0], added[1]].map(|node| world.shards_of(node)), [2 * GroupId::SHARDS; 3]);
 }
+
+#[test]
+fn a_node_whose_log_no_other_may_read_holds_only_what_no_other_could() {
+    let [us, fedramp] = [Jurisdiction::Us, Jurisdiction::Fedramp];
+    let mut world = World::new(0);
+    let [both, ..] = [vec![us, fedramp], vec![us], vec![fedramp]].map(|jurisdictions| {
+        let node = world.node("a");
+        world.admit(Node { jurisdictions, ..node })
+    });
+    (0..6).for_each(|_| _ = world.add_tenant(None));
+    world.run(10.0);
+    assert!(world.shards_of(both) > 0);
+    [us, fedramp].iter().for_each(|it| world.leader.open(world.now, it.group()));
+    world.run(20.0);
+    assert_eq!(world.shards_of(both), 0);
+    (1..3).for_each(|node| world.actor(node).intent = Intent::Drain);
+    world.run(20.0);
+    assert_eq!(world.shards_of(both), 8 * GroupId::SHARDS);
+}

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, join};
 use leasehold_testbed::{
-    Account, Cut, Fleet, Launch, Minio, PATIENCE, Reply, STORE, Script, api_result, client, eventually,
-    expected_failure, reqwest::Method, succeeds,
+    Account, Cut, Fleet, Launch, Minio, PATIENCE, Reply, STORE, Script, Treatment, api_result, client,
+    eventually, reqwest::Method, succeeds,
 };
 use serde_json::json;
 
@@ -92,8 +92,7 @@ async fn it_serves_until_it_has_missed_a_change_and_then_ends_its_sockets() {
     let mut socket = app.websocket("/").await;
     cut_off_the_first(&fleet);
     eventually("the node is expired", async || (fleet.expiries() > 0).then_some(())).await;
-    // One slow listing would leave it hearing nobody, which is a reason to refuse.
-    assert_eq!(app.get_when_served("/").await.text(), "old");
+    assert_eq!(app.get("/").await.ok().text(), "old");
 
     fleet.deploy(saying("new")).await;
     assert_eq!(app.get("/").await.status, 503);
@@ -117,7 +116,7 @@ async fn it_runs_no_old_code_when_it_has_lost_the_store_too() {
     assert_eq!(app.get("/").await.status, 503);
 }
 
-/// To these nodes it looks like an outage of the store and the coordinators, which they must serve through.
+/// To these nodes it looks like an outage of the store and the coordinators.
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_are_cut_off_together_run_no_old_code() {
     let launches = ["far", "far", "near"].map(|region| Launch::default().env("LEASEHOLD_REGION", region));
@@ -134,8 +133,7 @@ async fn nodes_that_are_cut_off_together_run_no_old_code() {
     }
     fleet.deploy(saying("new")).await;
     let answer = app.get("/").await.text();
-    expected_failure("old code ran", async { assert_ne!(answer, "old", "old code ran after the deploy") })
-        .await;
+    assert_ne!(answer, "old", "old code ran after the deploy");
 }
 
 /// Does one thing to each of many entries, and answers with how many were found.
@@ -165,7 +163,13 @@ async fn it_serves_no_cache_entry_that_was_deleted_elsewhere() {
     tokio::time::sleep(Duration::from_secs(4)).await;
     assert_eq!(found("/match").await, 32);
 
-    fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[fleet.coordinators[0].ip, STORE]);
+    // It can't learn that it is sealed. It can still see that it has missed no change, or it would run nothing.
+    let owner = fleet.nodes[0].ip;
+    fleet.store.treat(move |request| {
+        let is_for_its_log = request.sender == owner && request.path.contains("/cluster/logs/");
+        if is_for_its_log { Treatment::Reset } else { Treatment::Pass }
+    });
+    fleet.network.cut(owner, Cut::Both, &[fleet.coordinators[0].ip]);
     fleet.coordinators[0].resume();
     let heir = fleet.add_node(Default::default()).await.ip;
     fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[heir]);

@@ -1,6 +1,6 @@
 //! Outages during which every process runs and a coordinator answers.
 
-use leasehold_testbed::{Fleet, Launch, Minio, Script, Treatment, eventually, fails, printed};
+use leasehold_testbed::{Cut, Fleet, Launch, Minio, Script, Treatment, eventually, fails, printed};
 
 use super::{ROOMS, chat};
 
@@ -43,4 +43,34 @@ async fn shards_that_no_node_may_own_show_as_an_outage() {
     for command in ["status", "doctor"] {
         fails(fleet.run(&[command]).await, "256 shards have no");
     }
+}
+
+#[tokio::test]
+async fn nodes_that_cannot_reach_each_other_show_as_an_outage() {
+    let fleet = Fleet::start(1, 5).await;
+    fleet.deploy(chat()).await.post("/", "lobby").await.ok();
+    let nodes = Vec::from_iter(fleet.nodes.iter().map(|node| node.ip));
+    (0..4).for_each(|index| fleet.network.cut(nodes[index], Cut::Both, &nodes[index + 1..]));
+    eventually("status fails with the reason", async || {
+        let output = fleet.run(&["status"]).await;
+        let has_reason = ["can't reach the objects on", "nodes are unreachable"];
+        (!output.status.success() && has_reason.iter().any(|it| printed(&output).contains(it))).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_renamed_for_a_namesake_is_listed_once() {
+    let twin = Launch { name: Some("twin"), ..Launch::default() };
+    let mut fleet = Fleet::start_with(1, vec![twin.clone()]).await;
+    fleet.add_node(twin).await.ready().await;
+    let status = async || printed(&fleet.run(&["status"]).await);
+    eventually("the later is renamed", async || status().await.contains("twin@").then_some(())).await;
+    fleet.nodes[0].destroy();
+    let is_alone = async || {
+        let text = printed(&fleet.run(&["status"]).await);
+        (text.contains("twin@") && !text.contains("\ntwin ")).then_some(text)
+    };
+    let text = eventually("the first has left the map", is_alone).await;
+    assert!(!text.contains("Not joined"), "{text}");
 }

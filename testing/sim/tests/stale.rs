@@ -1,0 +1,144 @@
+//! Nodes with no lease serve for as long as they can show that they have missed no change, and no longer.
+
+mod common;
+
+use std::{sync::Arc, time::Duration};
+
+use common::with_each_seed;
+use leasehold_model::{
+    GroupId, TenantId,
+    catalog::{Edit, Tenant, Transaction},
+};
+use leasehold_sim::{Cluster, CutKind, ProcessId, Shape, Side, Sim};
+
+const SEEDS: u64 = 6;
+const CUT: Duration = Duration::from_secs(120);
+/// By then every lease from before a fault is over.
+const LAPSE: Duration = Duration::from_secs(5);
+/// The tenant that a cluster starts with. Its home is the first region.
+const TENANT: TenantId = TenantId([0; 16]);
+
+fn play<F: Future<Output = ()> + Send + 'static>(shape: Shape, test: fn(Arc<Cluster>, CutKind) -> F) {
+    with_each_seed(SEEDS, |seed| {
+        let (shape, kind) =
+            (shape.clone(), [CutKind::Hold, CutKind::Drop, CutKind::Refuse][seed as usize % 3]);
+        let run = async move |sim: Sim| {
+            let cluster = Cluster::start(sim.clone(), shape).await;
+            sim.sleep(LAPSE).await;
+            test(cluster, kind).await;
+        };
+        Sim::run(seed, run).unwrap();
+    });
+}
+
+fn part(cluster: &Cluster, kind: CutKind, ones: &[ProcessId], others: &[ProcessId]) {
+    for (one, other) in ones.iter().flat_map(|one| others.iter().map(move |other| (one, other))) {
+        cluster.cut_both_ways(Side::One(*one), Side::One(*other), kind, CUT);
+    }
+}
+
+async fn serves(cluster: &Cluster, node: ProcessId, tenant: TenantId) -> bool {
+    cluster
+        .on(node, async move |member| member.check_up_to_date(|| Some(tenant)).await.is_ok())
+        .await
+        .unwrap()
+}
+
+/// Makes or changes a tenant as the API does, and says whether that was confirmed.
+async fn change(cluster: &Cluster, via: ProcessId, id: TenantId, group: GroupId) -> bool {
+    let change = cluster.on(via, async move |member| {
+        let edits = vec![Edit::PutTenant(Tenant::new(id, format!("tenant{}", id.0[0]), group))];
+        let revision = member.catalog().revision(id);
+        let version = member.commit(Transaction { tenant: id, revision, edits }).await.unwrap();
+        futures::try_join!(member.everywhere(version, [group]), member.mark(version)).is_ok()
+    });
+    change.await.unwrap()
+}
+
+#[test]
+fn every_node_serves_through_an_outage_of_the_store_or_of_the_coordinators() {
+    play(Shape::default(), |cluster, kind| async move {
+        for side in [Side::Stores, Side::Coordinators] {
+            cluster.cut_both_ways(side, Side::Everything, kind, Duration::from_secs(40));
+            let end = cluster.sim.now() + Duration::from_secs(60);
+            while cluster.sim.now() < end {
+                let (node, asked) = (cluster.any(&cluster.nodes()).unwrap(), cluster.sim.now());
+                assert!(serves(&cluster, node, TENANT).await, "without the {side:?}");
+                assert!(cluster.sim.now() - asked < Duration::from_secs(1));
+                cluster.sim.sleep(Duration::from_millis(100)).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_standby_that_died_earlier_does_not_stop_them_in_an_outage_of_the_store() {
+    play(Shape::default(), |cluster, kind| async move {
+        let standby = cluster.coordinators().into_iter().find(|it| !cluster.leaders().contains(it));
+        cluster.sim.kill(standby.unwrap());
+        cluster.sim.sleep(3 * LAPSE).await;
+        cluster.cut_both_ways(Side::Stores, Side::Everything, kind, CUT);
+        cluster.sim.sleep(LAPSE).await;
+        assert!(serves(&cluster, cluster.nodes()[0], TENANT).await);
+    });
+}
+
+#[test]
+fn nodes_that_are_cut_off_with_the_old_leader_refuse_and_are_not_ready() {
+    play(Shape { nodes: 5, ..Shape::default() }, |cluster, kind| async move {
+        let (nodes, leader) = (cluster.nodes(), cluster.leaders());
+        let standbys = Vec::from_iter(cluster.coordinators().into_iter().filter(|it| !leader.contains(it)));
+        let beyond = [&nodes[4..], &standbys, &[cluster.store(0)]].concat();
+        part(&cluster, kind, &[&nodes[..4], &leader].concat(), &beyond);
+        cluster.sim.sleep(3 * LAPSE).await;
+        assert!(change(&cluster, nodes[4], TENANT, GroupId(0)).await);
+        for node in &nodes[..4] {
+            assert!(!serves(&cluster, *node, TENANT).await && !cluster.member(*node).is_ready());
+        }
+    });
+}
+
+#[test]
+fn a_node_that_is_alone_in_its_region_refuses_once_it_is_cut_off() {
+    play(Shape { nodes: 2, regions: 2, ..Shape::default() }, |cluster, kind| async move {
+        let [near, far] = cluster.nodes()[..] else { unreachable!() };
+        cluster.cut_both_ways(Side::One(far), Side::Everything, kind, CUT);
+        cluster.sim.sleep(2 * LAPSE).await;
+        assert!(change(&cluster, near, TENANT, GroupId(0)).await);
+        assert!(!serves(&cluster, far, TENANT).await);
+    });
+}
+
+#[test]
+fn a_region_that_is_cut_off_with_its_bucket_serves_just_the_tenants_whose_changes_wait_for_it() {
+    play(Shape { nodes: 6, regions: 2, group_width: 1, ..Shape::default() }, |cluster, kind| async move {
+        let (nodes, local) = (cluster.nodes(), TenantId([1; 16]));
+        let group = cluster.on(nodes[0], async |member| member.choose_group(Some("region1")).await);
+        let group = group.await.unwrap().unwrap();
+        assert!(change(&cluster, nodes[0], local, group).await);
+        cluster.cut_both_ways(Side::Region(1), Side::Beyond(1), kind, CUT);
+        cluster.sim.sleep(2 * LAPSE).await;
+        assert!(change(&cluster, nodes[0], TENANT, GroupId(0)).await);
+        assert!(!change(&cluster, nodes[0], local, group).await);
+        for node in nodes.into_iter().skip(1).step_by(2) {
+            assert!(serves(&cluster, node, local).await && !serves(&cluster, node, TENANT).await);
+            assert!(cluster.member(node).is_ready());
+        }
+    });
+}
+
+/// An open bug. To the old leader and its nodes, this is exactly an outage of the store.
+#[test]
+#[should_panic(expected = "a node served after it had missed a change")]
+fn expected_failure_nodes_that_are_cut_off_with_every_coordinator_refuse_once_a_new_one_leads() {
+    let run = async |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { coordinators: 1, ..Shape::default() }).await;
+        let (nodes, old) = (cluster.nodes(), cluster.coordinators());
+        cluster.start_coordinator(1);
+        let beyond = [nodes[2], cluster.coordinators()[1], cluster.store(0)];
+        part(&cluster, CutKind::Drop, &[&nodes[..2], &old].concat(), &beyond);
+        sim.sleep(3 * LAPSE).await;
+        change(&cluster, nodes[2], TENANT, GroupId(0)).await && serves(&cluster, nodes[0], TENANT).await
+    };
+    assert!(!Sim::run(0, run).unwrap(), "a node served after it had missed a change");
+}
