@@ -15,10 +15,17 @@ this one bug. HTTP bodies (`fetch`, KV, R2, the cache) don't leak, even on stock
 **Tests.** Those, `objects::arguments`, and `another_objects_lost_write_breaks_no_stream`.
 
 **Cost.** An RPC's address is about 115 bytes longer. The glue can't name a facet, a passed stub's proxy, or an object that has set its own WebSocket event timeout. Their calls' streams
-break, as retryable, when any object of the process loses a change. So does a stream in a call that is made in the same millisecond as its own object's loss.
+break, as retryable, when any object of the process loses a change. The date is that of the call, so later streams on a target that it returned break too, until the target is fetched again.
+Each rollback, which includes a write before `deleteAll()` in its turn, waits up to 1 ms.
 
-**Still open.** A facet's stream can tell *its parent* of a write that a deferred constraint then undoes. That never leaves the process, so no gate of ours sees it
-(`a_facets_stream_tells_its_parent_of_no_lost_write`, an expected failure). An abort or a throw doesn't leak that way.
+**A wrong guess.** We took a call in the same millisecond as a loss for a rare race. A model tester showed that a parent's `catch` always runs in it. So the library waits for the next millisecond
+(`a_parent_may_pass_a_stream_as_soon_as_it_has_caught_a_facets_failure`).
+
+**Still open.** No gate of ours sees a stream that stays in its process, and stock workerd does the same in both of these. Each has an expected failure.
+
+- A facet's stream can tell its parent of a write that a deferred constraint then undoes (`a_facets_stream_tells_its_parent_of_no_lost_write`).
+- A stream that is passed to an entrypoint from `ctx.exports`, and read under `waitUntil`, can tell of any lost write (`a_stream_tells_an_entrypoint_in_its_own_process_of_no_lost_write`).
 
 **Options that lost.** Delaying `enqueue` until the commit would cover that too, but changes `desiredSize`, errors and BYOB reads for every stream. Ending the process at each loss that follows a
-chunk needs a way from JavaScript to the library, and would reset whole processes when a streaming object moves.
+chunk needs a way from JavaScript to the library, and would reset whole processes when a streaming object moves. Ending it whenever a facet's commit fails would close the first open case, but then no
+parent could catch a facet's broken constraint.

@@ -37,6 +37,6 @@ found that and the model didn't, because its three runs shared their seeds. They
 | Tell a close from a commit by the calls between them | A failed commit rolls back first and closes later, just as an idle commit and an abort do |
 | Commit the turn at the close | `ctx.abort()` is how code undoes a turn, and a heap can run out in the middle of one |
 
-**What stays.** A turn that removes data and then really loses a change still ends its process. `INSERT OR ROLLBACK` and an `INSERT ... RETURNING` left unfinished are such turns: stock workerd resets the object too,
+**What stays.** A turn that removes data and then really loses a change still ends its process (`a_turn_that_is_lost_after_a_removal_resets_no_other_object`, an expected failure). `INSERT OR ROLLBACK` and an `INSERT ... RETURNING` left unfinished are such turns: stock workerd resets the object too,
 and keeps the deletion without the writes. A facet's real loss also breaks off its parent's open streams (`a_facets_lost_write_breaks_no_stream_of_its_parent`, an expected failure), since the node can't see which came from the facet.
 An explicit transaction with `facets.delete()` *inside* it has no timer: one would split it when its commit is only queued. If it awaits its own request in a process that is never idle, workerd resets it after 30 s.

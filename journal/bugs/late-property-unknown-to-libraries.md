@@ -11,4 +11,7 @@
 The same tester found two older differences, which are fixed too. `JSON.stringify(stub)` gave `undefined`, since `toJSON` was taken for a remote method. `getByName()` and `idFromName()` with no
 argument named the object "undefined", where workerd throws.
 
+**What the fix broke.** Hiding `toJSON` made a remote method of that name uncallable, and the new trap made assigning to a method throw. A model tester found both within minutes. A call of `toJSON` is now remote unless
+its one argument is a string, as `JSON.stringify`'s is.
+
 **Tests.** The cases in `differential/objects/properties.js`.

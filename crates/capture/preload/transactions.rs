@@ -40,7 +40,20 @@ enum Stage {
     /// It has dropped the write lock. It changed nothing, unless SQLite reports a rollback next.
     Over,
     /// That is no loss if its database is removed next.
-    RolledBack,
+    RolledBack {
+        at_ms: u64,
+    },
+}
+
+impl Stage {
+    /// The glue dates its calls in milliseconds. Waiting for the next one gives a later date to a call that follows
+    /// the loss, as from a parent that catches its facet's failure.
+    fn rolled_back_now() -> Self {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let at_ms = now.as_millis() as u64;
+        std::thread::sleep(Duration::from_millis(at_ms + 1) - now);
+        Self::RolledBack { at_ms }
+    }
 }
 
 struct Open {
@@ -81,7 +94,7 @@ impl Transactions {
     }
 
     pub fn rolled_back(&mut self, database: FileName) {
-        self.open.entry(database).and_modify(|open| open.stage = Stage::RolledBack);
+        self.open.entry(database).and_modify(|open| open.stage = Stage::rolled_back_now());
     }
 
     /// The kind of a database's transaction, while it has the write lock.
@@ -92,12 +105,13 @@ impl Transactions {
 
     /// Ends those that are over. `lost` hears of each that was rolled back, before any of its output is let go.
     pub fn conclude(&mut self, ring: &mut Ring, lost: impl Fn(&FileName)) {
-        let is_over = |open: &Open| matches!(open.stage, Stage::Over | Stage::RolledBack);
+        let is_over = |open: &Open| matches!(open.stage, Stage::Over | Stage::RolledBack { .. });
         let over = Vec::from_iter(self.open.extract_if(|_, open| is_over(open)));
-        for (database, _) in over.iter().filter(|(_, open)| open.stage == Stage::RolledBack) {
-            lost(database);
-            let now_ms = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-            ring.publish(Tag::Undone, database, now_ms, &[]);
+        for (database, open) in &over {
+            if let Stage::RolledBack { at_ms } = open.stage {
+                lost(database);
+                ring.publish(Tag::Undone, database, at_ms, &[]);
+            }
         }
         over.iter().for_each(|(database, _)| self.release(database.root(), ring));
     }
@@ -128,7 +142,7 @@ impl Transactions {
         for (database, open) in self.open.iter_mut().filter(|(_, open)| open.stage == Stage::Writing) {
             let is_overdue = open.polled.get_or_insert_with(Instant::now).elapsed() >= LONGEST_PASSED_OVER;
             match open.kind {
-                Kind::Turn if is_idle => open.stage = Stage::RolledBack,
+                Kind::Turn if is_idle => open.stage = Stage::rolled_back_now(),
                 Kind::Explicit if is_idle || is_overdue => {
                     open.stage = Stage::PassedOver;
                     passed_over.push(database.root());

@@ -69,12 +69,24 @@ export function connectStubs(bindings) {
   }
   // Any other name is a remote method or property.
   const wildcard = new Proxy(native, {
-    get: (target, key, stub) => (isRemote(key) && key !== "toJSON" && stub[ROUTE] ? remote(stub[ROUTE], key) : target[key]),
+    get(target, key, stub) {
+      if (!isRemote(key) || !stub[ROUTE]) return target[key];
+      return key === "toJSON" ? toJsonOf(stub) : remote(stub[ROUTE], key);
+    },
     has: (target, key) => isRemote(key) || key in target,
     getPrototypeOf: (target) => target,
   });
   setPrototypeOf(Fetcher.prototype, wildcard);
   return NOTHING;
+}
+
+/**
+ * `JSON.stringify` passes over a native stub's remote `toJSON`. Its call is known by its one argument, a key.
+ * @param {any} stub
+ */
+function toJsonOf(stub) {
+  return (/** @type {unknown[]} */ ...args) =>
+    args.length === 1 && typeof args[0] === "string" ? stub : apply(remote(stub[ROUTE], "toJSON"), stub, args);
 }
 
 /**
@@ -146,6 +158,7 @@ function lateProperty(path, route) {
   return new Proxy(() => {}, {
     apply: (_, __, args) => use((property) => apply(property, undefined, args)),
     getPrototypeOf: () => propertyPrototype ?? null,
+    set: () => true,
     // workerd follows a path through a function only by its own properties.
     getOwnPropertyDescriptor: (_, key) => (isRemote(key) ? { configurable: true } : undefined),
     get(target, key) {

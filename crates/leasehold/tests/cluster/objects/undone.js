@@ -7,10 +7,14 @@ const bytes = (text) => new TextEncoder().encode(text);
 export class Hearer extends DurableObject {
   heard = "";
 
+  hear(chunk) {
+    this.heard += new TextDecoder().decode(chunk);
+  }
+
   async listen(given) {
     try {
       const stream = typeof given === "function" ? await given() : (given.body ?? given);
-      for await (const chunk of stream) this.heard += new TextDecoder().decode(chunk);
+      for await (const chunk of stream) this.hear(chunk);
     } catch {
       // It ends with its object.
     }
@@ -35,6 +39,15 @@ export class Service extends WorkerEntrypoint {
   listen(stream, name) {
     return this.env.HEARERS.getByName(name).listen(stream.pipeThrough(new TransformStream()));
   }
+
+  // It outlives its caller, and passes on what it reads in calls of its own.
+  listenLater(stream, name) {
+    const hearer = this.env.HEARERS.getByName(name);
+    const read = async () => {
+      for await (const chunk of stream) await hearer.hear(chunk);
+    };
+    this.ctx.waitUntil(read().catch(() => {}).then(() => hearer.listen([])));
+  }
 }
 
 export class Part extends DurableObject {
@@ -50,6 +63,7 @@ export class Part extends DurableObject {
       request: () => hearer.listen(new Request("http://hearer/", { method: "POST", body })),
       callback: () => hearer.listen(() => body),
       service: () => SERVICE.listen(body, name),
+      loopback: () => this.ctx.exports.Service.listenLater(body, name),
       passed: async () => (await hearer.echo(hearer)).listen(body),
       body: () => hearer.fetch("http://hearer/", { method: "POST", body }),
       kv: () => KV.put(name, body),
@@ -101,6 +115,26 @@ export class Seller extends Part {
     await hearer.listen([bytes(heard)]);
   }
 
+  async replaceAndFail() {
+    const { storage } = this.ctx;
+    await storage.put("old", true);
+    await storage.sync();
+    await storage.deleteAll();
+    storage.sql.exec("CREATE TABLE seats (id PRIMARY KEY); INSERT OR ROLLBACK INTO seats VALUES (1), (1)");
+  }
+
+  async reportFailures() {
+    const hearer = this.env.HEARERS.getByName("reports");
+    for (let round = 0; round < 20; round++) {
+      await this.on(true, "sell", "abort").catch(() => hearer.listen(new Response("!").body));
+    }
+    return hearer.until("over");
+  }
+
+  life() {
+    return (this.born ??= crypto.randomUUID());
+  }
+
   async fetch() {
     const [client, server] = Object.values(new WebSocketPair());
     this.ctx.acceptWebSocket(server);
@@ -115,6 +149,8 @@ export class Seller extends Part {
 export default {
   async fetch(request, env) {
     if (request.headers.has("upgrade")) return env.SELLERS.getByName("socket").fetch(request);
+    const { pathname } = new URL(request.url);
+    if (request.method === "GET") return Response.json(await env.SELLERS.getByName(pathname)[pathname.slice(1)]());
     const plan = { ...(await request.json()), name: crypto.randomUUID() };
     const { way, name, isFacet, ending, meanwhile } = plan;
     const [seller, hearer] = [() => env.SELLERS.getByName(name), env.HEARERS.getByName(name)];

@@ -88,3 +88,26 @@ async fn a_facets_stream_tells_its_parent_of_no_lost_write() {
     }
     expected_failure_at_times("an undone write was heard of", check(&app, plan("violate"))).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_turn_that_is_lost_after_a_removal_resets_no_other_object() {
+    let (_fleet, app) = start().await;
+    let life = app.get_when_served("/life").await.json();
+    assert_ne!(app.get("/replaceAndFail").await.status, 200);
+    let later = app.get_when_served("/life").await.json();
+    expected_failure("a neighbour was reset", async { assert!(later == life, "a neighbour was reset") })
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_parent_may_pass_a_stream_as_soon_as_it_has_caught_a_facets_failure() {
+    let (_fleet, app) = start().await;
+    assert_eq!(app.get("/reportFailures").await.ok().json(), "!".repeat(20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_tells_an_entrypoint_in_its_own_process_of_no_lost_write() {
+    let (_fleet, app) = start().await;
+    let plan = |ending| json!({"way": "loopback", "ending": ending});
+    expected_failure_at_times("an undone write was heard of", check(&app, plan("abort"))).await;
+}

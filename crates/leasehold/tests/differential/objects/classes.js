@@ -84,6 +84,10 @@ export class Probe extends DurableObject {
     return `called with ${value}`;
   }
 
+  toJSON() {
+    return "remote";
+  }
+
   catch() {
     return "caught";
   }

@@ -17,6 +17,12 @@ export default {
   },
   pathThroughAStub: ({ ctx }) => outcomes([() => ctx.exports.Desk.probe.answer, () => ctx.exports.Desk.probe.nested.deeper.double(4)]),
   stubAsJson: ({ env, name }) => JSON.stringify(env.PROBES.getByName(name)),
+  methodNamedToJson: ({ env, name }) => env.PROBES.getByName(name).toJSON(),
+  assignedToAMethod({ env, name }) {
+    const { echo } = env.PROBES.getByName(name);
+    echo.label = "harmless";
+    return echo(1);
+  },
   noName: async ({ env: { PROBES } }) => (await outcomes([() => PROBES.idFromName().name, () => PROBES.getByName().name])).map((it) => it.threw?.name),
   undefinedName: ({ env }) => outcome(() => env.PROBES.getByName(undefined).name),
 };
