@@ -115,9 +115,17 @@ impl<'a> Walk<'a> {
     }
 
     pub async fn run(&self) -> anyhow::Result<Vec<Problem>> {
-        let findings = self.objects().await?;
+        let mut findings = self.objects().await?;
         let mut problems = self.code().await?;
         let catalog = self.source.catalog();
+        // A deleted object is erased pack by pack, so meanwhile its history may have gaps.
+        findings.retain(|finding| {
+            !matches!(finding, Finding::Object(it) if catalog.has_deleted(it.object.kind, it.object.namespace))
+        });
+        // Every object has been rebuilt without these parts. Their pack may never be rewritten.
+        if findings.iter().all(|finding| matches!(finding, Finding::Part(_))) {
+            findings.clear();
+        }
         problems.extend(findings.iter().map(|finding| {
             let namespace = match finding {
                 Finding::Object(damage) => catalog.namespace(damage.object.namespace),
@@ -181,7 +189,7 @@ impl<'a> Walk<'a> {
             drop(std::fs::remove_file(path));
             let bodies = bodies.map_err(|error| damaged("its keys", error))?;
             // The catalog is newer than the object, so a namespace that it lacks has been deleted.
-            if self.source.catalog().namespace(namespace).is_none() {
+            if self.source.catalog().has_deleted(object.key.kind, namespace) {
                 continue;
             }
             let checks = stream::iter(&bodies)

@@ -22,7 +22,7 @@ pub use self::{
 };
 use self::{namespaces::Namespaces, routes::Routes};
 use crate::{
-    Digest, FunctionId, NamespaceId, TenantId,
+    Digest, FunctionId, Kind, NamespaceId, TenantId,
     version::{Binding, Version},
 };
 
@@ -110,6 +110,12 @@ impl Catalog {
 
     pub fn namespace(&self, id: NamespaceId) -> Option<&Arc<Namespace>> {
         self.namespaces.get(id)
+    }
+
+    /// Whether objects of this kind and namespace have been deleted. The catalog must be newer than they are.
+    pub fn has_deleted(&self, kind: Kind, namespace: NamespaceId) -> bool {
+        let is_listed = matches!(kind, Kind::Durable | Kind::Kv | Kind::R2 | Kind::Queue | Kind::D1);
+        is_listed && self.namespace(namespace).is_none()
     }
 
     pub fn namespaces(&self) -> impl Iterator<Item = &Arc<Namespace>> {

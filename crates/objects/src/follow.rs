@@ -89,8 +89,7 @@ async fn inheritances(node: &ObjectsNode) {
         while let Ok(inherited) = storage.inherited().await {
             let catalog = node.member.catalog();
             for (kind, namespace) in inherited {
-                let is_listed = matches!(kind, Kind::Durable | Kind::Kv | Kind::R2 | Kind::Queue | Kind::D1);
-                if is_listed && catalog.namespace(namespace).is_none() {
+                if catalog.has_deleted(kind, namespace) {
                     storage.forget(namespace);
                 }
             }

@@ -66,11 +66,9 @@ async fn packed(scratch: &Scratch, writes: &[(String, String)]) -> Minio {
     fleet.minio
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_backup_has_every_object_that_a_missing_part_of_its_pack_spares() {
-    let scratch = Scratch::default();
+async fn packed_with_parts_lost(scratch: &Scratch) -> Minio {
     let minio =
-        packed(&scratch, &Vec::from_iter((0..40).map(|blob| (format!("/blob/{blob}"), String::new())))).await;
+        packed(scratch, &Vec::from_iter((0..40).map(|blob| (format!("/blob/{blob}"), String::new())))).await;
     let is_first_of_many = |file: &std::path::PathBuf| {
         text(file).ends_with(".0") && file.metadata().unwrap().len() == PART_BYTES
     };
@@ -78,7 +76,28 @@ async fn a_backup_has_every_object_that_a_missing_part_of_its_pack_spares() {
         Vec::from_iter(files_under(&scratch.join("bucket/state")).into_iter().filter(is_first_of_many));
     assert!(!parts.is_empty(), "no pack has several parts");
     parts.iter().for_each(|part| fs::remove_file(part).unwrap());
+    minio
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_that_no_object_needs_fails_no_backup() {
+    let scratch = Scratch::default();
+    packed_with_parts_lost(&scratch).await;
+    let fleet = on_folder(&scratch.join("bucket")).await;
+    let (bucket, rest) = (url(&scratch.join("bucket")), scratch.join("rest"));
+    fails(offline(&fleet.minio, &["verify", "--bucket", &bucket]).await, "damaged");
+    succeeds(fleet.run(&["tenant", "delete", "dev"]).await, "");
+    // Its objects are not erased yet.
+    fleet.nodes[0].process.kill();
+    succeeds(offline(&fleet.minio, &["verify", "--bucket", &bucket]).await, "Sound");
+    succeeds(offline(&fleet.minio, &["backup", text(&rest), "--bucket", &bucket]).await, "Backup 1");
+    succeeds(offline(&fleet.minio, &["verify", "--backup", text(&rest)]).await, "Sound");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_has_every_object_that_a_missing_part_of_its_pack_spares() {
+    let scratch = Scratch::default();
+    let minio = packed_with_parts_lost(&scratch).await;
     let (bucket, rest) = (url(&scratch.join("bucket")), scratch.join("rest"));
     fails(offline(&minio, &["backup", text(&rest), "--bucket", &bucket]).await, "left out");
     let mut exported = Vec::new();
