@@ -36,13 +36,14 @@ async fn an_exception_is_logged_with_its_tenant_function_stack_and_ray() {
     let cluster = Dev::nodes(1).start().await;
     for script in [Script::new("plain", SHOP), Script::new("hosting", SHOP).object("TILL", "Till")] {
         let (name, app) = (script.name.clone(), cluster.deploy(script).await);
-        for path in ["throw", "later"] {
+        for path in ["throw", "later"].into_iter().chain((name == "hosting").then_some("jam")) {
             let (own, cart) = (app.get("/own").await, format!("{name}-{path}"));
             let reply = app.get(&format!("/{path}/{cart}")).await;
             let line = exception(&cluster, &cart).await;
             assert!(line.contains(&format!("tenant=\"dev\" function=\"{name}\"")), "{line}");
             let ray = format!(" ray=\"{}\"", reply.header("cf-ray").unwrap());
-            assert_eq!(line.contains(&ray), path != "later", "{line}");
+            // An object's exception is in another process than its request.
+            assert!(path == "jam" || line.contains(&ray) == (path == "throw"), "{line}");
             assert!(!line.contains(own.header("cf-ray").unwrap()), "{line}");
         }
     }

@@ -19,8 +19,11 @@ fn app(version: u32) -> Script {
 }
 
 async fn start() -> (Fleet, App) {
-    let fleet =
-        Fleet::empty(Minio::start().await).with_group_width(1).started(1, vec![Launch::default()]).await;
+    start_with(Launch::default()).await
+}
+
+async fn start_with(launch: Launch) -> (Fleet, App) {
+    let fleet = Fleet::empty(Minio::start().await).with_group_width(1).started(1, vec![launch]).await;
     let app = fleet.deploy(app(1)).await;
     for name in ["a", "b"] {
         app.get_when_served(&format!("/where/{name}")).await;
@@ -28,15 +31,27 @@ async fn start() -> (Fleet, App) {
     (fleet, app)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_answer_waits_for_the_write_of_an_object_that_its_object_called() {
-    let (fleet, app) = start().await;
+async fn time_to_hear_of_a_neighbours_write(launch: Launch) -> Duration {
+    let (fleet, app) = start_with(launch).await;
     fleet
         .store
         .treat(|request| if request.conditional { Treatment::Delay(STORE_DELAY) } else { Treatment::Pass });
     let began = Instant::now();
     app.get("/addTo/a?with=b").await.ok();
-    assert!(began.elapsed() >= STORE_DELAY / 2, "{:?}", began.elapsed());
+    began.elapsed()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_waits_for_the_write_of_an_object_that_its_object_called() {
+    let time = time_to_hear_of_a_neighbours_write(Launch::default()).await;
+    assert!(time >= STORE_DELAY / 2, "{time:?}");
+}
+
+#[cfg(feature = "flaws")]
+#[tokio::test(flavor = "multi_thread")]
+async fn with_no_gate_that_answer_comes_early() {
+    let time = time_to_hear_of_a_neighbours_write(Launch::default().env("LEASEHOLD_FLAW", "no-gate")).await;
+    assert!(time < STORE_DELAY / 2, "{time:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
