@@ -27,7 +27,7 @@ use crate::{Request, RunError};
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
 
 /// A path to an open file that fits a socket address, however deep the file lies.
-pub(crate) fn short_path(file: impl AsFd) -> PathBuf {
+fn short_path(file: impl AsFd) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_fd().as_raw_fd()).into()
 }
 

@@ -151,7 +151,10 @@ impl Launcher {
     ) -> io::Result<(KillOnDrop, fs::File, Output)> {
         let id = ProcessId(self.last_id.fetch_add(1, Relaxed) + 1);
         let path = tempfile::Builder::new().prefix(&format!("{id}-")).tempdir_in(&self.options.dir)?;
-        let folder = fs::File::open(&path)?;
+        // Without a sandbox, the node's sockets lie beside it.
+        let working_folder = path.path().join("work");
+        fs::create_dir(&working_folder)?;
+        let folder = fs::File::open(&working_folder)?;
         let exited = CancellationToken::new();
         let announce_exit = exited.clone().drop_guard();
         let requester = Requester {
@@ -162,7 +165,7 @@ impl Launcher {
             gate,
         };
         let events = EventCount::default();
-        sockets::listen(&folder, requester, events.clone(), self.clone(), &exited)?;
+        let (for_process, for_node) = sockets::unbound()?;
 
         // The config holds secrets, so it never touches a disk.
         let mut stdin = fs::File::from(memfd_create("config", MemfdFlags::CLOEXEC)?);
@@ -178,7 +181,8 @@ impl Launcher {
             program: self.options.workerd.clone(),
             arguments: command.split(' ').map(String::from).chain([debug_port]).collect(),
             environment: environment.map(|(name, value)| (name.into(), value.into())).into(),
-            folder: path.path().to_owned(),
+            folder: working_folder,
+            listeners: for_process,
             data: None,
             preload: None,
             descriptors: vec![stdin.into(), stdout.try_clone()?, stdout],
@@ -193,6 +197,7 @@ impl Launcher {
         }
 
         let child = launch.start(self.sandbox.clone()).await?;
+        sockets::serve(for_node, requester, events.clone(), self.clone(), &exited)?;
         let life = Arc::new(Life::new(id, version, plan, events, child, exited));
         self.fairness.place(&life);
         self.lives.lock().insert(id, life.clone());

@@ -5,7 +5,7 @@
 
 use std::{
     io,
-    os::fd::AsFd,
+    os::fd::OwnedFd,
     pin::pin,
     sync::{
         Arc, LazyLock,
@@ -22,6 +22,7 @@ use leasehold_annex::{Held, Purpose, Turn, descriptor_limit};
 use leasehold_model::{Shares, TenantId};
 use leasehold_outbound::Egress;
 use leasehold_streams::{Braked, MOST_HEADERS, Resetting, drained, vouched};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 use tokio::{
     net::{UnixListener, UnixStream},
     sync::{Semaphore, mpsc},
@@ -34,7 +35,6 @@ use crate::{
         AFTERWORK_HOST, CACHE, CF_HEADER, CHANNEL_HEADER, GATEWAY_SOCKET, NODE_SOCKET, OUTBOUND, STUB_SOCKET,
         TAIL,
     },
-    connections::short_path,
     launcher::Launcher,
     tail::LONGEST_EVENT,
 };
@@ -80,16 +80,25 @@ pub(crate) struct Listeners {
     exited: CancellationToken,
 }
 
-/// Listens in a process's folder until `exited` is cancelled.
-pub(crate) fn listen(
-    folder: impl AsFd,
+/// Sockets for a process's launch to bind, each with its path, and the node's own handles on them.
+pub(crate) fn unbound() -> io::Result<(Vec<(&'static str, OwnedFd)>, [OwnedFd; 3])> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let new = || socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None);
+    let own = [new()?, new()?, new()?];
+    let paths = [NODE_SOCKET, STUB_SOCKET, GATEWAY_SOCKET].into_iter();
+    Ok((paths.zip(&own).map(|(path, it)| Ok((path, it.try_clone()?))).collect::<io::Result<_>>()?, own))
+}
+
+/// Serves the sockets of a process that has been launched, until `exited` is cancelled.
+pub(crate) fn serve(
+    sockets: [OwnedFd; 3],
     requester: Requester,
     events: EventCount,
     launcher: Arc<Launcher>,
     exited: &CancellationToken,
 ) -> io::Result<()> {
-    let bind = |name| UnixListener::bind(short_path(&folder).join(name));
-    let sockets = [bind(NODE_SOCKET)?, bind(STUB_SOCKET)?, bind(GATEWAY_SOCKET)?];
+    let [node, stub, gateway] = sockets.map(|socket| UnixListener::from_std(socket.into()));
+    let sockets = [node?, stub?, gateway?];
     let listeners =
         Listeners { sockets, requester, events, launcher: launcher.clone(), exited: exited.clone() };
     // With nobody to serve them, the process's connections are refused.

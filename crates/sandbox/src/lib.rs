@@ -39,6 +39,9 @@ pub struct Launch {
     pub environment: Vec<(String, String)>,
     /// The working folder, which the program may write.
     pub folder: PathBuf,
+    /// Unbound sockets, which are made to listen at these paths from the working folder. In a sandbox `..` is the
+    /// root, which is in memory, so a socket there outlasts the loss of the disk.
+    pub listeners: Vec<(&'static str, OwnedFd)>,
     /// Another folder that it may write. It keeps its path.
     pub data: Option<PathBuf>,
     pub preload: Option<PathBuf>,

@@ -24,6 +24,7 @@ use std::{
 use parking_lot::Mutex;
 use rustix::{
     io::{Errno, fcntl_dupfd_cloexec},
+    net::{SocketAddrUnix, bind, listen},
     process::{Gid, Pid, Resource, Rlimit, Signal, Uid, chdir, set_parent_process_death_signal, setrlimit},
     thread::{set_no_new_privs, set_thread_groups, set_thread_res_gid, set_thread_res_uid},
 };
@@ -112,6 +113,7 @@ struct Plan {
     arguments: Vec<*const c_char>,
     environment: Vec<*const c_char>,
     folder: CString,
+    listeners: Vec<(SocketAddrUnix, OwnedFd)>,
     /// All above the numbers that they are to get, as is `line`.
     descriptors: Vec<OwnedFd>,
     confinement: Option<Confinement>,
@@ -143,6 +145,9 @@ pub(super) fn spawn(launch: &Launch, confinement: Option<Confinement>) -> io::Re
         arguments: pointers(&arguments),
         environment: pointers(&environment),
         folder: c_string(folder)?,
+        listeners: (launch.listeners.iter())
+            .map(|(path, socket)| Ok((SocketAddrUnix::new(*path)?, socket.try_clone()?)))
+            .collect::<io::Result<_>>()?,
         descriptors: launch.descriptors.iter().map(move_up).collect::<Result<_, _>>()?,
         confinement,
         line: line.as_raw_fd(),
@@ -216,8 +221,13 @@ impl Plan {
             return Err(Failure("hear from the node", Errno::PIPE));
         }
 
+        self.confinement.iter().try_for_each(|confinement| confinement.view.enter())?;
+        chdir(&*self.folder).step("enter the working folder")?;
+        for (address, socket) in &self.listeners {
+            bind(socket, address).and_then(|()| listen(socket, -1)).step("listen on a socket")?;
+        }
         if let Some(confinement) = &self.confinement {
-            confinement.view.enter()?;
+            confinement.view.seal()?;
             rustix::system::sethostname(b"leasehold").step("set the host name")?;
             if confinement.gives_up_root {
                 let (user, group) = (Uid::from_raw(NOBODY), Gid::from_raw(NOBODY));
@@ -226,7 +236,6 @@ impl Plan {
                 set_thread_res_uid(user, user, user).step("change user")?;
             }
         }
-        chdir(&*self.folder).step("enter the working folder")?;
         setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).step("forbid core dumps")?;
 
         // A change of user clears this, so it comes after. An empty write shows that it came in time.

@@ -13,13 +13,15 @@ use rustix::{
         MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_bind, mount_change, mount_remount,
         unmount,
     },
-    process::{chdir, pivot_root},
+    process::{chdir, pivot_root, umask},
 };
 
 use crate::{
     c_string,
     spawn::{Failure, Step},
 };
+
+const PLAIN: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 
 /// A root folder, planned ahead so that building it allocates nothing.
 pub(super) struct View {
@@ -72,12 +74,12 @@ impl View {
         Ok(())
     }
 
-    /// Makes this the root of the caller, which must be alone in a new mount namespace.
+    /// Makes this the root of the caller, which must be alone in a new mount namespace. Until [`Self::seal`], it
+    /// can add files that any user may write.
     pub fn enter(&self) -> Result<(), Failure> {
-        let plain = MountFlags::NOSUID | MountFlags::NODEV;
         mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).step("mount")?;
-        mount(c"tmpfs", &*self.root_name, c"tmpfs", plain, c"mode=755,size=64k").step("mount a tmpfs")?;
-        rustix::process::umask(Mode::from_raw_mode(0o022));
+        mount(c"tmpfs", &*self.root_name, c"tmpfs", PLAIN, c"mode=755,size=64k").step("mount a tmpfs")?;
+        umask(Mode::empty());
         for folder in &self.folders {
             mkdir(&**folder, Mode::from_raw_mode(0o755)).step("make a folder")?;
         }
@@ -91,8 +93,12 @@ impl View {
         // The old root ends up on top of the new one, from where it can be taken away.
         chdir(&*self.root_name).step("enter the new root")?;
         pivot_root(c".", c".").step("pivot_root")?;
-        unmount(c".", UnmountFlags::DETACH).step("drop the old root")?;
-        mount_remount(c"/", MountFlags::BIND | MountFlags::RDONLY | plain, c"").step("seal the new root")
+        unmount(c".", UnmountFlags::DETACH).step("drop the old root")
+    }
+
+    pub fn seal(&self) -> Result<(), Failure> {
+        umask(Mode::from_raw_mode(0o022));
+        mount_remount(c"/", MountFlags::BIND | MountFlags::RDONLY | PLAIN, c"").step("seal the new root")
     }
 }
 

@@ -26,17 +26,18 @@ pub use tree::*;
 pub const FUNCTION: &str = "function";
 
 /// Where a process reaches the node with calls on stubs.
-pub const STUB_ADDRESS: &str = "unix:stub";
+pub const STUB_ADDRESS: &str = "unix:../stub";
 
 /// The disk service of a process that hosts objects.
 pub const OBJECTS: &str = "objects";
 
-/// The sockets in a process's folder. workerd listens on the first three, and the node on the rest.
+/// The sockets that workerd listens on, in its working folder.
 pub const HTTP_SOCKET: &str = "http";
 pub const DEBUG_SOCKET: &str = "debug";
-pub const NODE_SOCKET: &str = "node";
-pub const STUB_SOCKET: &str = "stub";
-pub const GATEWAY_SOCKET: &str = "gateway";
+/// Those of the node. They are outside that folder, which goes with the disk.
+pub const NODE_SOCKET: &str = "../node";
+pub const STUB_SOCKET: &str = "../stub";
+pub const GATEWAY_SOCKET: &str = "../gateway";
 
 /// Carries `request.cf`. workerd removes it before the code sees the request.
 pub const CF_HEADER: &str = "leasehold-cf";
