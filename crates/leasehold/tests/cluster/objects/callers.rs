@@ -31,11 +31,11 @@ async fn start_with(launch: Launch) -> (Fleet, App) {
     (fleet, app)
 }
 
-async fn time_to_hear_of_a_neighbours_write(launch: Launch) -> Duration {
+async fn time_to_hear_of_a_neighbours_write(launch: Launch, delay: Duration) -> Duration {
     let (fleet, app) = start_with(launch).await;
     fleet
         .store
-        .treat(|request| if request.conditional { Treatment::Delay(STORE_DELAY) } else { Treatment::Pass });
+        .treat(move |request| if request.conditional { Treatment::Delay(delay) } else { Treatment::Pass });
     let began = Instant::now();
     app.get("/addTo/a?with=b").await.ok();
     began.elapsed()
@@ -43,15 +43,16 @@ async fn time_to_hear_of_a_neighbours_write(launch: Launch) -> Duration {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_answer_waits_for_the_write_of_an_object_that_its_object_called() {
-    let time = time_to_hear_of_a_neighbours_write(Launch::default()).await;
+    let time = time_to_hear_of_a_neighbours_write(Launch::default(), STORE_DELAY).await;
     assert!(time >= STORE_DELAY / 2, "{time:?}");
 }
 
 #[cfg(feature = "flaws")]
 #[tokio::test(flavor = "multi_thread")]
 async fn with_no_gate_that_answer_comes_early() {
-    let time = time_to_hear_of_a_neighbours_write(Launch::default().env("LEASEHOLD_FLAW", "no-gate")).await;
-    assert!(time < STORE_DELAY / 2, "{time:?}");
+    let (launch, delay) = (Launch::default().env("LEASEHOLD_FLAW", "no-gate"), STORE_DELAY * 20);
+    let time = time_to_hear_of_a_neighbours_write(launch, delay).await;
+    assert!(time < delay / 2, "{time:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use leasehold_testbed::{
-    Fleet, Reply, Script, api_result, client, expected_failure, expected_failure_at_times,
+    Fleet, Reply, Script, api_result, client, expected_failure,
     reqwest::{Method, header::HeaderValue},
 };
 use serde_json::json;
@@ -66,6 +66,5 @@ async fn a_cache_match_misses_when_its_node_has_lost_its_folder() {
         fleet.deploy(Script::new("late", code)).await.request(Method::GET, "/").send().await.unwrap();
     let sockets = fleet.nodes[0].data_dir.join("processes");
     sockets.read_dir().unwrap().for_each(|process| drop(std::fs::remove_dir_all(process.unwrap().path())));
-    let seen = answer.text().await.unwrap();
-    expected_failure_at_times("internal error", async { assert_eq!(seen, "begunmiss") }).await;
+    assert_eq!(answer.text().await.unwrap(), "begunmiss");
 }
