@@ -165,7 +165,7 @@ impl Launcher {
             gate,
         };
         let events = EventCount::default();
-        let (for_process, for_node) = sockets::unbound()?;
+        let to_node = sockets::Unbound::new()?;
 
         // The config holds secrets, so it never touches a disk.
         let mut stdin = fs::File::from(memfd_create("config", MemfdFlags::CLOEXEC)?);
@@ -182,7 +182,7 @@ impl Launcher {
             arguments: command.split(' ').map(String::from).chain([debug_port]).collect(),
             environment: environment.map(|(name, value)| (name.into(), value.into())).into(),
             folder: working_folder,
-            listeners: for_process,
+            listeners: to_node.with_paths()?,
             data: None,
             preload: None,
             descriptors: vec![stdin.into(), stdout.try_clone()?, stdout],
@@ -197,7 +197,7 @@ impl Launcher {
         }
 
         let child = launch.start(self.sandbox.clone()).await?;
-        sockets::serve(for_node, requester, events.clone(), self.clone(), &exited)?;
+        sockets::serve(to_node, requester, events.clone(), self.clone(), &exited)?;
         let life = Arc::new(Life::new(id, version, plan, events, child, exited));
         self.fairness.place(&life);
         self.lives.lock().insert(id, life.clone());

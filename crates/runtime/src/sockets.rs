@@ -80,18 +80,25 @@ pub(crate) struct Listeners {
     exited: CancellationToken,
 }
 
-/// Sockets for a process's launch to bind, each with its path, and the node's own handles on them.
-pub(crate) fn unbound() -> io::Result<(Vec<(&'static str, OwnedFd)>, [OwnedFd; 3])> {
-    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-    let new = || socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None);
-    let own = [new()?, new()?, new()?];
-    let paths = [NODE_SOCKET, STUB_SOCKET, GATEWAY_SOCKET].into_iter();
-    Ok((paths.zip(&own).map(|(path, it)| Ok((path, it.try_clone()?))).collect::<io::Result<_>>()?, own))
+/// A process's sockets to its node, before its launch has bound them.
+pub(crate) struct Unbound([OwnedFd; 3]);
+
+impl Unbound {
+    pub fn new() -> io::Result<Self> {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let new = || socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None);
+        Ok(Self([new()?, new()?, new()?]))
+    }
+
+    pub fn with_paths(&self) -> io::Result<Vec<(&'static str, OwnedFd)>> {
+        let paths = [NODE_SOCKET, STUB_SOCKET, GATEWAY_SOCKET].into_iter();
+        paths.zip(&self.0).map(|(path, socket)| Ok((path, socket.try_clone()?))).collect()
+    }
 }
 
 /// Serves the sockets of a process that has been launched, until `exited` is cancelled.
 pub(crate) fn serve(
-    sockets: [OwnedFd; 3],
+    Unbound(sockets): Unbound,
     requester: Requester,
     events: EventCount,
     launcher: Arc<Launcher>,
