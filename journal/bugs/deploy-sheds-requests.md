@@ -1,12 +1,17 @@
-# A deploy of a busy function that is slow to start refuses requests (open)
+# A deploy of a busy function that was slow to start refused requests
 
 **Found by** a model tester of deploys (`deploy-sheds-requests`).
 
-**How it shows.** A Worker that takes 1.2 s to start gets 3,000 requests a second on one node. During a deploy, 2,178 of 20,994 got 503.
+**How it showed.** A Worker that takes 1.2 s to start gets 3,000 requests a second on one node. During a deploy, 2,178 of 20,994 got 503.
 
-**Cause.** A node turns to the new version as soon as its catalog has it, before any process runs it. Requests pile up behind the start until they pass the tenant's limit of 2,048 in progress. We read that, and
-did not trace which limit refused them in the case.
+**Cause.** A node turns to the new version as soon as its catalog has it, before any process runs it. Requests waited for the start *inside* admission, where they held turns and counted toward
+the tenant's limit on requests in progress, just as requests that run do.
 
-**Not fixed.** Serving the old version meanwhile would break the promise that no request reaches old code once a deploy has succeeded, unless the deploy also waited for every node's new process. We did not build that.
+**Fix.** While a new version's first process starts, and the node still has one for another version, requests wait in a lobby ahead of admission (`admission/lobby.rs`). They then go in by order
+of arrival, a quarter of the tenant's limit at a time. Letting them all in at once would pass that limit again.
 
-**Test.** `faults::deploys::a_deploy_of_a_function_that_is_slow_to_start_refuses_no_request`, which is expected to fail. It lowers the limit and the load.
+**Test.** `faults::deploys::a_deploy_of_a_function_that_is_slow_to_start_refuses_no_request`.
+
+**Cost.** Requests still wait for the start, and now so do those for the function's static assets. The lobby holds 16,384 requests for the whole node, and further ones are treated as before.
+
+**What we rejected.** Serving the old version meanwhile would break the promise that no request reaches old code once a deploy has succeeded, unless the deploy also waited for every node's new process.

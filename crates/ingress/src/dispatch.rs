@@ -92,6 +92,10 @@ impl Ingress {
                 },
             })
         });
-        self.admission.admit(tenant, function, fingerprint, run).await
+        let admitted = self.admission.admit(tenant, function, fingerprint, run);
+        match self.runtimes.replacement(function, version).filter(|_| depth == 0) {
+            Some(start) => Box::pin(self.admission.lobby().after(start, tenant, Box::pin(admitted))).await,
+            None => admitted.await,
+        }
     }
 }

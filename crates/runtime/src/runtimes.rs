@@ -183,6 +183,15 @@ impl Runtimes {
         lives.any(|life| life.version.function == function && life.version.id != version)
     }
 
+    /// If the function's requests have turned to a version whose process is still starting, the end of that start.
+    pub fn replacement(
+        &self,
+        function: FunctionId,
+        version: VersionId,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        self.pool.first_start(version).filter(|_| self.runs_other_version(function, version))
+    }
+
     /// Whether processes use and have claimed no more than half of the memory budget.
     pub fn has_room(&self) -> bool {
         !self.is_past(Mark::Tight)

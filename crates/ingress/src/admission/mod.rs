@@ -2,10 +2,12 @@
 //!
 //! | Module | Where | Decides |
 //! | --- | --- | --- |
-//! | `pressure` | On the node that runs a request | How many run at once, and how long the rest may wait |
+//! | `lobby` | On the node that runs a request | When those that met a deploy come to the door |
+//! | `pressure` | The same | How many run at once, and how long the rest may wait |
 //! | `turns`, `queue` | The same | Whose request is next |
 //! | `throttle` | Where it came in | Whether it is worth sending on, and when a refused client should return |
 
+mod lobby;
 mod pressure;
 mod queue;
 mod retries;
@@ -25,6 +27,7 @@ use std::{
 use axum::response::Response;
 use leasehold_model::{FunctionId, TenantId, catalog::Tenant};
 use leasehold_runtime::Runtimes;
+use lobby::Lobby;
 use parking_lot::Mutex;
 use pressure::TICK;
 pub(crate) use retries::Fingerprint;
@@ -51,6 +54,7 @@ struct State {
 struct Shared {
     state: Mutex<State>,
     is_shedding: AtomicBool,
+    lobby: Lobby,
 }
 
 pub(crate) struct Admission(Arc<Shared>);
@@ -103,7 +107,8 @@ impl Admission {
             in_progress: HashMap::new(),
             retries: Retries::default(),
         };
-        let shared = Arc::new(Shared { state: state.into(), is_shedding: false.into() });
+        let shared =
+            Arc::new(Shared { state: state.into(), is_shedding: false.into(), lobby: Lobby::default() });
         let watched = Arc::downgrade(&shared);
         // A thread of its own, so that it keeps time when the tasks are behind.
         std::thread::spawn(move || {
@@ -116,6 +121,10 @@ impl Admission {
             }
         });
         Self(shared)
+    }
+
+    pub fn lobby(&self) -> &Lobby {
+        &self.0.lobby
     }
 
     /// Whether [`Self::check`] is worth its cost.

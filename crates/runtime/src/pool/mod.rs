@@ -81,6 +81,14 @@ impl Pool {
         self.known_crew((version, Role::VISITORS)).is_some_and(|crew| crew.lock().is_warm())
     }
 
+    /// The start that visitors' requests would wait for, if no process serves them yet.
+    pub fn first_start(&self, version: VersionId) -> Option<impl Future<Output = ()> + use<>> {
+        let crew = self.known_crew((version, Role::VISITORS))?;
+        let crew = crew.lock();
+        let runner = crew.starting().filter(|_| !crew.is_warm())?.clone();
+        Some(async move { _ = runner.process.wait().await })
+    }
+
     pub fn may_have_afterwork(&self) -> bool {
         let working = |(_, crew): (Key, SharedCrew)| crew.lock().count_with_afterwork();
         // It doesn't stop at the first, so that all are asked at once.

@@ -3,7 +3,7 @@
 use std::{pin::pin, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use leasehold_testbed::{Fleet, Script, expected_failure, succeeds};
+use leasehold_testbed::{Fleet, Script, succeeds};
 
 /// It takes about a second to start, and no time to answer.
 fn slow_starter(version: u32) -> Script {
@@ -39,9 +39,6 @@ async fn a_deploy_of_a_function_that_is_slow_to_start_refuses_no_request() {
     }
     statuses.extend(sent.collect::<Vec<_>>().await);
     assert!(statuses.iter().all(|status| [200, 503].contains(status)), "{statuses:?}");
-    expected_failure("requests were refused", async {
-        let refused = statuses.iter().filter(|status| **status != 200).count();
-        assert!(refused == 0, "{refused} of {} requests were refused", statuses.len());
-    })
-    .await;
+    let refused = statuses.iter().filter(|status| **status != 200).count();
+    assert!(refused == 0, "{refused} of {} requests were refused", statuses.len());
 }
