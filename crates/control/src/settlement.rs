@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use leasehold_bucket::{BucketUrl, Buckets, OpenError};
 use leasehold_model::{Env, Epoch, Incarnation, Slot};
-use leasehold_storage::settle;
+use leasehold_storage::{EstateId, Known, settle};
 use serde::{Deserialize, Serialize};
 
 use crate::{Span, wire::Handover};
@@ -21,6 +21,9 @@ pub struct Settlement {
     pub needed_slots: Slot,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shared_lengths: SharedLengths,
+    /// Those that `held` were assigned with. An earlier leader sends none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sources: Vec<(Span, Option<EstateId>)>,
 }
 
 impl Settlement {
@@ -28,7 +31,12 @@ impl Settlement {
         let bucket = buckets.named(self.bucket.as_ref())?;
         let held = self.held.iter().flat_map(|(span, epoch)| span.shards().map(|shard| (shard, *epoch)));
         let held = Vec::from_iter(held);
-        let (own, shared) = (self.needed_slots, self.shared_lengths.clone());
-        Ok(Handover::new(&held, &settle(env, buckets, &bucket, self.node, &held, own, shared).await))
+        let sources =
+            self.sources.iter().flat_map(|(span, source)| span.shards().map(|shard| (shard, source.clone())));
+        let known = Known { shared_lengths: self.shared_lengths.clone(), sources: sources.collect() };
+        Ok(Handover::new(
+            &held,
+            &settle(env, buckets, &bucket, self.node, &held, self.needed_slots, known).await,
+        ))
     }
 }

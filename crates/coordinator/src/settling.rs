@@ -32,12 +32,14 @@ pub(super) async fn settle_node(
     held: &[(ShardId, Epoch)],
 ) {
     let (began, lengths) = (leadership.env.now(), leadership.core.lock().lengths.clone());
+    let map = leadership.core.lock().leader.state().map.clone();
     let settlement = Settlement {
         node,
         bucket,
         held: Span::gather_by(held.iter().copied()),
         needed_slots: lengths.of(node),
         shared_lengths: lengths.shared,
+        sources: Span::gather_by(held.iter().map(|(shard, _)| (*shard, map.sources.get(*shard)))),
     };
     let handover = match in_jurisdiction(leadership, transport, &settlement).await {
         Some(handover) => handover,

@@ -26,7 +26,7 @@ pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
 pub use format::{MAX_FILE_BYTES, PAGE_BYTES};
 pub use node::{DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage};
 pub use recovery::{
-    Archive, Assignment, Estate, EstateId, Finding, Portion, Problems, Roots, SweepError, Swept, erase_log,
-    settle, sweep,
+    Archive, Assignment, Estate, EstateId, Finding, Known, Portion, Problems, Roots, SweepError, Swept,
+    erase_log, settle, sweep,
 };
 pub use restore::ON_DEMAND_BYTES;

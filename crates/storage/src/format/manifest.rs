@@ -125,6 +125,22 @@ impl Framed for LogEnd {
     const MAGIC: [u8; 3] = *b"LHN";
 }
 
+/// Lies there too. It has the lost shards of which the settler found nothing, each with the estate, if any, that the
+/// dead node was to adopt it from. That estate is otherwise forgotten, and may be all that there is of the shard.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct EarlierSources(pub Vec<(ShardId, Option<FileId>)>);
+
+impl EarlierSources {
+    /// It follows what is kept of shared logs.
+    pub const PART: u64 = 5;
+}
+
+wire_struct!(EarlierSources { 0 });
+
+impl Framed for EarlierSources {
+    const MAGIC: [u8; 3] = *b"LHO";
+}
+
 /// An incarnation's state, but for its log from `replay_from` on.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Checkpoint {

@@ -75,6 +75,11 @@ fn version_1_files_are_still_read() {
     matches_golden("checkpoint.v1", checkpoint());
     matches_golden("segment.v1", segment());
     matches_golden("log-end.v1", LogEnd(Slot(900)));
+    let earlier = FileId::clone(&manifest().layers[0].pack.id);
+    matches_golden(
+        "earlier-sources.v1",
+        EarlierSources(vec![(ShardId(3), None), (ShardId(4), Some(earlier))]),
+    );
 }
 
 #[test]

@@ -2,9 +2,12 @@
 //!
 //! An heir doesn't adopt such a shard. It stays pending, and at each attempt the dead node's log is
 //! replayed again. Meanwhile the estate is still the shard's source, so the sweep deletes nothing.
+//!
+//! A shard that the dead node never adopted, or whose adoption is given up for lost, comes from its source before that.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
+use futures::future::BoxFuture;
 use leasehold_model::ShardId;
 
 use super::{
@@ -13,11 +16,11 @@ use super::{
 };
 use crate::{
     Fault,
-    format::{Epochs, FileId, LogEnd, Manifest, ShardSet},
+    format::{EarlierSources, Epochs, FileId, LogEnd, Manifest, ShardSet},
     packs::Files,
 };
 
-/// As [`inherit`], with the state in one part or two. Shards that are still lost are among the faults,
+/// As [`inherit`], with the state in several parts. Shards that are still lost are among the faults,
 /// unless they are `forgiven`.
 pub async fn inherit_or_mend(
     files: &Files,
@@ -26,25 +29,68 @@ pub async fn inherit_or_mend(
     forgiven: &ShardSet,
 ) -> (Vec<Manifest>, Faults) {
     let (estate, mut faults) = inherit(files, source, shards, forgiven).await;
-    let mut causes = estate.lost_shards();
-    causes.retain(|shard, _| !forgiven.contains(*shard));
+    let causes = estate.lost_shards();
     let Some(EstateId(id)) = source.filter(|_| !causes.is_empty()) else { return (vec![estate], faults) };
-    let (lost, sound): (Epochs, Epochs) =
-        estate.epochs.clone().into_iter().partition(|(shard, _)| causes.contains_key(shard));
-    let mut mended = Manifest::default();
-    match replay_again(files, id, &lost).await {
-        Ok(None) => return (vec![estate], faults),
-        Ok(Some(found)) => (mended, faults) = load_indexes(files, found, faults, forgiven).await,
-        Err(cause) => tracing::debug!(%cause, "could not read a dead node's log again"),
+    let epochs_where = |keep: &dyn Fn(ShardId) -> bool| {
+        Epochs::from_iter(estate.epochs.clone().into_iter().filter(|(shard, _)| keep(*shard)))
+    };
+    let earlier = match files.read_copy(id, EarlierSources::PART).await {
+        Ok(EarlierSources(earlier)) => BTreeMap::from_iter(earlier),
+        Err(Fault::Damaged(_)) => BTreeMap::new(),
+        Err(outage) => {
+            let outage = Arc::new(outage);
+            faults.extend(causes.keys().map(|shard| (*shard, outage.clone())));
+            return (vec![estate.narrowed(epochs_where(&|shard| !causes.contains_key(&shard)))], faults);
+        }
+    };
+    let lost = epochs_where(&|shard| causes.contains_key(&shard) && !forgiven.contains(shard));
+    let (mut mended, mut unadopted, mut barred) = (Manifest::default(), ShardSet::default(), lost.clone());
+    if !lost.is_empty() {
+        match replay_again(files, id, &lost).await {
+            Ok(None) => barred.clear(),
+            Ok(Some((found, absent))) => {
+                (mended, faults) = load_indexes(files, found, faults, forgiven).await;
+                unadopted = absent;
+            }
+            Err(cause) => tracing::debug!(%cause, "could not read a dead node's log again"),
+        }
     }
-    for (shard, cause) in causes.into_iter().filter(|(shard, _)| !mended.epochs.contains_key(shard)) {
-        faults.entry(shard).or_insert(Arc::new(Fault::Damaged(cause)));
+    let goes_back =
+        |shard| earlier.contains_key(&shard) && (forgiven.contains(shard) || unadopted.contains(shard));
+    for shard in barred.keys().filter(|shard| !mended.epochs.contains_key(shard) && !goes_back(**shard)) {
+        faults.entry(*shard).or_insert(Arc::new(Fault::Damaged(causes[shard].clone())));
     }
-    (vec![estate.narrowed(sound), mended], faults)
+    let as_settled = epochs_where(&|shard| !barred.contains_key(&shard) && !goes_back(shard));
+    let mut by_source = BTreeMap::<_, Epochs>::new();
+    for (shard, epoch) in epochs_where(&goes_back) {
+        by_source.entry(earlier[&shard].clone().map(EstateId)).or_default().insert(shard, epoch);
+    }
+    let mut parts = vec![estate.narrowed(as_settled), mended];
+    for (source, shards) in by_source {
+        let (older, failed) = inherit_earlier(files, source.as_ref(), &shards, forgiven).await;
+        parts.extend(older);
+        faults.extend(failed);
+    }
+    (parts, faults)
 }
 
-/// Those of the `lost` shards that the log now accounts for. `None` if the estate is no settler's.
-async fn replay_again(files: &Files, id: &FileId, lost: &Epochs) -> Result<Option<Manifest>, Fault> {
+/// That estate may be a settler's too.
+fn inherit_earlier<'a>(
+    files: &'a Files,
+    source: Option<&'a EstateId>,
+    shards: &'a Epochs,
+    forgiven: &'a ShardSet,
+) -> BoxFuture<'a, (Vec<Manifest>, Faults)> {
+    Box::pin(inherit_or_mend(files, source, shards, forgiven))
+}
+
+/// Those of the `lost` shards that the log now accounts for, and apart those that it shows were never adopted.
+/// `None` if the estate is no settler's.
+async fn replay_again(
+    files: &Files,
+    id: &FileId,
+    lost: &Epochs,
+) -> Result<Option<(Manifest, ShardSet)>, Fault> {
     let end = match files.read_copy(id, LogEnd::PART).await {
         Ok(LogEnd(end)) => end,
         Err(Fault::Damaged(_)) => return Ok(None),
@@ -54,16 +100,18 @@ async fn replay_again(files: &Files, id: &FileId, lost: &Epochs) -> Result<Optio
     // Only a node that is given some of a jurisdiction's shards is known to be in it.
     let is_inside = |shard: &ShardId| lost.keys().any(|own| own.group() == shard.group());
     if !ended.keys().filter(|shard| shard.group().jurisdiction().is_some()).all(is_inside) {
-        return Ok(Some(Manifest::default()));
+        return Ok(Some(Default::default()));
     }
     ended.retain(|shard, _| lost.contains_key(shard));
     let bucket = files.buckets.named(id.bucket.as_ref())?;
     let home = Home::new(files, &bucket, id.incarnation);
     let mut holdings = home.replay_settled(id, end, &ended).await?;
     let still_lost = holdings.manifest.lost_shards();
+    let unadopted = ended.iter().filter(|(shard, epoch)| !holdings.holds(**shard, **epoch));
+    let unadopted = unadopted.map(|(shard, _)| *shard).collect();
     ended.retain(|shard, _| still_lost.contains_key(shard));
     holdings.remove(&ended);
     let found = home.fold(&bucket, holdings).await;
     let epochs = lost.iter().filter(|(shard, _)| found.epochs.contains_key(shard));
-    Ok(Some(found.narrowed(epochs.map(|(shard, epoch)| (*shard, *epoch)).collect())))
+    Ok(Some((found.narrowed(epochs.map(|(shard, epoch)| (*shard, *epoch)).collect()), unadopted)))
 }

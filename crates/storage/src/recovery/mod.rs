@@ -19,7 +19,7 @@ pub use archive::Archive;
 pub use estate::{Assignment, Estate, EstateId};
 pub use mend::inherit_or_mend;
 pub use portion::{Finding, Portion, Problems};
-pub use settle::{erase_log, settle};
+pub use settle::{Known, erase_log, settle};
 pub use sweep::{Roots, SweepError, Swept, sweep};
 
 use crate::{format::FileId, packs::Files};

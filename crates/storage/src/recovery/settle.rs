@@ -7,9 +7,9 @@ use leasehold_bucket::{Backoff, Bucket, Buckets, persist};
 use leasehold_log::SealedLog;
 use leasehold_model::{Env, Epoch, Incarnation, ShardId, Slot, flaw};
 
-use super::{Estate, Home};
+use super::{Estate, EstateId, Home};
 use crate::{
-    format::{Epochs, FileId, Framed, LogEnd, Loss, Manifest},
+    format::{EarlierSources, Epochs, FileId, Framed, LogEnd, Loss, Manifest},
     holdings::Holdings,
     packs::{Files, PackWriter},
 };
@@ -25,10 +25,19 @@ const READINGS_OF_ALL_LOST: u32 = 60;
 const BETWEEN_READINGS: Duration = Duration::from_millis(500);
 const BETWEEN_LOOKS: Duration = Duration::from_secs(30);
 
+/// What the leader knows that helps when some of a dead node's files are lost.
+#[derive(Default)]
+pub struct Known {
+    /// Each scribe's last [`Storage::shared_lengths`](crate::Storage::shared_lengths).
+    pub shared_lengths: BTreeMap<Incarnation, BTreeMap<u64, Slot>>,
+    /// The source with which each of the node's shards was assigned to it.
+    pub sources: BTreeMap<ShardId, Option<EstateId>>,
+}
+
 /// Seals the incarnation's log and writes its estate. `assigned` is what the map says it owns, and
 /// the estate names those of them that it had adopted. The others keep their earlier source.
 /// `reported` is the last [`Storage::needed_slots`](crate::Storage::needed_slots) that was heard from it
-/// or its scribes, and `shared_lengths` has each scribe's last [`Storage::shared_lengths`](crate::Storage::shared_lengths).
+/// or its scribes.
 ///
 /// It waits out an outage and a newer format, and is safe to cancel, to repeat and to run twice at once.
 pub async fn settle(
@@ -38,7 +47,7 @@ pub async fn settle(
     incarnation: Incarnation,
     assigned: &[(ShardId, Epoch)],
     reported: Slot,
-    shared_lengths: BTreeMap<Incarnation, BTreeMap<u64, Slot>>,
+    Known { shared_lengths, mut sources }: Known,
 ) -> Estate {
     let files = Files::new(env.clone(), buckets.clone());
     let home = Home { shared_lengths, ..Home::new(&files, bucket, incarnation) };
@@ -46,7 +55,14 @@ pub async fn settle(
     let log = home.log.clone().reaching(reported).seal().await;
     let manifest = home.fold(bucket, replay_until_sure(&home, &log, &assigned).await).await;
     let id = home.new_file();
-    if !manifest.lost_shards().is_empty() {
+    let lost = manifest.lost_shards();
+    if !lost.is_empty() {
+        let is_stored = |shard| manifest.layers.iter().any(|layer| layer.shards.contains(shard));
+        sources.retain(|shard, _| lost.contains_key(shard) && !is_stored(*shard));
+        let earlier = sources.into_iter().map(|(shard, source)| (shard, source.map(|EstateId(id)| id)));
+        home.files
+            .write(bucket, id.key(EarlierSources::PART), EarlierSources(earlier.collect()).to_frame())
+            .await;
         home.files.write(bucket, id.key(LogEnd::PART), LogEnd(log.end()).to_frame()).await;
         home.save_kept(bucket, &id, &log).await;
     }

@@ -207,3 +207,32 @@ async fn a_deletion_outlasts_the_loss_of_its_own_pack() {
     node.storage.accept_losses().await.unwrap();
     assert_eq!(world.fail_over(&node).await.read(place(0, 0)).await, b"");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_its_dead_heir_had_not_adopted_comes_from_the_owner_before() {
+    for is_put_back in [false, true] {
+        let world = World::new();
+        let (first, second) = (world.owner_of(1), world.join());
+        first.write(place(0, 0), b"confirmed").await;
+        world.assign(&second, &shards(1..2));
+        second.write(place(1, 0), b"its own").await;
+        second.storage.stop();
+        first.storage.stop();
+        world.assign(&second, &world.bury(&first).await);
+        let last = world.keys(&format!("logs/{}/", second.id)).await.pop().unwrap();
+        let sound = flip(&world, &last, |length| length - 1).await;
+        let heir = world.fail_over(&second).await;
+        assert_damaged(&heir, place(0, 0), &last).await;
+
+        assert!(world.sweep().await.is_err());
+        if is_put_back {
+            world.store.files.put(&last, sound).await.unwrap();
+            sleep(seconds(15)).await;
+        } else {
+            assert_eq!(heir.storage.accept_losses().await, Ok(2));
+        }
+        sleep(seconds(10)).await;
+        world.sweep().await.unwrap();
+        assert_eq!(world.fail_over(&heir).await.read(place(0, 0)).await, b"confirmed");
+    }
+}

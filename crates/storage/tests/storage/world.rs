@@ -17,8 +17,8 @@ use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Progress, Store};
 use leasehold_model::{Env, Epoch, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick};
 use leasehold_storage::{
-    Archive, Assignment, Change, Estate, Finding, OpenError, OpenObject, Options, Portion, Roots, Storage,
-    SweepError, Swept, settle, sweep,
+    Archive, Assignment, Change, Estate, Finding, Known, OpenError, OpenObject, Options, Portion, Roots,
+    Storage, SweepError, Swept, settle, sweep,
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -270,7 +270,8 @@ impl World {
 
     /// Settles a node, which may still be running, and returns the shards that it owned.
     pub async fn bury(&self, node: &TestNode) -> Vec<ShardId> {
-        let owned = self.owned_by(node);
+        let (owned, map) = (self.owned_by(node), self.map.lock().shards.clone());
+        let sources = owned.iter().map(|(shard, _)| (*shard, map[shard].1.source.clone()));
         self.record(
             &settle(
                 &self.env,
@@ -279,7 +280,7 @@ impl World {
                 node.id,
                 &owned,
                 node.storage.needed_slots(),
-                BTreeMap::new(),
+                Known { sources: sources.collect(), ..Known::default() },
             )
             .await,
         );
