@@ -12,4 +12,14 @@
 
 **A wrong guess.** We took it for [the watchdog's bug](burst-taken-for-a-loop.md), as the tester had. The case still failed once that was fixed, and its log said that the process "was no longer needed".
 
-**Cost.** The process is idle for a round trip between queries, which lowers a busy database's rate by an amount that we did not measure.
+**Cost.** The process is idle for a round trip between queries, which lowers a busy database's rate.
+
+**Measured later.** Queries a second on one database, from one function, with release builds of 0.2.1 and of 30e569b, which has this fix. Each figure is the median of 7 runs, taken in turn, on one node with a folder
+as its bucket. Other work kept the machine's load near 50, so only the ratios mean much. The runs don't separate this fix from the release's other changes.
+
+| Query | Callers | 0.2.1 | 30e569b |
+| --- | --- | --- | --- |
+| Read a row by its key | 1 | 785 | 640 |
+| | 32 | 2,439 | 856 |
+| Insert a row | 1 | 92 | 89 |
+| | 32 | 1,368 | 648 |

@@ -13,10 +13,12 @@ export const LAST_LINE = "-- End of a D1 export";
  * SQLite writes a number's literal itself, since a JavaScript number can't hold every integer, and
  * that of short, plain text. Other values come as bytes, after a letter for their type: `quote`
  * stops at a NUL, can outgrow the limit on a value, and its result is changed if it isn't UTF-8.
+ * A real zero comes as a number, since `quote` drops its sign.
  * @param {string} column
  */
 const selected = (column) =>
-  `CASE typeof(${column}) WHEN 'blob' THEN CAST('b' || ${column} AS BLOB) WHEN 'text' THEN
+  `CASE typeof(${column}) WHEN 'blob' THEN CAST('b' || ${column} AS BLOB)
+   WHEN 'real' THEN iif(${column} = 0, ${column}, quote(${column})) WHEN 'text' THEN
    iif(length(${column}) = octet_length(${column}) AND octet_length(${column}) < 9999 AND ${column} NOT GLOB '*[^ -~]*',
    quote(${column}), CAST('t' || ${column} AS BLOB)) ELSE quote(${column}) END`;
 
@@ -24,6 +26,7 @@ const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
 /** @param {SqlStorageValue} value What `selected` gave. */
 function literal(value) {
+  if (value === 0) return Object.is(value, -0) ? "-0.0" : "0.0";
   if (!(value instanceof ArrayBuffer)) return value;
   const [isText, bytes] = [new Uint8Array(value)[0] === "t".charCodeAt(0), new Uint8Array(value, 1)];
   try {

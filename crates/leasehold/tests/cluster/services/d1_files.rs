@@ -134,6 +134,16 @@ async fn an_export_loads_again_byte_for_byte() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_export_keeps_the_sign_of_a_zero() {
+    let shop = Shop::start(1).await;
+    let (db, copy) = (Database::new(&shop, "db").await, Database::new(&shop, "copy").await);
+    db.rows("CREATE TABLE vals (v); INSERT INTO vals VALUES (-0.0), (0.0), (0)").await;
+    copy.import(&db.export(json!({})).await.unwrap()).await.unwrap();
+    let signs = copy.rows("SELECT typeof(v), atan2(v, -1) < 0 FROM vals").await;
+    assert_eq!(signs, json!([["real", 1], ["real", 0], ["integer", 0]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_broken_constraint_is_named_and_fails_only_its_own_request() {
     let shop = Shop::start(1).await;
     let db = Database::new(&shop, "db").await;
