@@ -74,7 +74,7 @@ struct Selection {
     /// The tenant that owns the objects
     #[arg(long, default_value = leasehold_api::DEV_TENANT)]
     tenant: String,
-    /// A class as CLASS or FUNCTION/CLASS, the name of a KV namespace, R2 bucket or D1 database, or an id
+    /// A class as CLASS or FUNCTION/CLASS, the name of a KV namespace, R2 bucket, D1 database or queue, FUNCTION/crons, or an id
     #[arg(long)]
     namespace: String,
 }
@@ -108,9 +108,17 @@ impl Selection {
         let matches = Vec::from_iter(namespaces.iter().filter(|(namespace, full_name)| {
             [&namespace.name, full_name, &namespace.id.to_string()].contains(&wanted)
         }));
+        let crons_of = wanted.strip_suffix("/crons").and_then(|name| catalog.function_named(tenant.id, name));
         let (problem, choices) = match matches[..] {
             [(found, _)] => {
                 return Ok(Resolved { id: found.id, kind: found.detail.kind(), group: tenant.group });
+            }
+            [] if let Some(function) = crons_of => {
+                return Ok(Resolved {
+                    id: NamespaceId(function.id.0),
+                    kind: Kind::Cron,
+                    group: tenant.group,
+                });
             }
             [] => ("no namespace", namespaces.iter().collect()),
             _ => ("more than one namespace", matches),

@@ -14,7 +14,7 @@ use leasehold_api::{ApiError, Reply, ok, require_operator};
 use leasehold_backup::Source;
 use leasehold_bucket::Bucket;
 use leasehold_member::{Member, Miss, Owner, RouteError};
-use leasehold_model::{Address, Epoch, ObjectKey, ShardId};
+use leasehold_model::{Address, Epoch, FunctionId, Kind, ObjectKey, ShardId};
 use leasehold_peer::{Peers, Secret};
 use leasehold_storage::{Change, OpenError, OpenObject, PAGE_BYTES, Storage};
 use serde::{Deserialize, Serialize};
@@ -79,9 +79,12 @@ impl Imports {
     fn locate(&self, query: &UploadQuery) -> Result<(ShardId, Upload), ApiError> {
         let upload: Upload = serde_json::from_str(&query.upload).map_err(ApiError::invalid)?;
         let catalog = self.member.catalog();
-        let namespace =
-            catalog.namespace(upload.key.namespace).filter(|it| it.detail.kind() == upload.key.kind);
-        let tenant = namespace.and_then(|namespace| catalog.tenant(namespace.tenant));
+        let ObjectKey { kind, namespace, .. } = upload.key;
+        let tenant = match kind {
+            Kind::Cron => catalog.function(FunctionId(namespace.0)).map(|function| function.tenant),
+            _ => catalog.namespace(namespace).filter(|it| it.detail.kind() == kind).map(|it| it.tenant),
+        };
+        let tenant = tenant.and_then(|tenant| catalog.tenant(tenant));
         Ok((upload.key.shard(tenant.ok_or_else(|| ApiError::invalid("no such namespace"))?.group), upload))
     }
 

@@ -91,9 +91,7 @@ pub async fn run(Arguments { from, number, target, selection, which, key, bucket
         match (live.kind, which.resolve(&old)?, &key) {
             (Kind::Durable, _, None) | (Kind::D1, None, None) => revert.objects(&which, bucket).await,
             (Kind::Kv | Kind::R2, None, _) => revert.keys(key.as_deref(), bucket).await,
-            (Kind::Queue, ..) => {
-                anyhow::bail!("a queue can't be reverted, since its messages would be delivered again")
-            }
+            (Kind::Queue | Kind::Cron, None, None) => revert.revive(bucket).await,
             _ => anyhow::bail!("--name and --id are for a class, and --key is for KV or R2"),
         }
     };
@@ -120,6 +118,9 @@ fn ensure_sound(findings: &[Finding]) -> Result<()> {
 const UNFINISHED: &str = "the revert is unfinished; run it again. Damaged keys need a whole revert with --bucket, \
                           and damaged shards need `leasehold accept-loss` first";
 
+const SOUND: &str = "a queue or schedule can't be reverted unless --bucket shows that it is damaged, \
+                     since it would repeat its work";
+
 impl Revert {
     async fn cluster_in(&self, bucket: &BucketUrl) -> Result<Source> {
         let ours: String = self.client.call(Method::POST, &["data", "fingerprint"], json!({})).await?;
@@ -127,20 +128,38 @@ impl Revert {
         Source::cluster(bucket.open()?).await
     }
 
-    /// A damaged partition takes no write, so it first becomes the backup's. Its keys are still put
-    /// back afterwards, since the files of its large values may be gone.
-    async fn replace_damaged(&self, bucket: &BucketUrl, backed_up: &Objects) -> Result<()> {
+    /// Replaces a queue or a function's schedule, but only if it is damaged.
+    async fn revive(&self, bucket: Option<BucketUrl>) -> Result<()> {
+        let bucket = bucket.context(SOUND)?;
+        // An old schedule would repeat runs that have ended. An empty one starts from the function's settings.
+        let mut backed_up = Objects::new();
+        if self.live.kind == Kind::Queue {
+            let read =
+                self.backup.write_objects(self.old.wanted(None), self.scratch.path(), async |_, _| Ok(()));
+            let (queue, findings) = read.await?;
+            ensure_sound(&findings)?;
+            backed_up = queue;
+        }
+        self.put_back.set(self.replace_damaged(&bucket, &backed_up).await.context(UNFINISHED)?);
+        ensure!(self.put_back.get() > 0, SOUND);
+        Ok(())
+    }
+
+    /// Makes each damaged object the backup's, or empty if that has none, and says how many there were.
+    async fn replace_damaged(&self, bucket: &BucketUrl, backed_up: &Objects) -> Result<u64> {
         let (cluster, copies) = (self.cluster_in(bucket).await?, tempfile::tempdir_in(self.scratch.path())?);
         let (_, findings) =
             cluster.write_objects(self.live.wanted(None), copies.path(), async |_, _| Ok(())).await?;
+        let count = findings.len() as u64;
         for finding in findings {
             let Finding::Object(Damage { object: key, .. }) = finding else { anyhow::bail!("{finding}") };
-            let (alarm_ms, paths) =
-                backed_up.get(&key.id).map(|(it, paths)| (it.alarm_ms, paths.clone())).unwrap_or_default();
+            let paths = backed_up.get(&key.id).map(|(_, paths)| paths.clone()).unwrap_or_default();
+            // A time long past. The turn that it gets finds what is due.
+            let alarm_ms = Some(1);
             let partition = Upload { key, name: None, alarm_ms, replace: true, index_bytes: 0 };
             upload(&self.client, partition, by_suffix(paths), Default::default()).await?;
         }
-        Ok(())
+        Ok(count)
     }
 
     async fn objects(&self, which: &Which, bucket: Option<BucketUrl>) -> Result<()> {
@@ -210,6 +229,7 @@ impl Revert {
         ensure_sound(&findings)?;
         let kept = kept.take();
         ensure!(only.is_none() || !kept.is_empty(), "the backup has no such key");
+        // A damaged partition takes no write. Its keys are still put back, since the files of its large values may be gone.
         if let Some(bucket) = bucket.filter(|_| only.is_none()) {
             self.replace_damaged(&bucket, &partitions).await.context(UNFINISHED)?;
         }

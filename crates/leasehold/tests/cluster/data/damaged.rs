@@ -1,6 +1,11 @@
 //! Backups and reverts save what damage has left.
 
-use std::{collections::BTreeMap, fs, path::Path, sync::Mutex};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::Mutex,
+};
 
 use leasehold_testbed::{
     App, Fleet, Launch, Minio, Scratch, Script, Treatment, eventually, fails, files_under, printed, succeeds,
@@ -69,9 +74,8 @@ async fn packed(scratch: &Scratch, writes: &[(String, String)]) -> Minio {
 async fn packed_with_parts_lost(scratch: &Scratch) -> Minio {
     let minio =
         packed(scratch, &Vec::from_iter((0..40).map(|blob| (format!("/blob/{blob}"), String::new())))).await;
-    let is_first_of_many = |file: &std::path::PathBuf| {
-        text(file).ends_with(".0") && file.metadata().unwrap().len() == PART_BYTES
-    };
+    let is_first_of_many =
+        |file: &PathBuf| text(file).ends_with(".0") && file.metadata().unwrap().len() == PART_BYTES;
     let parts =
         Vec::from_iter(files_under(&scratch.join("bucket/state")).into_iter().filter(is_first_of_many));
     assert!(!parts.is_empty(), "no pack has several parts");
@@ -112,12 +116,8 @@ async fn a_backup_has_every_object_that_a_missing_part_of_its_pack_spares() {
     assert!(exported[0] > 1 && exported[0] == exported[1], "{exported:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_damaged_namespace_is_reverted() {
-    let scratch = Scratch::default();
-    let value = hex::encode(rand::random::<[u8; 32]>());
-    packed(&scratch, &[("/kv/a".into(), value.clone()), ("/kv/b".into(), "other".into())]).await;
-    let bucket = scratch.join("bucket");
+/// Flips a bit in each pack that holds a random value.
+fn damage(bucket: &Path, value: &str) {
     for file in files_under(&bucket.join("state")) {
         let mut bytes = fs::read(&file).unwrap();
         // Compression may have replaced some of the value.
@@ -128,6 +128,51 @@ async fn a_damaged_namespace_is_reverted() {
             fs::write(file, bytes).unwrap();
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_queue_and_schedule_are_revived() {
+    let (scratch, shop) = (Scratch::default(), crate::services::Shop::start(1).await);
+    let message = hex::encode(rand::random::<[u8; 32]>());
+    let cron = "41,7,58,23,12,36,49,3,27,54,18,32 4 29 2 *";
+    shop.run(0, "call", json!(["QUEUE", "send", message])).await;
+    shop.api("PUT".parse().unwrap(), "/workers/scripts/shop/schedules", json!([{ "cron": cron }])).await;
+    let exports = std::cell::Cell::new(0);
+    // The schedule is written by its owner, a moment after it is set.
+    let has_schedule = async |minio: &Minio, source: &[&str]| {
+        let out = scratch.join(format!("export-{}", exports.replace(exports.get() + 1)));
+        let export = [&["export", text(&out), "--namespace=shop/crons"], source].concat();
+        let is_done = offline(minio, &export).await.status.success();
+        let has_cron = |file: &PathBuf| String::from_utf8_lossy(&fs::read(file).unwrap()).contains(cron);
+        (is_done && out.exists() && files_under(&out).iter().any(has_cron)).then_some(())
+    };
+    let minio = &shop.fleet.minio;
+    eventually("the schedule is saved", async || has_schedule(minio, &[]).await).await;
+    shop.fleet.nodes[0].process.kill();
+    let [place, bucket] = ["backups", "bucket"].map(|name| scratch.join(name));
+    succeeds(offline(minio, &["backup", text(&place)]).await, "Backup 1");
+    succeeds(offline(minio, &["restore", text(&place), text(&bucket)]).await, "Restored");
+    damage(&bucket, &message);
+    damage(&bucket, cron);
+
+    let (fleet, url) = (on_folder(&bucket).await, url(&bucket));
+    for namespace in ["jobs", "shop/crons"] {
+        let revert = ["revert", text(&place), "--number=1", "--namespace", namespace, "--bucket", &url];
+        succeeds(fleet.run(&revert).await, "put back: 1.");
+        fails(fleet.run(&revert).await, "can't be reverted");
+    }
+    let metrics = crate::services::attempt(&fleet.app("shop"), "call", json!(["QUEUE", "metrics"])).await;
+    assert_eq!(metrics.unwrap()["backlogCount"], 1);
+    eventually("the schedule is made anew", async || has_schedule(minio, &["--bucket", &url]).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_namespace_is_reverted() {
+    let scratch = Scratch::default();
+    let value = hex::encode(rand::random::<[u8; 32]>());
+    packed(&scratch, &[("/kv/a".into(), value.clone()), ("/kv/b".into(), "other".into())]).await;
+    let bucket = scratch.join("bucket");
+    damage(&bucket, &value);
     let fleet = on_folder(&bucket).await;
     let (place, url) = (scratch.join("backups"), url(&bucket));
     fails(offline(&fleet.minio, &["verify", "--bucket", &url]).await, "damaged");
