@@ -21,7 +21,7 @@ use hyper_util::rt::TokioIo;
 use leasehold_annex::{Held, Purpose, Turn, descriptor_limit};
 use leasehold_model::{Shares, TenantId};
 use leasehold_outbound::Egress;
-use leasehold_streams::{Braked, MOST_HEADERS, Resetting, drained, vouched};
+use leasehold_streams::{Braked, MOST_HEADERS, Masked, Resetting, drained, vouched};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 use tokio::{
     net::{UnixListener, UnixStream},
@@ -194,7 +194,7 @@ impl Sockets {
                 events.add();
             }
         });
-        let stream = TokioIo::new(Gated::new(stream, self.requester.gate.clone()));
+        let stream = TokioIo::new(Masked::new(Gated::new(stream, self.requester.gate.clone())));
         let brake = self.requester.brake();
         let service = service_fn(move |request: http::Request<_>| {
             is_socket.store(

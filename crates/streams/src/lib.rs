@@ -2,6 +2,7 @@
 
 mod brake;
 mod early;
+mod masked;
 pub mod pipe;
 mod resetting;
 mod vouched;
@@ -9,6 +10,7 @@ pub mod websocket;
 
 pub use brake::{Brake, Braked, Hold};
 pub use early::{AnswerFirst, drained};
+pub use masked::{Masked, unmasked};
 pub use resetting::Resetting;
 pub use vouched::vouched;
 

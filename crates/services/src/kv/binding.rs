@@ -71,9 +71,10 @@ impl Kv {
             }
             Method::PUT => {
                 let (expiration, ttl) = (wire::param(uri, "expiration"), wire::param(uri, "expiration_ttl"));
+                let metadata = request.headers.get(METADATA).map(leasehold_streams::unmasked);
                 let put = Put {
                     key: &key,
-                    metadata: request.headers.get(METADATA).map(HeaderValue::as_bytes),
+                    metadata: metadata.as_deref(),
                     expiration: expiration.as_deref(),
                     expiration_ttl: ttl.as_deref(),
                     length: wire::content_length(&request.headers),
@@ -92,7 +93,7 @@ impl Kv {
     }
 }
 
-/// JSON that came through the API may hold line breaks between its tokens, or DEL in a string.
+/// JSON may hold DEL in a string, and line breaks between its tokens if it came through the API.
 fn metadata_header(json: &[u8]) -> Result<HeaderValue> {
     HeaderValue::from_bytes(json).or_else(|_| {
         let text = String::from_utf8_lossy(json).replace(['\r', '\n'], " ").replace('\x7f', "\\u007f");

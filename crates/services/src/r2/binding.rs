@@ -4,7 +4,6 @@
 use std::ops::Range;
 
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http::{HeaderValue, Method, request::Parts};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
@@ -112,9 +111,8 @@ impl R2 {
 
     pub async fn binding(&self, table: &Table, request: &Parts, stream: &mut Incoming) -> Result<Response> {
         let json = if request.method == Method::GET {
-            Bytes::copy_from_slice(
-                request.headers.get("cf-r2-request").ok_or(Fault::InvalidRequest)?.as_bytes(),
-            )
+            leasehold_streams::unmasked(request.headers.get("cf-r2-request").ok_or(Fault::InvalidRequest)?)
+                .into()
         } else {
             let length = wire::header(&request.headers, JSON_LENGTH).and_then(|text| text.parse().ok());
             stream
@@ -130,12 +128,6 @@ impl R2 {
             return Err(Fault::CustomerKey.into());
         }
         check_key(&key)?;
-        // workerd puts a read's key in a header as it is, where HTTP forbids this one character.
-        if key.contains('\x7f')
-            && matches!(operation, Operation::Put(_) | Operation::CreateMultipartUpload(_))
-        {
-            return Err(Fault::InvalidName.into());
-        }
         let upload = |id| UploadKey { key: key.clone(), id };
         Ok(match operation {
             Operation::Head {} => {

@@ -2,12 +2,12 @@
 
 use futures::future::join_all;
 use leasehold_testbed::{
-    Fleet, Reply, Script, api_result, client, expected_failure,
+    Fleet, Reply, Script, api_result, client,
     reqwest::{Method, header::HeaderValue},
 };
 use serde_json::json;
 
-use super::{Shop, attempt, growth_mib};
+use super::{Shop, growth_mib};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_api_keeps_an_accent_in_metadata_however_it_is_encoded() {
@@ -21,20 +21,26 @@ async fn the_api_keeps_an_accent_in_metadata_however_it_is_encoded() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_binding_saves_no_r2_key_that_it_could_not_read() {
+async fn the_binding_reads_back_the_delete_character() {
     let shop = Shop::start(1).await;
-    for method in ["put", "createMultipartUpload"] {
-        let value = if method == "put" { json!("body") } else { json!({}) };
-        let error = attempt(&shop.app(0), "call", json!(["R2", method, "a\x7f", value])).await.unwrap_err();
-        assert!(error.contains("object name is not valid"), "{error}");
+    let call = async |call| shop.run(0, "call", call).await;
+    for key in ["a\x7f", "b"] {
+        call(json!(["R2", "put", key, "body"])).await;
     }
+    assert_eq!(call(json!(["R2", "head", "a\x7f"])).await["key"], "a\x7f");
+    assert_eq!(call(json!(["R2", "list", {"startAfter": "a\x7f"}])).await["objects"][0]["key"], "b");
+
+    let value = "\r\n\r\nPUT / HTTP/1.1\r\nCF-KV-Metadata: \x7f\r\n\r\n";
+    call(json!(["KV", "put", "key", value, {"metadata": "é\x7f"}])).await;
+    let read = call(json!(["KV", "getWithMetadata", "key"])).await;
+    assert_eq!([&read["value"], &read["metadata"]], [value, "é\x7f"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn kv_metadata_may_hold_the_delete_character() {
     let shop = Shop::start(1).await;
     let put = async { _ = shop.run(0, "call", json!(["KV", "put", "key", "", {"metadata": "\x7f"}])).await };
-    expected_failure("KV PUT failed: 400", put).await;
+    put.await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
