@@ -51,7 +51,7 @@ A model tester compared it with 0.2.1, and found:
 
 - Each chunk of a streamed request body passes through JavaScript, unless it has a known length and goes outside.
 - A `Request` of up to 128 KiB that may follow redirects is held in memory until its stub has read it.
-- A larger one is [tried first](large-request-not-redirected.md), which delays its call by a turn of the event loop.
+- A larger one is [read twice](large-request-not-redirected.md) if it is a buffer.
 - An answer that comes before a stub's body has ended has headers that can be changed.
 - A service-worker script with no stubs now gets this part of the glue on its first line.
 

@@ -4,14 +4,14 @@
 
 **Cause.** The glue pipes a body that might be a stream, and a pipe can't be sent again. workerd knows which bodies are buffers, but shows that only by following a redirect.
 
-**Fix.** The glue need not know what a body was made from, only that it can't fail. It reads a clone in blocks. A buffer fills every read at once, and a stream gives a short
-one, or none before a timer of 0 ms. A body that is all there is sent as it is. Any other is piped (`isAtHand` in `glue/calls/bodies.js`). A wrong guess costs only the redirect.
+**Fix.** The glue begins a read of one byte on a clone. A buffer's stated length falls at once, and a stream's only later (`isAtHand` in `glue/calls/bodies.js`). A buffer is then sent as it is, and
+watched as a small body is. So a wrong guess costs memory or the redirect, and never hides a failure.
 
-The block's length is a prime, or a program that writes chunks of 1 MiB would fill every read, and its whole stream would be held. The timer is for a stream that is
-written only once its request has been answered.
+**The first fix reordered calls.** It read the whole clone, and sent the request a turn later. We had checked only stubs whose calls the glue numbers. A model tester showed that on a facet, or a stub that was
+passed on, the next `fetch` went first: a document was put and then deleted, and was still there. `calls::uploads::a_large_request_keeps_its_place_on_a_passed_stub_and_on_a_facet` shows that.
 
 **Turned down.** Marking requests in a wrapper of the `Request` constructor changes a global for every program. Reading a clone to its end, as for small bodies, holds a whole upload in memory.
 
-**Cost.** A `Request` of over 128 KiB that may follow redirects sets out a turn later, and a buffer is copied once more. It keeps its place among its stub's calls.
+**Cost.** Such a buffer is read once more.
 
 **Tests.** `calls::ends::a_large_request_follows_a_stubs_redirect`, and `calls::uploads::a_large_request_is_sent_again_if_it_is_in_memory_and_streamed_if_it_is_not`.

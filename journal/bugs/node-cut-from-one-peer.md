@@ -18,6 +18,7 @@ Only the first three nodes in the function's rank are tried. Taking any three th
 - A node takes forwarded requests until the leader has drained it, and their calls fail as retryable: `a_request_is_not_forwarded_to_a_node_that_has_just_been_cut_from_the_owners`.
   It could refuse offers once an owner is silent, but that takes 1.5 s to know. And after any node's death every home would refuse, so each entry node would start the function just when the heirs need their cores.
 
-The two reproductions from 0.2.1 assume that a tenant has objects on every node, which is no longer the default, so they stop before their cut. The tests ask for that layout.
+The two reproductions from 0.2.1 assume that a tenant has objects on every node, which is no longer the default, so they stop before their cut. With that layout, in one run each and a cut of 40 s,
+the pair's longest stall was 5.5 s, and the forwarded requests' was 3.0 s, just over that reproduction's limit.
 
 **Test.** `faults::detours::a_node_that_is_cut_from_one_peer_serves_its_objects_through_a_third`.

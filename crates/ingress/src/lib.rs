@@ -169,6 +169,7 @@ impl Ingress {
                 }
                 Destination::Origin(id, origin) => {
                     tenant = self.member.catalog().tenant(id).cloned();
+                    listener::Place::claim(&mut request, id)?;
                     let answer = Box::pin(self.runtimes.fetch_origin(id, origin, request)).await;
                     answer
                         .inspect_err(|error| tracing::debug!(%error, "an origin failed"))

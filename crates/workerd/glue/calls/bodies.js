@@ -12,8 +12,6 @@ const MOST_COPIED_BYTES = 128 << 10;
 const WELL_UNDER_WAY_BYTES = 1 << 20;
 const FIRST_READ_BYTES = 16 << 10;
 const READ_BYTES = 64 << 10;
-/** A prime, so that no stream's own chunks keep filling it. */
-const PROBE_BYTES = 131_101;
 /** crates/streams/src/vouched.rs is the other end. */
 const LAST_WORD_HEADER = "leasehold-last-word";
 const WRONG_LENGTH = "The request's body does not have the length that its stream promised.";
@@ -22,9 +20,8 @@ const CLIENT_LEFT = "The client has disconnected";
 
 // A service-worker script's own declarations may hide these names.
 const builtIns = /** @type {BodyBuiltIns} */ (/** @type {unknown} */ (globalThis));
-const { AbortController: Canceller, FixedLengthStream: SizedPipe, IdentityTransformStream: PlainPipe, Promise: Outcome } = builtIns;
+const { AbortController: Canceller, FixedLengthStream: SizedPipe, IdentityTransformStream: PlainPipe } = builtIns;
 const { ReadableStream: BodyStream, Request: SentRequest, Response: FetchedResponse, crypto: randomness } = builtIns;
-const later = builtIns.setTimeout.bind(globalThis);
 /** What `console.log` reads these by. There is no other way to learn a stream's length. */
 const [LENGTH, SUPPORTS_BYOB] = ["length", "supportsBYOB"].map((name) =>
   Object.getOwnPropertySymbols(BodyStream.prototype).find(({ description }) => description === name),
@@ -80,52 +77,38 @@ function sendWatched(args, isGlobal, send) {
   const mayBeSentAgain = (given === undefined || init instanceof SentRequest) && request.redirect === "follow";
   // No new body can be given to a `GET`.
   const keepsBody = request.method === "GET" || request.method === "HEAD";
+  if (keepsBody || (mayBeSentAgain && length !== undefined && (length <= MOST_COPIED_BYTES || isAtHand(request)))) {
+    const twin = /** @type {ReadableStream} */ (request.clone().body);
+    // Only a stream that the program made loses its length when it is cloned.
+    if (keepsBody || lengthOf(twin) !== undefined) {
+      readToEnd(twin).catch(cancel);
+      return send(request, options);
+    }
+    twin.cancel().catch(() => {});
+  }
   // A `fetcher` sends even a global `fetch` to a stub, unless it came with a handler's request, which follows no redirects.
   const goesOut = isGlobal && (!request.fetcher || request.redirect === "manual") && !hasOwnFetcher;
-  const sendPiped = () => {
-    const lastWord = goesOut ? randomness.randomUUID() : undefined;
-    if (lastWord) request.headers.set(LAST_WORD_HEADER, lastWord);
-    const { readable, writable } = pipeFor(length);
-    let mayBeMisread = !goesOut && length === undefined;
-    copy(request.body, writable, Number(length), lastWord).then(() => (mayBeMisread = false), cancel);
-    return send(request, { ...options, body: readable }).then((response) => (mayBeMisread ? tiedToRequest(response, options.encodeResponseBody) : response));
-  };
-  if (!keepsBody && (!mayBeSentAgain || length === undefined)) return sendPiped();
-  const twin = /** @type {ReadableStream} */ (request.clone().body);
-  // Only a stream that the program made loses its length when it is cloned.
-  if (!keepsBody && lengthOf(twin) === undefined) {
-    twin.cancel().catch(() => {});
-    return sendPiped();
-  }
-  if (keepsBody || Number(length) <= MOST_COPIED_BYTES) {
-    readToEnd(twin).catch(cancel);
-    return send(request, options);
-  }
-  return isAtHand(twin, Number(length)).then((isWhole) => (isWhole ? send(request, options) : sendPiped()));
+  const lastWord = goesOut ? randomness.randomUUID() : undefined;
+  if (lastWord) request.headers.set(LAST_WORD_HEADER, lastWord);
+  const { readable, writable } = pipeFor(length);
+  let mayBeMisread = !goesOut && length === undefined;
+  copy(request.body, writable, Number(length), lastWord).then(() => (mayBeMisread = false), cancel);
+  return send(request, { ...options, body: readable }).then((response) => (mayBeMisread ? tiedToRequest(response, options.encodeResponseBody) : response));
 }
 
 /**
- * Whether all of `source` is in memory, and so can't fail. A string or buffer fills each read at once, where a stream
- * gives what has come so far. That may be nothing until its request has been answered.
- * @param {ReadableStream} source
- * @param {number} left Its length.
+ * Whether a request's body begins in memory. A string or buffer is shorter as soon as a read of it has begun, and a stream
+ * only later. Nothing may be awaited here, since a later call on the same stub would then go first.
+ * @param {Request} request
  */
-async function isAtHand(source, left) {
-  if (!SUPPORTS_BYOB || !Reflect.get(source, SUPPORTS_BYOB)) return source.cancel().then(() => false, () => false);
-  const reader = source.getReader({ mode: "byob" });
-  /** @type {Uint8Array<ArrayBuffer> | undefined} */
-  let block = new Uint8Array(PROBE_BYTES);
-  while (left > 0 && block?.length === PROBE_BYTES) {
-    /** @type {Promise<ReadableStreamReadResult<Uint8Array<ArrayBuffer>>>} */
-    const read = reader.read(block);
-    block = await new Outcome((settle) => {
-      read.then(({ value }) => settle(value), () => settle(undefined));
-      later(settle, 0);
-    });
-    left -= block?.length ?? 0;
-  }
-  reader.cancel().catch(() => {});
-  return left === 0;
+function isAtHand(request) {
+  const probe = /** @type {ReadableStream} */ (request.clone().body);
+  const length = lengthOf(probe);
+  const reader = length === undefined ? undefined : probe.getReader({ mode: "byob" });
+  reader?.read(new Uint8Array(1)).catch(() => {});
+  const isShorter = lengthOf(probe) !== length;
+  (reader ?? probe).cancel().catch(() => {});
+  return isShorter;
 }
 
 /**

@@ -74,11 +74,9 @@ interface BodyBuiltIns {
   AbortController: typeof AbortController;
   FixedLengthStream: typeof FixedLengthStream;
   IdentityTransformStream: typeof IdentityTransformStream;
-  Promise: typeof Promise;
   ReadableStream: typeof ReadableStream;
   Request: typeof Request;
   Response: typeof Response;
   TextEncoder: typeof TextEncoder;
   crypto: Crypto;
-  setTimeout: typeof setTimeout;
 }

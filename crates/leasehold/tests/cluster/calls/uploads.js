@@ -6,10 +6,26 @@ const LENGTH = 3_000_000;
 
 export class Sink extends DurableObject {
   waiting = 0;
+  paths = [];
   gate = Promise.withResolvers();
+
+  /** Such stubs have no order but that in which `fetch` is called. */
+  async callInTurn(passed) {
+    const facet = this.ctx.facets.get("facet", () => ({ class: this.ctx.exports.Sink }));
+    const orders = [];
+    for (const stub of [passed, facet]) {
+      const bodies = [new Uint8Array(LENGTH), new Blob([new Uint8Array(LENGTH)]).stream().pipeThrough(new FixedLengthStream(LENGTH))];
+      const calls = bodies.map((body, index) => stub.fetch(put(index, body)));
+      const [paths] = await Promise.all([stub.fetch("http://sink/paths"), ...calls]);
+      orders.push(await paths.json());
+    }
+    return orders;
+  }
 
   async fetch({ url, body }) {
     const { pathname } = new URL(url);
+    this.paths.push(pathname);
+    if (pathname === "/paths") return Response.json(this.paths.slice(-3));
     if (pathname === "/waiting") return Response.json(this.waiting);
     if (pathname === "/release") return new Response(this.gate.resolve());
     if (pathname === "/held") await (this.waiting++, this.gate.promise);
@@ -34,6 +50,7 @@ const put = (path, body) => new Request(`http://sink/${path}`, { method: "PUT", 
 const cases = {
   held: (sink, request) => sink.fetch(request),
   heldAnew: (sink, request) => sink.fetch(put("held", request.body)),
+  order: async (sink, _, env) => Response.json(await env.SINKS.getByName("caller").callInTurn(sink)),
   bytes: (sink) => sink.fetch(put("redirect", new Uint8Array(LENGTH))),
   blob: (sink) => sink.fetch("http://sink/redirect", put("other", new Blob(["x".repeat(LENGTH)]))),
   /** The stream has nothing to give until its request has been answered. */
@@ -55,6 +72,6 @@ const cases = {
 export default {
   fetch(request, env) {
     const run = cases[new URL(request.url).pathname.slice(1)] ?? cases.held;
-    return run(env.SINKS.getByName("sink"), request);
+    return run(env.SINKS.getByName("sink"), request, env);
   },
 };

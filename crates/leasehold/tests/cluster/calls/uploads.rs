@@ -5,7 +5,13 @@ use leasehold_testbed::Reply;
 use super::*;
 
 async fn sinks_on(cluster: &Cluster) -> App {
-    let app = cluster.deploy(Script::new("sinks", include_str!("uploads.js")).object("SINKS", "Sink")).await;
+    let app = cluster
+        .deploy(
+            Script::new("sinks", include_str!("uploads.js"))
+                .set("compatibility_date", json!("2026-09-01"))
+                .object("SINKS", "Sink"),
+        )
+        .await;
     app.get_when_served("/waiting").await;
     app
 }
@@ -18,6 +24,13 @@ async fn a_large_request_is_sent_again_if_it_is_in_memory_and_streamed_if_it_is_
         assert_eq!(app.get(case).await.ok().text(), "3000000", "{case}");
     }
     assert_eq!(app.get("/broken").await.ok().text(), "threw");
+}
+
+#[tokio::test]
+async fn a_large_request_keeps_its_place_on_a_passed_stub_and_on_a_facet() {
+    let cluster = Cluster::start(1).await;
+    let in_turn = ["/0", "/1", "/paths"];
+    assert_eq!(sinks_on(&cluster).await.get("/order").await.ok().json(), json!([in_turn, in_turn]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
