@@ -23,7 +23,7 @@ Each rollback, which includes a write before `deleteAll()` in its turn, waits up
 
 **Still open.** No gate of ours sees a stream that stays in its process, and stock workerd does the same in both of these. Each has an expected failure.
 
-- A facet's stream can tell its parent of a write that a deferred constraint then undoes (`a_facets_stream_tells_its_parent_of_no_lost_write`).
+- A facet's stream can tell its parent of a write that is then undone: by a deferred constraint if an RPC returned it, and by any reset if it is a `fetch`'s body (`a_facets_stream_tells_its_parent_of_no_lost_write`).
 - A stream that is passed to an entrypoint from `ctx.exports`, and read under `waitUntil`, can tell of any lost write (`a_stream_tells_an_entrypoint_in_its_own_process_of_no_lost_write`).
 
 **Options that lost.** Delaying `enqueue` until the commit would cover that too, but changes `desiredSize`, errors and BYOB reads for every stream. Ending the process at each loss that follows a

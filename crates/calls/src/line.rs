@@ -26,10 +26,7 @@ use crate::{
     outbox::Outbox,
     passing::StubTranslator,
     undelivered::Undelivered,
-    wire::{
-        self,
-        workerd::{START_RESPONSE, is_of_stream},
-    },
+    wire::{self, workerd::is_of_stream},
 };
 
 /// How many of a line's batches wait at the gate side by side. Later ones merge.
@@ -286,19 +283,10 @@ impl Line {
     /// workerd holds back all other output until its commit, but not a stream's chunks or its end.
     fn tells_of_undone_writes(&self, batch: &Batch) -> bool {
         let Some(gate) = &self.gate else { return false };
-        let has_undone_writes = || {
-            gate.has_undone_writes()
-                || self.origin.as_ref().is_some_and(|origin| gate.has_undone_writes_since(origin))
-        };
-        if !has_undone_writes() {
-            return false;
-        }
-        let head = wire::call_of(&batch.frames, START_RESPONSE).ok();
-        if head.and_then(|(_, frame)| wire::http::response_head(frame)?.size).is_some() {
-            gate.begins_sized_response();
-        }
+        let has_undone_writes = gate.has_undone_writes()
+            || self.origin.as_ref().is_some_and(|origin| gate.has_undone_writes_since(origin));
         let is_chunk = |message| matches!(message, wire::Message::Call(call) if is_of_stream(call.method));
-        has_undone_writes() && wire::messages(&batch.frames).any(is_chunk)
+        has_undone_writes && wire::messages(&batch.frames).any(is_chunk)
     }
 
     /// Forwards what this line receives, in order, until it ends. `sent` hears of each batch.

@@ -18,11 +18,10 @@ use futures::{
 };
 use leasehold_model::{ObjectKey, flaw};
 use leasehold_runtime::{Closed, Gate, Order, Origin};
-use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 use tokio_util::sync::CancellationToken;
 
-use crate::{host::Host, intake::Undone};
+use crate::host::Host;
 
 /// For output that is known to be one object's. It waits for that object's commits alone.
 pub struct ObjectGate {
@@ -44,19 +43,14 @@ impl Gate for ObjectGate {
 /// An object's gate, as one call sees it.
 pub struct CallGate {
     object: Arc<ObjectGate>,
-    /// The lost turns that the call can't tell of.
-    harmless: Mutex<Undone>,
+    /// As of the call's start.
+    undone_turns: Option<u64>,
 }
 
 impl CallGate {
     pub fn new(object: Arc<ObjectGate>) -> Self {
-        let harmless = object.host.intake().undone(&object.key).unwrap_or_default();
-        Self { object, harmless: harmless.into() }
-    }
-
-    /// Nothing once the object has left. What had passed its gate may still be on its way then.
-    fn undone(&self) -> Undone {
-        self.object.host.intake().undone(&self.object.key).unwrap_or_default()
+        let undone_turns = object.host.intake().undone_turns(&object.key);
+        Self { object, undone_turns }
     }
 }
 
@@ -66,13 +60,8 @@ impl Gate for CallGate {
     }
 
     fn has_undone_writes(&self) -> bool {
-        let (undone, harmless) = (self.undone(), *self.harmless.lock());
-        undone.own > harmless.own || undone.of_facets > harmless.of_facets
-    }
-
-    fn begins_sized_response(&self) {
-        let of_facets = self.undone().of_facets;
-        self.harmless.lock().of_facets = of_facets;
+        // Once the object has left, what had passed its gate may still be on its way.
+        self.object.host.intake().undone_turns(&self.object.key) > self.undone_turns
     }
 }
 

@@ -73,15 +73,6 @@ struct Residents {
     undone_at_ms: Option<u64>,
 }
 
-/// The turns of an object whose changes were lost with their instance.
-#[derive(Clone, Copy, Default)]
-pub struct Undone {
-    pub own: u64,
-    pub of_facets: u64,
-    /// When the last of either kind was, by its process's clock.
-    at_ms: Option<u64>,
-}
-
 /// An object that the process has open, or may open.
 #[derive(Default)]
 struct Resident {
@@ -104,7 +95,9 @@ struct Holding {
     change: Option<Change>,
     /// Whether output was sent during a transaction that is still open.
     is_held: bool,
-    undone: Undone,
+    /// How many of its turns have been lost with their instance, and when the last was, by its process's clock.
+    undone_turns: u64,
+    undone_at_ms: Option<u64>,
     /// While it is part-way through a commit.
     ticket: Option<Ticket>,
     /// The number of the bare removal that `change` ends with, if it does.
@@ -196,7 +189,8 @@ impl Intake {
             name,
             change: None,
             is_held: false,
-            undone: Undone::default(),
+            undone_turns: 0,
+            undone_at_ms: None,
             ticket: None,
             bare_removal: None,
             armed: false,
@@ -241,13 +235,13 @@ impl Intake {
         !self.is_breached && !self.holding(key).is_some_and(Holding::is_unfinished)
     }
 
-    pub fn undone(&self, key: &ObjectKey) -> Option<Undone> {
-        self.holding(key).map(|holding| holding.undone)
+    pub fn undone_turns(&self, key: &ObjectKey) -> Option<u64> {
+        self.holding(key).map(|holding| holding.undone_turns)
     }
 
     /// When the object or a facet of it last lost changes. For one that is unknown, when any did.
     pub fn undone_at_ms(&self, key: Option<&ObjectKey>) -> Option<u64> {
-        key.and_then(|key| self.undone(key)).map_or(self.residents.undone_at_ms, |undone| undone.at_ms)
+        key.and_then(|key| self.holding(key)).map_or(self.residents.undone_at_ms, |it| it.undone_at_ms)
     }
 
     /// When the object last started or committed.
@@ -341,12 +335,11 @@ impl Residents {
                     self.by_key.remove(&key);
                 }
             }
-            Event::Undone { file, at_ms } => {
+            Event::Undone { at_ms, .. } => {
                 self.undone_at_ms = Some(at_ms);
                 if let Some(holding) = self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut()) {
-                    let Undone { own, of_facets, at_ms: last_ms } = &mut holding.undone;
-                    *(if file == FileId::DATABASE { own } else { of_facets }) += 1;
-                    *last_ms = Some(at_ms);
+                    holding.undone_turns += 1;
+                    holding.undone_at_ms = Some(at_ms);
                 }
             }
             event => self.change(key, event)?,

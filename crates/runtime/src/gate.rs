@@ -54,9 +54,6 @@ pub trait Gate: Send + Sync + 'static {
         false
     }
 
-    /// The object answers with a body of known length. It may do so after a facet has failed, as to report that.
-    fn begins_sized_response(&self) {}
-
     /// To be kept from when the process makes a call on an object until that has started. A move waits for it.
     fn starting_call(&self) -> Option<OwnedRwLockReadGuard<()>> {
         None

@@ -91,6 +91,13 @@ export class Part extends DurableObject {
     await this.sent;
   }
 
+  // It sells as soon as it has answered, while the answer's head is on its way.
+  fetch() {
+    const body = new ReadableStream({ start: (controller) => void (this.news = controller) });
+    void scheduler.wait(0).then(() => this.sell("abort"));
+    return new Response(body.pipeThrough(new FixedLengthStream("SOLD".length)));
+  }
+
   isSold() {
     return this.ctx.storage.kv.get("sold") ?? false;
   }
@@ -135,7 +142,9 @@ export class Seller extends Part {
     return (this.born ??= crypto.randomUUID());
   }
 
-  async fetch() {
+  async fetch(request) {
+    if (request.url.endsWith("/facet/answers")) return this.on(true, "fetch", request);
+    if (request.url.endsWith("/facet/fails")) return new Response(await this.on(true, "sell", "abort").catch(() => "its facet failed"));
     const [client, server] = Object.values(new WebSocketPair());
     this.ctx.acceptWebSocket(server);
     return new Response(null, { status: 101, webSocket: client });
@@ -150,6 +159,10 @@ export default {
   async fetch(request, env) {
     if (request.headers.has("upgrade")) return env.SELLERS.getByName("socket").fetch(request);
     const { pathname } = new URL(request.url);
+    if (pathname.startsWith("/facet/")) {
+      const answer = env.SELLERS.getByName(crypto.randomUUID()).fetch(request);
+      return new Response(await answer.then((it) => it.text()).catch(() => "no answer"));
+    }
     if (request.method === "GET") return Response.json(await env.SELLERS.getByName(pathname)[pathname.slice(1)]());
     const plan = { ...(await request.json()), name: crypto.randomUUID() };
     const { way, name, isFacet, ending, meanwhile } = plan;

@@ -111,3 +111,18 @@ async fn a_stream_tells_an_entrypoint_in_its_own_process_of_no_lost_write() {
     let plan = |ending| json!({"way": "loopback", "ending": ending});
     expected_failure_at_times("an undone write was heard of", check(&app, plan("abort"))).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_facets_response_of_known_length_tells_of_no_lost_write() {
+    let (_fleet, app) = start().await;
+    for _ in 0..20 {
+        assert_ne!(app.get("/facet/answers").await.ok().text(), "SOLD");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_parent_answers_a_fetch_after_a_facets_lost_write() {
+    let (_fleet, app) = start().await;
+    let answer = app.get("/facet/fails").await.ok().text();
+    expected_failure("no answer", async { assert_eq!(answer, "its facet failed") }).await;
+}

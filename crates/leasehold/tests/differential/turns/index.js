@@ -45,7 +45,9 @@ function randomStep(random, value) {
   const isReset = ["abort", "throw", "violate"].includes(ending);
   const kinds = isReset ? [IDLE_WRITES, ending !== "violate" && random(2) ? REMOVALS : CHANGES] : [IDLE_WRITES, IDLE_WRITES, CHANGES, REMOVALS, OTHERS];
   const acts = Array.from({ length: 1 + random(4) }, () => pick(Object.keys(pick(kinds))));
-  return { path, ending, value, acts: acts.filter((act) => act !== "alarm" || path.length === 0), isFetch: random(2) === 0 };
+  // A response is a stream, which the cluster breaks off if a facet has lost a change.
+  const isFacetsLoss = path.length > 0 && isReset && (ending === "violate" || acts.some((act) => act in CHANGES));
+  return { path, ending, value, acts: acts.filter((act) => act !== "alarm" || path.length === 0), isFetch: random(2) === 0 && !isFacetsLoss };
 }
 
 class Store extends DurableObject {
