@@ -45,6 +45,13 @@ pub fn outages(status: &Status, figures: &Figures) -> Vec<Finding> {
         if node.standing == Standing::Serving && !lost.is_empty() {
             fail("peers", format!("it can't reach the objects on {}", lost.join(", ")), CHECK_LINKS);
         }
+        if levels.barred_shards > 0 {
+            let detail = format!("damage bars objects in {} of its shards", levels.barred_shards);
+            fail("objects", detail, "run `leasehold verify`, and restore the files or accept the loss");
+        } else if levels.unreadable > 0 {
+            let detail = format!("it has just failed {} times to read an object's state", levels.unreadable);
+            fail("objects", detail, "check its log bucket and any former one, and run `leasehold verify`");
+        }
         let unsaved = levels.unsaved_seconds.max(log_lag_ms / 1000);
         if unsaved >= LASTING_SECONDS {
             fail("writes", format!("it has saved no write for {unsaved} s"), "check its log bucket");

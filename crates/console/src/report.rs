@@ -56,7 +56,9 @@ impl Console {
             let (console, second) = (self.clone(), (self.env.wall_ms() + 500) / 1000);
             let sample = move || {
                 let storage = console.member.storage().borrow().clone();
-                let failing_for = storage.and_then(|storage| storage.health().failing_for);
+                let health = storage.map(|storage| storage.health());
+                let (failing_for, barred) = health.map_or((None, 0), |it| (it.failing_for, it.barred_shards));
+                metrics::gauge!("leasehold_barred_shards").set(barred as f64);
                 metrics::gauge!("leasehold_log_failing_seconds").set(failing_for.unwrap_or_default());
                 metrics::gauge!("leasehold_lease_unrenewed_seconds").set(console.member.unrenewed_for());
                 let metrics = (console.metrics)();

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub const KEPT_SECONDS: u64 = 300;
 /// Tenants' and functions' figures are averages over this many samples.
 const ACTIVITY_SECONDS: usize = 5;
+/// For how long a failure to read an object counts. A call may wait for half of it before it fails.
+const UNREADABLE_SECONDS: usize = 20;
 
 /// How many durations were at most each bound. Bounds are in microseconds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -55,6 +57,7 @@ pub struct Counts {
     errors: u64,
     shed: u64,
     writes: u64,
+    unreadable: u64,
     request_time: Histogram,
     write_time: Histogram,
     save_time: Histogram,
@@ -87,6 +90,7 @@ impl Counts {
         self.errors = operation(self.errors, other.errors);
         self.shed = operation(self.shed, other.shed);
         self.writes = operation(self.writes, other.writes);
+        self.unreadable = operation(self.unreadable, other.unreadable);
         self.request_time.combine(&other.request_time, operation);
         self.write_time.combine(&other.write_time, operation);
         self.save_time.combine(&other.save_time, operation);
@@ -119,6 +123,10 @@ pub struct Levels {
     pub unsaved_seconds: u64,
     /// For how long no leader has renewed its lease.
     pub unrenewed_seconds: u64,
+    /// The shards that a recorded loss bars.
+    pub barred_shards: u64,
+    /// How often it has lately failed to read an object's stored state.
+    pub unreadable: u64,
 }
 
 /// Who is behind the figures: since the start, or a second.
@@ -195,6 +203,8 @@ impl Reading {
             "write_request_seconds_bucket" => bucket(&mut counts.write_time),
             "log_failing_seconds" => self.levels.unsaved_seconds = value,
             "lease_unrenewed_seconds" => self.levels.unrenewed_seconds = value,
+            "barred_shards" => self.levels.barred_shards = value,
+            "object_unreadable_total" => counts.unreadable += value,
             "storage_records_total" => counts.writes += value,
             "request_seconds_bucket" => bucket(&mut counts.request_time),
             "storage_segment_seconds_bucket" => bucket(&mut counts.save_time),
@@ -242,7 +252,8 @@ impl Recent {
     }
 
     pub fn levels(&self) -> Levels {
-        self.last.levels
+        let lately = self.seconds.iter().rev().take(UNREADABLE_SECONDS);
+        Levels { unreadable: lately.map(|(_, counts)| counts.unreadable).sum(), ..self.last.levels }
     }
 }
 

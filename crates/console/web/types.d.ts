@@ -78,6 +78,8 @@ interface Vitals extends Rates {
   memory_bytes: number;
   unsaved_seconds: number;
   unrenewed_seconds: number;
+  barred_shards: number;
+  unreadable: number;
 }
 
 interface HotObject {

@@ -72,6 +72,8 @@ pub struct Health {
     pub tail_slots: u64,
     pub tail_bytes: u64,
     pub packs: usize,
+    /// The shards that a recorded loss bars, in whole or in part.
+    pub barred_shards: usize,
 }
 
 /// An object as of its last saved commit.
@@ -206,13 +208,19 @@ impl Storage {
     pub fn health(&self) -> Health {
         let node = &self.node;
         let backlog = *node.backlog.borrow();
-        let packs = node.holdings.read().manifest.layers.len();
+        let (packs, barred_shards) = {
+            let manifest = &node.holdings.read().manifest;
+            let hit = manifest.losses.iter().map(|loss| loss.shard);
+            let barred = BTreeSet::from_iter(hit.filter(|shard| manifest.epochs.contains_key(shard)));
+            (manifest.layers.len(), barred.len())
+        };
         Health {
             failing_for: self.failing_for(),
             unsaved_bytes: node.outbox.total_bytes() - backlog.applied_bytes,
             tail_slots: backlog.applied_slots.0 - backlog.folded_slots.0,
             tail_bytes: backlog.applied_bytes - backlog.folded_bytes,
             packs,
+            barred_shards,
         }
     }
 

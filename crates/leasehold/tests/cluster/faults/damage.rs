@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use leasehold_check::apps;
-use leasehold_testbed::{App, Fleet, Minio, Treatment, eventually};
+use leasehold_testbed::{App, Fleet, Minio, Treatment, eventually, printed};
 use serde_json::{Value, json};
 
 const REGISTERS: usize = 40;
@@ -107,6 +107,12 @@ async fn damage(target: Target, delete: bool) {
         }
     }
     assert!(errors > 0, "the damage reached no object");
+    eventually("status shows it", async || {
+        let output = fleet.run(&["status"]).await;
+        let reason = if matches!(target, Target::Segment) { "damage bars objects" } else { "object" };
+        (!output.status.success() && printed(&output).contains(reason)).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -74,3 +74,24 @@ async fn a_node_that_was_renamed_for_a_namesake_is_listed_once() {
     let text = eventually("the first has left the map", is_alone).await;
     assert!(!text.contains("Not joined"), "{text}");
 }
+
+#[tokio::test]
+async fn objects_in_a_former_log_bucket_that_is_down_show_as_an_outage() {
+    let mut fleet = Fleet::empty(Minio::start().await);
+    let former = Launch::default().env("LEASEHOLD_LOG_BUCKET", fleet.minio.add_bucket("former"));
+    fleet = fleet.started(1, vec![former]).await;
+    fleet.deploy(chat()).await.post("/", "lobby").await.ok();
+    fleet.nodes[0].process.terminate().await;
+    fleet.store.treat(
+        |request| {
+            if request.path.starts_with("/former/") { Treatment::Reset } else { Treatment::Pass }
+        },
+    );
+    fleet.add_node(Launch::default()).await.ready().await;
+    eventually("status fails with the reason", async || {
+        assert!(!fleet.app("chat").post("/", "lobby").await.status.is_success());
+        let output = fleet.run(&["status"]).await;
+        (!output.status.success() && printed(&output).contains("to read an object's state")).then_some(())
+    })
+    .await;
+}
