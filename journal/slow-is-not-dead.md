@@ -220,4 +220,11 @@ its successor took 17 s to start. With no leader, the old code expired nobody.
 ## Nodes that only surface
 
 A return used to start a node's wait afresh, however brief it was. [Silences are now added up](bugs/nodes-that-only-surface.md) while a third of the fleet is steady.
-[Three limits of the simulation](bugs/saturation-limits.md) still don't hold on every seed.
+
+## Other signs than silence
+
+Every rule above reads one thing, the time since a renewal, and each of the last open cases had two states that look alike by it. So we added evidence, not rules: [peers' pings](bugs/lossy-leader-deposes-nodes.md) tell a bad link from a dead node,
+[a connection to its port](bugs/saturation-limits.md) tells a slow node from a dead one, and a node [counts its own pauses](bugs/nodes-that-only-surface.md). Safety still rests on none of them.
+
+These changes redrew the simulation, and a hand-over that loses its leader then stalled for 1.06 s against a limit of 1, as it did in 8 seeds of 240. The owner slept before it told the new leader of its release, since it had already heard the
+announcement that ends that sleep, and a standby went on reading the log after it had seen a resignation. Without both, it is 4 seeds of 480, and the worst is still 1.06 s.

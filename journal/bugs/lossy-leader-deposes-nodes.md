@@ -1,4 +1,4 @@
-# A leader on a lossy link deposes healthy nodes (open)
+# A leader on a lossy link deposes healthy nodes
 
 **Found by** a model tester of faults (`lossy-leader-deposes-healthy-nodes`).
 
@@ -6,7 +6,11 @@
 
 **Cause.** TCP's back-off holds one node's renewals for over 3.2 s while the others' arrive. To the leader that is one dead node.
 
-**Not fixed.** The node's peers know better, but they report only whom they can't reach, and late. If they vouched for it, the leader could wait. That would also delay the failover of a node
-that has lost only the leader and the store, and the deploys that wait for it, so it needs a rule for those first. We did not build it.
+**The fix.** Each renewal now names the peers that have just answered a ping to say that they are well. A silent node keeps its shards for up to 30 s while a peer says so and none says otherwise. It serves them without a lease.
+A node is well only if its log saves, its disk works and it hears its neighbours, so one that has lost the store too is still replaced. So is one with shards to hand over, which needs the leader.
 
-**Test.** `expected_failure_a_leader_on_a_lossy_link_deposes_no_node`.
+We first meant to relay renewals through peers. But a node would then hold a lease while its releases and commits, which go direct, could not arrive.
+
+**Test.** `a_leader_on_a_lossy_link_deposes_no_node`.
+
+**Cost.** A node that has lost only the coordinators keeps its shards for 30 s, not 3.2, and each read there waits for a put. Its objects no longer stall at once for a failover.

@@ -18,14 +18,23 @@ wakes nodes for 700 ms, which is enough to serve.
 
 **Test.** `most_nodes_that_only_surface_between_pauses_lose_their_shards_to_the_steady_third`. The case's longest stall was 6.6 s, in one run with the version of the third point.
 
-**Still open.** The longest stalls in 16 seeds, with six nodes of which two are steady:
+**A second fix.** With six nodes of which two were steady, pauses of 3 s still stalled objects for 19 s, and pauses of 6 s did so now and then. Tracing those seeds showed four causes.
 
-| Pause, wake | Longest | Seeds over 15 s |
+| Cause | Change |
+| --- | --- |
+| Two leaders resigned in the first pauses, and each successor counted from nothing | A node counts its own pauses, and reports them |
+| A node may miss a waking, so that three pauses count as one | Two are enough. Its own count is exact, so that no longer catches honest nodes |
+| The renewal that was refused still restarted the wait for the lease | It doesn't: nothing was granted |
+| The nodes joined again in their next waking, and were given their shards back | A node joins only once it has run for 0.25 s |
+
+The first change alone left the worst stall at 18.6 s. With all four, the longest stalls are:
+
+| Pause, wake | Seeds | Longest |
 | --- | --- | --- |
-| 4 s, 50 ms | 12.9 s | 0 |
-| 6 s, 50 ms | 18.0 s | 1 |
-| 6 s, 200 ms | 17.4 s | 1 |
-| 3 s, 20 ms | 18.7 s | 12 |
+| 3 s, 20 ms | 192 | 13.5 s |
+| 4 s, 50 ms | 96 | 12.2 s |
+| 6 s, 50 ms | 96 | 11.9 s |
+| 6 s, 200 ms | 96 | 11.3 s |
+| 2.5 s or 3.1 s, 10 ms | 96 each | 13.7 s |
 
-A pause of 3 s never lets the lease run out, so the node must be told, and it hears only at its next waking. We did not trace the one seed at 6 s. The test is
-`expected_failure_most_nodes_pausing_for_just_under_a_lease_stall_nothing_for_fifteen_seconds`.
+The test is `most_nodes_pausing_for_just_under_a_lease_stall_nothing_for_fifteen_seconds`.

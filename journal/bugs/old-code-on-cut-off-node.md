@@ -35,8 +35,4 @@ Four other ways were rejected:
 Each change costs a put, a listing and a delete. While a node has no lease, each request waits up to 0.1 s and one listing. A
 cut-off node refuses every tenant once any has changed. A change made through a node of 0.2.1 leaves no file.
 
-Still open: several nodes that are cut off together from the store and the coordinators. To them it looks like an outage of both,
-which they must serve through, and to the leader they look dead. No message passes between the two sides, so one of those promises
-has to give. `nodes_that_are_cut_off_together_run_no_old_code` shows it as an expected failure. A node that is alone in its region is in the same position.
-A store that takes over 0.5 s to
-list also leaves a window as long as the listing.
+That fix took a silent store for an outage unless the node had lost its neighbours too. [A second one](cut-off-together.md) asks for evidence.

@@ -17,5 +17,8 @@ rename everyone's nodes and not help with a copied `--name`.
 **The cases.** `same-name-mixes-status` passes. `nodes-share-default-name` still fails as written, and so does its control, with a name for each node. It pauses for 5 s and expects 0.2.1's wait of 7 s,
 but 0.3.0 waits 5 s for nodes that fall silent together. With a pause of 4 s, the unfixed build expired four of four and the fixed one none.
 
+**Listed twice.** A model tester of this fix saw a renamed node also listed as `Not joined`, once no node had the plain name: the roster knows it by that name. It is now matched by either.
+The test is `a_node_that_was_renamed_for_a_namesake_is_listed_once`.
+
 **What is left.** The roster is still filed by the configured name, so a dead twin is not listed as dead, and of coordinators with one name only the last is listed. A renamed node that
 comes back on another port is not held off.

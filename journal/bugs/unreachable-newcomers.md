@@ -15,8 +15,10 @@ The rule now counts only the nodes that would win without the newcomers. In the 
 
 **Tests.** `newcomers_that_the_others_cannot_reach_lose_however_many_they_are`, `a_newcomer_is_not_blamed_for_a_node_that_is_cut_from_everyone`.
 
-**Still open.** Filling begins 1 s after a join, and a cut takes about 2 s to show. So some objects move there and back: they stalled for 1.3 s in the case, and for 4.6 s on an overloaded machine.
-The test is `expected_failure_a_newcomer_that_no_peer_has_reached_never_owns_an_object`. The mend is for watchers to report whom they have reached. It would change when every test cluster first balances, and we did not try it.
+**A second fix.** Filling began 1 s after a join, and a cut takes about 2 s to show, so some objects moved there and back and stalled for up to 4.6 s. Renewals now name the peers that have answered, and
+balancing waits until a node that was there before has reached each newcomer, for up to 3.2 s. The test is `a_newcomer_that_no_peer_has_reached_never_owns_an_object`.
+
+A failover or a drain in those first seconds may still pick the newcomer. Making it a last resort would have sent a group abroad whenever its region's one node was replaced.
 
 **One unexplained failure.** After the second version, `faults::cuts::it_can_be_called_but_cannot_call_out` failed once, at a load average of about 70, and we did not keep its output. It passed the next three runs.
 We don't know the cause.
