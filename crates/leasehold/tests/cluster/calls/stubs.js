@@ -39,6 +39,13 @@ export class Desk extends DurableObject {
     return Promise.all(stubs.map((stub, index) => (index % 2 ? stub.reset() : mimic(index).mimic()).catch(flags)));
   }
 
+  async fetchAndBlock() {
+    const stub = this.env.DESKS.getByName("asked twice");
+    const fetched = stub.fetch(new Request("http://desk/fetched", { method: "POST", body: "text" })).then(() => "answered", String);
+    await this.ctx.blockConcurrencyWhile(() => stub.add("called"));
+    return fetched;
+  }
+
   mimic() {
     throw new Error("the same words");
   }
@@ -116,6 +123,8 @@ const cases = {
     await spun;
     return failure ?? null;
   },
+
+  fetchAndBlock: (desk) => desk("blocked").fetchAndBlock(),
 
   async cutStream(desk) {
     const reader = (await desk("streamer").stream()).getReader();

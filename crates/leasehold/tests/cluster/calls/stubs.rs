@@ -98,3 +98,11 @@ async fn an_rpc_stream_whose_object_is_lost_fails_as_retryable() {
     assert_ne!(retryable, "ended");
     expected_failure("is not retryable", async { assert_eq!(retryable, true, "it is not retryable") }).await;
 }
+
+/// workerd holds the `fetch` until the block ends, and the node holds the RPC for the `fetch`.
+#[tokio::test]
+async fn a_fetch_survives_a_call_on_its_stub_that_blocks_their_sender() {
+    let (_cluster, app) = desks().await;
+    let outcome = app.get("/fetchAndBlock").await.ok().json();
+    expected_failure("Network connection lost", async { assert_eq!(outcome, "answered") }).await;
+}
