@@ -156,24 +156,30 @@ impl Peers {
         }
     }
 
+    /// Whether the process at that address would greet this one, as those of 0.2.1 don't. Neither judges the other.
+    pub async fn greets(&self, to: &Address) -> io::Result<bool> {
+        let stream = tokio::time::timeout(CONNECT_TIMEOUT, self.shake_hands(to, None)).await??;
+        Ok(tls::peer_greets(stream.get_ref().1))
+    }
+
     async fn dial(&self, to: &Address, protocol: Option<&[u8]>) -> io::Result<TlsStream<TcpStream>> {
         let dial = async {
-            let stream = self.open_socket(to).await?;
-            stream.set_nodelay(true)?;
-            let protocols = protocol.into_iter().map(<[u8]>::to_vec).collect();
-            let handshake = self.0.connector.with_alpn(protocols).connect(tls::server_name(), stream);
-            let mut stream = handshake.await.map_err(|error| {
-                match error.get_ref().and_then(|inner| inner.downcast_ref()) {
-                    Some(rustls::Error::InvalidCertificate(_)) => {
-                        io::Error::other("it has another cluster secret")
-                    }
-                    _ => error,
-                }
-            })?;
+            let mut stream = self.shake_hands(to, protocol).await?;
             self.0.credentials.admit(tls::peer_greets(stream.get_ref().1), &mut stream).await?;
             Ok(stream)
         };
         tokio::time::timeout(CONNECT_TIMEOUT, dial).await?
+    }
+
+    async fn shake_hands(&self, to: &Address, protocol: Option<&[u8]>) -> io::Result<TlsStream<TcpStream>> {
+        let stream = self.open_socket(to).await?;
+        stream.set_nodelay(true)?;
+        let protocols = protocol.into_iter().map(<[u8]>::to_vec).collect();
+        let handshake = self.0.connector.with_alpn(protocols).connect(tls::server_name(), stream);
+        handshake.await.map_err(|error| match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(_)) => io::Error::other("it has another cluster secret"),
+            _ => error,
+        })
     }
 }
 

@@ -15,14 +15,15 @@ mod tests;
 
 use std::{
     collections::{HashSet, VecDeque},
-    sync::Arc,
+    net::IpAddr,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use leasehold_bucket::{Bucket, BucketError, identity::Mark};
 use leasehold_control::term::LeaderFinder;
 use leasehold_model::{Env, Tick, record::Record};
-use leasehold_peer::{Admission, Peers};
+use leasehold_peer::{Admission, Credentials, Peers, Secret};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -70,13 +71,22 @@ pub struct SameBucket {
     known: Arc<Mutex<Known>>,
     /// Held while watching for a leader of 0.2.1.
     watching: Arc<tokio::sync::Mutex<()>>,
+    peers: Arc<OnceLock<Peers>>,
 }
 
 impl SameBucket {
     /// The mark must be in the bucket already.
     pub fn new(env: Env, bucket: Bucket, mark: Mark, is_coordinator: bool) -> Self {
         let known = Known { agreed: [mark].into(), ..Known::default() };
-        Self { env, bucket, mark, is_coordinator, known: Arc::new(known.into()), watching: Arc::default() }
+        let (watching, peers) = Default::default();
+        Self { env, bucket, mark, is_coordinator, known: Arc::new(known.into()), watching, peers }
+    }
+
+    /// What the process shows to its peers, and its way to them.
+    pub fn guard(&self, secret: Secret, listening_on: Option<IpAddr>) -> (Credentials, Peers) {
+        let credentials = Credentials { secret, admission: Some(Arc::new(self.clone())) };
+        let peers = self.peers.get_or_init(|| Peers::new(credentials.clone(), listening_on));
+        (credentials, peers.clone())
     }
 
     /// Has a standby agree with each leader, so that its own takeover needs no look at any mark.
@@ -125,7 +135,11 @@ impl SameBucket {
     async fn sees_old_leader_write(&self) -> Result<bool, BucketError> {
         let mut finder = LeaderFinder::default();
         let Some(leader) = finder.leader(&self.bucket).await? else { return Ok(false) };
-        if Mark::any_from(&leader, &self.bucket).await? {
+        // After a roll back, a mark stays at an address that 0.2.1 has taken again.
+        if Mark::any_from(&leader, &self.bucket).await?
+            && let Some(peers) = self.peers.get()
+            && peers.greets(&leader).await.unwrap_or(true)
+        {
             return Ok(false);
         }
         let first = finder.end_of_log(&self.bucket).await?;

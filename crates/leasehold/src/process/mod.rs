@@ -12,7 +12,6 @@ use std::{
     io::Write,
     net::SocketAddr,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 pub use admin::{admin_router, record_metrics};
@@ -123,9 +122,7 @@ impl Settings {
         persist(&env, || mark.leave_in(&bucket)).await?;
         let admission =
             admission::SameBucket::new(env.clone(), bucket.clone(), mark, role == Role::Coordinator);
-        let credentials =
-            Credentials { secret: secret.clone(), admission: Some(Arc::new(admission.clone())) };
-        let peers = Peers::new(credentials.clone(), Some(bound.ip()));
+        let (credentials, peers) = admission.guard(secret.clone(), Some(bound.ip()));
         if role == Role::Coordinator {
             tokio::spawn(admission.greet_leaders(peers.clone()));
         }

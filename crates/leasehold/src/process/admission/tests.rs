@@ -1,7 +1,7 @@
 use leasehold_bucket::BucketUrl;
 use leasehold_coordinator::{Coordinator, CoordinatorConfig};
 use leasehold_model::{Address, Transport};
-use leasehold_peer::{Credentials, Secret, control_router, serve};
+use leasehold_peer::{control_router, serve};
 use tokio::net::TcpListener;
 
 use super::*;
@@ -15,14 +15,27 @@ struct Process {
 async fn start(bucket: Option<&Bucket>, is_coordinator: bool) -> Process {
     let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let address = Address::from(listener.local_addr().unwrap().to_string().as_str());
-    let mut credentials = Credentials::from("s".repeat(32).parse::<Secret>().unwrap());
-    if let Some(bucket) = bucket {
-        let mark = Mark::new(&env, &address);
-        mark.leave_in(bucket).await.unwrap();
-        credentials.admission = Some(Arc::new(SameBucket::new(env, bucket.clone(), mark, is_coordinator)));
+    let secret: Secret = "s".repeat(32).parse().unwrap();
+    let (credentials, peers) = match bucket {
+        Some(bucket) => {
+            let mark = Mark::new(&env, &address);
+            mark.leave_in(bucket).await.unwrap();
+            SameBucket::new(env, bucket.clone(), mark, is_coordinator).guard(secret, None)
+        }
+        None => (Credentials::from(&secret), Peers::new(secret, None)),
+    };
+    tokio::spawn(serve(listener, credentials, control_router(async |message| message), drop));
+    Process { address, peers }
+}
+
+async fn lead(bucket: &Bucket, process: &Process) -> Coordinator {
+    let (buckets, config) =
+        (leasehold_bucket::Buckets::new(bucket.clone()), CoordinatorConfig::new(process.address.clone()));
+    let leader = Coordinator::start(Env::system(), buckets, Arc::new(process.peers.clone()), config);
+    while bucket.list("control/logs/").await.unwrap().is_empty() {
+        tokio::time::sleep(LOOK_EVERY).await;
     }
-    tokio::spawn(serve(listener, credentials.clone(), control_router(async |message| message), drop));
-    Process { address, peers: Peers::new(credentials, None) }
+    leader
 }
 
 async fn talks(from: &Process, to: &Process) -> bool {
@@ -75,12 +88,7 @@ async fn a_mark_that_was_deleted_is_left_again() {
 #[tokio::test]
 async fn a_process_of_the_last_release_is_admitted_only_where_its_leader_writes() {
     let (bucket, old) = (Bucket::in_memory(), start(None, true).await);
-    let (buckets, config) =
-        (leasehold_bucket::Buckets::new(bucket.clone()), CoordinatorConfig::new(old.address.clone()));
-    let leader = Coordinator::start(Env::system(), buckets, Arc::new(old.peers.clone()), config);
-    while bucket.list("control/logs/").await.unwrap().is_empty() {
-        tokio::time::sleep(LOOK_EVERY).await;
-    }
+    let leader = lead(&bucket, &old).await;
     let (upgraded, drill) =
         (start(Some(&bucket), false).await, start(Some(&copy_of(&bucket).await), false).await);
     assert!(talks(&upgraded, &old).await && talks(&old, &upgraded).await);
@@ -89,4 +97,16 @@ async fn a_process_of_the_last_release_is_admitted_only_where_its_leader_writes(
     leader.stop().await;
     let later = start(Some(&bucket), false).await;
     assert!(talks(&later, &upgraded).await && talks(&later, &old).await);
+}
+
+#[tokio::test]
+async fn a_mark_at_the_leaders_address_counts_only_while_the_leader_is_new() {
+    let (bucket, old) = (Bucket::in_memory(), start(None, true).await);
+    Mark::new(&Env::system(), &old.address).leave_in(&bucket).await.unwrap();
+    let _rolled_back = lead(&bucket, &old).await;
+    assert!(talks(&start(Some(&bucket), false).await, &old).await);
+
+    let bucket = Bucket::in_memory();
+    let _new = lead(&bucket, &start(Some(&bucket), true).await).await;
+    assert!(!talks(&start(Some(&bucket), false).await, &old).await);
 }
