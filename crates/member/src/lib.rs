@@ -260,6 +260,16 @@ impl Member {
         self.shared.view.borrow().map.live_nodes().cloned().collect()
     }
 
+    /// Whether any shard waits for an heir, as do those of an earlier process at this address.
+    pub fn has_orphans(&self) -> bool {
+        let View { map, local, .. } = &**self.shared.view.borrow();
+        let own = local.as_ref().map(|(incarnation, _)| *incarnation);
+        let answers = |owner| {
+            map.is_live(owner) && (Some(owner) == own || map.nodes[&owner].address != *self.address())
+        };
+        map.runs().any(|(_, holding)| !holding.owner.is_some_and(answers))
+    }
+
     /// The serving nodes of this one's region, which may include it.
     pub fn nodes_in_region(&self) -> Vec<Arc<Node>> {
         let (view, region) = (self.shared.view.borrow(), &self.config().region);

@@ -117,8 +117,10 @@ async fn check_owner(
         return (!has_owner).then_some(()).ok_or_else(|| {
             Refused(format!(
                 "the log bucket {url} has no file `{OWNER}` at {}: that is another store than its nodes \
-                 write to, or the file was deleted",
-                bucket.url()
+                 write to, or the file was deleted. If the bucket's files are gone for good, delete `{}` in the \
+                 control bucket, start a node on the log bucket, and run `leasehold accept-loss`",
+                bucket.url(),
+                entry_key(url)
             ))
         });
     };

@@ -207,9 +207,15 @@ async fn accept_everywhere(State(node): State<Imports>) -> Reply {
 
 async fn accept_here(State(node): State<Imports>) -> Reply {
     let Some(storage) = node.member.storage().borrow().clone() else { return ok(0) };
+    let has_orphans = node.member.has_orphans();
     let shards = storage.accept_losses().await.map_err(ApiError::unavailable)?;
     if shards > 0 {
         tracing::warn!(shards, "an operator accepted the loss of saved commits");
+    }
+    if has_orphans {
+        return Err(ApiError::unavailable(
+            "some shards have no owner yet, and were left out; try again once they have",
+        ));
     }
     ok(shards)
 }

@@ -3,6 +3,7 @@
 pub mod backups;
 mod damaged;
 mod files;
+mod lost_bucket;
 mod names;
 mod races;
 mod reverts;

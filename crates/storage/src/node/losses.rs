@@ -63,6 +63,10 @@ impl StorageNode {
     }
 
     async fn adopt_without_damage(&self) -> Epochs {
+        // Only a first try shows whether a shard is damaged.
+        let is_new =
+            |grants: &GrantTable| grants.shards.values().any(|it| matches!(it.phase, Phase::Adopting));
+        self.grants.wait_for(|grants| (!is_new(grants)).then_some(())).await;
         let forgiven = self.grants.update(|grants| {
             let is_damaged = |phase: &Phase| matches!(phase, Phase::Unreadable(fault) if matches!(**fault, Fault::Damaged(_)));
             let damaged = grants.shards.iter_mut().filter(|(_, held)| is_damaged(&held.phase));
