@@ -5,8 +5,16 @@
 **How it showed.** With nothing else running, the peak was 2,381 answers a second and the spike had 1,789, which is 75% against a promise of 80%. Saved writes held at about 320 a second
 for 18 s, and then fell to about 245 for the last 12 s. No answer was wrong, no node expired, and latency was normal a second after the spike.
 
-**Cause.** Unknown. The fall begins well after the spike does, so the eviction of carts is a suspect, and so is a change in the machine's speed. Neither was tested, and nor were the commits between the two runs.
+**Cause.** Not shown. Two things were measured, and together they are about the size of the sag:
 
-**Fix.** None has been tried yet.
+- Goodput falls by a fifth during every spike. Two runs on a quiet machine fell from 2,271 to about 1,800 a second, and from 1,851 to about 1,450. A load with no
+  overload falls by as much from its twelfth second, as carts begin to expire and leave. The peak is taken after that fall, so those runs passed with 99% and 102%.
+- The machine's own speed moves. A fixed loop on the nodes' two cores took from 227 to 321 µs of CPU time, in spells of seconds to minutes, and was slowest when nothing else ran.
+  The test compares two rates that are taken 40 s apart.
+
+**Fix.** None. We found no step in the node's work at the time of the sag: the node, its stateless processes and its object processes kept their shares of the two cores.
+
+**Wrong guesses.** The fall in mid-spike looked like the fault, and is there in runs that pass. Dividing each rate by the speed of that loop would take the machine out of the
+test, but we have no failing run with the loop beside it to show that this is the cause.
 
 **Test.** `faults::overload::goodput_holds_through_a_tenfold_spike`. Its limit, load and timing are unchanged. The check of 80% is an expected failure, and goodput under 65% still fails the run, as do all its other checks.
