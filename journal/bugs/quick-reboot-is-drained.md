@@ -9,6 +9,6 @@
 **The fix.** When a new incarnation joins at an address that is missing pings, a peer connects afresh, and counts the misses that it reports from then. Callers still take the address for silent until it answers.
 Counting afresh alone would not outlast TCP's back-off.
 
-**Test.** `a_node_is_not_reported_for_the_pings_that_its_last_incarnation_missed`, which covers the counting and the decision to connect again.
+**Test.** `a_node_is_not_reported_for_the_pings_that_its_last_incarnation_missed`, which covers the counting and the decision to connect again. In the tester's case, none of four restarts was drained.
 
 **Cost.** A node that joins again while it is still cut off is reported by its peers 1.5 s later.

@@ -263,3 +263,21 @@ fn a_newcomer_that_no_peer_has_reached_never_owns_an_object() {
     let owned = with_each_seed(SEEDS, |seed| Sim::run(seed, run).unwrap());
     assert!(!owned.contains(&true), "an unreachable newcomer owned objects");
 }
+
+/// An open bug: only balancing waits for a newcomer to be reached.
+#[test]
+#[should_panic(expected = "an unreachable newcomer inherited objects")]
+fn expected_failure_a_drain_passes_over_a_newcomer_that_no_peer_has_reached() {
+    let run = async |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { objects: 64, ..Shape::default() }).await;
+        sim.sleep(Duration::from_secs(10)).await;
+        cluster.start_node(3);
+        let newcomer = cluster.nodes()[3];
+        cluster.cut_both_ways(Side::One(newcomer), Side::Nodes, CutKind::Drop, CUT);
+        sim.sleep(Duration::from_millis(300)).await;
+        cluster.terminate(cluster.nodes()[0]).await;
+        (0..64).any(|object| cluster.owners(object).contains(&newcomer))
+    };
+    let inherited = with_each_seed(SEEDS, |seed| Sim::run(seed, run).unwrap());
+    assert!(!inherited.contains(&true), "an unreachable newcomer inherited objects");
+}

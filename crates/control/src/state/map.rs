@@ -40,6 +40,10 @@ impl Node {
         format!("{name}@{address}")
     }
 
+    pub fn is_of_older_release(&self) -> bool {
+        self.release.starts_with("0.2.")
+    }
+
     /// The region whose tenants it goes on serving if it is cut off from the control bucket.
     pub fn region_with_own_bucket(&self) -> Option<&String> {
         self.log_bucket.is_some().then_some(&self.region)
