@@ -23,12 +23,14 @@ the request arrived (`member/src/missed.rs`). None depends on a clock.
 | The leader | It saved a slot, or every standby says that it has seen no later term | Serving with the store down |
 | The node's own log | Changes to its region's tenants, and to those whose shards it owns, wait until it is sealed | A region that is cut off with its bucket |
 
-Wrong turns, all on paper:
+Wrong turns on paper:
 
 - Trusting any leader that answers, as before. A region is cut off with its coordinator, which can't learn that it has been deposed.
 - Trusting a majority of the nodes. The other side needs only one node to confirm a change, and in the test the two that are cut off are the majority.
 - Having every change wait for every unsealed node. That keeps all functions serving in a cut-off region, but a lost region would fail all tenants' deploys until its bucket was back.
-- Letting a leader that has resigned go on speaking. It resigns when it hears under half of the nodes, and that is when a replacement is likeliest.
+
+One that landed: a leader resigned when it heard under half of the nodes, and we counted on that to silence it. A model tester of the fix showed that a blip of 3 s in an outage of the store then stopped every function until the store
+was back, since no successor could be elected. A leader whose log stands still now keeps its term, and is silent only while it hears under half.
 
 ## Tests
 
@@ -38,13 +40,14 @@ the node's log away, and asserts the same.
 
 ## Cost
 
-- Functions get 503 while the store and the coordinators are both down, or the store and a standby that was alive 10 s earlier. A leader that resigns or restarts in an outage of the store has no successor, so that counts too.
+- Functions get 503 while the store and the coordinators are both down, or the store and a standby that was alive 10 s earlier. A leader that restarts in an outage of the store has no successor, so that counts too.
 - In an outage of the store each request waits up to 0.1 s and a round trip to the coordinators.
 - A region that has lost the control bucket and the leader serves only its own tenants. Their changes are saved but not confirmed while a node of that region with its own log bucket is behind and unsealed.
 - Three new control messages. A leader of 0.2.1 can't read the question, and is then trusted as before.
 
 ## Still open
 
-The leader, every standby and at least half of the nodes are cut off from the store, and someone starts a new coordinator beyond the cut. The old side sees just what it sees in an outage of the store,
+The leader, the standbys that it knows and at least half of the nodes are cut off from the store, and a coordinator that it doesn't know takes over. We first wrote that this takes a new one. The tester showed it
+with a standby that had lost the leader 12 s earlier, and with one of 0.2.1. Never forgetting a standby would only narrow it, and one dead machine would stop all functions in any later outage of the store. The old side sees just what it sees in an outage of the store,
 and the new side just what it sees after a loss of power. Closing this means refusing every request in every outage of the store, which `faults::store` forbids, or confirming
-no change after a cold start on new addresses. The test is `expected_failure_nodes_that_are_cut_off_with_every_coordinator_refuse_once_a_new_one_leads`.
+no change after a cold start on new addresses. The test is `expected_failure_nodes_that_are_cut_off_with_the_leader_refuse_once_a_coordinator_that_it_does_not_know_leads`.

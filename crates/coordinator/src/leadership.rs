@@ -265,7 +265,9 @@ impl Leadership {
         while self.writer.saved(next).await.is_ok() {
             next = next.next();
             self.publish_below(next);
-            self.core.lock().standbys.forget_silent(self.env.now());
+            let (mut core, now) = (self.core.lock(), self.env.now());
+            core.standbys.forget_silent(now);
+            core.leader.saved_a_slot(now);
         }
         Deposed
     }

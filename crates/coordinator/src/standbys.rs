@@ -50,14 +50,16 @@ pub(super) async fn report(shared: &Shared) -> ! {
 impl Leadership {
     /// The last change to the catalog that can have been confirmed, if no later term can have confirmed another.
     pub async fn last_change(&self, transport: &dyn Transport) -> Reply {
-        let (version, slot) = self.decide(|leader, _| leader.state().catalog_version);
+        // A leader that has lost most nodes is the likeliest to have been replaced by one that it doesn't know.
+        let ((version, hears_half), slot) =
+            self.decide(|leader, now| (leader.state().catalog_version, leader.hears_half(now)));
         let version = version.min(self.feed.borrow().version);
         let standbys = Vec::from_iter(self.core.lock().standbys.0.keys().cloned());
         let agree = standbys.iter().map(|standby| is_latest(transport, standby, self.claim.term));
         tokio::select! {
             biased;
             saved = self.saved(slot) => saved.map_or(Reply::NotLeader, |()| Reply::LastChange(version)),
-            Ok(_) = try_join_all(agree) => Reply::LastChange(version),
+            Ok(_) = try_join_all(agree), if hears_half => Reply::LastChange(version),
             () = self.env.sleep(LEASE) => Reply::NotYet,
         }
     }

@@ -84,6 +84,28 @@ fn a_standby_that_died_earlier_does_not_stop_them_in_an_outage_of_the_store() {
 }
 
 #[test]
+fn they_serve_again_after_the_leader_has_lost_them_for_a_moment_in_an_outage_of_the_store() {
+    play(Shape::default(), |cluster, kind| async move {
+        cluster.cut_both_ways(Side::Stores, Side::Everything, kind, CUT);
+        cluster.sim.sleep(LAPSE).await;
+        cluster.cut_both_ways(Side::One(cluster.leaders()[0]), Side::Nodes, kind, LAPSE);
+        cluster.sim.sleep(2 * LAPSE).await;
+        assert!(serves(&cluster, cluster.nodes()[0], TENANT).await);
+    });
+}
+
+#[test]
+fn a_few_nodes_that_are_cut_off_with_the_only_coordinator_refuse() {
+    play(Shape { nodes: 5, coordinators: 1, ..Shape::default() }, |cluster, kind| async move {
+        let nodes = cluster.nodes();
+        let beyond = [&nodes[1..], &[cluster.store(0)]].concat();
+        part(&cluster, kind, &[nodes[0], cluster.leaders()[0]], &beyond);
+        cluster.sim.sleep(2 * LAPSE).await;
+        assert!(!serves(&cluster, nodes[0], TENANT).await);
+    });
+}
+
+#[test]
 fn nodes_that_are_cut_off_with_the_old_leader_refuse_and_are_not_ready() {
     play(Shape { nodes: 5, ..Shape::default() }, |cluster, kind| async move {
         let (nodes, leader) = (cluster.nodes(), cluster.leaders());
@@ -127,10 +149,12 @@ fn a_region_that_is_cut_off_with_its_bucket_serves_just_the_tenants_whose_change
     });
 }
 
-/// An open bug. To the old leader and its nodes, this is exactly an outage of the store.
+/// An open bug. To the old leader and its nodes, this is exactly an outage of the store. Its successor may be
+/// new, or a standby that had lost touch with it earlier.
 #[test]
 #[should_panic(expected = "a node served after it had missed a change")]
-fn expected_failure_nodes_that_are_cut_off_with_every_coordinator_refuse_once_a_new_one_leads() {
+fn expected_failure_nodes_that_are_cut_off_with_the_leader_refuse_once_a_coordinator_that_it_does_not_know_leads()
+ {
     let run = async |sim: Sim| {
         let cluster = Cluster::start(sim.clone(), Shape { coordinators: 1, ..Shape::default() }).await;
         let (nodes, old) = (cluster.nodes(), cluster.coordinators());

@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use leasehold_control::timing::SUSPICION;
 use leasehold_model::{Incarnation, Tick};
 
 use super::{Effect, Leader};
@@ -41,6 +42,10 @@ impl Leader {
         if self.resignations > 0 && heard > 0 {
             return true;
         }
+        // If the store is down there can be no successor, and if it isn't there will be one anyway.
+        if self.schedule.last_saved.is_some_and(|saved| now - saved > SUSPICION) {
+            return false;
+        }
         // With every node stopped the coordinators take turns, more slowly after the first few.
         if now - self.started
             >= LONGEST_ALONE.min(UNHEARD * (1 << self.resignations.saturating_sub(2).min(3)))
@@ -50,6 +55,15 @@ impl Leader {
             self.effects.push(Effect::Resign);
         }
         false
+    }
+
+    pub fn saved_a_slot(&mut self, now: Tick) {
+        self.schedule.last_saved = Some(now);
+    }
+
+    pub fn hears_half(&self, now: Tick) -> bool {
+        let (heard, fleet) = self.roll_call(now);
+        2 * heard >= fleet
     }
 
     /// Counts by name, so that a node which has restarted isn't also counted as missing.

@@ -33,6 +33,8 @@ pub(super) struct Schedule {
     /// A new leader knows no loads until every node has reported.
     loads_known: Tick,
     pub is_stopping: bool,
+    /// When a slot of this term was last saved, if the leader is told.
+    pub last_saved: Option<Tick>,
 }
 
 #[derive(Default)]
@@ -54,7 +56,14 @@ impl Burst {
 impl Schedule {
     pub fn new(now: Tick) -> Self {
         let (gathering, settling) = Default::default();
-        Self { next_round: now, gathering, settling, loads_known: now + EXPIRY, is_stopping: false }
+        Self {
+            next_round: now,
+            gathering,
+            settling,
+            loads_known: now + EXPIRY,
+            is_stopping: false,
+            last_saved: None,
+        }
     }
 
     pub fn hurry(&mut self) {
