@@ -252,7 +252,7 @@ impl Member {
 
     /// Whether a node of release 0.2 is still live.
     pub fn has_older_nodes(&self) -> bool {
-        self.shared.view.borrow().map.live_nodes().any(|node| node.release.starts_with("0.2."))
+        self.shared.view.borrow().map.live_nodes().any(|node| node.is_of_older_release())
     }
 
     /// Every node that has not been expired, this one included.
