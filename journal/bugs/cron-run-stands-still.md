@@ -11,6 +11,9 @@ and a claim is refused unless it knows of the mark. Callees' processes serve all
 
 **A wrong guess.** At first each request of a slow run still waited for a proof of its own. The test passed, but with answers of 4 s, steps came 16 to 28 s apart, so it passed by its phase. A slow run now goes on by its last proof while the next is made.
 
+**A second cause** came with the rule that a node with no lease serves only on a witness's word, and CI found it. A store that answers in 4 s is too late for a request, so the node took itself for cut off and stopped its processes, the
+run's among them. A late answer that names no missed change now keeps running work alive (`left_behind` in `member/src/missed.rs`). A store that takes over 5 s still counts as silent.
+
 **Tests.** `services::cron_fence::a_run_goes_on_with_no_coordinator_and_a_slow_store`, and `cron::tests::every_heir_of_a_slow_run_knows_that_it_is`.
 
 **Cost.** A slow run is repeated 37.5 s after its node's seal. A schedule has a new table, `slow_runs`, which older builds ignore, as they do the claim's new field. A run still stands while a proof takes over 30 s, or its schedule's owner can't be reached.

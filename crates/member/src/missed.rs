@@ -10,7 +10,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, persist};
 use leasehold_control::{LEASE, state::StateVersion, timing::LONG_POLL, watch::until};
-use leasehold_model::TenantId;
+use leasehold_model::{TenantId, Tick};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -61,6 +61,8 @@ struct Seen {
     /// The last turn that each witness has spoken for.
     turns: [u64; 3],
     newest: StateVersion,
+    /// When a witness that speaks for all tenants last answered, however late.
+    answered_at: Option<Tick>,
     store_is_silent: bool,
     /// No witness has spoken since a request last gave up waiting for one.
     has_no_witness: bool,
@@ -126,12 +128,17 @@ impl Member {
 
     /// Says for each tenant whether work that is already running should end too.
     pub async fn left_behind(&self) -> Option<impl Fn(TenantId) -> bool> {
-        let Shared { link, marks, .. } = &*self.shared;
+        let Shared { env, link, marks, applied, .. } = &*self.shared;
         let turn = (!self.is_caught_up()).then(|| self.take_turn())?;
         let lost_for = match self.hear_a_witness(turn, None).await.err()? {
             // A node that hears its leader is only slow.
             OutOfDate::Behind => link.unheard_for(),
-            OutOfDate::NoWitness => link.unanswered_for(),
+            // So is a witness that answers too late for a request, and names no change that this node lacks.
+            OutOfDate::NoWitness => {
+                let Seen { answered_at, newest, .. } = *marks.seen.borrow();
+                let answered_at = answered_at.filter(|_| *applied.borrow() >= newest);
+                link.unanswered_for().min(answered_at.map_or(Duration::MAX, |at| env.now() - at))
+            }
         };
         let is_unsealed = marks.seen.borrow().answers(turn, Witness::OwnLog);
         (lost_for >= LONG_POLL + LEASE).then_some(move |tenant| !is_unsealed || !self.is_awaited_by(tenant))
@@ -233,6 +240,9 @@ async fn look(shared: Arc<Shared>, witness: Witness, turn: u64) -> Option<()> {
     marks.seen.send_modify(|seen| {
         seen.turns[witness as usize] = turn.max(seen.turns[witness as usize]);
         (seen.newest, seen.has_no_witness) = (newest.max(seen.newest), false);
+        if witness != Witness::OwnLog {
+            seen.answered_at = Some(env.now());
+        }
     });
     Some(())
 }
