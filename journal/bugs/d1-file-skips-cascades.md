@@ -18,4 +18,5 @@ from a trigger, from `ON CONFLICT REPLACE` or `UPDATE OR REPLACE`, or had a comm
 **Tests.** In `services::d1_files`: `a_file_that_turns_keys_back_on_skips_no_cascade_in_a_trigger_or_a_replacement` and `a_file_makes_no_orphan_and_heeds_restrict_while_its_keys_are_on`.
 The tester's script agrees with SQLite, or is refused, in all its cases.
 
-**Cost.** A file is refused for what it may do, whatever a trigger's `WHEN` or `OF` would have said. The error says how to split it.
+**Cost.** A file is refused for what it may do, whatever a trigger's `WHEN` or `OF` would have said. The error says how to split it. At first the schema was read again for each row that fired a trigger, and a model tester of the fix
+found an import of 100,000 rows taking 14 s in place of 2. Its answers are now kept until it changes.

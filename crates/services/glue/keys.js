@@ -66,6 +66,9 @@ export class UnenforcedKeys {
   #orphans = null;
   /** @type {Consequences | undefined} */
   #consequences;
+  /** @type {Map<string, Record<string, SqlStorageValue>[]>} The schema's answers to `#childOf`, which a long file asks for each row. */
+  #children = new Map();
+  #hasNewSchema = false;
 
   /** @param {SqlStorage} sql */
   constructor(sql) {
@@ -77,11 +80,11 @@ export class UnenforcedKeys {
     const wanted = switched(statement);
     if (wanted === false) this.endPart();
     this.#areWanted = wanted ?? this.#areWanted;
-    if (/^(create|alter|drop)\b/i.test(statement)) this.#consequences = undefined;
+    if (this.#hasNewSchema) [this.#consequences, this.#children] = [undefined, new Map()];
+    this.#hasNewSchema = /^(create|alter|drop)\b/i.test(statement);
     if (!this.#areWanted || !/^(insert|replace|update|delete|with|drop)\b/i.test(statement)) return;
     this.#orphans ??= orphansOf(this.#sql);
-    const consequences = this.#consequences ?? new Consequences(this.#sql);
-    if (!/^drop/i.test(statement)) this.#consequences = consequences;
+    const consequences = (this.#consequences ??= new Consequences(this.#sql));
     if (consequences.areNone && /^insert\s+into\b/i.test(statement) && !isUpsert(statement)) return;
     const writes = consequences.writesOf(statement);
     for (const { event, table, columns } of writes) {
@@ -106,7 +109,9 @@ export class UnenforcedKeys {
       WHERE child.sql LIKE '%references%' AND key."table" = ? COLLATE NOCASE AND ${condition}`;
     const hasRows = (/** @type {unknown} */ name) => this.#sql.exec(`SELECT 1 FROM ${quoted(name)} LIMIT 1`).toArray().length > 0;
     const getsRows = (/** @type {unknown} */ name) => writes.some(({ event, table }) => event === "insert" && table === name);
-    const found = this.#sql.exec(children, JSON.stringify(columns), parent).toArray();
+    const question = JSON.stringify([parent, condition === SETS_KEY, columns]);
+    const found = this.#children.get(question) ?? this.#sql.exec(children, JSON.stringify(columns), parent).toArray();
+    this.#children.set(question, found);
     return found.find(({ name, lower }) => getsRows(lower) || hasRows(name))?.name;
   }
 
