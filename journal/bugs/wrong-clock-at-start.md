@@ -11,10 +11,10 @@ ten minutes behind had written, once a node with a right clock owned it. S3 acce
 
 | Use | Reading |
 | --- | --- |
-| Hiding an expired key; running a cron | The earlier of the two |
+| Hiding an expired key; running a cron; delivering a message | The earlier of the two |
 | Deleting keys, messages, multipart uploads, unused bodies and unused assets | The earliest |
-| Counting a TTL, an upload's 7 days, a body's 60 s or a D1 file's hour | The latest |
-| A queue's due times | The store's, which every owner shares |
+| Counting a TTL, a message's delay, an upload's 7 days, a body's 60 s or a D1 file's hour | The latest |
+| A message's retention | The earliest, less the most that its owners may have lagged, which the queue saves |
 
 "Earliest" and "latest" also count what the store's clock would say without a jump of the last 15 minutes. So a blip of a clock that node and store share deletes nothing.
 
@@ -24,10 +24,13 @@ ten minutes behind had written, once a node with a right clock owned it. S3 acce
 | Refuse to start | A store that is a few seconds out would keep a whole cluster down |
 | The earlier clock for everything | A node that is behind would save expiry times that are already past |
 
-**Tests.** In `services::clock`: `a_node_that_starts_ahead_expires_nothing_early` and `what_a_node_that_starts_behind_writes_has_its_whole_life`. Both read `null` before the fix.
+**What failed.** Queues first kept the store's time, which we took to be the same on every node. A model tester of the fix showed that it isn't: a node that once agreed with the store never asks again. With a wrong
+store and right nodes, a delay of 300 s ended after 2 s. And CI found that the store's time was read with a `HEAD`, which the mock of a directory bucket refuses. It is now a `GET`.
+
+**Tests.** In `services::clock`: `a_node_that_starts_ahead_expires_nothing_early` and `what_a_node_that_starts_behind_writes_has_its_whole_life`. Both read `null` before the fix. `a_store_whose_clock_has_gone_ahead_makes_nothing_early` has the wrong store.
 `witnessed::tests` has the shared jump.
 
-**Cost.** Six store requests at a node's start, and six every 5 s while the clocks differ. Keys then expire, and crons run, late by up to the difference. That is new where it is the store that is wrong.
+**Cost.** Six store requests at a node's start, and six every 5 s while the clocks differ. Keys then expire, and delayed messages and crons come, late by up to the difference. That is new where it is the store that is wrong.
 
 **No fix is possible if both stay wrong.** Take a cluster on one machine that is stopped, has its clock set an hour ahead, and is started. Take another that was off for an hour. Every
 clock and every file that either can read is the same, since the steady clock begins anew. The second must treat a key with half an hour left as expired, so the first does too. The same holds for a

@@ -179,7 +179,8 @@ impl Store for S3Store {
     }
 
     async fn written_ms(&self, key: &str) -> Result<u64, BucketError> {
-        let options = GetOptions { head: true, ..GetOptions::default() };
+        // Not a HEAD, which nothing else needs of a store.
+        let options = GetOptions::default();
         let file =
             self.files().await.get_opts(&key.into(), options).await.map_err(|error| unavailable(&error))?;
         Ok(file.meta.last_modified.timestamp_millis().max(0).cast_unsigned())

@@ -112,12 +112,11 @@ pub struct Env {
     machine: Arc<dyn Machine>,
     jumps: Arc<Mutex<Jumps>>,
     witnessed: Option<Arc<Witnessed>>,
-    keeps_witness_time: bool,
 }
 
 impl Env {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self { machine, jumps: Arc::default(), witnessed: None, keeps_witness_time: false }
+        Self { machine, jumps: Arc::default(), witnessed: None }
     }
 
     /// The same machine, whose [`Self::wall_ms`] follows a jump only if that brings it nearer to the witness's time.
@@ -128,11 +127,6 @@ impl Env {
     {
         let witnessed = Witnessed::start(self.clone(), Box::new(move || witness().boxed()));
         Self { witnessed: Some(witnessed), ..self.clone() }
-    }
-
-    /// The same, but with the witness's time where the two differ, which is the same on all its machines.
-    pub fn by_witness(&self) -> Self {
-        Self { keeps_witness_time: true, ..self.clone() }
     }
 
     /// Waits for the witness's first answer, if there is a witness. Before that, the machine's clock is unchecked.
@@ -160,7 +154,6 @@ impl Env {
 
     pub fn wall_ms(&self) -> u64 {
         match self.witnessed.as_ref().map(Witnessed::read) {
-            Some(Readings { witness_ms, .. }) if self.keeps_witness_time => witness_ms,
             Some(Readings { own_ms, witness_ms, .. }) => own_ms.min(witness_ms),
             None => self.machine.wall_ms(),
         }

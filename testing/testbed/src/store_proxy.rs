@@ -62,6 +62,8 @@ pub enum Treatment {
     FlipBit,
     /// The sender is told that a put succeeded though its condition failed.
     IgnoreCondition,
+    /// The answer gives this as its file's `Last-Modified`.
+    Misdate(&'static str),
 }
 
 #[derive(Clone)]
@@ -173,6 +175,11 @@ impl StoreProxy {
                 if response.as_ref().is_ok_and(|response| response.status() == 412) =>
             {
                 Ok(Response::builder().header("etag", "\"0\"").body(Full::default())?)
+            }
+            Treatment::Misdate(date) => {
+                let mut response = response?;
+                response.headers_mut().insert("last-modified", date.parse()?);
+                Ok(response)
             }
             _ => response,
         }

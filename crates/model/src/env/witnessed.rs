@@ -181,11 +181,10 @@ mod tests {
         }
     }
 
-    /// The earliest, usual, witness's and latest time, in hours.
-    fn hours(env: &Env) -> [u64; 4] {
+    /// The earliest, usual and latest time, in hours.
+    fn hours(env: &Env) -> [u64; 3] {
         let now_ms = env.wall_ms();
-        [env.at_earliest_ms(now_ms), now_ms, env.by_witness().wall_ms(), env.at_latest_ms(now_ms)]
-            .map(|ms| (ms + HOUR_MS / 2) / HOUR_MS)
+        [env.at_earliest_ms(now_ms), now_ms, env.at_latest_ms(now_ms)].map(|ms| (ms + HOUR_MS / 2) / HOUR_MS)
     }
 
     fn clock(hours: u64) -> Arc<Settable> {
@@ -194,20 +193,20 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_clock_is_in_doubt_from_the_start_until_the_witness_agrees() {
-        for (own, doubted) in [(3, [3, 3, 5, 5]), (7, [5, 5, 5, 7])] {
+        for (own, doubted) in [(3, [3, 3, 5]), (7, [5, 5, 7])] {
             let (own, other) = (clock(own), clock(5));
             let env = Env::new(own.clone()).witnessed_by(move || std::future::ready(Some(other.wall_ms())));
             env.until_witnessed().await;
             assert_eq!(hours(&env), doubted);
             own.began_ms.store(5 * HOUR_MS, Relaxed);
             sleep(2 * ASK_EVERY).await;
-            assert_eq!(hours(&env), [5; 4]);
+            assert_eq!(hours(&env), [5; 3]);
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_jump_that_the_witness_shares_is_in_doubt_until_it_has_lasted() {
-        for (set_to, doubted) in [(3, [3, 3, 3, 5]), (7, [5, 7, 7, 7])] {
+        for (set_to, doubted) in [(3, [3, 3, 5]), (7, [5, 7, 7])] {
             let shared = clock(5);
             let witness = shared.clone();
             let env =
@@ -218,7 +217,7 @@ mod tests {
             sleep(2 * ASK_EVERY).await;
             assert_eq!(hours(&env), doubted);
             sleep(PROBATION).await;
-            assert_eq!(hours(&env), [set_to; 4]);
+            assert_eq!(hours(&env), [set_to; 3]);
         }
     }
 }

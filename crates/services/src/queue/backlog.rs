@@ -35,6 +35,8 @@ pub(super) struct Backlog {
     window: usize,
     totals: (u64, u64),
     saved_totals: (u64, u64),
+    /// The most that an owner's clock may have been behind since the queue was last empty.
+    lag_ms: u64,
 }
 
 /// Messages that are out under one lease.
@@ -82,7 +84,17 @@ impl Object for Backlog {
         let totals =
             turn.row("SELECT count, bytes FROM totals", [], |row| row.try_into())?.unwrap_or_default();
         let deadlines = Deadlines::load(turn)?;
-        Ok(Self { deadlines, bytes_out: BTreeMap::new(), window: FIRST_WINDOW, totals, saved_totals: totals })
+        // As a step of the schema, this would keep an older release from opening the object.
+        turn.execute("CREATE TABLE IF NOT EXISTS lag (id INTEGER PRIMARY KEY, ms INTEGER NOT NULL)", [])?;
+        let lag_ms = turn.value("SELECT ms FROM lag", [])?.unwrap_or(0);
+        Ok(Self {
+            deadlines,
+            bytes_out: BTreeMap::new(),
+            window: FIRST_WINDOW,
+            totals,
+            saved_totals: totals,
+            lag_ms,
+        })
     }
 
     fn advance(&mut self, turn: &Turn, jobs: &mut Vec<Delivery>) -> Result<Option<u64>> {
@@ -90,11 +102,12 @@ impl Object for Backlog {
         for lease in self.deadlines.take_expired(turn) {
             self.settle(turn, lease, |_| Verdict::Release { delay_seconds: 0 })?;
         }
+        self.note_lag(turn)?;
         let wake_ms = match settings(turn) {
             // Deleted, or this node's catalog is behind and will wake the queue when it catches up.
             None => None,
             Some((settings, consumer)) => {
-                let retention_ms = u64::from(settings.retention_seconds) * 1000;
+                let retention_ms = u64::from(settings.retention_seconds) * 1000 + self.lag_ms;
                 let expiry_ms = self.expire(turn, retention_ms)?;
                 let batch_ms = consumer.map(|consumer| self.hand_out(turn, consumer, jobs));
                 expiry_ms.into_iter().chain(batch_ms.transpose()?.flatten()).min()
@@ -181,6 +194,16 @@ impl Backlog {
         Ok(())
     }
 
+    /// A message with no delay is due by the earliest clock, which an heir may find to have been behind.
+    fn note_lag(&mut self, turn: &Turn) -> Result<()> {
+        let lag_ms = (turn.latest_ms() - turn.now_ms) / 1000 * 1000;
+        let lag_ms = if self.totals.0 == 0 { 0 } else { lag_ms.max(self.lag_ms) };
+        if std::mem::replace(&mut self.lag_ms, lag_ms) != lag_ms {
+            turn.execute("REPLACE INTO lag VALUES (0, ?)", [lag_ms])?;
+        }
+        Ok(())
+    }
+
     /// Drops messages that have been ready for the whole retention, and says when more will be.
     /// It doesn't count from `sent_ms`, which for a dead letter is the time of its first send.
     fn expire(&mut self, turn: &Turn, retention_ms: u64) -> Result<Option<u64>> {
@@ -262,7 +285,8 @@ impl Backlog {
 }
 
 fn line_up(turn: &Turn, seq: i64, delay_seconds: u32, failures: u32) -> Result<()> {
-    let due_ms = turn.now_ms + u64::from(delay_seconds.min(super::DELAY_SECONDS)) * 1000;
+    let from_ms = if delay_seconds > 0 { turn.latest_ms() } else { turn.now_ms };
+    let due_ms = from_ms + u64::from(delay_seconds.min(super::DELAY_SECONDS)) * 1000;
     turn.execute("INSERT INTO ready VALUES (?, ?, ?)", params![due_ms, seq, failures]).map(drop)
 }
 

@@ -70,8 +70,7 @@ fn place(queue: NamespaceId, tenant: &Tenant) -> Place {
 
 impl Queues {
     pub fn start(node: &NativeNode, runtimes: Runtimes) -> Self {
-        // A queue saves when each message is due, and its next owner must read that as it was meant.
-        let (backlogs, jobs) = Native::start(&NativeNode { env: node.env.by_witness(), ..node.clone() });
+        let (backlogs, jobs) = Native::start(node);
         let queues = Self { backlogs, runtimes, handlers: Arc::new(Lru::new(1 << 20)) };
         jobs.run_with(queues.clone(), Self::dispatch);
         queues.backlogs.follow_catalog(Self::configured);

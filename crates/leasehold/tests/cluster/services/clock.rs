@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_testbed::{Fleet, Launch, eventually, reqwest::Method};
+use leasehold_testbed::{Fleet, Launch, Treatment, eventually, reqwest::Method};
 use serde_json::json;
 
 use super::{Shop, attempt};
@@ -35,14 +35,16 @@ async fn an_hour_ahead_expires_no_key_and_holds_no_message() {
 }
 
 /// A key and a message that have five minutes to live are written on one node, and read on its heir.
-async fn outlive_a_change_of_clock(first: Launch, heir: Launch) {
+async fn outlive_a_change_of_clock(first: Launch, heir: Launch, store: Treatment) {
     let mut shop = Shop::on(Fleet::start_with(1, vec![first]).await).await;
     let settings = json!({"settings": {"message_retention_period": 300}});
     shop.api(Method::PATCH, &format!("/queues/{}", shop.queue), settings).await;
     shop.run(0, "call", json!(["KV", "put", "session", "open", {"expirationTtl": 300}])).await;
     shop.run(0, "queueWrite", json!([1])).await;
+    shop.run(0, "call", json!(["QUEUE", "send", {"id": 2}, {"delaySeconds": 290}])).await;
 
     shop.fleet.nodes[0].destroy();
+    shop.fleet.store.treat(move |_| store);
     shop.fleet.add_node(heir).await;
     shop.fleet.ready().await;
     shop.account = shop.fleet.account().await;
@@ -50,6 +52,10 @@ async fn outlive_a_change_of_clock(first: Launch, heir: Launch) {
     shop.add_consumer(json!({"max_wait_time_ms": 0})).await;
     let arrived = async || (shop.run(0, "queueAudit", json!([])).await == json!([1])).then_some(());
     eventually("the message arrives", arrived).await;
+    // Had the delayed one been due, it would have been handed out before this.
+    shop.run(0, "queueWrite", json!([3])).await;
+    let arrived = async || (shop.run(0, "queueAudit", json!([])).await == json!([1, 3])).then_some(());
+    eventually("only the messages with no delay arrive", arrived).await;
 }
 
 /// The store would refuse a node that is 15 minutes out.
@@ -59,12 +65,18 @@ const TEN_MINUTES: u32 = 600;
 async fn a_node_that_starts_ahead_expires_nothing_early() {
     let (folder, ahead) = with_clock_shifted_in_steps(TEN_MINUTES);
     folder.write("hours", [0; 2]);
-    outlive_a_change_of_clock(Launch::default(), ahead).await;
+    outlive_a_change_of_clock(Launch::default(), ahead, Treatment::Pass).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn what_a_node_that_starts_behind_writes_has_its_whole_life() {
     let (folder, behind) = with_clock_shifted_in_steps(TEN_MINUTES);
     folder.write("hours", [0; 0]);
-    outlive_a_change_of_clock(behind, Launch::default()).await;
+    outlive_a_change_of_clock(behind, Launch::default(), Treatment::Pass).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_whose_clock_has_gone_ahead_makes_nothing_early() {
+    let ahead = Treatment::Misdate("Thu, 01 Jan 2099 00:00:00 GMT");
+    outlive_a_change_of_clock(Launch::default(), Launch::default(), ahead).await;
 }
