@@ -28,8 +28,6 @@ bucket would hide the single dead connection that hedging is for.
 
 - One read that crawled at 50 KB/s stalled a failover for 44 s, since a request that moved got no copy. It now gets one, for three times its patience, and a process
   has two such at once. On a bad connection the copy wins, and on a narrow link it wastes little. The test is `a_request_that_crawls_on_a_free_link_is_overtaken`.
-- **Open:** if one node alone has a narrow link, it keeps its shards, and a write of 24 MB at 1 MB/s stalls its other objects for 27 s. Before, the node was deposed and the write
-  failed. A limit on how long movement excuses a put would bring the endless deposing back wherever all links are narrow. The leader has to compare nodes, and doesn't.
-  `a_log_that_is_far_behind_on_a_narrow_link_says_so` is expected to fail.
+- A node that alone had a narrow link [kept its shards](slow-uplink-keeps-shards.md).
 
 **Cost.** Through a proxy that the environment names, uploads keep the kernel's large buffers.

@@ -12,3 +12,5 @@ more tries, so the bucket looked well.
 **Test.** `a_store_that_was_quick_may_lose_five`.
 
 **What is left.** It is rarer and not gone: that storm still deposed a node in 2 of 192 seeds. Each cost a failover of under 5 s.
+`a_store_that_loses_six_answers_deposes_no_node` is expected to fail. To count a probe's failed first try against the bucket was considered: by arithmetic it makes this only
+three times rarer, and a store that throttles the probe's key would then shield a node that really can't write.

@@ -105,6 +105,9 @@ pub struct Renewal {
     pub applied: StateVersion,
     /// The age of the oldest write that the node's log has yet to save.
     pub log_lag_ms: u64,
+    /// Its puts are moving, and the lag is how much longer than allowed they have held up other writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub log_crawls: bool,
     /// Which of the peers that it watches don't answer.
     pub unreachable: Vec<Incarnation>,
     /// Which of them have just answered that they are well. Release 0.2.1 doesn't say.

@@ -76,6 +76,7 @@ fn request() -> Request {
         intent: Intent::Drain,
         applied: StateVersion(8),
         log_lag_ms: 600,
+        log_crawls: false,
         unreachable: vec![NODE],
         reached: None,
         pauses: None,

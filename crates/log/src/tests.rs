@@ -115,6 +115,17 @@ async fn three_lost_answers_in_a_row_stall_a_log_for_under_two_seconds() {
 
 #[tokio::test(start_paused = true)]
 async fn a_store_that_was_quick_may_lose_five() {
+    save_after_losing(5).await;
+}
+
+/// A known issue. The leader's probe may get through meanwhile, and the node is then blamed for its store.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "long enough to be deposed")]
+async fn a_store_that_loses_six_answers_deposes_no_node() {
+    save_after_losing(6).await;
+}
+
+async fn save_after_losing(answers: u64) {
     let moody = Moody { inner: Arc::default(), dice: 0.into(), silences: 0.into(), lies: false };
     let moody = Arc::new(moody);
     let writer =
@@ -123,10 +134,14 @@ async fn a_store_that_was_quick_may_lose_five() {
         writer.saved(writer.append("segment".into())).await.unwrap();
     }
     tokio::time::sleep(Duration::from_secs(5)).await;
-    moody.silences.store(5, Ordering::Relaxed);
+    moody.silences.store(answers, Ordering::Relaxed);
     let start = tokio::time::Instant::now();
     writer.saved(writer.append("segment".into())).await.unwrap();
-    assert!(start.elapsed() < Duration::from_secs(2), "{:?}", start.elapsed());
+    assert!(
+        start.elapsed() < Duration::from_secs(2),
+        "stalled for long enough to be deposed: {:?}",
+        start.elapsed()
+    );
 }
 
 fn quiet_log() -> (Bucket, Log) {

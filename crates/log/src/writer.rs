@@ -36,6 +36,9 @@ const HEDGE_WAITS: &[f64] = &[1.0, 1.0, 1.0, 4.0, 8.0];
 /// A store that has just been quick can bear two more attempts in that time.
 const QUICK_HEDGE_WAITS: &[f64] = &[1.0, 1.0, 1.0, 0.3, 0.3, 4.0, 8.0];
 
+/// A crawl ends with a slot that is confirmed in less than this, or with as long a rest.
+const SLOW_SLOT: Duration = Duration::from_secs(2);
+
 /// The log was sealed, or another writer took the slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the log is sealed")]
@@ -60,6 +63,7 @@ enum Outcome {
 }
 
 struct Sent {
+    first_sent: Tick,
     at: Tick,
     saved_through: Slot,
     outcome: Outcome,
@@ -76,6 +80,9 @@ struct State {
     /// `None` until the log is marked as one with signposts.
     trimmed: Option<Slot>,
     pace: Pace,
+    crawling_since: Option<Tick>,
+    last_saved: Tick,
+    is_abandoned: bool,
 }
 
 struct Shared {
@@ -149,6 +156,18 @@ impl LogWriter {
         self.0.state.lock().pace.gap()
     }
 
+    /// Since when every slot has been slow, if one is being sent and a narrow link began that.
+    pub fn crawling_since(&self) -> Option<Tick> {
+        let state = self.0.state.lock();
+        state.crawling_since.filter(|_| !state.sent.is_empty())
+    }
+
+    /// Breaks off puts that take long to send, for a writer that will confirm nothing more. A store may make a
+    /// seal wait for them.
+    pub fn abandon_uploads(&self) {
+        self.0.state.lock().is_abandoned = true;
+    }
+
     /// The median time of the latest puts.
     pub fn typical_put(&self) -> Duration {
         self.0.state.lock().pace.median()
@@ -168,7 +187,11 @@ impl LogWriter {
         assert!(state.sent.len() < MAX_WINDOW, "appended to a log without waiting for room");
         let saved_through = state.saved_through;
         let slot = Slot(saved_through.0 + state.sent.len() as u64);
-        state.sent.push_back(Sent { at: log.env.now(), saved_through, outcome: Outcome::Pending });
+        let at = log.env.now();
+        if state.sent.is_empty() && at - state.last_saved >= SLOW_SLOT {
+            state.crawling_since = None;
+        }
+        state.sent.push_back(Sent { first_sent: at, at, saved_through, outcome: Outcome::Pending });
         drop(state);
         let bytes = Entry::Segment { saved_through, payload }.encode(slot);
         log.env.spawn(resolve(log.clone(), Arc::downgrade(&self.0), slot, bytes).map(drop));
@@ -207,7 +230,10 @@ impl Shared {
         {
             let mut state = self.state.lock();
             let Some(index) = slot.0.checked_sub(state.saved_through.0) else { return };
-            state.sent[index as usize].at = at;
+            let sent = &mut state.sent[index as usize];
+            sent.at = at;
+            let first_sent = sent.first_sent;
+            state.crawling_since.get_or_insert(first_sent);
         }
         self.record(slot, Outcome::Pending);
     }
@@ -225,6 +251,10 @@ impl Shared {
         while let Some(saved) = state.sent.pop_front_if(|sent| sent.outcome == Outcome::Ours) {
             state.saved_through = state.saved_through.next();
             state.trimmable = saved.saved_through;
+            state.last_saved = self.log.env.now();
+            if state.last_saved - saved.first_sent < SLOW_SLOT {
+                state.crawling_since = None;
+            }
         }
         let oldest = state.sent.front();
         let now = Progress {
@@ -279,6 +309,9 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
             }
             // Once the store has refused it, to send it is no sign that it will be saved.
             Err(_) if !reported && movement.moved_at() > moved_at => {
+                if shared.state.lock().is_abandoned {
+                    return None;
+                }
                 moved_at = movement.moved_at();
                 shared.note_movement(slot, moved_at);
                 early.by_ref().for_each(drop);

@@ -46,11 +46,13 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
     loop {
         let sent = env.now();
         let load_is_due = sent - load_taken >= REPORT_EVERY;
+        let health = storage.health();
         let mut renewal = || Renewal {
             node,
             intent: if surrendered { Intent::Surrender } else { *wish.borrow() },
             applied: *shared.applied.borrow(),
-            log_lag_ms: storage.health().failing_for.unwrap_or_default().as_millis() as u64,
+            log_lag_ms: health.failing_for.unwrap_or_default().as_millis() as u64,
+            log_crawls: health.is_crawling,
             unreachable: unreachable.borrow().clone(),
             reached: Some(shared.peers.reached(sent)),
             pauses: Some(shared.pauses.read(sent)).filter(|pauses| pauses.count > 0),

@@ -91,7 +91,17 @@ impl Leader {
 
     pub fn renew(&mut self, now: Tick, renewal: Renewal) -> Reply {
         let Renewal {
-            node, intent, applied, log_lag_ms, unreachable, reached, pauses, bad_disk, load, ..
+            node,
+            intent,
+            applied,
+            log_lag_ms,
+            log_crawls,
+            unreachable,
+            reached,
+            pauses,
+            bad_disk,
+            load,
+            ..
         } = renewal;
         let was_serving = self.leases.contains_key(&node) && self.is_vouched_for(now, node);
         let Some(lease) = self.leases.get_mut(&node) else { return Reply::Expired };
@@ -110,7 +120,9 @@ impl Leader {
         lease.has_spoken = true;
         lease.health.note_silence(silence, pauses);
         lease.applied = lease.applied.max(applied);
-        lease.health.note(now, gap, Duration::from_millis(log_lag_ms), bad_disk, &unreachable);
+        let is_excused = log_crawls && !self.crawlers.is_alone(now, &self.state.map.nodes[&node].name);
+        let log_lag = Duration::from_millis(if is_excused { 0 } else { log_lag_ms });
+        lease.health.note(now, gap, log_lag, bad_disk, &unreachable);
         let grant = Grant {
             inheriting: lease.inheriting.clone(),
             catalog: self.state.catalog_version,

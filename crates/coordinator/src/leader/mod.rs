@@ -37,7 +37,7 @@ use leasehold_model::{
 pub(crate) use self::health::LONGEST_KNOCK;
 use self::{
     buckets::BucketWatch,
-    health::{Cuts, HoldOffs, Patience},
+    health::{Crawlers, Cuts, HoldOffs, Patience},
     leases::Lease,
     placement::{Balancer, Usages, Weights},
 };
@@ -76,6 +76,7 @@ pub(crate) struct Leader {
     alone_at: Tick,
     patience: Patience,
     cuts: Cuts,
+    crawlers: Crawlers,
     hold_offs: HoldOffs,
     /// Whether any node could take the shards of one whose disk or log is at fault.
     has_better_owner: bool,
@@ -119,6 +120,7 @@ impl Leader {
             alone_at: now,
             patience: Patience::default(),
             cuts: Cuts::default(),
+            crawlers: Crawlers::default(),
             hold_offs: HoldOffs::default(),
             has_better_owner: false,
             weights: Weights::default(),

@@ -112,6 +112,7 @@ impl StorageNode {
     fn stop(&self) {
         self.standing.send_modify(|standing| standing.deposed = true);
         self.stopped.send_replace(true);
+        self.writer.abandon_uploads();
     }
 
     fn is_deposed(&self) -> bool {

@@ -26,6 +26,9 @@ use crate::{
     recovery::Home,
 };
 
+/// It leaves a failover enough of the 15 s for which objects may stall.
+const LONGEST_CRAWL: Duration = Duration::from_secs(9);
+
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Segments in flight at once.
@@ -65,8 +68,10 @@ impl Default for Options {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Health {
-    /// The age of the oldest unsaved segment, if its put has failed or is overdue.
+    /// The age of the oldest unsaved segment, if its put has failed or is overdue. Or else, with `is_crawling`, by how
+    /// much a narrow link has held up every write for longer than is allowed.
     pub failing_for: Option<Duration>,
+    pub is_crawling: bool,
     pub unsaved_bytes: u64,
     /// What an heir would have to replay.
     pub tail_slots: u64,
@@ -214,8 +219,12 @@ impl Storage {
             let barred = BTreeSet::from_iter(hit.filter(|shard| manifest.epochs.contains_key(shard)));
             (manifest.layers.len(), barred.len())
         };
+        let crawled_for = node.writer.crawling_since().map(|since| node.env.now() - since);
+        let (failing_for, excess) =
+            (self.failing_for(), crawled_for.and_then(|it| it.checked_sub(LONGEST_CRAWL)));
         Health {
-            failing_for: self.failing_for(),
+            failing_for: failing_for.or(excess),
+            is_crawling: failing_for.is_none() && excess.is_some(),
             unsaved_bytes: node.outbox.total_bytes() - backlog.applied_bytes,
             tail_slots: backlog.applied_slots.0 - backlog.folded_slots.0,
             tail_bytes: backlog.applied_bytes - backlog.folded_bytes,

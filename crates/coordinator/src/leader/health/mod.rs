@@ -12,6 +12,7 @@
 //! Every wait grows by one [`Patience`] while many nodes are in trouble, and every way back is through
 //! one [hold-off](HoldOffs). Safety needs none of this: it rests on the lease and the seal alone.
 
+mod crawlers;
 mod cuts;
 mod hold_off;
 mod patience;
@@ -30,6 +31,7 @@ use leasehold_model::{Incarnation, Tick, flaw};
 use self::patience::LONGEST;
 pub(crate) use self::signs::LONGEST_KNOCK;
 pub(super) use self::{
+    crawlers::Crawlers,
     cuts::Cuts,
     hold_off::HoldOffs,
     patience::{Patience, few},

@@ -9,6 +9,17 @@ fn a_node_that_alone_cannot_write_gives_its_lease_up() {
 }
 
 #[test]
+fn a_write_that_crawls_deposes_its_first_owner_and_not_the_next() {
+    let mut world = World::split_over(3);
+    for node in 0..2 {
+        world.actor(node).log_crawls = true;
+        world.actor(node).stalled_since = Some(world.now);
+        world.run(if node == 0 { 2.5 } else { 60.0 });
+        assert_eq!(world.owners(GroupId(0)), [World::nth(1), World::nth(2)]);
+    }
+}
+
+#[test]
 fn nodes_that_cannot_write_are_sealed_while_any_other_can() {
     for (stalled, left) in [(3, 2), (4, 1), (5, 5)] {
         let mut world = World::split_over(5);
