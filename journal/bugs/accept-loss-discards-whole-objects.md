@@ -16,7 +16,10 @@ It did the same to closed objects whose pack had lost only its index, though the
 **What failed.** The first version read each file to its stored length. workerd's list of facets is shorter on disk than in storage, which pads it to a page. The storage test
 passed, and only the test on a real process showed it.
 
+A model tester then found that one object in a long transaction lost 17 of its 20 neighbours. Objects were asked back one at a time, and the blocked one's hand-over killed their process.
+All are now asked at once, and a process is not killed for such an object in the first 35 s. The test is `accepting_a_loss_keeps_an_object_that_is_in_a_transaction_and_its_neighbours`.
+
 **Tests.** `data::damaged::accepting_a_loss_keeps_what_open_objects_still_hold`, and in the storage tests `accepting_the_loss_of_an_index_keeps_the_objects_that_its_node_can_read`
 and `a_holder_saves_an_object_whose_history_is_lost_unless_its_files_are_damaged`.
 
-**Cost.** The command reads a damaged pack twice, and writes each rescued object again. An object whose process has to be killed to stop it has no files that can be trusted, and is wound back.
+**Cost.** The command reads a damaged pack twice, and writes each rescued object again. A move that meets such an object can wait those 35 s. If a process ends before an object has left it, that object is wound back.

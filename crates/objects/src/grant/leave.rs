@@ -6,7 +6,7 @@ use std::{
         AtomicBool,
         Ordering::{Relaxed, SeqCst},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use futures::{
@@ -29,6 +29,9 @@ use crate::{
     handover::{Action, Facts, HandOver, Signs, Task},
     target::Target,
 };
+
+/// To kill a process would lose the files that are an object's only copy. workerd itself ends a blocked object after 30 s.
+const ONLY_COPY_PATIENCE: Duration = Duration::from_secs(35);
 
 pub enum Outcome {
     CalledOff,
@@ -80,8 +83,14 @@ impl Stay<'_> {
     async fn needed(&self) {
         let (version, mut catalogs) = (Some(self.host().version.id), self.node.member.watch_catalog());
         let is_outdated = |catalog: &_| Target::version_of(catalog, self.key().namespace) != version;
+        let wanted_back = async {
+            self.object.wanted_back().await;
+            if self.object.is_only_copy() {
+                tokio::time::sleep(ONLY_COPY_PATIENCE).await;
+            }
+        };
         tokio::select! {
-            () = self.object.wanted_back() => {}
+            () = wanted_back => {}
             () = self.host().runner.retired() => {}
             _ = catalogs.wait_for(|catalog| is_outdated(catalog)).map(drop) => {}
         }

@@ -133,6 +133,11 @@ impl GrantTable {
         }
     }
 
+    /// The grant of an object whose holder has yet to save the only copy.
+    pub fn only_copy(&self, (shard, key): &Place) -> Option<&Grant> {
+        self.granted.get(shard)?.get(key).map(|grant| &**grant).filter(|grant| grant.is_only_copy())
+    }
+
     /// Tells the object's holder, if it has one, that the bucket can no longer restore it.
     pub fn note_only_copy(&self, (shard, key): &Place) {
         if let Some(grant) = self.granted.get(shard).and_then(|holders| holders.get(key)) {

@@ -10,7 +10,7 @@ use leasehold_bucket::Backoff;
 
 use super::{
     OpenObject, StorageNode, compact,
-    grants::{GrantTable, Hold, Phase},
+    grants::{Grant, GrantTable, Hold, Phase},
 };
 use crate::{
     Change, Fault,
@@ -53,6 +53,11 @@ impl StorageNode {
         let mut shards = BTreeSet::from_iter(shards.into_keys());
         shards.extend(hit.iter().map(|(shard, _)| *shard));
         self.grants.read(|grants| hit.iter().for_each(|place| grants.note_only_copy(place)));
+        // All at once, since one that can't be stopped ends its process, and with that its neighbours' files.
+        self.grants.read(|grants| hit.iter().filter_map(|it| grants.only_copy(it)).for_each(Grant::ask_back));
+        for place in &hit {
+            self.grants.wait_for(|grants| grants.only_copy(place).is_none().then_some(())).await;
+        }
         for place in hit {
             self.wind_back(place).await;
             self.wind_backs.fetch_add(1, Relaxed);

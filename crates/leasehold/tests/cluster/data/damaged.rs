@@ -46,6 +46,11 @@ fn url(bucket: &Path) -> String {
     format!("file://{}", bucket.display())
 }
 
+fn packs_in(bucket: &Path) -> Vec<std::path::PathBuf> {
+    let is_pack = |file: &_| fs::read(file).is_ok_and(|bytes| bytes.starts_with(b"LHP"));
+    files_under(bucket).into_iter().filter(is_pack).collect()
+}
+
 async fn with_kv(fleet: &Fleet, script: Script) -> Script {
     let creation = fleet.account().await.request(
         &leasehold_testbed::client(),
@@ -192,10 +197,7 @@ async fn accepting_a_loss_keeps_what_open_objects_still_hold() {
     app.post("/alice", "first").await.ok();
     app.get("/alice?tally").await.ok();
     kv.post("/kv/a", "first").await.ok();
-    let packs = || {
-        let is_pack = |file: &_| fs::read(file).is_ok_and(|bytes| bytes.starts_with(b"LHP"));
-        Vec::from_iter(files_under(&bucket).into_iter().filter(is_pack))
-    };
+    let packs = || packs_in(&bucket);
     let earlier = packs();
     app.post("/alice", "second").await.ok();
     eventually("the log is folded", async || packs().into_iter().find(|it| !earlier.contains(it))).await;
@@ -229,4 +231,42 @@ async fn code_and_values_are_read_past_a_stray_not_found_and_a_read_that_hangs()
     });
     let value = "large".repeat(100_000);
     assert!(app.post("/kv/a", value.clone()).await.ok().json() == json!([value, 1]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepting_a_loss_keeps_an_object_that_is_in_a_transaction_and_its_neighbours() {
+    const SLOW: &str = r#"
+let isBlocked = false;
+export class Slow {
+  constructor(state) { this.storage = state.storage; }
+  async fetch({ method, url }) {
+    if (method == "POST") await this.storage.put("kept", true);
+    if (url.endsWith("?blocked")) return Response.json(isBlocked);
+    if (url.endsWith("?block")) await this.storage.transaction(() => (isBlocked = true, scheduler.wait(10000)));
+    return Response.json((await this.storage.get("kept")) ?? false);
+  }
+}
+export default { fetch: (request, env) => env.SLOW.getByName(new URL(request.url).pathname).fetch(request) };
+"#;
+    let scratch = Scratch::default();
+    let bucket = scratch.join("bucket");
+    fs::create_dir(&bucket).unwrap();
+    let fleet = on_folder(&bucket).await;
+    let app = fleet.deploy(Script::new("slow", SLOW).object("SLOW", "Slow")).await;
+    let paths = Vec::from_iter((0..10).map(|number| format!("/{number}")));
+    for path in &paths {
+        app.post(path, "").await.ok();
+    }
+    let packs =
+        eventually("the log is folded", async || Some(packs_in(&bucket)).filter(|it| !it.is_empty())).await;
+    packs.iter().for_each(|pack| _ = fs::remove_file(pack));
+    let accept = async {
+        eventually("it blocks", async || (app.get("/1?blocked").await.json() == json!(true)).then_some(()))
+            .await;
+        fleet.run(&["accept-loss", "--yes"]).await
+    };
+    succeeds(tokio::join!(app.get("/0?block"), accept).1, "last readable state");
+    for path in &paths {
+        assert_eq!(app.get_when_served(path).await.json(), json!(true), "{path}");
+    }
 }

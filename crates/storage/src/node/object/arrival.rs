@@ -49,14 +49,17 @@ pub struct LargeRestores {
     /// A turn is for one unit in memory, about 9 MiB. Those that an opening waits for have their own.
     pub opening_turns: Semaphore,
     streaming_turns: Semaphore,
+    /// For objects that are being saved whole, each with one piece in memory.
+    pub rescue_turns: Semaphore,
     /// Objects whose file failed to arrive. Each is next restored whole, so that its caller hears why.
     pub failed: Mutex<BTreeSet<Place>>,
 }
 
 impl Default for LargeRestores {
     fn default() -> Self {
-        let [opening_turns, streaming_turns] = [OPENING_READS, LANES].map(Semaphore::new);
-        Self { opening_turns, streaming_turns, failed: Mutex::default() }
+        let [opening_turns, streaming_turns, rescue_turns] =
+            [OPENING_READS, LANES, LANES].map(Semaphore::new);
+        Self { opening_turns, streaming_turns, rescue_turns, failed: Mutex::default() }
     }
 }
 

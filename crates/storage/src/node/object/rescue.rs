@@ -37,6 +37,7 @@ impl OpenObject {
             let state = self.state.lock();
             (state.head.clone(), state.image.as_ref().ok_or("it was not restored")?.lengths())
         };
+        let _turn = self.node().grants.large.rescue_turns.acquire().await;
         let anew = Self::sharing(self.hold.clone(), &Chain::default())?;
         for (suffix, length) in lengths {
             let mut change = Change::new();
