@@ -8,6 +8,7 @@
 
 **The fix.** A log crawls from when a put is seen to be slow on its way, until a slot is confirmed in under 2 s. After 9 s of that the node reports the excess as lag, and says that
 it is of this kind. The leader treats it as a stalled log, unless another node has crawled within the hour. A node that stops also breaks off its slow puts, since MinIO would make the seal wait for them.
+The tester's script then gave a stall of 11.3 s, in one run.
 
 **Rejected.**
 
