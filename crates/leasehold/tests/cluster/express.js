@@ -104,7 +104,6 @@ function answer(request, body) {
 
   const key = path.join("/");
   if (method === "GET") return key ? read(key, headers.range) : list(request, url.searchParams);
-  if (method === "HEAD" && key) return read(key);
   if (method === "POST" && url.searchParams.has("delete")) return remove(request, body);
   if (method !== "PUT" || headers["content-md5"] || headers["x-amz-tagging"]) return breach(request, "not for directory buckets");
   if (headers["if-none-match"] === "*" && files.has(key)) return error(412, "PreconditionFailed");
