@@ -51,3 +51,8 @@ The leader, the standbys that it knows and at least half of the nodes are cut of
 with a standby that had lost the leader 12 s earlier, and with one of 0.2.1. Never forgetting a standby would only narrow it, and one dead machine would stop all functions in any later outage of the store. The old side sees just what it sees in an outage of the store,
 and the new side just what it sees after a loss of power. Closing this means refusing every request in every outage of the store, which `faults::store` forbids, or confirming
 no change after a cold start on new addresses. The test is `expected_failure_nodes_that_are_cut_off_with_the_leader_refuse_once_a_coordinator_that_it_does_not_know_leads`.
+
+The fix also brought a smaller bug, which the same tester found. If a jurisdiction's only node has its own log bucket and dies, nobody may seal its log, so every change to its region's tenants takes effect but
+ends in "the change is saved, but…" until such a node is back. Leaving all nodes with a jurisdiction out of the rule would stop most functions in such a region when it is cut off, which is worse. The mend is
+to excuse a node that had applied a map in which it was the only one, and for it to claim nothing then. We did not build it. The test is
+`expected_failure_a_change_does_not_wait_for_a_jurisdictions_only_node_that_has_a_log_bucket`.

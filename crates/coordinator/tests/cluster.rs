@@ -272,6 +272,34 @@ async fn a_change_waits_for_a_silent_owner_in_a_jurisdiction_only_if_its_tenant_
     }
 }
 
+/// An open bug: the dead node may be serving its region's tenants, and nobody can seal its log.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a change waited for a dead node")]
+async fn expected_failure_a_change_does_not_wait_for_a_jurisdictions_only_node_that_has_a_log_bucket() {
+    let mut cluster = Cluster::start(0).await;
+    let url = BucketUrl::memory("logs");
+    cluster.kill("c0");
+    let store = Watched { bucket: Bucket::in_memory(), segment_reads: Arc::default() };
+    cluster.buckets = cluster.buckets.clone().with(Bucket::new(url.clone(), Arc::new(store)));
+    cluster.add_coordinator("c1");
+    for (name, jurisdictions) in [("n0", vec![]), ("eu", vec![Jurisdiction::Eu])] {
+        let config =
+            NodeConfig { jurisdictions, log_bucket: Some(url.clone()), ..NodeConfig::new(name, name.into()) };
+        let member =
+            Member::start(cluster.env.clone(), cluster.buckets.clone(), cluster.network.clone(), config);
+        cluster.network.0.lock().insert(name.into(), Process::Node(member.clone()));
+        member.ready().await;
+    }
+    let shard = Jurisdiction::Eu.group().shards().next().unwrap();
+    assert_eq!(cluster.call("n0", shard).await.unwrap(), "eu");
+    cluster.kill("eu");
+    sleep(Duration::from_secs(10)).await;
+    let node = cluster.node("n0");
+    let group = node.choose_group(None).await.unwrap();
+    let version = node.commit(new_tenant(1, group)).await.unwrap();
+    assert!(node.everywhere(version, [group]).await.is_ok(), "a change waited for a dead node");
+}
+
 /// A coordinator's view of a bucket, which notes whether it was asked for a node's segment.
 struct Watched {
     bucket: Bucket,
