@@ -26,6 +26,7 @@ ten minutes behind had written, once a node with a right clock owned it. S3 acce
 
 **What failed.** Queues first kept the store's time, which we took to be the same on every node. A model tester of the fix showed that it isn't: a node that once agreed with the store never asks again. With a wrong
 store and right nodes, a delay of 300 s ended after 2 s. And CI found that the store's time was read with a `HEAD`, which the mock of a directory bucket refuses. It is now a `GET`.
+Another tester left one request of the check unanswered, and the new node's KV hung for 27 s. Its put and read are now hedged, and its delete isn't waited for (`a_check_of_the_clock_waits_for_no_single_request`).
 
 **Tests.** In `services::clock`: `a_node_that_starts_ahead_expires_nothing_early` and `what_a_node_that_starts_behind_writes_has_its_whole_life`. Both read `null` before the fix. `a_store_whose_clock_has_gone_ahead_makes_nothing_early` has the wrong store.
 `witnessed::tests` has the shared jump.

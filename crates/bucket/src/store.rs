@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Instant};
 use bytes::Bytes;
 use leasehold_model::Env;
 
-use crate::{BucketUrl, MemoryStore};
+use crate::{BucketUrl, MemoryStore, first_answer};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BucketError {
@@ -112,9 +112,9 @@ impl Bucket {
 
     async fn clock_ms(self, machine: Env) -> Option<u64> {
         let key = format!("probes/{:016x}", machine.random());
-        self.put(&key, Bytes::new()).await.ok()?;
-        let written_ms = measured("get", self.store.written_ms(&key)).await;
-        _ = self.delete(vec![key]).await;
+        first_answer(&machine, 0, || self.put(&key, Bytes::new())).await.ok()?;
+        let written_ms = first_answer(&machine, 0, || measured("get", self.store.written_ms(&key))).await;
+        machine.spawn(async move { _ = self.delete(vec![key]).await });
         // A store that dates no file has nothing to say against the machine.
         written_ms.ok().map(|ms| if ms == 0 { machine.wall_ms() } else { ms })
     }

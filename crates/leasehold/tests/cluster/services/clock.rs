@@ -80,3 +80,21 @@ async fn a_store_whose_clock_has_gone_ahead_makes_nothing_early() {
     let ahead = Treatment::Misdate("Thu, 01 Jan 2099 00:00:00 GMT");
     outlive_a_change_of_clock(Launch::default(), Launch::default(), ahead).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_check_of_the_clock_waits_for_no_single_request() {
+    let mut shop = Shop::start(1).await;
+    shop.fleet.nodes[0].destroy();
+    // A check begins with a plain put. The first of that, and of its read, is never answered.
+    let seen = parking_lot::Mutex::new(std::collections::HashSet::new());
+    shop.fleet.store.treat(move |request| {
+        let (mut seen, path) = (seen.lock(), request.path.to_owned());
+        let is_put = request.method == Method::PUT && !request.conditional && path.contains("/probes/");
+        let is_check = is_put || seen.contains(&(Method::PUT, path.clone()));
+        let is_first = is_check && seen.insert((request.method.clone(), path));
+        if is_first { Treatment::LandInSilence } else { Treatment::Pass }
+    });
+    shop.fleet.add_node(Launch::default()).await;
+    shop.fleet.ready().await;
+    shop.run(0, "call", json!(["KV", "put", "session", "open"])).await;
+}
