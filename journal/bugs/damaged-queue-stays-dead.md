@@ -11,4 +11,4 @@ runs that have ended. Either gets an alarm in the past, so it needs no call to w
 
 **Test.** `data::damaged::a_damaged_queue_and_schedule_are_revived`.
 
-**Cost.** Messages sent since the backup are lost with the damage, and those in the backup may come twice. Occurrences from while the schedule was damaged don't run.
+**Cost.** Messages sent since the backup are lost, and those in the backup may come twice. Occurrences from while the schedule was damaged don't run.

@@ -15,3 +15,6 @@ of arrival, a quarter of the tenant's limit at a time. Letting them all in at on
 **Cost.** Requests still wait for the start, and now so do those for the function's static assets. The lobby holds 16,384 requests for the whole node, and further ones are treated as before.
 
 **What we rejected.** Serving the old version meanwhile would break the promise that no request reaches old code once a deploy has succeeded, unless the deploy also waited for every node's new process.
+
+**What is left.** A model tester of the fix showed that requests which take a second or more are still refused: 845 of 12,600, at 68% of the tenant's limit. Such a request gives up its turn in
+the lobby after a second, but still counts toward the limit. `a_slow_deploy_refuses_no_request_that_takes_a_second` is an expected failure. No fix has been tried.

@@ -5,6 +5,7 @@ mod damaged;
 mod files;
 mod lost_bucket;
 mod names;
+mod queues;
 mod races;
 mod reverts;
 

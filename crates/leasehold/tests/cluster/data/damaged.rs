@@ -33,7 +33,7 @@ export default { async fetch(request, env) {
 } };
 "#;
 
-async fn on_folder(bucket: &Path) -> Fleet {
+pub async fn on_folder(bucket: &Path) -> Fleet {
     let launch = Launch::direct().env("LEASEHOLD_BUCKET", url(bucket));
     let mut fleet = Fleet::empty(Minio::start().await);
     fleet.add_coordinator(launch.clone()).await;
@@ -42,7 +42,7 @@ async fn on_folder(bucket: &Path) -> Fleet {
     fleet
 }
 
-fn url(bucket: &Path) -> String {
+pub fn url(bucket: &Path) -> String {
     format!("file://{}", bucket.display())
 }
 
@@ -122,7 +122,7 @@ async fn a_backup_has_every_object_that_a_missing_part_of_its_pack_spares() {
 }
 
 /// Flips a bit in each pack that holds a random value.
-fn damage(bucket: &Path, value: &str) {
+pub fn damage(bucket: &Path, value: &str) {
     for file in files_under(&bucket.join("state")) {
         let mut bytes = fs::read(&file).unwrap();
         // Compression may have replaced some of the value.
