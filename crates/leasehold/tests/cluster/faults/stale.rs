@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, join};
 use leasehold_testbed::{
     Account, Cut, Fleet, Launch, Minio, PATIENCE, Reply, STORE, Script, Treatment, api_result, client,
-    eventually, reqwest::Method, succeeds,
+    eventually, expected_failure_at_times, reqwest::Method, succeeds,
 };
 use serde_json::json;
 
@@ -178,4 +178,26 @@ async fn it_serves_no_cache_entry_that_was_deleted_elsewhere() {
     eventually("the first node has been replaced", has_all).await;
     fleet.app("cacher").via(1).get_when_served("/delete").await;
     assert_eq!(join!(found("/match"), found("/delete")), (json!(0), json!(0)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_put_that_was_given_up_undoes_no_later_delete() {
+    let fleet = Fleet::empty(Minio::start().await).with_group_width(1);
+    let fleet = fleet.started(1, vec![Launch::default(); 3]).await;
+    let app = fleet.deploy(Script::new("cacher", CACHER)).await;
+    for node in 0..3 {
+        app.via(node).get_when_served("/delete").await;
+    }
+    let shards = futures::future::join_all(fleet.nodes.iter().map(|node| fleet.shards_of(node))).await;
+    let owner = (0..3).max_by_key(|node| shards[*node]).unwrap();
+    let sender = (owner + 1) % 3;
+
+    let others = [fleet.nodes[owner].ip, fleet.nodes[(owner + 2) % 3].ip];
+    fleet.network.cut(fleet.nodes[sender].ip, Cut::Both, &others);
+    app.via(sender).get("/put").await.ok();
+    app.via(owner).get_when_served("/delete").await;
+    fleet.network.heal();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let found = app.via(owner).get_when_served("/match").await.json();
+    expected_failure_at_times("came back", async { assert_eq!(found, 0, "deleted entries came back") }).await;
 }
