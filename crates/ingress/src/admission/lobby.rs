@@ -2,6 +2,9 @@
 //!
 //! No request may reach the old version by then. Inside admission they would use up the tenant's limit and the
 //! node's patience, though they cost nothing yet, and a deploy of a busy function would refuse some.
+//!
+//! They then run beside new requests, so the tenant may meet its limit through no doing of its own. Until all have
+//! caught up, a request that finds no place waits for one.
 
 use std::{
     collections::HashMap,
@@ -11,7 +14,10 @@ use std::{
 
 use leasehold_model::{TenantId, catalog::Tenant};
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 /// Further requests go straight on to admission.
 const MOST_WAITING: usize = 16_384;
@@ -19,10 +25,21 @@ const MOST_WAITING: usize = 16_384;
 const PARTS_OF_LIMIT: u32 = 4;
 /// A request that is slower than this, such as a long poll, no longer keeps the next one waiting.
 const LONGEST_TURN: Duration = Duration::from_secs(1);
+/// A tenant that frees no place for this long is not catching up.
+const LONGEST_WAIT_FOR_PLACE: Duration = Duration::from_secs(4);
+const LOOK_FOR_PLACE_EVERY: Duration = Duration::from_millis(5);
 
 pub(crate) struct Lobby {
     room: Semaphore,
-    exits: Mutex<HashMap<TenantId, Weak<Semaphore>>>,
+    exits: Mutex<HashMap<TenantId, Weak<Exit>>>,
+}
+
+/// One tenant's. It lasts while a request that waited is unanswered, or any waits for a place.
+struct Exit {
+    turns: Semaphore,
+    /// Room for those that wait for a place.
+    line: Semaphore,
+    front: Semaphore,
 }
 
 impl Default for Lobby {
@@ -42,7 +59,7 @@ impl Lobby {
         let Ok(place) = self.room.try_acquire() else { return work.await };
         start.await;
         let exit = self.exit(tenant);
-        let turn = exit.acquire().await;
+        let turn = exit.turns.acquire().await;
         drop(place);
         let early = timeout(LONGEST_TURN, &mut work).await;
         drop(turn);
@@ -52,12 +69,35 @@ impl Lobby {
         }
     }
 
-    fn exit(&self, tenant: &Tenant) -> Arc<Semaphore> {
+    /// Waits until `take` finds a place within the tenant's limit, if the tenant is catching up after a deploy.
+    pub async fn place<T>(&self, tenant: &Tenant, mut take: impl FnMut() -> Option<T>) -> Option<T> {
+        let exit = self.exits.lock().get(&tenant.id)?.upgrade()?;
+        let wait = async {
+            let _in_line = exit.line.try_acquire().ok()?;
+            let _front = exit.front.acquire().await;
+            loop {
+                match take() {
+                    None => sleep(LOOK_FOR_PLACE_EVERY).await,
+                    place => break place,
+                }
+            }
+        };
+        let place = Box::pin(timeout(LONGEST_WAIT_FOR_PLACE, wait)).await.ok().flatten();
+        if place.is_none() {
+            // It is over its limit, and would otherwise keep this line for as long as it stays so.
+            exit.line.close();
+        }
+        place
+    }
+
+    fn exit(&self, tenant: &Tenant) -> Arc<Exit> {
         let mut exits = self.exits.lock();
         exits.retain(|_, exit| exit.strong_count() > 0);
         exits.get(&tenant.id).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let turns = tenant.limits.concurrent_requests.div_ceil(PARTS_OF_LIMIT).max(1);
-            let exit = Arc::new(Semaphore::new(turns as usize));
+            let limit = tenant.limits.concurrent_requests;
+            let [turns, line, front] =
+                [limit.div_ceil(PARTS_OF_LIMIT).max(1), limit, 1].map(|count| Semaphore::new(count as usize));
+            let exit = Arc::new(Exit { turns, line, front });
             exits.insert(tenant.id, Arc::downgrade(&exit));
             exit
         })
@@ -68,7 +108,7 @@ impl Lobby {
 mod tests {
     use futures::future::join_all;
     use leasehold_model::GroupId;
-    use tokio::time::{Instant, sleep};
+    use tokio::time::Instant;
 
     use super::*;
 
@@ -86,5 +126,19 @@ mod tests {
             lobby.after(sleep(Duration::from_secs(2)), &tenant, work)
         };
         assert_eq!(join_all((0..5).map(request)).await, [2, 2, 3, 3, 4]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_waits_for_a_place_only_while_its_tenant_catches_up() {
+        let tenant = Tenant::new(TenantId([0; 16]), "shop", GroupId(0));
+        let lobby = Lobby::default();
+        let place_in = async |seconds| {
+            let free = Instant::now() + Duration::from_secs(seconds);
+            lobby.place(&tenant, || (Instant::now() >= free).then_some(())).await.is_some()
+        };
+        assert!(!place_in(1).await);
+        let meanwhile = Box::pin(async { [place_in(1).await, place_in(5).await, place_in(1).await] });
+        assert_eq!(lobby.after(async {}, &tenant, meanwhile).await, [true, false, false]);
+        assert!(!place_in(1).await);
     }
 }

@@ -174,7 +174,13 @@ impl Admission {
             awaited.await.or(Err(OVERLOADED))?;
             turn.awaited = None;
         }
-        let counted = self.count(tenant)?;
+        let (counted, turn) = match self.count(tenant) {
+            Some(counted) => (counted, Some(turn)),
+            None => {
+                drop(turn);
+                (self.0.lobby.place(tenant, || self.count(tenant)).await.ok_or(OVERLOADED)?, None)
+            }
+        };
         let start = Instant::now();
         let early = timeout(hold, &mut work).await;
         drop(turn);
@@ -198,14 +204,14 @@ impl Admission {
         (Turn { state: &self.0.state, key, awaited }, hold)
     }
 
-    fn count(&self, tenant: &Tenant) -> Result<Counted, Refusal> {
+    fn count(&self, tenant: &Tenant) -> Option<Counted> {
         let mut state = self.0.state.lock();
         let in_progress = state.in_progress.entry(tenant.id).or_default();
         if *in_progress >= tenant.limits.concurrent_requests {
-            return Err(OVERLOADED);
+            return None;
         }
         *in_progress += 1;
-        Ok(Counted(self.0.clone(), tenant.id))
+        Some(Counted(self.0.clone(), tenant.id))
     }
 }
 

@@ -1,15 +1,34 @@
 //! A deploy drops no stateless request.
 
-use std::{pin::pin, time::Duration};
+use std::{
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use leasehold_testbed::{Fleet, Script, expected_failure_at_times, succeeds};
+use leasehold_testbed::{Fleet, Script, succeeds};
 
-/// It takes about a second to start, and `answer_ms` to answer.
-fn slow_starter(version: u32, answer_ms: u32) -> Script {
+const WORK: &str =
+    "let sum = 0; const work = (steps) => { for (let i = 0; i < steps; i++) sum += Math.sqrt(i) };";
+
+/// The steps of `WORK` that take this machine 1.2 s. A fixed number would pass the limit at start-up on a slow one.
+async fn steps_of_a_slow_start(fleet: &Fleet) -> f64 {
+    const STEPS: f64 = 1e8;
+    let code = format!("{WORK} export default {{ fetch() {{ work({STEPS}); return new Response(sum) }} }}");
+    let app = fleet.deploy(Script::new("stopwatch", &code)).await;
+    let mut quickest = Duration::MAX;
+    for _ in 0..4 {
+        let start = Instant::now();
+        app.get("/").await.ok();
+        quickest = quickest.min(start.elapsed());
+    }
+    STEPS * 1.2 / quickest.as_secs_f64()
+}
+
+/// It takes `steps` to start, and `answer_ms` to answer.
+fn slow_starter(version: u32, steps: f64, answer_ms: u32) -> Script {
     let code = format!(
-        "let sum = {version};
-        for (let i = 0; i < 4e8; i++) sum += Math.sqrt(i);
+        "{WORK} work({steps:.0});
         export default {{ async fetch() {{
           if ({answer_ms}) await scheduler.wait({answer_ms});
           return new Response(`{version} ${{sum}}`);
@@ -28,18 +47,18 @@ async fn a_deploy_of_a_function_that_is_slow_to_start_refuses_no_request() {
 /// The load alone takes 70% of the limit.
 #[tokio::test]
 async fn a_slow_deploy_refuses_no_request_that_takes_a_second() {
-    expected_failure_at_times("were refused", deploy_under_load("100", Duration::from_millis(14), 1000))
-        .await;
+    deploy_under_load("100", Duration::from_millis(14), 1000).await;
 }
 
 async fn deploy_under_load(limit: &str, gap: Duration, answer_ms: u32) {
     let fleet = Fleet::start(1, 1).await;
-    let app = fleet.deploy(slow_starter(1, answer_ms)).await;
+    let steps = steps_of_a_slow_start(&fleet).await;
+    let app = fleet.deploy(slow_starter(1, steps, answer_ms)).await;
     succeeds(fleet.run(&["tenant", "limits", "dev", "--concurrent-requests", limit]).await, "");
     app.get("/").await.ok();
 
     let mut deploying = pin!(async {
-        fleet.deploy(slow_starter(2, answer_ms)).await;
+        fleet.deploy(slow_starter(2, steps, answer_ms)).await;
         while !app.get("/").await.text().starts_with("2 ") {}
     });
     let (mut beat, mut sent) = (tokio::time::interval(gap), FuturesUnordered::new());
