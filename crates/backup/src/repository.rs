@@ -253,6 +253,9 @@ impl Repository {
 
     /// Keeps so many backups, from `newest` down, and deletes what only older runs need. Returns
     /// how many backups went.
+    ///
+    /// Later runs share older files only by way of `newest`. If one has pruned that already, nothing here
+    /// says which files they need, and the work is left to them.
     pub(crate) async fn prune(&self, newest: u64, keep: u64) -> Result<usize> {
         let (mut needed, mut oldest, mut kept) = (BTreeSet::new(), newest + 1, 0);
         while kept < keep && oldest > 1 {
@@ -265,6 +268,8 @@ impl Repository {
                     Backup::decode(&record).with_context(|| format!("cannot read backup {oldest}"))?;
                 needed.extend(backup.files.iter().map(|(key, file)| file.key(key)));
                 kept += 1;
+            } else if oldest == newest {
+                return Ok(0);
             }
         }
         let mut old = self.numbers().await?;
@@ -320,6 +325,18 @@ mod tests {
         assert_eq!(left, ["files/0000000001/shared", "files/0000000003/new"]);
         assert!(repository.finish(&backup(paused, &[("old", 1)])).await.is_err());
         assert_eq!(repository.numbers().await.unwrap(), [3]);
+    }
+
+    #[tokio::test]
+    async fn a_run_that_prunes_late_leaves_what_a_later_backup_shares() {
+        let repository = Repository::create(Bucket::in_memory()).await.unwrap();
+        take(&repository, &[("old", 1), ("shared", 1)]).await;
+        take(&repository, &[("shared", 1), ("new", 2)]).await;
+        for newest in [2, 1] {
+            repository.prune(newest, 1).await.unwrap();
+        }
+        let left = Vec::from_iter(repository.sizes().await.unwrap().into_keys());
+        assert_eq!(left, ["files/0000000001/shared", "files/0000000002/new"]);
     }
 
     #[tokio::test]
