@@ -52,14 +52,20 @@ pub fn prepare(original: &Path, copy: &Path) -> anyhow::Result<Facts> {
         facts.name = name.optional()?.flatten();
         database.execute_batch("DROP TABLE __miniflare_do_name")?;
     }
-    if page_bytes as usize != PAGE_BYTES {
-        database.execute_batch(&format!(
-            "PRAGMA journal_mode = DELETE; PRAGMA page_size = {PAGE_BYTES}; VACUUM"
-        ))?;
-    }
+    let database = if page_bytes as usize == PAGE_BYTES { database } else { repage(database, copy)? };
     database.execute_batch("PRAGMA journal_mode = WAL")?;
     database.close().map_err(|(_, error)| error)?;
     Ok(facts)
+}
+
+/// Rewrites `file` with our page size. A `VACUUM` in place would renumber the rows of a table that has no key.
+fn repage(database: Connection, file: &Path) -> anyhow::Result<Connection> {
+    let rewritten = file.with_added_extension("repaged");
+    database.pragma_update(None, "page_size", PAGE_BYTES as u32)?;
+    database.execute("VACUUM INTO CAST(? AS TEXT)", [rewritten.as_os_str().as_encoded_bytes()])?;
+    database.close().map_err(|(_, error)| error)?;
+    fs::rename(rewritten, file)?;
+    Ok(Connection::open(file)?)
 }
 
 /// Looks for damage to the file, and not at whether rows suit their schema: the object's own pragmas may have
@@ -77,4 +83,23 @@ fn check(file: &Path) -> anyhow::Result<()> {
     let verdict: String = database.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
     anyhow::ensure!(verdict == "ok", "the database is damaged: {verdict}");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_page_size_changes_no_rowid() {
+        let folder = tempfile::tempdir().unwrap();
+        let [original, copy] = ["original", "copy"].map(|name| folder.path().join(name));
+        let rows = "PRAGMA page_size = 1024; PRAGMA journal_mode = WAL; CREATE TABLE notes (text);
+                    INSERT INTO notes VALUES ('apple'), ('banana'); DELETE FROM notes WHERE text = 'apple'";
+        Connection::open(&original).unwrap().execute_batch(rows).unwrap();
+        prepare(&original, &copy).unwrap();
+        let copy = Connection::open(copy).unwrap();
+        let number = |query| copy.query_row(query, [], |row| row.get::<_, u32>(0)).unwrap();
+        assert_eq!(number("PRAGMA page_size") as usize, PAGE_BYTES);
+        assert_eq!(number("SELECT rowid FROM notes"), 2);
+    }
 }
