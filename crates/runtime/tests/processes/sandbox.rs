@@ -1,6 +1,6 @@
 //! What a process can see, read from outside through /proc.
 
-use std::fs;
+use std::{fs, os::unix::fs::FileTypeExt};
 
 use leasehold_runtime::{Exit, RunError};
 
@@ -39,6 +39,18 @@ async fn a_process_has_no_privilege_network_or_view() {
         assert!(expected || path.contains(".so"), "{mount}");
         assert_eq!(options.starts_with("rw"), path == "/sockets", "{mount}");
     }
+}
+
+/// A data folder keeps its path in the sandbox.
+#[tokio::test]
+async fn the_nodes_sockets_take_no_name_that_a_data_folder_might_have() {
+    let bench = Bench::new().await;
+    let version = bench.deploy(bench.script(HELLO)).await;
+    assert_eq!(bench.get(version, "/").await, "hello");
+    let root = fs::read_dir(format!("/proc/{}/root", bench.process(version).await.pid())).unwrap();
+    let sockets = root.map(Result::unwrap).filter(|entry| entry.file_type().unwrap().is_socket());
+    let names = Vec::from_iter(sockets.map(|entry| entry.file_name().into_string().unwrap()));
+    assert!(!names.is_empty() && names.iter().all(|name| name.starts_with(".leasehold-")), "{names:?}");
 }
 
 #[tokio::test]

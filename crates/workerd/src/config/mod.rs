@@ -26,7 +26,7 @@ pub use tree::*;
 pub const FUNCTION: &str = "function";
 
 /// Where a process reaches the node with calls on stubs.
-pub const STUB_ADDRESS: &str = "unix:../stub";
+pub const STUB_ADDRESS: &str = "unix:../.leasehold-stub";
 
 /// The disk service of a process that hosts objects.
 pub const OBJECTS: &str = "objects";
@@ -34,10 +34,11 @@ pub const OBJECTS: &str = "objects";
 /// The sockets that workerd listens on, in its working folder.
 pub const HTTP_SOCKET: &str = "http";
 pub const DEBUG_SOCKET: &str = "debug";
-/// Those of the node. They are outside that folder, which goes with the disk.
-pub const NODE_SOCKET: &str = "../node";
-pub const STUB_SOCKET: &str = "../stub";
-pub const GATEWAY_SOCKET: &str = "../gateway";
+/// Those of the node. They are outside that folder, which goes with the disk. In a sandbox that is the root,
+/// where the path to the data folder also begins, so they have names that no operator's folder would.
+pub const NODE_SOCKET: &str = "../.leasehold-node";
+pub const STUB_SOCKET: &str = "../.leasehold-stub";
+pub const GATEWAY_SOCKET: &str = "../.leasehold-gateway";
 
 /// Carries `request.cf`. workerd removes it before the code sees the request.
 pub const CF_HEADER: &str = "leasehold-cf";
