@@ -21,11 +21,8 @@ Each rollback, which includes a write before `deleteAll()` in its turn, waits up
 **A wrong guess.** We took a call in the same millisecond as a loss for a rare race. A model tester showed that a parent's `catch` always runs in it. So the library waits for the next millisecond
 (`a_parent_may_pass_a_stream_as_soon_as_it_has_caught_a_facets_failure`).
 
-**Still open.** No gate of ours sees a stream that stays in its process, and stock workerd does the same in both of these. Each has an expected failure.
+**Not covered.** No gate of the node's sees [a stream that stays in its process](stream-inside-a-process-tells-of-undone-write.md).
 
-- A facet's stream can tell its parent of a write that is then undone: by a deferred constraint if an RPC returned it, and by any reset if it is a `fetch`'s body (`a_facets_stream_tells_its_parent_of_no_lost_write`).
-- A stream that is passed to an entrypoint from `ctx.exports`, and read under `waitUntil`, can tell of any lost write (`a_stream_tells_an_entrypoint_in_its_own_process_of_no_lost_write`).
-
-**Options that lost.** Delaying `enqueue` until the commit would cover that too, but changes `desiredSize`, errors and BYOB reads for every stream. Ending the process at each loss that follows a
-chunk needs a way from JavaScript to the library, and would reset whole processes when a streaming object moves. Ending it whenever a facet's commit fails would close the first open case, but then no
+**Options that lost.** Delaying `enqueue` until the commit would cover those too, but changes `desiredSize`, errors and BYOB reads for every stream. Ending the process at each loss that follows a
+chunk needs a way from JavaScript to the library, and would reset whole processes when a streaming object moves. Ending it whenever a facet's commit fails would cover a facet's RPC results, but then no
 parent could catch a facet's broken constraint.

@@ -38,8 +38,8 @@ found that and the model didn't, because its three runs shared their seeds. They
 | Commit the turn at the close | `ctx.abort()` is how code undoes a turn, and a heap can run out in the middle of one |
 
 **What stays.** A turn that removes data and then really loses a change still ends its process (`a_turn_that_is_lost_after_a_removal_resets_no_other_object`, an expected failure). `INSERT OR ROLLBACK` and an `INSERT ... RETURNING` left unfinished are such turns: stock workerd resets the object too,
-and keeps the deletion without the writes. A facet's real loss also breaks off its parent's open streams, and its answer to a `fetch` that is under way, since the node can't see which came from the facet
-(`a_facets_lost_write_breaks_no_stream_of_its_parent` and `a_parent_answers_a_fetch_after_a_facets_lost_write`, expected failures). We first let a response of known length pass if its head came after the loss. A model tester
+and keeps the deletion without the writes. A facet's real loss also broke off its parent's open streams, and its answer to a `fetch` that was under way, until
+[the glue held a facet's chunks](stream-inside-a-process-tells-of-undone-write.md). We first let a response of known length pass if its head came after the loss. A model tester
 showed that a head may wait at the gate from before it, and a client got "SOLD" 20 times of 20 (`a_facets_response_of_known_length_tells_of_no_lost_write`).
 A row that is replaced by its equal, or inserted and rolled back by `transactionSync`, leaves a dirty page, and counts as a change.
 An explicit transaction with `facets.delete()` *inside* it has no timer: one would split it when its commit is only queued. If it awaits its own request in a process that is never idle, workerd resets it after 30 s.

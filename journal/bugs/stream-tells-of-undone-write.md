@@ -14,6 +14,6 @@ the node passes none of that call's chunks or socket messages, and fails it as r
 **A wrong guess,** the tester's and ours: that the chunk is sent during the transaction, so that it was enough not to release the hold. The test failed with that fix. workerd's RPC queues the chunk,
 and writes it after the database has closed, when nothing is held at all.
 
-**Cost.** A facet that is aborted with writes uncommitted also breaks off its object's streams and sockets. The library can't tell whose they are.
+**Cost.** A facet that was aborted with writes uncommitted also broke off its object's streams and sockets, until [the glue held its chunks](stream-inside-a-process-tells-of-undone-write.md).
 
 **Not covered.** A commit that fails a deferred constraint rolls back first and closes later. If the loop polls between the two, nothing is reported. We have not seen that happen.

@@ -110,7 +110,9 @@ impl Transactions {
         for (database, open) in &over {
             if let Stage::RolledBack { at_ms } = open.stage {
                 lost(database);
-                ring.publish(Tag::Undone, database, at_ms, &[]);
+                // The glue holds a facet's chunks for a turn's commit alone. Others may be in its object's streams.
+                let teller = if open.kind == Kind::Explicit { database.root() } else { *database };
+                ring.publish(Tag::Undone, &teller, at_ms, &[]);
             }
         }
         over.iter().for_each(|(database, _)| self.release(database.root(), ring));

@@ -239,7 +239,7 @@ impl Intake {
         self.holding(key).map(|holding| holding.undone_turns)
     }
 
-    /// When the object or a facet of it last lost changes. For one that is unknown, when any did.
+    /// When the object last lost changes. For one that is unknown, when any instance did.
     pub fn undone_at_ms(&self, key: Option<&ObjectKey>) -> Option<u64> {
         key.and_then(|key| self.holding(key)).map_or(self.residents.undone_at_ms, |it| it.undone_at_ms)
     }
@@ -335,9 +335,11 @@ impl Residents {
                     self.by_key.remove(&key);
                 }
             }
-            Event::Undone { at_ms, .. } => {
+            Event::Undone { file, at_ms } => {
                 self.undone_at_ms = Some(at_ms);
-                if let Some(holding) = self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut()) {
+                // The glue holds a facet's chunks for their commit, so its object's streams have none of them.
+                let holding = self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut());
+                if let Some(holding) = holding.filter(|_| file == FileId::DATABASE) {
                     holding.undone_turns += 1;
                     holding.undone_at_ms = Some(at_ms);
                 }

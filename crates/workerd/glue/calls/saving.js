@@ -1,6 +1,7 @@
 // Waits for saving where workerd doesn't: in `storage.sync()` and in a pipe to a socket.
 
-import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys } from "leasehold:primordials";
+import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf } from "leasehold:primordials";
+import { EXPECTS_BYTES, hasStreamConstructors } from "leasehold:streams";
 
 /** Any request that the node answers itself will do, since it passes the gate first. This one asks nothing. */
 const SAVED = "http://failures.leasehold.invalid/";
@@ -11,12 +12,6 @@ const send = globalThis.fetch.bind(globalThis);
 let isInstalled = false;
 
 const [Readable, Transform, Writable] = [ReadableStream, TransformStream, WritableStream];
-/** Without these, no stream's chunks come straight from JavaScript. */
-const hasStreamConstructors = Cloudflare.compatibilityFlags.streams_enable_constructors;
-/** The symbol by which `inspect` asks whether a writable is one of workerd's own. */
-const EXPECTS_BYTES = /** @type {symbol} */ (
-  ownKeys(Writable.prototype).find((key) => String(key) === "Symbol(expectsBytes)")
-);
 
 /**
  * A pipe sends a chunk to a socket at once, even if `ctx.abort()` then undoes the write before it.

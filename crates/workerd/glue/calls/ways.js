@@ -48,6 +48,11 @@ let runningRequest = () => 0;
  */
 const runningOwner = (isProxy) => (isProxy ? 0 : runningObject() || -runningRequest());
 
+/** A facet counts as one. */
+export const isObjectRunning = () => runningObject() > 0;
+/** False in a facet, and in an object that has set its own timeout. */
+export const isNamedObjectRunning = () => objectNames.has(runningObject());
+
 /** @param {() => number} read */
 export function tellRequestsApartWith(read) {
   runningRequest = read;

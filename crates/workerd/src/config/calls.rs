@@ -43,11 +43,12 @@ const CALLER_MODULES: [(&str, &str); 9] = [
     (NAMESPACES_MODULE, include_str!("../../glue/calls/namespaces.js")),
 ];
 /// What only modules use.
-const CALLEE_MODULES: [(&str, &str); 9] = [
+const CALLEE_MODULES: [(&str, &str); 10] = [
     ("leasehold:requests", include_str!("../../glue/calls/requests.js")),
     ("leasehold:resets", include_str!("../../glue/calls/resets.js")),
     ("leasehold:passing", include_str!("../../glue/calls/passing.js")),
     (ENTRY_MODULE, include_str!("../../glue/calls/entry.js")),
+    ("leasehold:streams", include_str!("../../glue/calls/streams.js")),
     ("leasehold:facets", include_str!("../../glue/calls/facets.js")),
     ("leasehold:saving", include_str!("../../glue/calls/saving.js")),
     ("leasehold:loops", include_str!("../../glue/calls/loops.js")),
@@ -219,7 +220,8 @@ fn add_entry_module(worker: &mut Worker, version: &Version, role: Role) {
     let mut entry = format!("import {{ StubProxy, offer }} from '{ENTRY_MODULE}';");
     if role == Role::Objects {
         entry += &format!(
-            "import {{ host, orders }} from '{HOST_MODULE}';
+            "import {{ gateStreamsForEntrypoints, host, orders }} from '{HOST_MODULE}';
+             gateStreamsForEntrypoints(main);
              export {{ orders as {ORDERS} }};"
         );
         for (index, (name, class)) in version.classes.iter().enumerate() {

@@ -4,6 +4,40 @@ import { DurableObject, WorkerEntrypoint } from "cloudflare:workers";
 
 const bytes = (text) => new TextEncoder().encode(text);
 
+/** The ways for JavaScript to make a stream. Each gives one that begins with "open", and how to add a last chunk. */
+const KINDS = {
+  source(type) {
+    let news;
+    const stream = new ReadableStream({ type, start: (controller) => (news = controller).enqueue(bytes("open")) });
+    return [stream, (text) => (news.enqueue(bytes(text)), news.close())];
+  },
+  bytes: () => KINDS.source("bytes"),
+  written({ readable, writable }, encode = bytes) {
+    const writer = writable.getWriter();
+    writer.write(encode("open"));
+    return [readable, (text) => void Promise.allSettled([writer.write(encode(text)), writer.close()])];
+  },
+  transform: () => KINDS.written(new TransformStream()),
+  encoder: () => KINDS.written(new TextEncoderStream(), String),
+  identity: () => KINDS.written(new IdentityTransformStream()),
+  generated(toStream) {
+    const { promise, resolve } = Promise.withResolvers();
+    return [toStream((async function* () { yield bytes("open"); yield bytes(await promise); })()), resolve];
+  },
+  from: () => KINDS.generated((chunks) => ReadableStream.from(chunks)),
+  response: () => KINDS.generated((chunks) => new Response(chunks).body),
+  request: () => KINDS.generated((body) => new Request("http://any/", { method: "POST", body }).body),
+  changed(change) {
+    const [stream, finish] = KINDS.source();
+    return [change(stream), finish];
+  },
+  piped: () => KINDS.changed((it) => it.pipeThrough(new TransformStream())),
+  released: () => KINDS.changed((it) => (it.getReader().releaseLock(), it)),
+  branch: () => KINDS.changed((it) => ((([read, left]) => (Array.fromAsync(read), left))(it.tee()))),
+  clone: () => KINDS.changed((it) => new Response(it).clone().body),
+  rewritten: () => KINDS.changed((it) => new HTMLRewriter().transform(new Response(it)).body),
+};
+
 export class Hearer extends DurableObject {
   heard = "";
 
@@ -51,19 +85,21 @@ export class Service extends WorkerEntrypoint {
 }
 
 export class Part extends DurableObject {
-  open({ way, isSized, name }) {
+  open({ way, kind = "source", isSized, name }) {
     const { HEARERS, SERVICE, KV, R2 } = this.env;
     const hearer = HEARERS.getByName(name);
-    const stream = new ReadableStream({ start: (controller) => (this.news = controller).enqueue(bytes("open")) });
+    const [stream, finish] = KINDS[kind]();
+    this.finish = finish;
     const body = isSized || way === "r2" ? stream.pipeThrough(new FixedLengthStream("openSOLD".length)) : stream;
     if (way === "result" || way === "parent") return body;
-    if (way === "response") return new Response(body);
+    if (way === "response" || way === "fetched") return new Response(body);
     const ways = {
       argument: () => hearer.listen(body),
       request: () => hearer.listen(new Request("http://hearer/", { method: "POST", body })),
       callback: () => hearer.listen(() => body),
       service: () => SERVICE.listen(body, name),
       loopback: () => this.ctx.exports.Service.listenLater(body, name),
+      facet: () => this.on(true, "listenLater", [body, name]),
       passed: async () => (await hearer.echo(hearer)).listen(body),
       body: () => hearer.fetch("http://hearer/", { method: "POST", body }),
       kv: () => KV.put(name, body),
@@ -81,21 +117,36 @@ export class Part extends DurableObject {
         storage.sql.exec(`CREATE TABLE parent (id INTEGER PRIMARY KEY);
           CREATE TABLE child (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED); INSERT INTO child VALUES (1)`);
       }
-      this.news?.enqueue(bytes("SOLD"));
-      this.news?.close();
+      this.finish?.("SOLD");
       for (let step = 0; step < 100; step++) await Promise.resolve();
-      if (ending === "abort") this.ctx.abort();
+      if (ending === "abort" || ending === "transaction") this.ctx.abort();
       if (ending === "throw") throw new Error("thrown");
     };
-    await (ending === "throw" ? this.ctx.blockConcurrencyWhile(work) : work());
+    await (ending === "throw" ? this.ctx.blockConcurrencyWhile(work) : ending === "transaction" ? storage.transaction(work) : work());
     await this.sent;
   }
 
   // It sells as soon as it has answered, while the answer's head is on its way.
-  fetch() {
-    const body = new ReadableStream({ start: (controller) => void (this.news = controller) });
+  async fetch(request) {
+    if (request.method === "POST") return this.open(await request.json());
+    const body = new ReadableStream({ start: (news) => void (this.finish = (text) => (news.enqueue(bytes(text)), news.close())) });
     void scheduler.wait(0).then(() => this.sell("abort"));
     return new Response(body.pipeThrough(new FixedLengthStream("SOLD".length)));
+  }
+
+  listenLater([stream, name]) {
+    const hearer = this.env.HEARERS.getByName(name);
+    const read = async () => {
+      for await (const chunk of stream) {
+        this.ctx.storage.kv.put("heard", new TextDecoder().decode(chunk));
+        await hearer.hear(chunk);
+      }
+    };
+    read().catch(() => {}).then(() => hearer.listen([]));
+  }
+
+  heard() {
+    return this.ctx.storage.kv.get("heard");
   }
 
   isSold() {
@@ -110,7 +161,9 @@ export class Seller extends Part {
 
   // What it reads from its facet goes on in a call of its own.
   async relay(plan) {
-    const [stream, hearer] = [await this.on(true, "open", plan), this.env.HEARERS.getByName(plan.name)];
+    const request = new Request("http://part/", { method: "POST", body: JSON.stringify(plan) });
+    const stream = plan.way === "fetched" ? (await this.on(true, "fetch", request)).body : await this.on(true, "open", plan);
+    const hearer = this.env.HEARERS.getByName(plan.name);
     let heard = "";
     const read = async () => {
       for await (const chunk of stream) heard += new TextDecoder().decode(chunk);
@@ -172,17 +225,19 @@ export default {
       r2: async () => (await env.R2.get(name))?.text(),
       cache: async () => (await caches.default.match(`http://cache.test/${name}`))?.text(),
     }[way];
-    if (way === "parent") {
+    if (way === "parent" || way === "fetched") {
       await seller().relay(plan);
     } else {
       const returned = await seller().on(isFacet, "open", plan);
       if (returned) hearer.listen(returned).catch(() => {});
       await (stored ? scheduler.wait(20) : hearer.until("open"));
-      if (meanwhile) await env.SELLERS.getByName(meanwhile === "its facet" ? name : "another").on(true, "sell", "abort").catch(() => {});
+      if (meanwhile) await env.SELLERS.getByName(meanwhile === "its facet" ? name : "another").on(true, "sell", plan.loss ?? "abort").catch(() => {});
       await seller().on(isFacet, "sell", ending).catch(() => {});
     }
     const isSold = await seller().on(isFacet, "isSold");
-    const heard = await (stored ? stored() : hearer.until("over"));
+    // A facet that was listening is reset with its parent, and may have stored what it heard.
+    const isOver = way === "facet" && !isSold;
+    const heard = await (stored ? stored() : isOver ? `${await seller().on(true, "heard")} ${await hearer.until("open")}` : hearer.until("over"));
     return Response.json({ hasHeard: heard?.includes("SOLD") ?? false, isSold });
   },
 };

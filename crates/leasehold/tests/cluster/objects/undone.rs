@@ -1,11 +1,24 @@
 //! No stream tells of a write that is then lost, however it leaves its object. Other output goes on.
 
-use leasehold_testbed::{api_result, client, expected_failure, expected_failure_at_times};
+use leasehold_testbed::{api_result, client, expected_failure};
 use reqwest::Method;
 
 use super::*;
 
+const CODE: &str = include_str!("undone.js");
+const ENDINGS: [&str; 4] = ["return", "abort", "throw", "violate"];
+
 async fn start() -> (Fleet, App) {
+    let service = json!({"type": "service", "name": "SERVICE", "service": "undone", "entrypoint": "Service"});
+    deploy(Script::new("undone", CODE).binding(service)).await
+}
+
+/// Only the node guards the streams of its objects.
+async fn start_without_entrypoint() -> (Fleet, App) {
+    deploy(Script::new("undone", &CODE.replace("export class Service", "class Service"))).await
+}
+
+async fn deploy(script: Script) -> (Fleet, App) {
     let fleet = Fleet::start(1, 1).await;
     let account = fleet.account().await;
     let create = async |path, body: Value| {
@@ -13,11 +26,10 @@ async fn start() -> (Fleet, App) {
     };
     let kv = create("/storage/kv/namespaces", json!({"title": "news"})).await;
     create("/r2/buckets", json!({"name": "news"})).await;
-    let script = Script::new("undone", include_str!("undone.js"))
+    let script = script
         .set("compatibility_date", json!("2026-12-01"))
         .object("SELLERS", "Seller")
         .object("HEARERS", "Hearer")
-        .binding(json!({"type": "service", "name": "SERVICE", "service": "undone", "entrypoint": "Service"}))
         .binding(json!({"type": "kv_namespace", "name": "KV", "namespace_id": kv["id"]}))
         .binding(json!({"type": "r2_bucket", "name": "R2", "bucket_name": "news"}));
     let app = fleet.deploy(script).await;
@@ -36,10 +48,42 @@ async fn check(app: &App, plan: Value) {
 async fn check_ways(ways: &[&str]) {
     let (_fleet, app) = start().await;
     for way in ways {
-        for ending in ["return", "abort", "throw", "violate"] {
+        for ending in ENDINGS {
             for (is_facet, is_sized) in [(false, false), (false, true), (true, false), (true, true)] {
                 check(&app, json!({"way": way, "ending": ending, "isFacet": is_facet, "isSized": is_sized}))
                     .await;
+            }
+        }
+    }
+}
+
+async fn check_kinds(app: &App, mut plan: Value) {
+    let kinds =
+        "source bytes transform encoder identity from response request piped released branch clone rewritten";
+    for kind in kinds.split(' ') {
+        for ending in ENDINGS {
+            // workerd can't pipe one of its own transforms to another.
+            for is_sized in [false, true]
+                .into_iter()
+                .filter(|is_sized| !is_sized || !["identity", "rewritten"].contains(&kind))
+            {
+                (plan["kind"], plan["ending"], plan["isSized"]) =
+                    (kind.into(), ending.into(), is_sized.into());
+                check(app, plan.clone()).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_node_alone_keeps_an_objects_streams_from_telling_of_a_lost_write() {
+    let (_fleet, app) = start_without_entrypoint().await;
+    for way in
+        ["argument", "request", "callback", "passed", "body", "result", "response", "kv", "r2", "cache"]
+    {
+        for ending in ENDINGS {
+            for is_sized in [false, true] {
+                check(&app, json!({"way": way, "ending": ending, "isSized": is_sized})).await;
             }
         }
     }
@@ -74,19 +118,39 @@ async fn a_facets_lost_write_closes_no_socket_of_its_parent() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_facets_lost_write_breaks_no_stream_of_its_parent() {
-    let (_fleet, app) = start().await;
-    let plan = json!({"way": "result", "ending": "return", "meanwhile": "its facet"});
+    let (_fleet, app) = start_without_entrypoint().await;
+    for loss in ["abort", "throw", "violate"] {
+        check(&app, json!({"way": "result", "ending": "return", "meanwhile": "its facet", "loss": loss}))
+            .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_facets_lost_transaction_breaks_no_stream_of_its_parent() {
+    let (_fleet, app) = start_without_entrypoint().await;
+    let plan = json!({"way": "result", "ending": "return", "meanwhile": "its facet", "loss": "transaction"});
     expected_failure("the stream was broken off", check(&app, plan)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_facets_stream_tells_its_parent_of_no_lost_write() {
-    let (_fleet, app) = start().await;
-    let plan = |ending| json!({"way": "parent", "ending": ending, "isFacet": true});
-    for ending in ["return", "abort", "throw"] {
-        check(&app, plan(ending)).await;
+    let (_fleet, app) = start_without_entrypoint().await;
+    check_kinds(&app, json!({"way": "parent", "isFacet": true})).await;
+    check_kinds(&app, json!({"way": "fetched", "isFacet": true})).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_facets_stream_that_its_parent_passes_on_tells_of_no_lost_write() {
+    let (_fleet, app) = start_without_entrypoint().await;
+    check_kinds(&app, json!({"way": "result", "isFacet": true})).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_parents_stream_tells_its_facet_of_no_lost_write() {
+    let (_fleet, app) = start_without_entrypoint().await;
+    for ending in ENDINGS {
+        check(&app, json!({"way": "facet", "ending": ending})).await;
     }
-    expected_failure_at_times("an undone write was heard of", check(&app, plan("violate"))).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -108,8 +172,7 @@ async fn a_parent_may_pass_a_stream_as_soon_as_it_has_caught_a_facets_failure() 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_tells_an_entrypoint_in_its_own_process_of_no_lost_write() {
     let (_fleet, app) = start().await;
-    let plan = |ending| json!({"way": "loopback", "ending": ending});
-    expected_failure_at_times("an undone write was heard of", check(&app, plan("abort"))).await;
+    check_kinds(&app, json!({"way": "loopback"})).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -123,6 +186,5 @@ async fn a_facets_response_of_known_length_tells_of_no_lost_write() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_parent_answers_a_fetch_after_a_facets_lost_write() {
     let (_fleet, app) = start().await;
-    let answer = app.get("/facet/fails").await.ok().text();
-    expected_failure("no answer", async { assert_eq!(answer, "its facet failed") }).await;
+    assert_eq!(app.get("/facet/fails").await.ok().text(), "its facet failed");
 }

@@ -45,8 +45,7 @@ function randomStep(random, value) {
   const isReset = ["abort", "throw", "violate"].includes(ending);
   const kinds = isReset ? [IDLE_WRITES, ending !== "violate" && random(2) ? REMOVALS : CHANGES] : [IDLE_WRITES, IDLE_WRITES, CHANGES, REMOVALS, OTHERS];
   const acts = Array.from({ length: 1 + random(4) }, () => pick(Object.keys(pick(kinds))));
-  const isFacetsLoss = path.length > 0 && isReset && (ending === "violate" || acts.some((act) => act in CHANGES));
-  return { path, ending, value, acts: acts.filter((act) => act !== "alarm" || path.length === 0), isFetch: random(2) === 0, isFacetsLoss };
+  return { path, ending, value, acts: acts.filter((act) => act !== "alarm" || path.length === 0), isFetch: random(2) === 0 };
 }
 
 class Store extends DurableObject {
@@ -111,9 +110,7 @@ async function play({ env: { ROOTS }, name }, index) {
   for (let value = 10; value <= STEPS * 10; value += 10) {
     const [step, root] = [randomStep(random, value), ROOTS.get(id)];
     const answer = step.isFetch ? root.fetch("http://root/", { method: "POST", body: JSON.stringify(step) }).then((it) => it.text()) : root.step(step);
-    // A known issue: a response is a stream, which the cluster breaks off if a facet has lost a change.
-    const failure = step.isFetch && step.isFacetsLoss ? "its facet failed" : "failed";
-    const seen = [JSON.stringify(step), await answer.catch(() => failure), await bystander.remember(value)];
+    const seen = [JSON.stringify(step), await answer.catch(() => "failed"), await bystander.remember(value)];
     for (const path of PATHS) seen.push(await ROOTS.get(id).state(path));
     record.push(seen.join(" | "));
   }

@@ -1,0 +1,275 @@
+// No chunk that JavaScript makes leaves its instance ahead of the commit of the writes before it.
+//
+// workerd waits for that commit before all other output, but pumps a stream's chunks out at once. If the reader is in the
+// same process, as a facet's parent or an entrypoint is, no gate of the node's comes between:
+//
+//   instance   put ── enqueue ───────────── reset
+//   reader                       "SOLD"
+//
+// workerd doesn't say when it starts a pump. So user code is given a *front* in place of the stream that it made. That
+// holds each chunk for the commit, unless its reader is known to be the instance's own JavaScript.
+
+import workers from "cloudflare-internal:workers";
+import { apply, construct, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys, uncurry } from "leasehold:primordials";
+import { isNamedObjectRunning, isObjectRunning } from "leasehold:ways";
+
+const READ_BYTES = 16 << 10;
+const [BATCH_BYTES, BATCH_CHUNKS] = [256 << 10, 1024];
+const QUEUED_READ_MICROTASKS = 8;
+/** @type {(string | symbol)[]} */
+const NOT_METHODS = ["constructor", "fetch", "connect", "queue", "scheduled", "email", "tail", "tailStream", "trace", "test"];
+/** Without these, no stream's chunks come straight from JavaScript. */
+export const hasStreamConstructors = Cloudflare.compatibilityFlags.streams_enable_constructors;
+
+const [Readable, Identity, Reply] = [ReadableStream, IdentityTransformStream, Response];
+const getReader = uncurry(Readable.prototype.getReader);
+
+/** @type {(prototype: object, name: string) => symbol} One by which `inspect` looks inside a stream. */
+const inspector = (prototype, name) => /** @type {symbol} */ (ownKeys(prototype).find((key) => String(key) === `Symbol(${name})`));
+const [LENGTH, STATE, SUPPORTS_BYOB] = ["length", "state", "supportsBYOB"].map((name) => inspector(Readable.prototype, name));
+/** Whether a writable is one of workerd's own. */
+export const EXPECTS_BYTES = inspector(WritableStream.prototype, "expectsBytes");
+
+/**
+ * Each front, and each branch of one, with the branches that it feeds. Those are none if JavaScript reads it.
+ * @type {WeakMap<ReadableStream, ReadableStream[] | undefined>}
+ */
+const fronts = new WeakMap();
+/** A front costs time, so an instance has none unless something in its process can read its streams. */
+const gated = { objects: false, facets: false };
+const isNeeded = () => gated.facets && isObjectRunning() && (gated.objects || !isNamedObjectRunning());
+
+/** @type {(stream: ReadableStream) => boolean} */
+const isPumped = (stream) => stream.locked && (fronts.get(stream)?.some(isPumped) ?? true);
+
+/** Closing one of workerd's own streams waits for the running instance's commit, and never ends if that is lost. */
+const committed = () => new Identity().writable.close();
+
+/**
+ * Its source may fill the same buffer again while it waits.
+ * @param {unknown} chunk
+ */
+function copyOf(chunk) {
+  const view = chunk instanceof ArrayBuffer && !chunk.detached ? new Uint8Array(chunk) : chunk;
+  if (!ArrayBuffer.isView(view) || /** @type {ArrayBuffer} */ (view.buffer).detached) return chunk;
+  return new Uint8Array(view.buffer, view.byteOffset, view.byteLength).slice();
+}
+
+/** A read of a chunk that is queued settles before this does. */
+async function shortly() {
+  for (let step = 0; step < QUEUED_READ_MICROTASKS; step++) await undefined;
+}
+
+/**
+ * @param {any} source
+ * @param {Function} kind
+ * @param {number} [autoAllocateChunkSize]
+ * @returns {ReadableStream}
+ */
+function frontOf(source, kind = Readable, autoAllocateChunkSize) {
+  const [isBytes, expectedLength] = [source[SUPPORTS_BYOB], source[LENGTH]];
+  const reader = getReader(source, isBytes ? { mode: "byob" } : undefined);
+  /** @type {any} */
+  let controller;
+  /** @type {Promise<ReadableStreamReadResult> | undefined} A read that the last batch didn't wait for. */
+  let ahead;
+  /** @type {Promise<void> | undefined} */
+  let pulling;
+  /** @type {ArrayBuffer | undefined} What a pump's last bytes were read into. */
+  let spare;
+  let isOver = false;
+
+  /** @returns {Promise<ReadableStreamReadResult>} */
+  async function read() {
+    const wanted = isPumped(front) ? undefined : controller.byobRequest;
+    const view = isBytes && (spare && !wanted ? new Uint8Array(spare) : new Uint8Array(wanted?.view.byteLength ?? autoAllocateChunkSize ?? READ_BYTES));
+    spare = undefined;
+    const next = await (isBytes ? reader.readAtLeast(wanted?.atLeast ?? 1, view) : reader.read());
+    if (!isPumped(front)) return next;
+    if (isBytes) spare = next.value?.buffer;
+    return { ...next, value: copyOf(next.value) };
+  }
+
+  /** A pump sends all that is queued in one write. */
+  async function readBatch() {
+    const chunks = [];
+    let bytes = 0;
+    for (let next = await (ahead ?? read()); ; ) {
+      ahead = undefined;
+      if (isBytes ? next.value?.byteLength : !next.done) chunks.push(next.value);
+      if (next.done || !isPumped(front)) return { chunks, done: next.done };
+      bytes += next.value?.length || 1;
+      if (bytes >= BATCH_BYTES || chunks.length >= BATCH_CHUNKS) return { chunks, done: false };
+      ahead = read();
+      const queued = await Promise.race([ahead.catch(() => {}), shortly()]);
+      if (!queued) return { chunks, done: false };
+      next = queued;
+    }
+  }
+
+  /** @param {{ chunks: unknown[], done: boolean }} batch */
+  async function pass({ chunks, done }) {
+    if (isOver) return;
+    isOver = done;
+    if (isPumped(front)) await committed();
+    for (const chunk of chunks) controller.enqueue(chunk);
+    if (!done) return;
+    controller.close();
+    controller.byobRequest?.respond(0);
+  }
+
+  /** A source may end while nobody is reading. */
+  async function followEnd() {
+    const [end] = await Promise.allSettled([reader.closed]);
+    while (pulling) await pulling;
+    if (end.status === "rejected") controller.error(end.reason);
+    else if (!ahead) await pass({ chunks: [], done: true });
+  }
+
+  const behaviour = {
+    type: isBytes ? "bytes" : undefined,
+    expectedLength,
+    autoAllocateChunkSize,
+    start: (/** @type {unknown} */ given) => void (controller = given),
+    pull: () => (pulling = readBatch().then(pass).finally(() => (pulling = undefined))),
+    cancel: (/** @type {unknown} */ reason) => reader.cancel(reason),
+  };
+  const front = construct(Readable, [behaviour, { highWaterMark: 0 }], kind);
+  fronts.set(front, undefined);
+  // It fails only if the front has ended already.
+  followEnd().catch(() => {});
+  return front;
+}
+
+/**
+ * @param {any} holder
+ * @param {string | symbol} name
+ * @param {(native: any, receiver: any, args: any[]) => unknown} call
+ */
+function intercept(holder, name, call) {
+  if (holder[name]) defineProperty(holder, name, { value: new Proxy(holder[name], { apply: call }) });
+}
+
+/**
+ * @param {string} name
+ * @param {(made: any, args: any[], native: any, kind: Function) => object} change
+ */
+function interceptClass(name, change) {
+  /** @type {any} */
+  let scope = globalThis;
+  while (!Object.hasOwn(scope, name)) scope = getPrototypeOf(scope);
+  /** @type {Function} */
+  const proxy = new Proxy(scope[name], {
+    construct(native, args, target) {
+      const kind = target === proxy ? native : target;
+      return change(construct(native, args, kind), args, native, kind);
+    },
+  });
+  scope[name] = proxy.prototype.constructor = proxy;
+}
+
+/** Covers each way to make a stream whose chunks come from JavaScript. */
+function putFrontsOnSources() {
+  /** @type {(made: any, kind?: Function, source?: any) => ReadableStream} */
+  const withFront = (made, kind, source) => (isNeeded() && made[STATE] === "readable" ? frontOf(made, kind, source?.autoAllocateChunkSize) : made);
+  interceptClass("ReadableStream", (made, [source], _, kind) => withFront(made, kind, source));
+  intercept(Readable, "from", (native, receiver, args) => withFront(apply(native, receiver, args)));
+  intercept(HTMLRewriter.prototype, "transform", (native, rewriter, args) => {
+    const made = apply(native, rewriter, args);
+    return isNeeded() && made.body ? new Reply(frontOf(made.body), made) : made;
+  });
+
+  /** @type {WeakMap<object, ReadableStream>} */
+  const readables = new WeakMap();
+  const getReadable = getOwnPropertyDescriptor(TransformStream.prototype, "readable")?.get;
+  if (getReadable) {
+    defineProperty(TransformStream.prototype, "readable", {
+      get() {
+        /** @type {any} */
+        const made = apply(getReadable, this, []);
+        // workerd's own transforms give bytes. Their writers wait, and so does a front that is piped to one.
+        if (!readables.has(this)) readables.set(this, made[SUPPORTS_BYOB] ? made : withFront(made));
+        return readables.get(this);
+      },
+    });
+  }
+
+  if (!Cloudflare.compatibilityFlags.fetch_iterable_type_support) return;
+  /** @type {(made: any, given: unknown) => boolean} */
+  const isGenerated = (made, given) =>
+    given instanceof Object && !(given instanceof Readable) && isNeeded() && made.body?.[SUPPORTS_BYOB] === false;
+  interceptClass("Response", (made, [body], native, kind) => (isGenerated(made, body) ? construct(native, [frontOf(made.body), made], kind) : made));
+  interceptClass("Request", (made, [, init], native, kind) =>
+    isGenerated(made, init?.body) ? construct(native, [made, { body: frontOf(made.body) }], kind) : made,
+  );
+}
+
+/** Their chunks stay in the instance. A wait would split its turn, and let other events in. */
+function noticeOwnReaders() {
+  /**
+   * @param {object} holder
+   * @param {(string | symbol)[]} names
+   * @param {(stream: ReadableStream, result: any, args: any[], receiver: any) => unknown} note Hears of a call that has locked a front.
+   */
+  function watch(holder, names, note) {
+    for (const name of names) {
+      intercept(holder, name, (native, receiver, args) => {
+        const stream = holder === Readable.prototype ? receiver : receiver?.body;
+        const isFree = fronts.has(stream) && !stream.locked;
+        const result = apply(native, receiver, args);
+        if (isFree && stream.locked) note(stream, result, args, receiver);
+        return result;
+      });
+    }
+  }
+  /** @type {(stream: ReadableStream, branches?: ReadableStream[]) => void} */
+  function feed(stream, branches = []) {
+    for (const branch of branches) fronts.set(branch, undefined);
+    fronts.set(stream, branches);
+  }
+  // One that can be left unfinished may be pumped later.
+  const streams = Readable.prototype;
+  watch(streams, ["getReader"], (stream, { closed }) => {
+    const branches = /** @type {ReadableStream[]} */ ([]);
+    feed(stream, branches);
+    closed.catch(() => fronts.get(stream) === branches && fronts.set(stream, undefined));
+  });
+  watch(streams, ["values", Symbol.asyncIterator], (stream, _, [options]) => options?.preventCancel || feed(stream));
+  watch(streams, ["pipeTo"], (stream, _, [end, options]) => end[EXPECTS_BYTES] || options?.preventCancel || feed(stream));
+  watch(streams, ["pipeThrough"], (stream, _, [pair, options]) => pair.writable[EXPECTS_BYTES] || options?.preventCancel || feed(stream));
+  watch(streams, ["tee"], (stream, branches) => feed(stream, [...branches]));
+  watch(getPrototypeOf(Reply.prototype), ["arrayBuffer", "blob", "bytes", "formData", "json", "text"], (stream) => feed(stream));
+  for (const { prototype } of [Request, Reply]) watch(prototype, ["clone"], (stream, copy, _, original) => feed(stream, [original.body, copy.body]));
+}
+
+/** A parent's streams need none for its facets' sake, since its reset is theirs too. */
+export function gateStreamsOfFacets() {
+  if (gated.facets || !hasStreamConstructors) return;
+  gated.facets = true;
+  noticeOwnReaders();
+}
+
+/** @param {any} exported */
+function takesCalls(exported) {
+  const isClass = typeof exported === "function";
+  // A Proxy around a class may refuse to get its prototype.
+  let holder = isClass ? getOwnPropertyDescriptor(exported, "prototype")?.value : exported;
+  const base = isClass ? workers.WorkerEntrypoint.prototype : Object.prototype;
+  if (!(isClass ? holder instanceof workers.WorkerEntrypoint : holder && getPrototypeOf(holder) === base)) return false;
+  for (; holder !== base; holder = getPrototypeOf(holder)) {
+    if (ownKeys(holder).some((key) => !NOT_METHODS.includes(key))) return true;
+  }
+  return false;
+}
+
+/**
+ * An object can pass a stream to an entrypoint of its own function, through `ctx.exports`.
+ * @param {Record<string, unknown>} module
+ */
+export function gateStreamsForEntrypoints(module) {
+  gated.objects = Object.values(module).some(takesCalls);
+  if (gated.objects) gateStreamsOfFacets();
+}
+
+// User code may keep a constructor from its first line on.
+if (hasStreamConstructors) putFrontsOnSources();
