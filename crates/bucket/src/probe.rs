@@ -7,8 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use leasehold_model::Env;
+use parking_lot::Mutex;
 
-use crate::{Backoff, Bucket, BucketError, BucketUrl};
+use crate::{Backoff, Bucket, BucketError, BucketUrl, first_answer};
 
 const RACES: usize = 2;
 const RACERS: u8 = 8;
@@ -34,20 +35,21 @@ pub enum ProbeError {
 /// Races writers for fresh keys, and removes what they wrote.
 pub async fn probe(env: &Env, bucket: &Bucket) -> Result<(), ProbeError> {
     let url = bucket.url().clone();
-    let mut keys = Vec::new();
+    let keys = Mutex::new(Vec::new());
     let mut outcome = Ok(true);
     for _ in 0..RACES {
         if outcome == Ok(true) {
             outcome = patiently(env, || {
                 let key = format!("probes/{:016x}", env.random());
-                keys.push(key.clone());
+                keys.lock().push(key.clone());
                 race(env, bucket, key)
             })
             .await;
         }
     }
+    let keys = keys.into_inner();
     if outcome != Ok(true) {
-        let _ = bucket.delete(keys.clone()).await;
+        let _ = first_answer(env, 0, || bucket.delete(keys.clone())).await;
     }
     match outcome {
         Ok(true) => patiently(env, || remove(bucket, &keys))
@@ -58,13 +60,14 @@ pub async fn probe(env: &Env, bucket: &Bucket) -> Result<(), ProbeError> {
     }
 }
 
-async fn patiently<T, F>(env: &Env, mut attempt: impl FnMut() -> F) -> Result<T, BucketError>
+/// An attempt that goes unanswered gets another beside it.
+async fn patiently<T, F>(env: &Env, attempt: impl Fn() -> F) -> Result<T, BucketError>
 where
     F: Future<Output = Result<T, BucketError>>,
 {
     let (mut deadline, mut backoff) = (None, Backoff::default());
     loop {
-        match attempt().await {
+        match first_answer(env, 0, &attempt).await {
             Err(_) if env.now() <= *deadline.get_or_insert(env.now() + PATIENCE) => backoff.wait(env).await,
             outcome => return outcome,
         }
@@ -95,9 +98,10 @@ async fn race(env: &Env, bucket: &Bucket, key: String) -> Result<bool, BucketErr
 /// Some stores report a delete that they didn't make.
 async fn remove(bucket: &Bucket, keys: &[String]) -> Result<(), BucketError> {
     bucket.delete(keys.to_vec()).await?;
-    match bucket.get(keys.last().expect("a race has been run")).await {
+    let is_gone = async |key: &String| match bucket.get(key).await {
         Err(BucketError::NotFound) => Ok(()),
         Err(failure) => Err(failure),
         Ok(_) => Err(BucketError::Unavailable("a deleted file is still there".into())),
-    }
+    };
+    join_all(keys.iter().map(is_gone)).await.into_iter().collect()
 }

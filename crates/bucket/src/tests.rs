@@ -1,4 +1,11 @@
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use leasehold_model::Env;
@@ -59,17 +66,29 @@ enum Quirk {
     IgnoresDeletes,
     /// Its first put takes 5 s, and then fails.
     StartsBadly,
+    /// Its request with this number gets no answer for a minute.
+    Hangs(u32),
 }
 
 struct Quirky {
     files: MemoryStore,
     quirks: Vec<Quirk>,
     written: Mutex<Option<Instant>>,
+    requests: AtomicU32,
+}
+
+impl Quirky {
+    async fn hang(&self) {
+        if self.quirks.contains(&Quirk::Hangs(self.requests.fetch_add(1, Relaxed))) {
+            tokio::time::sleep(Duration::from_secs(60)).await;
+        }
+    }
 }
 
 #[async_trait::async_trait]
 impl Store for Quirky {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.hang().await;
         self.files.get(key, range).await
     }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
@@ -98,6 +117,7 @@ impl Store for Quirky {
         self.files.list(prefix).await
     }
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
+        self.hang().await;
         match self.quirks[..] {
             [Quirk::RefusesDeletes] => Err(BucketError::Unavailable("AccessDenied".into())),
             [Quirk::IgnoresDeletes] => Ok(()),
@@ -107,7 +127,8 @@ impl Store for Quirky {
 }
 
 async fn probe_with(quirks: &[Quirk]) -> Result<(), ProbeError> {
-    let store = Quirky { files: MemoryStore::default(), quirks: quirks.to_vec(), written: None.into() };
+    let (files, written, requests) = Default::default();
+    let store = Quirky { files, quirks: quirks.to_vec(), written, requests };
     probe(&Env::paused(1), &Bucket::new(BucketUrl::memory("quirky"), Arc::new(store))).await
 }
 
@@ -123,6 +144,17 @@ async fn the_probe_refuses_a_store_that_ignores_conditions_in_a_race_or_behind_a
         assert!(matches!(probe_with(quirks).await, Err(ProbeError::IgnoresConditions { .. })));
     }
     probe_with(&[Throttles]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_one_request_holds_up_the_probe() {
+    for number in 0..25 {
+        let started = Instant::now();
+        probe_with(&[Quirk::Hangs(number)]).await.unwrap();
+        assert!(started.elapsed() < Duration::from_secs(2), "request {number} held it up");
+        let ignores = probe_with(&[Quirk::Hangs(number), Quirk::IgnoresConditions]).await;
+        assert!(matches!(ignores, Err(ProbeError::IgnoresConditions { .. })));
+    }
 }
 
 #[tokio::test(start_paused = true)]

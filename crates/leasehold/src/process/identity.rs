@@ -2,9 +2,9 @@
 //! to take the lead, and with the wrong secret no node could then talk to it.
 
 use leasehold_bucket::{
-    Bucket, BucketUrl,
+    Bucket, BucketUrl, hedged,
     identity::{IdentityError, SECRET_CHECK, claim, first_writer_wins, is_log_bucket},
-    persist, probe,
+    probe,
 };
 use leasehold_coordinator::read_saved;
 use leasehold_model::Env;
@@ -14,10 +14,10 @@ use super::Process;
 
 pub async fn check(env: &Env, bucket: &Bucket, secret: &Secret) -> anyhow::Result<()> {
     let url = bucket.url();
-    anyhow::ensure!(!persist(env, || is_log_bucket(bucket)).await?, "{url} is a cluster's log bucket");
+    anyhow::ensure!(!hedged(env, 0, || is_log_bucket(bucket)).await?, "{url} is a cluster's log bucket");
     let offer = || first_writer_wins(bucket, SECRET_CHECK, secret.seal(SECRET_CHECK, &[]).into());
     anyhow::ensure!(
-        secret.open(SECRET_CHECK, &persist(env, offer).await?).is_ok(),
+        secret.open(SECRET_CHECK, &hedged(env, 0, offer).await?).is_ok(),
         "{url} belongs to a cluster with another secret (or its file `{SECRET_CHECK}` is damaged)"
     );
     Ok(())
@@ -40,6 +40,6 @@ impl Process {
                 outcome => Ok(outcome),
             }
         };
-        Ok(persist(env, attempt).await??)
+        Ok(hedged(env, 0, attempt).await??)
     }
 }

@@ -16,7 +16,7 @@ use std::{
 
 pub use admin::{admin_router, record_metrics};
 use anyhow::Context;
-use leasehold_bucket::{BucketUrl, Buckets, identity::Mark, persist, probe};
+use leasehold_bucket::{BucketUrl, Buckets, hedged, identity::Mark, probe};
 use leasehold_model::{Address, Env};
 use leasehold_peer::{Credentials, Peers, Secret};
 pub use logging::{LogFormat, finish_logging, start_logging};
@@ -119,7 +119,7 @@ impl Settings {
         identity::check(&env, &bucket, &secret).await?;
         let address = address.as_str().into();
         let mark = Mark::new(&env, &address);
-        persist(&env, || mark.leave_in(&bucket)).await?;
+        hedged(&env, 0, || mark.leave_in(&bucket)).await?;
         let admission =
             admission::SameBucket::new(env.clone(), bucket.clone(), mark, role == Role::Coordinator);
         let (credentials, peers) = admission.guard(secret.clone(), Some(bound.ip()));
