@@ -36,17 +36,25 @@ impl Seed {
         self.sources = Span::gather_by(sources);
     }
 
+    fn state(&self) -> State {
+        let version = StateVersion(1);
+        let mut state =
+            State { version, catalog: self.catalog.clone(), catalog_version: version, ..State::default() };
+        // Only a cluster that has shut release 0.2.1 out has later groups, and its copy must do so too.
+        let scribes =
+            self.homes.keys().any(|group| group.0 >= GroupId::FIRST).then_some(Change::AllowScribes);
+        let opens = self.homes.iter().map(|(group, home)| Change::Open(*group, home.clone()));
+        let sources = self.sources.iter().map(|(span, source)| Change::Vacate(*span, Some(source.clone())));
+        for change in scribes.into_iter().chain(opens).chain(sources) {
+            state.apply(&change).expect("only a transaction can conflict");
+        }
+        state
+    }
+
     /// Writes it to a control bucket that no cluster has used. It may be repeated, and fails only
     /// if something else has written the first term's log.
     pub async fn plant(&self, env: &Env, buckets: &Buckets) -> Result<(), Deposed> {
-        let (bucket, term, version) = (buckets.control(), Term(1), StateVersion(1));
-        let mut state =
-            State { version, catalog: self.catalog.clone(), catalog_version: version, ..State::default() };
-        let opens = self.homes.iter().map(|(group, home)| Change::Open(*group, home.clone()));
-        let sources = self.sources.iter().map(|(span, source)| Change::Vacate(*span, Some(source.clone())));
-        for change in opens.chain(sources) {
-            state.apply(&change).expect("only a transaction can conflict");
-        }
+        let (bucket, term, state) = (buckets.control(), Term(1), self.state());
         save_snapshot(env, buckets, term, &state).await;
 
         let base = Some(Base { version: state.version, slot: Slot(0) });
@@ -58,5 +66,18 @@ impl Seed {
         }
         let (key, claim) = (term.claim_key(), Claim { term, id: 0, address: "".into() }.encode());
         persist(env, || bucket.put(&key, claim.clone())).await.map_err(|_| Deposed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restored_cluster_shuts_the_last_release_out_only_if_it_has_later_groups() {
+        for (group, format) in [(GroupId::FIRST - 1, 1), (GroupId::FIRST, 2)] {
+            let seed = Seed { homes: [(GroupId(group), String::new())].into(), ..Seed::default() };
+            assert_eq!(seed.state().format(), format);
+        }
     }
 }
