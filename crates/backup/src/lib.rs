@@ -23,6 +23,8 @@ mod repository;
 mod restore;
 mod source;
 mod take;
+#[cfg(test)]
+mod tests;
 mod walk;
 
 use std::time::Duration;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::{Bucket, BucketError, Buckets};
 use leasehold_model::Env;
+use leasehold_storage::unless_down;
 
 use crate::{
     Backup, FILES_AT_ONCE, Problem, Progress, Repository, SECRET_CHECK, Source, backup_files::BackupFiles,
@@ -75,7 +76,8 @@ pub async fn restore(
         patiently(|| target.put(RESTORED, own.clone()))
             .await
             .with_context(|| format!("cannot write to {url}"))?;
-        let planted = seed.plant(&Env::system(), &Buckets::new(target.clone())).await;
+        let (env, buckets) = (Env::system(), Buckets::new(target.clone()));
+        let planted = unless_down(&env, &target, seed.plant(&env, &buckets)).await?;
         planted.with_context(|| format!("a cluster has written to {url} meanwhile"))?;
         problems.extend(copy(SECRET_CHECK).await?);
     }

@@ -16,7 +16,9 @@ use leasehold_model::{
     Env, Epoch, GroupId, Jurisdiction, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, catalog::Catalog,
 };
 use leasehold_services::{StoredKey, partition_ids};
-use leasehold_storage::{Archive, Assignment, Fault, Finding, ObjectInfo, Portion, Problems, Roots};
+use leasehold_storage::{
+    Archive, Assignment, Fault, Finding, ObjectInfo, Portion, Problems, Roots, unless_down,
+};
 use parking_lot::Mutex;
 
 use crate::{Backup, Repository, backup_files::BackupFiles, patiently};
@@ -102,7 +104,7 @@ impl Source {
         control.list("probes/").await.with_context(|| format!("cannot read {url}"))?;
         let is_repository = Repository::open(control.clone()).await.is_ok();
         anyhow::ensure!(!is_repository, "{url} holds backups, and is not a cluster's bucket");
-        let saved = read_saved(&env, &control).await?;
+        let saved = unless_down(&env, &control, read_saved(&env, &control)).await??;
         let Saved { catalog, homes, roots, .. } =
             saved.with_context(|| format!("no cluster has used {url}"))?;
         let newest =
@@ -137,7 +139,8 @@ impl Source {
 
     pub(crate) async fn refresh_catalog(&self) -> Result<(), Fault> {
         if self.backup_files.is_none() {
-            reread(self.control.clone(), self.newest.clone()).await?;
+            let reading = reread(self.control.clone(), self.newest.clone());
+            unless_down(&Env::system(), &self.control, reading).await??;
         }
         Ok(())
     }

@@ -27,6 +27,6 @@ pub use format::{MAX_FILE_BYTES, PAGE_BYTES};
 pub use node::{DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage};
 pub use recovery::{
     Archive, Assignment, Estate, EstateId, Finding, Known, Portion, Problems, Roots, SweepError, Swept,
-    erase_log, settle, sweep,
+    erase_log, settle, sweep, unless_down,
 };
 pub use restore::ON_DEMAND_BYTES;

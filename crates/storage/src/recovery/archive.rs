@@ -140,8 +140,9 @@ impl Archive {
                     Origin::Owner(owner, _) => self.files.buckets.named(self.homes.lock().get(owner))?,
                     Origin::Estate(id, _) => self.files.buckets.named(id.0.bucket.as_ref())?,
                 };
-                let load = async { Ok((self.check_copies(&origin).await?, self.load(origin).await?)) };
-                let (mut found, (portion, elsewhere)) = self.unless_down(&bucket, load).await?;
+                let load =
+                    async { Ok::<_, Fault>((self.check_copies(&origin).await?, self.load(origin).await?)) };
+                let (mut found, (portion, elsewhere)) = unless_down(&self.files.env, &bucket, load).await??;
                 found.extend(visit(portion).await?);
                 Ok::<_, Fault>((found, elsewhere))
             });
@@ -154,29 +155,9 @@ impl Archive {
         Ok(problems)
     }
 
-    /// Reads of a log wait out any outage, which is no way for a command to report one.
-    async fn unless_down<T>(
-        &self,
-        bucket: &Bucket,
-        work: impl Future<Output = Result<T, Fault>>,
-    ) -> Result<T, Fault> {
-        let env = &self.files.env;
-        let outage = async {
-            loop {
-                env.sleep(LOOK_EVERY).await;
-                let look = || first_answer(env, 0, || bucket.get(SECRET_CHECK));
-                if let Err(cause @ BucketError::Unavailable(_)) = persist_for(env, LONGEST_OUTAGE, look).await
-                {
-                    return Err(Fault::Unavailable(format!("can't read {}: {cause}", bucket.url())));
-                }
-            }
-        };
-        select(pin!(work), pin!(outage)).await.factor_first().0
-    }
-
     async fn latest_shards(&self) -> Result<Option<Owned>, Fault> {
         let Some(latest) = &self.latest else { return Ok(None) };
-        let roots = self.unless_down(self.files.buckets.control(), latest()).await?;
+        let roots = unless_down(&self.files.env, self.files.buckets.control(), latest()).await??;
         self.homes.lock().extend(roots.incarnations);
         Ok(Some(roots.shards))
     }
@@ -272,4 +253,18 @@ fn gathered(problems: Problems) -> Vec<Finding> {
     }
     findings.extend(by_cause.into_iter().map(|(cause, hit)| Finding::Shards(Vec::from_iter(hit), cause)));
     findings
+}
+
+/// Logs wait out any outage of their bucket, which is no way for a command to report one.
+pub async fn unless_down<T>(env: &Env, bucket: &Bucket, work: impl Future<Output = T>) -> Result<T, Fault> {
+    let outage = async {
+        loop {
+            env.sleep(LOOK_EVERY).await;
+            let look = || first_answer(env, 0, || bucket.get(SECRET_CHECK));
+            if let Err(cause @ BucketError::Unavailable(_)) = persist_for(env, LONGEST_OUTAGE, look).await {
+                return Err(Fault::Unavailable(format!("can't read {}: {cause}", bucket.url())));
+            }
+        }
+    };
+    select(pin!(work.map(Ok)), pin!(outage)).await.factor_first().0
 }

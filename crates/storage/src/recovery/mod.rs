@@ -15,7 +15,7 @@ use leasehold_bucket::{Bucket, BucketUrl};
 use leasehold_log::Log;
 use leasehold_model::{Incarnation, Slot};
 
-pub use archive::Archive;
+pub use archive::{Archive, unless_down};
 pub use estate::{Assignment, Estate, EstateId};
 pub use mend::inherit_or_mend;
 pub use portion::{Finding, Portion, Problems};
