@@ -49,9 +49,6 @@ impl Refusal {
 
 impl From<OpenError> for Refusal {
     fn from(error: OpenError) -> Self {
-        if matches!(error, OpenError::Corrupt(_) | OpenError::Unavailable(_)) {
-            metrics::counter!("leasehold_object_unreadable_total").increment(1);
-        }
         match error {
             OpenError::NotHere | OpenError::Deposed => Self::NotHere,
             OpenError::Corrupt(_) => Self::Corrupt(error.to_string()),

@@ -121,6 +121,9 @@ impl StorageNode {
         self: &Arc<Self>,
         outcome: Result<T, OpenError>,
     ) -> Result<T, OpenError> {
+        if matches!(outcome, Err(OpenError::Corrupt(_) | OpenError::Unavailable(_))) {
+            metrics::counter!("leasehold_object_unreadable_total").increment(1);
+        }
         if matches!(outcome, Err(OpenError::Corrupt(_))) {
             Gate { node: self.clone(), grant: None }.pass().await?;
         }
