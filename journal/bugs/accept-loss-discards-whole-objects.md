@@ -22,4 +22,4 @@ All are now asked at once, and a process is not killed for such an object in the
 **Tests.** `data::damaged::accepting_a_loss_keeps_what_open_objects_still_hold`, and in the storage tests `accepting_the_loss_of_an_index_keeps_the_objects_that_its_node_can_read`
 and `a_holder_saves_an_object_whose_history_is_lost_unless_its_files_are_damaged`.
 
-**Cost.** The command reads a damaged pack twice, and writes each rescued object again. A move that meets such an object can wait those 35 s. If a process ends before an object has left it, that object is wound back.
+**Cost.** The command reads a damaged pack twice, and writes each rescued object again. A move that meets such an object can wait those 35 s. It still [gave up on some open objects](accept-loss-gave-up-on-open-objects.md).

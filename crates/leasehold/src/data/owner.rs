@@ -1,6 +1,10 @@
 //! The node's side of `import`, `revert` and `accept-loss`. Any node takes the request, and passes it to the owner.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use axum::{
     Json, Router,
@@ -39,6 +43,9 @@ pub struct Upload {
     pub name: Option<String>,
     pub alarm_ms: Option<u64>,
     pub replace: bool,
+    /// Without `replace`: overwrite it all the same if its owner can't read it.
+    #[serde(default)]
+    pub replace_if_lost: bool,
     pub index_bytes: u32,
 }
 
@@ -56,6 +63,8 @@ pub struct Imports {
     pub member: Member,
     pub peers: Peers,
     pub control: Bucket,
+    /// An existing folder.
+    pub scratch: PathBuf,
 }
 
 impl Imports {
@@ -122,7 +131,7 @@ async fn import(
         let body = body.take().expect("no attempt here asks to be repeated");
         async move {
             let outcome = match owner {
-                Owner::Local(storage) => write(&storage, shard, upload, body).await,
+                Owner::Local(storage) => write(&storage, shard, upload, body, &node.scratch).await,
                 Owner::Remote { address, epoch } => {
                     node.ask(&address, format!("/data/import?{raw_query}&epoch={epoch}"), body).await
                 }
@@ -142,24 +151,45 @@ fn moved() -> ApiError {
 
 async fn import_here(State(node): State<Imports>, Query(query): Query<UploadQuery>, body: Body) -> Reply {
     let (shard, upload) = node.locate(&query)?;
-    write(&node.member.hosting(shard, query.epoch).await.map_err(|_| moved())?, shard, &upload, body).await
+    let storage = node.member.hosting(shard, query.epoch).await.map_err(|_| moved())?;
+    write(&storage, shard, &upload, body, &node.scratch).await
+}
+
+/// `None` if the object has state that the upload must not overwrite.
+async fn open(
+    storage: &Storage,
+    shard: ShardId,
+    upload: &Upload,
+    scratch: &Path,
+) -> Result<Option<OpenObject>, OpenError> {
+    if upload.replace_if_lost {
+        let dir = tempfile::tempdir_in(scratch).map_err(|error| OpenError::Unavailable(error.to_string()))?;
+        return storage.open_if_lost(shard, upload.key, dir.path()).await;
+    }
+    // First so as not to disturb its holder, and again since that holder may have written meanwhile.
+    let is_free = || upload.replace || storage.describe(shard, upload.key).is_none();
+    if !is_free() {
+        return Ok(None);
+    }
+    Ok(Some(storage.open_to_replace(shard, upload.key).await?).filter(|_| is_free()))
 }
 
 /// The object keeps its old state unless the whole body arrives.
-async fn write(storage: &Storage, shard: ShardId, upload: &Upload, body: Body) -> Reply {
-    let refuse_to_overwrite = || match storage.describe(shard, upload.key) {
-        Some(_) if !upload.replace => {
-            Err(ApiError::new(StatusCode::CONFLICT, 10000, "the object has state; --replace overwrites it"))
-        }
-        _ => Ok(()),
-    };
-    // First so as not to disturb its holder, and again since that holder may have written meanwhile.
-    refuse_to_overwrite()?;
-    let object = storage.open_to_replace(shard, upload.key).await.map_err(|error| match error {
+async fn write(storage: &Storage, shard: ShardId, upload: &Upload, body: Body, scratch: &Path) -> Reply {
+    let object = open(storage, shard, upload, scratch).await.map_err(|error| match error {
         OpenError::NotHere | OpenError::Deposed => moved(),
         other => ApiError::unavailable(other),
     })?;
-    refuse_to_overwrite()?;
+    let Some(object) = object else {
+        let why = if upload.replace_if_lost {
+            // A client that is still sending would miss the answer.
+            _ = body.into_data_stream().try_for_each(async |_| Ok(())).await;
+            "its owner could still read it, and has saved it again, so it needs no revert"
+        } else {
+            "the object has state; --replace overwrites it"
+        };
+        return Err(ApiError::new(StatusCode::CONFLICT, 10000, why));
+    };
     tokio::select! {
         staged = stage(&object, upload.index_bytes, body) => staged.map_err(|error| ApiError::invalid(format!("{error:#}")))?,
         () = object.wanted_back() => return Err(moved()),

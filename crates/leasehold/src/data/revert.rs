@@ -109,6 +109,10 @@ fn by_suffix(paths: Vec<PathBuf>) -> Vec<(String, PathBuf)> {
     paths.into_iter().map(|path| (suffix_of(&path).to_owned(), path)).collect()
 }
 
+fn replacing(key: ObjectKey, name: Option<String>, alarm_ms: Option<u64>) -> Upload {
+    Upload { key, name, alarm_ms, replace: true, replace_if_lost: false, index_bytes: 0 }
+}
+
 fn ensure_sound(findings: &[Finding]) -> Result<()> {
     findings.iter().for_each(|finding| eprintln!("{finding}"));
     ensure!(findings.is_empty(), "the backup is damaged, so nothing was changed");
@@ -128,7 +132,7 @@ impl Revert {
         Source::cluster(bucket.open()?).await
     }
 
-    /// Replaces a queue or a function's schedule, but only if it is damaged.
+    /// Replaces a queue or a function's schedule, but only if it is lost.
     async fn revive(&self, bucket: Option<BucketUrl>) -> Result<()> {
         let bucket = bucket.context(SOUND)?;
         // An old schedule would repeat runs that have ended. An empty one starts from the function's settings.
@@ -140,26 +144,38 @@ impl Revert {
             ensure_sound(&findings)?;
             backed_up = queue;
         }
-        self.put_back.set(self.replace_damaged(&bucket, &backed_up).await.context(UNFINISHED)?);
-        ensure!(self.put_back.get() > 0, SOUND);
+        let (sound, mut lost) = self.survey(&bucket).await.context(UNFINISHED)?;
+        // An accepted loss may have left no trace of a queue. One that was merely drained still has its file.
+        lost.extend(backed_up.keys().filter(|id| !sound.contains(id)));
+        ensure!(!lost.is_empty(), SOUND);
+        for id in lost {
+            self.replace_partition(id, &backed_up).await?;
+            self.put_back.update(|count| count + 1);
+        }
         Ok(())
     }
 
-    /// Makes each damaged object the backup's, or empty if that has none, and says how many there were.
-    async fn replace_damaged(&self, bucket: &BucketUrl, backed_up: &Objects) -> Result<u64> {
+    /// The objects that are sound in the cluster's buckets, and those that are damaged.
+    async fn survey(&self, bucket: &BucketUrl) -> Result<(BTreeSet<ObjectId>, BTreeSet<ObjectId>)> {
         let (cluster, copies) = (self.cluster_in(bucket).await?, tempfile::tempdir_in(self.scratch.path())?);
-        let (_, findings) =
+        let (sound, findings) =
             cluster.write_objects(self.live.wanted(None), copies.path(), async |_, _| Ok(())).await?;
-        let count = findings.len() as u64;
-        for finding in findings {
-            let Finding::Object(Damage { object: key, .. }) = finding else { anyhow::bail!("{finding}") };
-            let paths = backed_up.get(&key.id).map(|(_, paths)| paths.clone()).unwrap_or_default();
-            // A time long past. The turn that it gets finds what is due.
-            let alarm_ms = Some(1);
-            let partition = Upload { key, name: None, alarm_ms, replace: true, index_bytes: 0 };
-            upload(&self.client, partition, by_suffix(paths), Default::default()).await?;
-        }
-        Ok(count)
+        let damaged = findings.into_iter().map(|finding| match finding {
+            Finding::Object(Damage { object, .. }) => Ok(object.id),
+            finding => anyhow::bail!("{finding}"),
+        });
+        Ok((sound.into_keys().collect(), damaged.collect::<Result<_>>()?))
+    }
+
+    /// Makes an object the backup's, or empty if that has none. Only its owner knows whether a queue or schedule
+    /// that is damaged in the bucket still works, and would lose work by this.
+    async fn replace_partition(&self, id: ObjectId, backed_up: &Objects) -> Result<()> {
+        let key = ObjectKey { kind: self.live.kind, namespace: self.live.id, id };
+        let paths = backed_up.get(&id).map(|(_, paths)| paths.clone()).unwrap_or_default();
+        let replace = matches!(key.kind, Kind::Kv | Kind::R2);
+        // A time long past. The turn that it gets finds what is due.
+        let partition = Upload { replace, replace_if_lost: !replace, ..replacing(key, None, Some(1)) };
+        upload(&self.client, partition, by_suffix(paths), Default::default()).await
     }
 
     async fn objects(&self, which: &Which, bucket: Option<BucketUrl>) -> Result<()> {
@@ -191,13 +207,9 @@ impl Revert {
             }
             newer.remove(&id);
             let files = by_suffix(paths);
-            jobs.push((
-                Upload { key: key(id), name, alarm_ms, replace: true, index_bytes: 0 },
-                files,
-                &self.put_back,
-            ));
+            jobs.push((replacing(key(id), name, alarm_ms), files, &self.put_back));
         }
-        let empty = |id| Upload { key: key(id), name: None, alarm_ms: None, replace: true, index_bytes: 0 };
+        let empty = |id| replacing(key(id), None, None);
         jobs.extend(newer.into_iter().map(|id| (empty(id), Vec::new(), &self.removed)));
         let sends = stream::iter(jobs).map(async |(object, files, count)| {
             let id = object.key.id;
@@ -231,7 +243,9 @@ impl Revert {
         ensure!(only.is_none() || !kept.is_empty(), "the backup has no such key");
         // A damaged partition takes no write. Its keys are still put back, since the files of its large values may be gone.
         if let Some(bucket) = bucket.filter(|_| only.is_none()) {
-            self.replace_damaged(&bucket, &partitions).await.context(UNFINISHED)?;
+            for id in self.survey(&bucket).await.context(UNFINISHED)?.1 {
+                self.replace_partition(id, &partitions).await.context(UNFINISHED)?;
+            }
         }
 
         let put = async |stored: StoredKey| if is_wanted(&stored) { self.put(stored).await } else { Ok(()) };

@@ -92,6 +92,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         member: member.clone(),
         peers: peers.clone(),
         control: buckets.control().clone(),
+        scratch: settings.data.join("services"),
     };
     let scraped = metrics.clone();
     let console = Console::start(leasehold_console::Parts {

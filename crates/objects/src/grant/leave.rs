@@ -30,7 +30,7 @@ use crate::{
     target::Target,
 };
 
-/// To kill a process would lose the files that are an object's only copy. workerd itself ends a blocked object after 30 s.
+/// To kill a process in mid-commit would spoil the files that are an object's only copy. workerd itself ends a blocked object after 30 s.
 const ONLY_COPY_PATIENCE: Duration = Duration::from_secs(35);
 
 pub enum Outcome {
@@ -72,8 +72,12 @@ impl Stay<'_> {
                 },
                 Action::CallOff => return Outcome::CalledOff,
                 Action::Done { keep_files } => {
-                    let shelf = progress.shelf.lock().take().filter(|_| keep_files);
-                    return Outcome::Left(shelf.map(|shelf| Kept { object: self.object.clone(), shelf }));
+                    let shelf = progress.shelf.lock().take();
+                    let mut kept = shelf.map(|shelf| Kept { object: self.object.clone(), shelf });
+                    if let Some(doubtful) = kept.take_if(|_| !keep_files) {
+                        doubtful.discard().await;
+                    }
+                    return Outcome::Left(kept);
                 }
             }
         }
@@ -143,7 +147,8 @@ impl Stay<'_> {
                     host.breach(&breach);
                 }
                 let folder = host.folder.of(key.namespace);
-                let shelf = if keep_files {
+                // No process gets files that are in doubt, but a rescue checks every page of them.
+                let shelf = if keep_files || self.object.is_only_copy() && self.object.size() > 0 {
                     Shelf::take(&self.object, folder, &self.node.hosts.dir).await
                 } else if host.has_ended() {
                     // The folder of a process that has ended is removed whole.

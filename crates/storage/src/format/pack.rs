@@ -15,7 +15,7 @@ pub const PART_BYTES: u64 = 8 << 20;
 /// An object's place in the order of a pack.
 pub type Place = (ShardId, ObjectKey);
 
-/// An object has one entry, or two if the second is an unfinished commit.
+/// An object has one entry, or two if the second is an unfinished commit. With a gap in its history it has more.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
     pub place: Place,

@@ -19,7 +19,7 @@ pub use self::arrival::LargeRestores;
 use super::{Gate, StorageNode, grants::Hold};
 use crate::{
     Change, CommitError, Deposed, Fault, OpenError, Sighting,
-    format::{Checksum, Commit, Fingerprint, Head, Patch, Record, Step},
+    format::{Checksum, Commit, Fingerprint, Head, Patch, Place, Record, Step},
     image::Image,
     packs::{Chain, Link},
     restore::{Disk, Restored, Sink, restore, restore_large},
@@ -272,6 +272,12 @@ impl State {
 }
 
 impl StorageNode {
+    pub(super) fn chain_to_open(&self, place: Place) -> Result<Chain, OpenError> {
+        let holdings = self.holdings.read();
+        holdings.check_loss(&place).map_err(|fault| fault.opening(place.1))?;
+        Ok(holdings.chain(&place))
+    }
+
     pub(super) async fn room(self: Arc<Self>, bulk: bool) -> Result<(), Deposed> {
         let mut backlog = self.backlog.subscribe();
         while !self.has_room(bulk) {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -279,11 +280,7 @@ impl Storage {
     pub async fn open(&self, shard: ShardId, key: ObjectKey) -> Result<OpenObject, OpenError> {
         let open = async {
             let hold = Hold::take(&self.node, (shard, key), false).await?;
-            let chain = {
-                let holdings = self.node.holdings.read();
-                holdings.check_loss(&(shard, key)).map(|()| holdings.chain(&(shard, key)))
-            };
-            OpenObject::new(hold, &chain.map_err(|fault| fault.opening(key))?)
+            OpenObject::new(hold, &self.node.chain_to_open((shard, key))?)
         };
         self.node.gate_damage(self.node.testing_the_log(open).await).await
     }
@@ -292,6 +289,18 @@ impl Storage {
     /// stored state stays until [`OpenObject::commit_replacement`] gives it files.
     pub async fn open_to_replace(&self, shard: ShardId, key: ObjectKey) -> Result<OpenObject, OpenError> {
         OpenObject::new(Hold::take(&self.node, (shard, key), true).await?, &Chain::default())
+    }
+
+    /// Like [`open_to_replace`](Self::open_to_replace), but only if that loses nothing that this node can read. An object
+    /// that it can is saved whole again, by way of the empty folder `dir`, and then the result is `None`.
+    pub async fn open_if_lost(
+        &self,
+        shard: ShardId,
+        key: ObjectKey,
+        dir: &Path,
+    ) -> Result<Option<OpenObject>, OpenError> {
+        self.node.grants.read(|grants| grants.note_only_copy(&(shard, key)));
+        OpenObject::unless_mended(Hold::take(&self.node, (shard, key), true).await?, dir).await
     }
 
     /// Serves again, from what can still be read, the shards and objects that a damaged log or pack

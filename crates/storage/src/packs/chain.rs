@@ -63,18 +63,22 @@ impl Chain {
         self.finished().last().map_or(&Head::NOTHING, |link| &link.step.after)
     }
 
-    /// The links that make up the object's files, each checked to follow the one before.
+    /// The links that make up the object's files, each checked to follow the one before. An object that has no
+    /// files now needs none of them.
     pub fn to_restore(&self) -> Result<Vec<Link>, Fault> {
         let links = since_base(self.finished());
-        if !are_joined(links) || links.first().is_some_and(|first| !first.step.is_base()) {
-            return Err(Fault::Damaged("part of its history is missing".into()));
+        if are_joined(links) && links.first().is_none_or(|first| first.step.is_base()) {
+            Ok(links.to_vec())
+        } else if self.head().checksum == Head::NOTHING.checksum {
+            Ok(Vec::new())
+        } else {
+            Err(Fault::Damaged("part of its history is missing".into()))
         }
-        Ok(links.to_vec())
     }
 
-    /// Whether its files can't be restored for a missing link. An object that has no files now needs none.
+    /// Whether its files can't be restored for a missing link.
     pub fn has_gap(&self) -> bool {
-        self.head().checksum != Head::NOTHING.checksum && self.to_restore().is_err()
+        self.to_restore().is_err()
     }
 
     /// The same history, which needs no stored patch if it ends with the removal of all files.

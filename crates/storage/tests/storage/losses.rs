@@ -1,7 +1,7 @@
 //! Files are lost while their node lives.
 
 use leasehold_bucket::Store;
-use leasehold_storage::Change;
+use leasehold_storage::{Change, Portion};
 use tokio::time::sleep;
 
 use crate::{
@@ -76,6 +76,7 @@ async fn accepting_a_loss_brings_no_deleted_object_back() {
     world.store.files.delete(vec![pack]).await.unwrap();
     assert_eq!(node.storage.accept_losses().await, Ok(1));
     assert_eq!(node.read(place(0, 0)).await, b"");
+    assert_eq!(world.findings().await, []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -171,6 +172,42 @@ async fn neither_a_replay_nor_a_merge_hides_the_gap_that_a_lost_segment_leaves()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cluster_restored_with_a_gap_merges_its_packs_and_still_sees_the_gap() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    node.write(place(0, 1), b"unharmed").await;
+    let (object, mut segments) = (node.restored(place(0, 0)).await, Vec::new());
+    for index in 0..4 {
+        let mut change = Change::new();
+        change.put_page(".sqlite", index, b"page");
+        object.commit(change).unwrap();
+        object.gate().pass().await.unwrap();
+        segments.extend(world.keys("logs/").await.pop());
+    }
+    node.storage.stop();
+    flip(&world, &segments[1], |length| length - 1).await;
+
+    let restored = World::seeded(1);
+    let copy = async |portion: Portion| {
+        let (estate, _) = portion.copy_to(restored.buckets.control(), |_| false).await?;
+        restored.plant(&estate);
+        Ok(Vec::new())
+    };
+    world.archive().read_confirmed(|_| true, copy).await.unwrap();
+    let heir = restored.owner_of(1);
+    for number in 2..20 {
+        heir.write(place(0, number), b"so that packs are merged").await;
+        sleep(seconds(5)).await;
+    }
+    assert!(heir.storage.health().packs < 8);
+    assert_damaged(&heir, place(0, 0), &segments[1]).await;
+    assert_eq!(heir.storage.accept_losses().await, Ok(1));
+    assert_eq!(heir.read(place(0, 0)).await, b"page");
+    assert_eq!(heir.read(place(0, 1)).await, b"unharmed");
+    assert_eq!(restored.findings().await, []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn accepting_the_loss_of_one_part_of_a_pack_leaves_no_record_that_needs_it() {
     let world = World::new();
     let node = world.owner_of(1);
@@ -234,5 +271,40 @@ async fn a_shard_that_its_dead_heir_had_not_adopted_comes_from_the_owner_before(
         sleep(seconds(10)).await;
         world.sweep().await.unwrap();
         assert_eq!(world.fail_over(&heir).await.read(place(0, 0)).await, b"confirmed");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_stopped_in_mid_commit_saves_no_half_of_it() {
+    let world = World::new();
+    let (node, file) = (world.owner_of(1), tempfile::NamedTempFile::new().unwrap());
+    let object = node.restored(place(0, 0)).await;
+    object.commit(put(b"whole")).unwrap();
+    object.stage(put(b"half")).unwrap();
+    std::fs::write(&file, b"half").unwrap();
+    sleep(seconds(60)).await;
+    world.store.files.delete(vec![world.keys("state/").await.remove(0)]).await.unwrap();
+    let hold = async move {
+        object.wanted_back().await;
+        object.rescue(move |_| file.reopen()).await;
+    };
+    assert_eq!(tokio::join!(node.storage.accept_losses(), hold).0, Ok(1));
+    assert_eq!(node.read(place(0, 0)).await, b"");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_is_opened_as_lost_only_once_not_even_the_cache_has_it() {
+    for is_cached in [true, false] {
+        let world = World::new();
+        let (node, (shard, key), dir) = (world.owner_of(1), place(0, 0), tempfile::tempdir().unwrap());
+        node.write((shard, key), b"confirmed").await;
+        sleep(seconds(if is_cached { 5 } else { 60 })).await;
+        world.store.files.delete(vec![world.keys("state/").await.remove(0)]).await.unwrap();
+        let opened = node.storage.open_if_lost(shard, key, dir.path()).await.unwrap();
+        assert_eq!(opened.is_none(), is_cached);
+        if is_cached {
+            sleep(seconds(60)).await;
+            assert_eq!(node.read((shard, key)).await, b"confirmed");
+        }
     }
 }

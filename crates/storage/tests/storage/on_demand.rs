@@ -15,6 +15,7 @@ use std::{
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, Buckets, Listed, Store};
 use leasehold_storage::{Change, CommitError, ON_DEMAND_BYTES, OpenError, OpenObject, PAGE_BYTES, Sighting};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,6 +38,8 @@ struct SlowStream {
     ms: AtomicU64,
     /// No pack can be read, as when they lie in another bucket than the log.
     are_packs_down: AtomicBool,
+    /// A part whose long reads fail.
+    withheld: Mutex<Option<String>>,
 }
 
 #[async_trait::async_trait]
@@ -46,6 +49,9 @@ impl Store for SlowStream {
             return Err(BucketError::Unavailable("it is down".into()));
         }
         if range.as_ref().is_some_and(|range| range.end - range.start > 1 << 20) {
+            if self.withheld.lock().as_deref() == Some(key) {
+                return Err(BucketError::Unavailable("it is withheld".into()));
+            }
             sleep(Duration::from_millis(self.ms.load(Relaxed))).await;
         }
         self.store.get(key, range).await
@@ -70,8 +76,8 @@ impl Store for SlowStream {
 
 fn slowed(seed: u64) -> (World, Arc<SlowStream>) {
     let mut world = World::seeded(seed);
-    let slow =
-        Arc::new(SlowStream { store: world.store.clone(), ms: 0.into(), are_packs_down: false.into() });
+    let (ms, are_packs_down, withheld) = Default::default();
+    let slow = Arc::new(SlowStream { store: world.store.clone(), ms, are_packs_down, withheld });
     world.buckets = Buckets::new(Bucket::new(world.buckets.control().url().clone(), slow.clone()));
     (world, slow)
 }
@@ -398,4 +404,26 @@ async fn a_damaged_missing_or_misplaced_part_is_an_error_until_it_is_put_back() 
         sleep(seconds(60)).await;
         Holder::open(&node, model).await.unwrap().check_all().await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn accepting_a_loss_waits_for_the_rest_of_a_file_whose_lost_pages_have_arrived() {
+    let (world, slow) = slowed(0);
+    let (node, model) = inherit(&world).await;
+    let parts = whole_parts(&world).await;
+    *slow.withheld.lock() = Some(parts[3].clone());
+    let holder = Holder::open(&node, model).await.unwrap();
+    sleep(seconds(60)).await;
+    world.store.files.delete(vec![parts[0].clone()]).await.unwrap();
+    let hold = async move {
+        holder.object.wanted_back().await;
+        assert!(!holder.object.is_whole());
+        *slow.withheld.lock() = None;
+        let (path, Holder { object, model, folder: _folder }) = (holder.path(LARGE), holder);
+        object.rescue(move |_| File::open(&path)).await;
+        model
+    };
+    let (hit, model) = tokio::join!(node.storage.accept_losses(), hold);
+    assert_eq!(hit, Ok(1));
+    Holder::open(&world.fail_over(&node).await, model).await.unwrap().check_all().await.unwrap();
 }

@@ -251,6 +251,15 @@ impl World {
         node.storage.adopt(shards.iter().map(assign).collect());
     }
 
+    /// Makes an estate from another world the source of its shards, as a restore does.
+    pub fn plant(&self, estate: &Estate) {
+        let vacant = |shard| Assignment { shard, epoch: Epoch(0), source: Some(estate.id.clone()) };
+        self.map
+            .lock()
+            .shards
+            .extend(estate.shards.iter().map(|(shard, _)| (*shard, (None, vacant(*shard)))));
+    }
+
     pub fn record(&self, estate: &Estate) {
         let mut map = self.map.lock();
         for (shard, epoch) in &estate.shards {

@@ -233,14 +233,16 @@ async fn code_and_values_are_read_past_a_stray_not_found_and_a_read_that_hangs()
     assert!(app.post("/kv/a", value.clone()).await.ok().json() == json!([value, 1]));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn accepting_a_loss_keeps_an_object_that_is_in_a_transaction_and_its_neighbours() {
+/// Accepts the loss of ten open objects' packs while the first of them is in a long transaction.
+async fn accept_during_a_transaction(ends_process: bool) {
     const SLOW: &str = r#"
 let isBlocked = false;
 export class Slow {
-  constructor(state) { this.storage = state.storage; }
+  constructor(state) { this.storage = state.storage; this.instance = crypto.randomUUID(); }
   async fetch({ method, url }) {
     if (method == "POST") await this.storage.put("kept", true);
+    if (url.endsWith("?grow")) await this.storage.put("padding", "x".repeat(100000));
+    if (url.endsWith("?instance")) return Response.json(this.instance);
     if (url.endsWith("?blocked")) return Response.json(isBlocked);
     if (url.endsWith("?block")) await this.storage.transaction(() => (isBlocked = true, scheduler.wait(10000)));
     return Response.json((await this.storage.get("kept")) ?? false);
@@ -257,16 +259,58 @@ export default { fetch: (request, env) => env.SLOW.getByName(new URL(request.url
     for path in &paths {
         app.post(path, "").await.ok();
     }
+    if ends_process {
+        // A small new object has no file, so it ends with its process.
+        for path in &paths {
+            app.get(&format!("{path}?grow")).await.ok();
+        }
+    }
     let packs =
         eventually("the log is folded", async || Some(packs_in(&bucket)).filter(|it| !it.is_empty())).await;
     packs.iter().for_each(|pack| _ = fs::remove_file(pack));
+    let end_process = async {
+        if ends_process {
+            let instance = async || app.get_when_served("/1?instance").await.json();
+            let first = instance().await;
+            eventually("a neighbour is asked back", async || (instance().await != first).then_some(())).await;
+            fleet.nodes[0].process.runtimes().into_iter().for_each(|runtime| runtime.kill());
+        }
+        std::future::pending().await
+    };
     let accept = async {
         eventually("it blocks", async || (app.get("/1?blocked").await.json() == json!(true)).then_some(()))
             .await;
-        fleet.run(&["accept-loss", "--yes"]).await
+        tokio::select! {
+            output = fleet.run(&["accept-loss", "--yes"]) => output,
+            never = end_process => never,
+        }
     };
     succeeds(tokio::join!(app.get("/0?block"), accept).1, "last readable state");
     for path in &paths {
         assert_eq!(app.get_when_served(path).await.json(), json!(true), "{path}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepting_a_loss_keeps_an_object_that_is_in_a_transaction_and_its_neighbours() {
+    accept_during_a_transaction(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepting_a_loss_keeps_an_object_whose_process_ends_before_it_is_saved() {
+    accept_during_a_transaction(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_fails_while_a_namespace_of_keys_cannot_be_read() {
+    let (scratch, value) = (Scratch::default(), hex::encode(rand::random::<[u8; 32]>()));
+    packed(&scratch, &[("/kv/a".into(), value.clone())]).await;
+    damage(&scratch.join("bucket"), &value);
+    let fleet = on_folder(&scratch.join("bucket")).await;
+    eventually("status fails with the reason", async || {
+        assert!(!fleet.app("app").get("/kv/a").await.status.is_success());
+        let output = fleet.run(&["status"]).await;
+        (!output.status.success() && printed(&output).contains("to read an object's state")).then_some(())
+    })
+    .await;
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use leasehold_testbed::{Fleet, Scratch, eventually, expected_failure, expected_failure_at_times, succeeds};
+use leasehold_testbed::{Fleet, Scratch, eventually, succeeds};
 use serde_json::json;
 
 use super::{
@@ -39,8 +39,8 @@ async fn a_queue_that_its_owner_can_still_read_loses_no_message_to_a_revert() {
     eventually("the queue is open", send).await;
     damage(&bucket, &message);
     let backlog = backlog_after_revert(&fleet, &scratch).await;
-    assert!(backlog > 0);
-    expected_failure_at_times("was dropped", async { assert!(backlog > 1, "a message was dropped") }).await;
+    assert!(backlog > 1, "a message was dropped");
+    succeeds(offline(&fleet.minio, &["verify", "--bucket", &url(&bucket)]).await, "Sound");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -51,6 +51,5 @@ async fn a_queue_that_accept_loss_has_emptied_can_be_reverted() {
     let fleet = on_folder(&bucket).await;
     let accept = async || fleet.run(&["accept-loss", "--yes"]).await.status.success().then_some(());
     eventually("the loss is accepted", accept).await;
-    let backlog = backlog_after_revert(&fleet, &scratch).await;
-    expected_failure("stayed empty", async { assert_eq!(backlog, 1, "it stayed empty") }).await;
+    assert_eq!(backlog_after_revert(&fleet, &scratch).await, 1, "it stayed empty");
 }

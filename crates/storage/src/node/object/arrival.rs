@@ -129,6 +129,11 @@ impl Arriving {
         arriving
     }
 
+    /// Waits until the whole file is there, or never will be.
+    pub async fn ended(&self) {
+        drop(self.news.clone().wait_for(Option::is_some).await);
+    }
+
     /// Waits for pages of the file. One of them must be missing, and must stay so until this has returned its future.
     pub fn fetch(&self, pages: Range<u32>) -> impl Future<Output = Result<(), OpenError>> + Send + use<> {
         let arrival = self.arrival.upgrade().ok_or_else(|| self.news.borrow().clone());

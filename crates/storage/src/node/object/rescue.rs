@@ -3,11 +3,14 @@
 use std::{
     fs::File,
     io::{self, Read, Seek, SeekFrom},
+    path::Path,
     sync::Arc,
 };
 
-use super::OpenObject;
-use crate::{Change, format::PAGE_BYTES, image::offset, packs::Chain};
+use futures::future::OptionFuture;
+
+use super::{Arriving, Hold, OpenObject};
+use crate::{Change, OpenError, format::PAGE_BYTES, image::offset, packs::Chain};
 
 const PIECE_BYTES: u64 = 1 << 20;
 
@@ -16,11 +19,12 @@ type Cause = Box<dyn std::error::Error + Send + Sync>;
 impl OpenObject {
     /// Whether the holder must [`rescue`](Self::rescue) the object before it lets go.
     pub fn is_only_copy(&self) -> bool {
-        self.hold.grant.is_only_copy() && self.is_whole()
+        self.hold.grant.is_only_copy() && self.state.lock().image.is_some()
     }
 
     /// If the holder's files are the only copy, commits them whole. It must have made its last commit, and `open` gives
-    /// each file by its suffix. Files that differ from that commit are not saved.
+    /// each file by its suffix. Files that differ from that commit are not saved, so those of a process that was killed
+    /// may be offered. It waits for a file that is still arriving.
     pub async fn rescue(&self, open: impl Fn(&str) -> io::Result<File> + Send + Sync + 'static) {
         if self.is_only_copy()
             && let Err(cause) = self.commit_whole(Arc::new(open)).await
@@ -29,13 +33,40 @@ impl OpenObject {
         }
     }
 
+    /// Restores the object into `dir` and saves it whole again. If it is damaged or has no files, this instead returns
+    /// it as if it were new.
+    pub(in crate::node) async fn unless_mended(hold: Hold, dir: &Path) -> Result<Option<Self>, OpenError> {
+        let (node, place, hold) = (hold.node.clone(), hold.grant.place, Arc::new(hold));
+        let restored = async {
+            let object = Self::sharing(hold.clone(), &node.chain_to_open(place)?)?;
+            object.restore_into(dir).await.map(|()| object)
+        };
+        let object = match restored.await {
+            Ok(object) if !object.is_new => object,
+            Ok(_) | Err(OpenError::Corrupt(_)) => return Self::sharing(hold, &Chain::default()).map(Some),
+            Err(error) => return Err(error),
+        };
+        // It may have come from this node's cache of a pack that the bucket has lost.
+        let (dir, id) = (dir.to_owned(), place.1.id);
+        let saved =
+            object.commit_whole(Arc::new(move |suffix: &str| File::open(dir.join(format!("{id}{suffix}")))));
+        saved.await.map_err(|cause| OpenError::Unavailable(cause.to_string()))?;
+        object.gate().pass().await?;
+        Ok(None)
+    }
+
     async fn commit_whole(
         &self,
         open: Arc<impl Fn(&str) -> io::Result<File> + Send + Sync + 'static>,
     ) -> Result<(), Cause> {
+        OptionFuture::from(self.arriving.get().map(Arriving::ended)).await;
         let (head, lengths) = {
             let state = self.state.lock();
-            (state.head.clone(), state.image.as_ref().ok_or("it was not restored")?.lengths())
+            if state.staged {
+                return Err("its last commit is unfinished".into());
+            }
+            let image = state.image.as_ref().filter(|image| image.is_whole());
+            (state.head.clone(), image.ok_or("not all of it has arrived")?.lengths())
         };
         let _turn = self.node().grants.large.rescue_turns.acquire().await;
         let anew = Self::sharing(self.hold.clone(), &Chain::default())?;
