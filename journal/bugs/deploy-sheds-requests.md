@@ -16,5 +16,12 @@ of arrival, a quarter of the tenant's limit at a time. Letting them all in at on
 
 **What we rejected.** Serving the old version meanwhile would break the promise that no request reaches old code once a deploy has succeeded, unless the deploy also waited for every node's new process.
 
-**What is left.** A model tester of the fix showed that requests which take a second or more are still refused: 845 of 12,600, at 68% of the tenant's limit. Such a request gives up its turn in
-the lobby after a second, but still counts toward the limit. `a_slow_deploy_refuses_no_request_that_takes_a_second` is an expected failure. No fix has been tried.
+**The second half.** A model tester of the fix showed that requests which take a second or more were still refused: 845 of 12,600, at 68% of the tenant's limit. Such a request gives up its turn in
+the lobby after a second, but still counts toward the limit, so two rounds of them and the new requests together passed it.
+
+Keeping the turn until the answer would let a few long polls shut the lobby. And no rule about room at the exit works, since nobody knows how long a request will take. So the limit now queues instead:
+while any request that waited is unanswered, one that finds no place waits for one. The line holds as many as the limit, for 4 s each. Once it overflows, the tenant is simply over its limit, and the line closes.
+The cost is that such a tenant's first refusals after a deploy can take 4 s. The test is `a_slow_deploy_refuses_no_request_that_takes_a_second`, which failed 4 runs of 4 without this.
+
+**The tests were tied to one machine.** Their function started with a fixed number of steps, meant to take a second. On a heavily loaded machine it passed the 5 s allowed, and the
+deploy was refused in most runs. They now time the loop first, and take the steps of 1.2 s.
