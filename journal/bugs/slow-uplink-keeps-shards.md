@@ -23,3 +23,5 @@ The tester's script then gave a stall of 11.3 s, in one run.
 
 **Cost.** The large write fails, as retryable. Where all links are narrow, the first write in an hour that takes over 11 s costs a failover for nothing, and later ones stall their
 neighbours as before. So do those on two narrow nodes among many wide ones. A leader of 0.2.1 deposes every node that crawls.
+
+On a real link that did not hold: [each owner was deposed in turn](large-write-deposes-every-owner.md).

@@ -134,4 +134,6 @@ impl Log {
 }
 
 #[cfg(test)]
+mod narrow_tests;
+#[cfg(test)]
 mod tests;

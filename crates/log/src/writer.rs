@@ -38,6 +38,8 @@ const QUICK_HEDGE_WAITS: &[f64] = &[1.0, 1.0, 1.0, 0.3, 0.3, 4.0, 8.0];
 
 /// A crawl ends with a slot that is confirmed in less than this, or with as long a rest.
 const SLOW_SLOT: Duration = Duration::from_secs(2);
+/// How long a log that has crawled for that long may seem to stand still. A narrow link has seconds of bytes queued.
+const LONGEST_LULL: Duration = Duration::from_secs(5);
 
 /// The log was sealed, or another writer took the slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,7 +52,7 @@ pub struct Progress {
     pub saved_through: Slot,
     /// The slot `saved_through` is not ours, so nothing more will be saved.
     pub deposed: bool,
-    /// When the slot `saved_through` was first sent or last seen to move, if an attempt has failed or is overdue.
+    /// When the slot `saved_through` was first sent or the log was last seen to move, if an attempt has failed or is overdue.
     pub failing_since: Option<Tick>,
 }
 
@@ -64,9 +66,10 @@ enum Outcome {
 
 struct Sent {
     first_sent: Tick,
-    at: Tick,
     saved_through: Slot,
     outcome: Outcome,
+    /// `None` once the store has taken its bytes and refused them. To send it is then no sign that it will be saved.
+    movement: Option<leasehold_bucket::Progress>,
 }
 
 #[derive(Default)]
@@ -81,8 +84,28 @@ struct State {
     trimmed: Option<Slot>,
     pace: Pace,
     crawling_since: Option<Tick>,
+    moved_at: Tick,
     last_saved: Tick,
     is_abandoned: bool,
+}
+
+impl State {
+    /// When any of the puts last moved. They share a link unevenly, so one that stands still may be waiting its turn.
+    fn moved_at(&mut self) -> Tick {
+        let times = self.sent.iter().flat_map(|sent| &sent.movement).map(|movement| movement.moved_at());
+        self.moved_at = times.fold(self.moved_at, Tick::max);
+        self.moved_at
+    }
+
+    /// How long a put may stand still, if `usual` is the time on a wide link.
+    fn patience(&self, usual: Duration) -> Duration {
+        let is_narrow = self.crawling_since.is_some_and(|since| self.moved_at >= since + SLOW_SLOT);
+        if is_narrow { usual.max(LONGEST_LULL) } else { usual }
+    }
+
+    fn sent_mut(&mut self, slot: Slot) -> Option<&mut Sent> {
+        self.sent.get_mut(slot.0.checked_sub(self.saved_through.0)? as usize)
+    }
 }
 
 struct Shared {
@@ -191,7 +214,12 @@ impl LogWriter {
         if state.sent.is_empty() && at - state.last_saved >= SLOW_SLOT {
             state.crawling_since = None;
         }
-        state.sent.push_back(Sent { first_sent: at, at, saved_through, outcome: Outcome::Pending });
+        state.sent.push_back(Sent {
+            first_sent: at,
+            saved_through,
+            outcome: Outcome::Pending,
+            movement: None,
+        });
         drop(state);
         let bytes = Entry::Segment { saved_through, payload }.encode(slot);
         log.env.spawn(resolve(log.clone(), Arc::downgrade(&self.0), slot, bytes).map(drop));
@@ -225,23 +253,28 @@ impl LogWriter {
 }
 
 impl Shared {
-    /// A put that is on its way over a narrow link is not failing.
-    fn note_movement(&self, slot: Slot, at: Tick) {
-        {
-            let mut state = self.state.lock();
-            let Some(index) = slot.0.checked_sub(state.saved_through.0) else { return };
-            let sent = &mut state.sent[index as usize];
-            sent.at = at;
-            let first_sent = sent.first_sent;
+    /// A put that is on its way over a narrow link is not failing. Returns until when it need not be sent again.
+    fn excuse(&self, slot: Slot, patience: Duration) -> Option<Tick> {
+        let mut state = self.state.lock();
+        let at = state.moved_at();
+        let first_sent = state.sent_mut(slot).filter(|sent| sent.movement.is_some())?.first_sent;
+        if at > first_sent {
             state.crawling_since.get_or_insert(first_sent);
         }
+        let until = at + state.patience(patience);
+        if state.crawling_since.is_none() || until <= self.log.env.now() {
+            return None;
+        }
+        drop(state);
         self.record(slot, Outcome::Pending);
+        Some(until)
     }
 
     fn record(&self, slot: Slot, outcome: Outcome) {
         let mut state = self.state.lock();
         let Some(index) = slot.0.checked_sub(state.saved_through.0) else { return };
         state.sent[index as usize].outcome = outcome;
+        let moved_at = state.moved_at();
         if outcome == Outcome::Ours {
             state.pace.saved();
         }
@@ -260,7 +293,9 @@ impl Shared {
         let now = Progress {
             saved_through: state.saved_through,
             deposed: oldest.is_some_and(|sent| sent.outcome == Outcome::Taken),
-            failing_since: oldest.filter(|sent| sent.outcome == Outcome::Failing).map(|sent| sent.at),
+            failing_since: oldest
+                .filter(|sent| sent.outcome == Outcome::Failing)
+                .map(|sent| sent.first_sent.max(moved_at)),
         };
         self.progress.send_if_modified(|before| std::mem::replace(before, now) != now);
     }
@@ -271,13 +306,22 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     let (env, key, first_sent) = (&log.env, log.key(slot), log.env.now());
     let transfer = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
     let patience = HEDGE_AFTER + transfer;
-    let (movement, mut moved_at) = (leasehold_bucket::Progress::new(env), Tick::default());
-    let send = || async {
-        let (began, answer) = (env.now(), movement.watch(attempt(&log, &key, &bytes)).await);
-        if let (Ok(_), Some(shared)) = (&answer, writer.upgrade()) {
-            shared.state.lock().pace.answered((env.now() - began).saturating_sub(transfer));
-        }
-        answer
+    let movement = leasehold_bucket::Progress::new(env);
+    writer.upgrade()?.state.lock().sent_mut(slot)?.movement = Some(movement.clone());
+    let send = || {
+        movement.watch(async {
+            let (began, own) = (env.now(), leasehold_bucket::Progress::new(env));
+            let answer = own.watch(attempt(&log, &key, &bytes)).await;
+            if let Some(shared) = writer.upgrade() {
+                let mut state = shared.state.lock();
+                if answer.is_ok() {
+                    state.pace.answered((env.now() - began).saturating_sub(transfer));
+                } else if own.moved_at() != Tick::default() {
+                    state.sent_mut(slot).into_iter().for_each(|sent| sent.movement = None);
+                }
+            }
+            answer
+        })
     };
     let mut attempts = FuturesUnordered::from_iter([send()]);
     let late_after = writer.upgrade()?.state.lock().pace.late_after();
@@ -307,18 +351,15 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
                 }
                 backoff.wait(env).await;
             }
-            // Once the store has refused it, to send it is no sign that it will be saved.
-            Err(_) if !reported && movement.moved_at() > moved_at => {
-                if shared.state.lock().is_abandoned {
-                    return None;
-                }
-                moved_at = movement.moved_at();
-                shared.note_movement(slot, moved_at);
-                early.by_ref().for_each(drop);
-                overdue_at = moved_at + patience;
-                continue;
-            }
             Err(_) => {
+                if let Some(until) = shared.excuse(slot, patience) {
+                    if shared.state.lock().is_abandoned {
+                        return None;
+                    }
+                    early.by_ref().for_each(drop);
+                    overdue_at = until.min(env.now() + patience);
+                    continue;
+                }
                 if let Some((_, is_very_late)) = early.next() {
                     if attempts.len() == 1 && shared.state.lock().pace.allows_copy(is_very_late) {
                         metrics::counter!("leasehold_log_early_copies_total").increment(1);

@@ -19,6 +19,19 @@ fn a_write_that_crawls_deposes_its_first_owner_and_not_the_next() {
     }
 }
 
+/// An open bug. Two narrow links among wide ones look like the first two of a fleet in which all are narrow.
+#[test]
+#[should_panic(expected = "a node that crawls kept its shards")]
+fn expected_failure_a_second_narrow_link_among_wide_ones_costs_its_node_its_shards() {
+    let mut world = World::split_over(8);
+    for node in 0..2 {
+        world.actor(node).log_crawls = true;
+        world.actor(node).stalled_since = Some(world.now);
+        world.run(60.0);
+    }
+    assert!(!world.owners(GroupId(0)).contains(&World::nth(1)), "a node that crawls kept its shards");
+}
+
 #[test]
 fn nodes_that_cannot_write_are_sealed_while_any_other_can() {
     for (stalled, left) in [(3, 2), (4, 1), (5, 5)] {

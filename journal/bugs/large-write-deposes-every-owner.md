@@ -1,0 +1,28 @@
+# On narrow links a large write deposed each owner in turn
+
+**Found by** a model tester of [the fix for a slow uplink](slow-uplink-keeps-shards.md), with the kernel's own traffic shaping.
+
+**How it showed.** Every node's link carried 8 Mbit/s. A write of 24 MB deposed each owner in turn, stalled other objects for up to 41 s, and never succeeded, in 10 runs of 10. A lone node never confirmed it.
+
+**Cause.** The write is several slots, sent at once, and each was judged by its own bytes. TCP shares a full queue unevenly, so the oldest stood still for seconds while the others moved. It was reported as failing and not as
+crawling, which no leader excuses, and its copies took more of the link. The earlier tests' links were fair, and had no queue.
+
+**A wrong guess** was the limit of 2 s on connecting. Our runs failed with no such error in any log. One would have done the same harm, though, since a slot's movement didn't count after any error.
+
+**The fix.** A put is neither failing nor sent again while any put of its log moves. Once a log has crawled for 2 s, it may seem still for 5 s, since its last bytes are in the queue. A slot's movement stops counting only
+when an attempt fails after it has moved.
+
+| Link's queue | Before | After |
+| --- | --- | --- |
+| 200 ms, three nodes | Four tries, four nodes deposed | One deposed; the second try is saved in 35 s |
+| 2 s, three nodes | The same | Saved in 29 s; none deposed |
+| 200 ms, one node | Reset after 66 s | Saved in 43 s |
+
+Each is one run.
+
+**Tests.** `narrow_tests::*` in the log's tests.
+
+**Cost.** A dead connection gets its copy only when the log's other puts are through, which the window bounds. A node that is cut off while it crawls is replaced 3 s later.
+
+**Still open.** The first such write in an hour, or under a new leader, can cost a failover, and the second stalls its node's other objects for as long as it takes: 11 to 20 s in these runs.
+The test is `expected_failure_a_second_narrow_link_among_wide_ones_costs_its_node_its_shards`.
