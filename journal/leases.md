@@ -39,6 +39,7 @@ token is a position in a log, and the seal takes the next one.
 | Who elects | The bucket: one write-once claim a term | Raft or etcd: a second durable thing to run and to lose. With the bucket, one coordinator is a quorum |
 | Where the claim is | A folder of its own | Slot 0 of the term's log saves a put, but then finding the newest term means listing every log |
 | What a standby holds | Nothing. It reads a snapshot and at most about 128 slots, all at once | A warm copy: a second way to get the state, to save a few round trips out of the 10 s allowed |
+| What a successor owes a leader that has lost the store | To [confirm no change](bugs/unknown-successor.md) until that leader's quorum is broken | Not to lead until then: failovers would wait too |
 | The map | Runs of shards, in a persistent B-tree; nodes apply the leader's own log batches | A table of 131,072 rows on each of 1,000 nodes |
 | The next epoch | One past the highest in the span that moves | Each shard's own plus one: neighbours would differ for ever, and runs would never merge |
 

@@ -30,7 +30,7 @@ Wrong turns on paper:
 - Having every change wait for every unsealed node. That keeps all functions serving in a cut-off region, but a lost region would fail all tenants' deploys until its bucket was back.
 
 One that landed: a leader resigned when it heard under half of the nodes, and we counted on that to silence it. A model tester of the fix showed that a blip of 3 s in an outage of the store then stopped every function until the store
-was back, since no successor could be elected. A leader whose log stands still now keeps its term, and is silent only while it hears under half.
+was back, since no successor could be elected. A leader whose log stands still now keeps its term.
 
 ## Tests
 
@@ -45,14 +45,6 @@ the node's log away, and asserts the same.
 - A region that has lost the control bucket and the leader serves only its own tenants. Their changes are saved but not confirmed while a node of that region with its own log bucket is behind and unsealed.
 - Three new control messages. A leader of 0.2.1 can't read the question, and is then trusted as before.
 
-## Still open
+## What it left
 
-The leader, the standbys that it knows and at least half of the nodes are cut off from the store, and a coordinator that it doesn't know takes over. We first wrote that this takes a new one. The tester showed it
-with a standby that had lost the leader 12 s earlier, and with one of 0.2.1. Never forgetting a standby would only narrow it, and one dead machine would stop all functions in any later outage of the store. The old side sees just what it sees in an outage of the store,
-and the new side just what it sees after a loss of power. Closing this means refusing every request in every outage of the store, which `faults::store` forbids, or confirming
-no change after a cold start on new addresses. The test is `expected_failure_nodes_that_are_cut_off_with_the_leader_refuse_once_a_coordinator_that_it_does_not_know_leads`.
-
-The fix also brought a smaller bug, which the same tester found. If a jurisdiction's only node has its own log bucket and dies, nobody may seal its log, so every change to its region's tenants takes effect but
-ends in "the change is saved, but…" until such a node is back. Leaving all nodes with a jurisdiction out of the rule would stop most functions in such a region when it is cut off, which is worse. The mend is
-to excuse a node that had applied a map in which it was the only one, and for it to claim nothing then. We did not build it. The test is
-`expected_failure_a_change_does_not_wait_for_a_jurisdictions_only_node_that_has_a_log_bucket`.
+[A successor that the leader didn't know](unknown-successor.md) could still confirm changes, and [a jurisdiction's dead only node](dead-only-node-holds-up-changes.md) held them up.

@@ -18,8 +18,8 @@ The rule now counts only the nodes that would win without the newcomers. In the 
 **A second fix.** Filling began 1 s after a join, and a cut takes about 2 s to show, so some objects moved there and back and stalled for up to 4.6 s. Renewals now name the peers that have answered, and
 balancing waits until a node that was there before has reached each newcomer, for up to 3.2 s. The test is `a_newcomer_that_no_peer_has_reached_never_owns_an_object`.
 
-A failover or a drain in those first seconds may still pick the newcomer. Making it a last resort would have sent a group abroad whenever its region's one node was replaced.
-That is open: `expected_failure_a_drain_passes_over_a_newcomer_that_no_peer_has_reached`.
+A failover or a drain in those first seconds could still pick the newcomer. Making it a last resort would have sent a group abroad whenever its region's one node was replaced.
+So the pool of heirs is chosen as before, and the newcomer is left out if that leaves any. The test is `a_drain_passes_over_a_newcomer_that_no_peer_has_reached`.
 
 **One unexplained failure.** After the second version, `faults::cuts::it_can_be_called_but_cannot_call_out` failed once, at a load average of about 70, and we did not keep its output. It passed the next three runs.
 We don't know the cause.

@@ -12,6 +12,12 @@ use crate::{Span, wire::Handover};
 /// How far each scribe has said that its shared logs are saved, by their numbers.
 pub type SharedLengths = BTreeMap<Incarnation, BTreeMap<u64, Slot>>;
 
+/// An empty file in the log bucket of an expired node whose log the leader may not read, and so can't seal. A node
+/// that finds it no longer takes its unsealed log for a sign that it has missed no change. It goes after the seal.
+pub fn notice_key(node: Incarnation) -> String {
+    format!("changes/expired-{node}")
+}
+
 /// It is made only once the node's expiry is saved, and is safe to carry out any number of times.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settlement {

@@ -23,6 +23,7 @@ use crate::{
 use leasehold_model::record::Record;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are renewals")]
 pub enum Request {
     /// Good only in the term that it names, whose leader remembers who has left. Otherwise a late
     /// copy could bring back an incarnation whose log is sealed.
@@ -51,8 +52,10 @@ pub enum Request {
     Leads(Claim),
     /// From the leader to a node in the jurisdiction of a dead node's objects.
     Settle(Settlement),
+    /// From the leader to a node, which says `Done` once its log bucket has taken a write.
+    Probe,
     /// From a node that has no lease, and can't list the control bucket.
-    LastChange,
+    LastChange(Option<Incarnation>),
     /// From a standby to the leader.
     StandsBy(Address),
     /// From the leader to a standby, which says `Done` if this is the last term that it has seen.
@@ -103,6 +106,9 @@ pub struct Renewal {
     pub node: Incarnation,
     pub intent: Intent,
     pub applied: StateVersion,
+    /// The term in which this process first joined, as any incarnation. Release 0.2.1 doesn't say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_term: Option<Term>,
     /// The age of the oldest write that the node's log has yet to save.
     pub log_lag_ms: u64,
     /// Its puts are moving, and the lag is how much longer than allowed they have held up other writes.

@@ -30,14 +30,16 @@ impl Leadership {
                 if flaw("early-grant") || self.saved(slot).await.is_ok() { reply } else { Reply::Interrupted }
             }
             Request::Hello => Reply::Done,
-            Request::LastChange => self.last_change(transport).await,
+            Request::LastChange(node) => self.last_change(transport, node).await,
             Request::StandsBy(standby) => {
-                self.core.lock().standbys.hear(self.env.now(), standby);
+                let mut core = self.core.lock();
+                core.leader.note_coordinator(&standby);
+                core.standbys.hear(self.env.now(), standby);
                 Reply::Done
             }
             Request::IsLatest(_) => Reply::NotLeader,
             // This address was a node's once.
-            Request::Leads(_) | Request::Settle(_) => Reply::NotLeader,
+            Request::Leads(_) | Request::Settle(_) | Request::Probe => Reply::NotLeader,
             Request::Join(term, node) => self.promptly(|leader, now| leader.join(now, term, node)).await,
             Request::Released(node, handover) => {
                 self.promptly(|leader, now| {
@@ -91,6 +93,7 @@ impl Leadership {
 
     async fn applied_by_all(&self, version: StateVersion) -> Reply {
         self.note_applied();
+        self.core.lock().leader.warn_of_rivals();
         until(&self.everywhere, |applied| *applied >= version).await;
         // To a deposed leader, every node looks as if its lease had run out.
         self.promptly(|leader, _| match leader.groups_behind(version) {

@@ -11,7 +11,7 @@ use leasehold_control::{
     StateVersion, test_write,
     timing::{HEARTBEAT, LEASE, LONG_POLL},
     watch::until,
-    wire::Request,
+    wire::{Reply, Request},
 };
 use leasehold_log::{Deposed, SealedLog};
 use leasehold_model::{Slot, Transport, record::Record};
@@ -67,7 +67,9 @@ pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: V
         for effect in effects {
             running.push(match effect {
                 Effect::Resign => return,
-                Effect::Probe(bucket) => leadership.env.task(probe(leadership.clone(), bucket)),
+                Effect::Probe(bucket) => {
+                    leadership.env.task(probe(leadership.clone(), shared.transport.clone(), bucket))
+                }
                 Effect::Settle { node, bucket, held } => {
                     let turns = settlings.entry(bucket.clone());
                     let turns = turns.or_insert_with(|| Arc::new(Semaphore::new(SETTLINGS_AT_ONCE))).clone();
@@ -172,10 +174,29 @@ async fn mend_claim(leadership: &Leadership) -> Result<(), BucketError> {
     }
 }
 
-async fn probe(leadership: Arc<Leadership>, url: Option<BucketUrl>) {
-    let write =
-        async { test_write(&leadership.env, &leadership.buckets.named(url.as_ref()).ok()?).await.ok() };
-    let took_the_write = matches!(leadership.env.timeout(LONG_POLL, write).await, Ok(Some(())));
+/// If the leader's own write fails or is late, one of the bucket's nodes tries, since the leader alone may be cut from it.
+async fn probe(leadership: Arc<Leadership>, transport: Arc<dyn Transport>, url: Option<BucketUrl>) {
+    let env = &leadership.env;
+    let own = async { test_write(env, &leadership.buckets.named(url.as_ref()).ok()?).await.ok() };
+    let writers = leadership.core.lock().leader.writers_of(env.now(), &url);
+    let by_node = async {
+        if writers.is_empty() {
+            return None;
+        }
+        env.sleep(HEARTBEAT).await;
+        let writer = &writers[env.random() as usize % writers.len()];
+        let answer = transport.call(writer, Request::Probe.encode()).await.ok()?;
+        matches!(Reply::decode(&answer), Ok(Reply::Done)).then_some(())
+    };
+    let write = async {
+        tokio::select! {
+            biased;
+            Some(()) = own => true,
+            Some(()) = by_node => true,
+            else => false,
+        }
+    };
+    let took_the_write = env.timeout(LONG_POLL, write).await.unwrap_or(false);
     leadership.decide(|leader, now| leader.probed(now, &url, took_the_write));
 }
 

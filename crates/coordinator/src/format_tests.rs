@@ -75,6 +75,7 @@ fn request() -> Request {
         node: NODE,
         intent: Intent::Drain,
         applied: StateVersion(8),
+        first_term: None,
         log_lag_ms: 600,
         log_crawls: false,
         unreachable: vec![NODE],

@@ -38,7 +38,7 @@ pub(super) struct Leadership {
     pub writer: LogWriter,
     pub core: Mutex<Core>,
     pub feed: watch::Sender<Feed>,
-    /// The newest version that every node has applied.
+    /// The newest version that every node has applied. It stays at nothing while there is a rival.
     pub everywhere: watch::Sender<StateVersion>,
     pub is_over: watch::Sender<bool>,
     /// A version that a node has applied and this leader doesn't have.
@@ -68,7 +68,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
     // With this flaw, a standby that lost the claim leads too, from a log of its own.
     let log_term = if flaw("two-leaders") && !is_winner(shared, claim).await { Term(claim.id) } else { term };
     let writer = log_of(env, bucket, log_term).writer(WINDOW);
-    let Recovered { state, resignations, silences, lengths, feed, sealed } = tokio::select! {
+    let Recovered { state, resignations, silences, quorum, rivals, lengths, feed, sealed } = tokio::select! {
         biased;
         Deposed = show_life(env, &writer) => return,
         () = until(&shared.stopping, |stopping| *stopping) => return,
@@ -81,9 +81,11 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
     let base = Base { version: state.version, slot: writer.next_slot() };
     // A term that doesn't count may not have sealed the one before it, whose leader could then go on granting.
     let last_entry = sighting.filter(|seen| matches!(&sealed[..], [log] if log.end() <= seen.slot.next()));
-    let leader = Leader::new(env.now(), term, state.clone(), resignations, &silences)
+    let mut leader = Leader::new(env.now(), term, state.clone(), resignations, &silences)
         .with_no_renewal_since(last_entry.map(|seen| seen.at))
+        .with_rivals(rivals, quorum)
         .with_group_width(shared.config.group_width);
+    leader.note_coordinator(&claim.address);
     let leadership = Arc::new(Leadership {
         env: env.clone(),
         buckets: shared.buckets.clone(),
@@ -214,8 +216,10 @@ impl Leadership {
     }
 
     pub fn note_applied(&self) {
-        let version = self.core.lock().leader.applied_everywhere(self.env.now());
-        update(&self.everywhere, version);
+        let leader = &self.core.lock().leader;
+        if leader.rivals().is_empty() {
+            update(&self.everywhere, leader.applied_everywhere(self.env.now()));
+        }
     }
 
     async fn write_slots(&self) -> Deposed {
@@ -237,7 +241,10 @@ impl Leadership {
         let (version, patience) = (core.leader.state().version, core.leader.short_patience());
         let (base, resignations) = (Some(core.base), core.leader.resignations());
         let silences = core.leader.silences(self.env.now());
-        let Core { leader, lengths, .. } = &mut *core;
+        let Core { leader, lengths, standbys, .. } = &mut *core;
+        let quorum =
+            leader.quorum(standbys.recent(self.env.now()).chain([self.claim.address.clone()]).collect());
+        standbys.promise(self.writer.next_slot(), quorum.clone());
         let own_lengths = lengths.for_entry(self.writer.next_slot(), &leader.state().map);
         let mut entry = Entry {
             base,
@@ -247,6 +254,8 @@ impl Leadership {
             silences,
             lengths: own_lengths,
             shared_lengths: lengths.shared.clone(),
+            quorum: (!resigned).then_some(quorum),
+            rivals: leader.rivals().to_vec(),
             ..Entry::default()
         };
         if let Some(batch) = core.leader.take_batch() {
@@ -266,7 +275,7 @@ impl Leadership {
             next = next.next();
             self.publish_below(next);
             let (mut core, now) = (self.core.lock(), self.env.now());
-            core.standbys.forget_silent(now);
+            core.standbys.saved_below(next);
             core.leader.saved_a_slot(now);
         }
         Deposed

@@ -32,6 +32,7 @@ use super::{
     reached::{self, REACHED},
     stored::{Entry, SNAPSHOTS, has_begun, log_of, snapshot_keys},
 };
+use crate::leader::{Quorum, Rival};
 
 const READS_AT_ONCE: usize = 128;
 const MOST_READS: usize = 10;
@@ -53,6 +54,8 @@ pub(super) struct Recovered {
     pub state: State,
     pub resignations: u32,
     pub silences: Vec<(Incarnation, Duration)>,
+    pub quorum: Option<Quorum>,
+    pub rivals: Vec<Rival>,
     pub lengths: Lengths,
     /// The last batches, for nodes that the last leader had yet to send them to.
     pub feed: Feed,
@@ -129,7 +132,7 @@ async fn replay(
         read_snapshot(env, bucket, snapshot_keys(term, base.version)),
         entries.buffered(READS_AT_ONCE).collect::<Vec<_>>()
     );
-    let (mut state, Entry { version, resignations, silences, .. }, name) =
+    let (mut state, Entry { version, resignations, silences, quorum, rivals, .. }, name) =
         (state?, last.clone(), log.key(Slot(last_slot)));
     entries.push(Ok(Ok(last)));
     env.offload(move || {
@@ -165,7 +168,16 @@ async fn replay(
                 tracing::error!(damage, "control files can't be read; the others hold all that they did");
             }
         }
-        Ok(Some(Recovered { state, resignations, silences, lengths, feed, sealed: Vec::new() }))
+        Ok(Some(Recovered {
+            state,
+            resignations,
+            silences,
+            quorum,
+            rivals,
+            lengths,
+            feed,
+            sealed: Vec::new(),
+        }))
     })
     .await
 }

@@ -7,13 +7,14 @@
 
 use std::{pin::pin, time::Duration};
 
-use leasehold_bucket::{Backoff, BucketUrl};
+use bytes::Bytes;
+use leasehold_bucket::{Backoff, Bucket, BucketUrl};
 use leasehold_control::{
     Span,
-    settlement::Settlement,
+    settlement::{Settlement, notice_key},
     wire::{Handover, Reply, Request},
 };
-use leasehold_log::first_answer;
+use leasehold_log::{first_answer, hedged};
 use leasehold_model::{Address, Epoch, Incarnation, Jurisdiction, ShardId, Transport, record::Record};
 use tokio::sync::Semaphore;
 
@@ -41,7 +42,15 @@ pub(super) async fn settle_node(
         shared_lengths: lengths.shared,
         sources: Span::gather_by(held.iter().map(|(shard, _)| (*shard, map.sources.get(*shard)))),
     };
-    let handover = match in_jurisdiction(leadership, transport, &settlement).await {
+    let is_restricted = map.nodes.get(&node).is_some_and(|node| !node.jurisdictions.is_empty());
+    let own_bucket = settlement.bucket.as_ref().filter(|_| is_restricted);
+    let own_bucket = own_bucket.and_then(|url| leadership.buckets.named(Some(url)).ok());
+    let by_helper = tokio::select! {
+        biased;
+        handover = in_jurisdiction(leadership, transport, &settlement) => handover,
+        never = give_notice(leadership, own_bucket.as_ref(), node) => never,
+    };
+    let handover = match by_helper {
         Some(handover) => handover,
         None => {
             let here = async {
@@ -51,11 +60,11 @@ pub(super) async fn settle_node(
             let mut nearby = pin!(by_neighbour(leadership, transport, &settlement));
             let outcome = match leadership.env.timeout(HEAD_START, &mut nearby).await {
                 Ok(Some(handover)) => Ok(handover),
-                Ok(None) => here.await,
-                Err(_) => tokio::select! {
+                first => tokio::select! {
                     biased;
-                    Some(handover) = nearby => Ok(handover),
+                    Some(handover) = nearby, if first.is_err() => Ok(handover),
                     outcome = here => outcome,
+                    handover = by_any_writer(leadership, transport, &settlement) => Ok(handover),
                 },
             };
             match outcome {
@@ -70,6 +79,22 @@ pub(super) async fn settle_node(
     let took = leadership.env.now() - began;
     tracing::info!(incarnation = %node, shards = held.len(), ?took, "sealed a node's log");
     metrics::histogram!("leasehold_settle_seconds").record(took);
+    if let Some(bucket) = own_bucket {
+        // A notice that stays does no harm.
+        _ = bucket.delete(vec![notice_key(node)]).await;
+    }
+}
+
+/// Lets changes to a region's tenants be confirmed while a log there waits for its seal.
+async fn give_notice(leadership: &Leadership, bucket: Option<&Bucket>, node: Incarnation) -> ! {
+    if let Some(bucket) = bucket {
+        leadership.env.sleep(HEAD_START).await;
+        let key = notice_key(node);
+        if hedged(&leadership.env, 0, || bucket.put(&key, Bytes::new())).await.is_ok() {
+            leadership.core.lock().leader.gave_notice(node);
+        }
+    }
+    std::future::pending().await
 }
 
 async fn by_neighbour(
@@ -82,8 +107,36 @@ async fn by_neighbour(
     if neighbours.is_empty() || settlement.held.is_empty() {
         return None;
     }
-    let neighbour = &neighbours[env.random() as usize % neighbours.len()];
-    let answer = transport.call(neighbour, Request::Settle(settlement.clone()).encode()).await.ok()?;
+    ask_one(leadership, transport, &neighbours, settlement).await
+}
+
+/// For a leader that is cut from the log's bucket.
+async fn by_any_writer(
+    leadership: &Leadership,
+    transport: &dyn Transport,
+    settlement: &Settlement,
+) -> Handover {
+    let env = &leadership.env;
+    let ask = || async {
+        let writers = leadership.core.lock().leader.writers_of(env.now(), &settlement.bucket);
+        if writers.is_empty() { None } else { ask_one(leadership, transport, &writers, settlement).await }
+    };
+    loop {
+        env.sleep(2 * HEAD_START).await;
+        if let Some(handover) = first_answer(env, 0, ask).await {
+            return handover;
+        }
+    }
+}
+
+async fn ask_one(
+    leadership: &Leadership,
+    transport: &dyn Transport,
+    nodes: &[Address],
+    settlement: &Settlement,
+) -> Option<Handover> {
+    let node = &nodes[leadership.env.random() as usize % nodes.len()];
+    let answer = transport.call(node, Request::Settle(settlement.clone()).encode()).await.ok()?;
     if let Ok(Reply::Settled(handover)) = Reply::decode(&answer) { Some(handover) } else { None }
 }
 

@@ -2,9 +2,13 @@
 //!
 //! To the leader, an outage of the store looks just like a cut with the store and a standby on the other side.
 //! That standby takes over and confirms changes, which the nodes on this side would miss. So standbys make
-//! themselves known, and the leader speaks for the catalog only if none of them has seen a later term.
+//! themselves known, and the leader speaks for the catalog only if none of them has seen a later term. Its log
+//! names them in a [`Quorum`], so that any other successor knows whom to wait for.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use futures::future::try_join_all;
 use leasehold_control::{
@@ -12,25 +16,53 @@ use leasehold_control::{
     timing::{LEASE, RENEW_EVERY},
     wire::{Reply, Request},
 };
-use leasehold_model::{Address, Tick, Transport, record::Record};
+use leasehold_model::{Address, Incarnation, Slot, Tick, Transport, record::Record};
 
 use super::{Shared, leadership::Leadership};
+use crate::leader::Quorum;
 
-/// A standby that is silent for this long, while the leader's log grows, is taken to have stopped.
+/// A standby that is silent for this long is left out of the quorum.
 const MEMORY: Duration = Duration::from_secs(10);
 
-/// When each was last heard.
 #[derive(Default)]
-pub(super) struct Standbys(BTreeMap<Address, Tick>);
+pub(super) struct Standbys {
+    heard: BTreeMap<Address, Tick>,
+    /// Each quorum that a successor may find at the end of the log, with the first slot that names it.
+    promised: VecDeque<(Slot, Quorum)>,
+    saved_below: Slot,
+}
 
 impl Standbys {
     pub fn hear(&mut self, now: Tick, standby: Address) {
-        self.0.insert(standby, now);
+        self.heard.insert(standby, now);
     }
 
-    /// For when a slot has been saved. At any other time, a silent standby may be the successor.
-    pub fn forget_silent(&mut self, now: Tick) {
-        self.0.retain(|_, heard| now - *heard < MEMORY);
+    pub fn recent(&mut self, now: Tick) -> impl Iterator<Item = Address> {
+        self.heard.retain(|_, heard| now - *heard < MEMORY);
+        self.heard.keys().cloned()
+    }
+
+    pub fn promise(&mut self, slot: Slot, quorum: Quorum) {
+        if self.promised.back().is_none_or(|(_, last)| *last != quorum) {
+            self.promised.push_back((slot, quorum));
+        }
+    }
+
+    /// A quorum binds until two slots name the next, since a successor passes over a last one that is damaged.
+    pub fn saved_below(&mut self, end: Slot) {
+        self.saved_below = end;
+        while self.promised.get(1).is_some_and(|(slot, _)| slot.next() < end) {
+            self.promised.pop_front();
+        }
+    }
+
+    /// The coordinators and the number of nodes that meet every promise. Until one is saved, a successor may
+    /// not know that this leader ever led.
+    fn needed(&self) -> Option<(BTreeSet<Address>, usize)> {
+        self.promised.front().filter(|(slot, _)| *slot < self.saved_below)?;
+        let quorums = self.promised.iter().map(|(_, quorum)| quorum);
+        let nodes = quorums.clone().map(|quorum| quorum.nodes).max()?;
+        Some((quorums.flat_map(|quorum| quorum.coordinators.clone()).collect(), nodes))
     }
 }
 
@@ -49,19 +81,34 @@ pub(super) async fn report(shared: &Shared) -> ! {
 
 impl Leadership {
     /// The last change to the catalog that can have been confirmed, if no later term can have confirmed another.
-    pub async fn last_change(&self, transport: &dyn Transport) -> Reply {
-        // A leader that has lost most nodes is the likeliest to have been replaced by one that it doesn't know.
-        let ((version, hears_half), slot) =
-            self.decide(|leader, now| (leader.state().catalog_version, leader.hears_half(now)));
+    pub async fn last_change(&self, transport: &dyn Transport, node: Option<Incarnation>) -> Reply {
+        let (version, slot) = self.decide(|leader, _| leader.state().catalog_version);
         let version = version.min(self.feed.borrow().version);
-        let standbys = Vec::from_iter(self.core.lock().standbys.0.keys().cloned());
-        let agree = standbys.iter().map(|standby| is_latest(transport, standby, self.claim.term));
         tokio::select! {
             biased;
             saved = self.saved(slot) => saved.map_or(Reply::NotLeader, |()| Reply::LastChange(version)),
-            Ok(_) = try_join_all(agree), if hears_half => Reply::LastChange(version),
+            Ok(()) = self.hear_quorum(transport, node) => Reply::LastChange(version),
             () = self.env.sleep(LEASE) => Reply::NotYet,
         }
+    }
+
+    async fn hear_quorum(&self, transport: &dyn Transport, asker: Option<Incarnation>) -> Result<(), ()> {
+        // A successor that has heard every node of the map waits no longer. So one of them must show now that
+        // it follows this leader, by being the asker or by a renewal.
+        let mut since = None;
+        if !asker.is_some_and(|node| self.core.lock().leader.has_follower(node)) {
+            since = Some(self.env.now());
+            self.env.sleep(2 * RENEW_EVERY).await;
+        }
+        let (coordinators, _) = {
+            let (core, now) = (self.core.lock(), self.env.now());
+            core.standbys
+                .needed()
+                .filter(|(_, nodes)| core.leader.is_followed_by(now, since, *nodes))
+                .ok_or(())?
+        };
+        let standbys = coordinators.iter().filter(|it| **it != self.claim.address);
+        try_join_all(standbys.map(|standby| is_latest(transport, standby, self.claim.term))).await.map(drop)
     }
 }
 

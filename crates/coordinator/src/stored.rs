@@ -20,6 +20,8 @@ use leasehold_log::{Log, ReadError};
 use leasehold_model::{Env, Incarnation, Slot, record::Record};
 use serde::{Deserialize, Serialize};
 
+use crate::leader::{Quorum, Rival};
+
 pub(super) const SNAPSHOTS: &str = "control/snapshots/";
 
 /// One slot of a term's log. The last one says all that a successor needs.
@@ -51,6 +53,11 @@ pub(crate) struct Entry {
     pub lengths: Vec<(Incarnation, Slot)>,
     #[serde(default, skip_serializing_if = "SharedLengths::is_empty")]
     pub shared_lengths: SharedLengths,
+    /// `None` if the leader has stopped, or is of release 0.2.1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quorum: Option<Quorum>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rivals: Vec<Rival>,
 }
 
 /// The state is this term's snapshot of `version`, and then the batches from `slot` on.

@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::FutureExt;
-use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, Store};
+use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Store};
 use leasehold_control::wire::Request;
 use leasehold_coordinator::{Coordinator, CoordinatorConfig, read_saved};
 use leasehold_member::{CommitError, Member, Miss, NodeConfig, Owner, RouteError};
@@ -272,14 +272,12 @@ async fn a_change_waits_for_a_silent_owner_in_a_jurisdiction_only_if_its_tenant_
     }
 }
 
-/// An open bug: the dead node may be serving its region's tenants, and nobody can seal its log.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a change waited for a dead node")]
-async fn expected_failure_a_change_does_not_wait_for_a_jurisdictions_only_node_that_has_a_log_bucket() {
+async fn a_change_does_not_wait_for_a_jurisdictions_only_node_that_has_a_log_bucket() {
     let mut cluster = Cluster::start(0).await;
     let url = BucketUrl::memory("logs");
     cluster.kill("c0");
-    let store = Watched { bucket: Bucket::in_memory(), segment_reads: Arc::default() };
+    let store = Watched { bucket: Bucket::in_memory(), segment_reads: Arc::default(), is_cut: false.into() };
     cluster.buckets = cluster.buckets.clone().with(Bucket::new(url.clone(), Arc::new(store)));
     cluster.add_coordinator("c1");
     for (name, jurisdictions) in [("n0", vec![]), ("eu", vec![Jurisdiction::Eu])] {
@@ -300,10 +298,56 @@ async fn expected_failure_a_change_does_not_wait_for_a_jurisdictions_only_node_t
     assert!(node.everywhere(version, [group]).await.is_ok(), "a change waited for a dead node");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_jurisdictions_only_node_that_is_cut_off_with_its_log_bucket_refuses_once_changes_pass_it_by() {
+    let mut cluster = Cluster::start(0).await;
+    let (url, control) = (BucketUrl::memory("logs"), cluster.buckets.control().clone());
+    let logs = Bucket::new(url.clone(), Arc::new(MemoryStore::default()));
+    cluster.kill("c0");
+    cluster.buckets = cluster.buckets.clone().with(logs.clone());
+    cluster.add_coordinator("c1");
+    let view =
+        Arc::new(Watched { bucket: control.clone(), segment_reads: Arc::default(), is_cut: false.into() });
+    let link = Arc::new(Network(cluster.network.0.lock().clone().into()));
+    let start = async |name: &str, jurisdictions, buckets, network: Arc<Network>| {
+        let config =
+            NodeConfig { jurisdictions, log_bucket: Some(url.clone()), ..NodeConfig::new(name, name.into()) };
+        let member = Member::start(cluster.env.clone(), buckets, network, config);
+        cluster.network.0.lock().insert(name.into(), Process::Node(member.clone()));
+        member.ready().await;
+        member
+    };
+    let node = start("n0", vec![], cluster.buckets.clone(), cluster.network.clone()).await;
+    let buckets = Buckets::new(Bucket::new(control.url().clone(), view.clone())).with(logs.clone());
+    let eu = start("eu", vec![Jurisdiction::Eu], buckets, link.clone()).await;
+    assert_eq!(cluster.call("n0", Jurisdiction::Eu.group().shards().next().unwrap()).await.unwrap(), "eu");
+    let group = cluster.add_tenant(1).await;
+    sleep(Duration::from_secs(10)).await;
+
+    // With no leader to expire it, it serves its region's tenants.
+    cluster.kill("c1");
+    cluster.kill("eu");
+    link.0.lock().clear();
+    view.is_cut.store(true, Relaxed);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(eu.check_up_to_date(|| Some(TenantId([1; 16]))).await, Ok(()));
+
+    cluster.add_coordinator("c1");
+    node.everywhere(node.commit(new_tenant(2, group)).await.unwrap(), [group]).await.unwrap();
+    assert!(eu.check_up_to_date(|| Some(TenantId([1; 16]))).await.is_err());
+
+    start("heir", vec![Jurisdiction::Eu], cluster.buckets.clone(), cluster.network.clone()).await;
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(logs.list("changes/").await.unwrap(), []);
+    assert!(eu.check_up_to_date(|| Some(TenantId([1; 16]))).await.is_err());
+}
+
 /// A coordinator's view of a bucket, which notes whether it was asked for a node's segment.
 struct Watched {
     bucket: Bucket,
     segment_reads: Arc<AtomicU32>,
+    /// Listings fail.
+    is_cut: AtomicBool,
 }
 
 #[async_trait::async_trait]
@@ -314,6 +358,9 @@ impl Store for Watched {
         self.bucket.get_range(key, range.unwrap_or(0..u64::MAX)).await
     }
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
+        if self.is_cut.load(Relaxed) {
+            return Err(BucketError::Unavailable("cut off".into()));
+        }
         self.bucket.list(prefix).await
     }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
@@ -331,7 +378,8 @@ impl Store for Watched {
 async fn the_leader_reads_no_log_of_a_jurisdiction_to_sweep_or_to_fail_over() {
     let cluster = Cluster::start(2).await;
     let (bucket, segment_reads) = (cluster.buckets.control().clone(), Arc::<AtomicU32>::default());
-    let watched = Watched { bucket: bucket.clone(), segment_reads: segment_reads.clone() };
+    let watched =
+        Watched { bucket: bucket.clone(), segment_reads: segment_reads.clone(), is_cut: false.into() };
     let buckets = Buckets::new(Bucket::new(bucket.url().clone(), Arc::new(watched)));
     cluster.kill("c0");
     let config = CoordinatorConfig::new("c1".into());
@@ -359,7 +407,8 @@ async fn a_distant_nodes_log_is_folded_by_its_neighbour() {
     let (store, control) = (Bucket::in_memory(), cluster.buckets.control().clone());
     let (url, [leaders_reads, nodes_reads]) = (BucketUrl::memory("far"), <[Arc<AtomicU32>; 2]>::default());
     let buckets = |segment_reads: &Arc<AtomicU32>| {
-        let watched = Watched { bucket: store.clone(), segment_reads: segment_reads.clone() };
+        let watched =
+            Watched { bucket: store.clone(), segment_reads: segment_reads.clone(), is_cut: false.into() };
         Buckets::new(control.clone()).with(Bucket::new(url.clone(), Arc::new(watched)))
     };
     cluster.kill("c0");
@@ -388,7 +437,8 @@ async fn scribes_keep_to_their_jurisdiction_and_the_leader_reads_nothing_that_th
     let cluster =
         Cluster { env: Env::paused(0), buckets: Buckets::new(Bucket::in_memory()), network: Arc::default() };
     let (bucket, segment_reads) = (cluster.buckets.control().clone(), Arc::<AtomicU32>::default());
-    let watched = Watched { bucket: bucket.clone(), segment_reads: segment_reads.clone() };
+    let watched =
+        Watched { bucket: bucket.clone(), segment_reads: segment_reads.clone(), is_cut: false.into() };
     let buckets = Buckets::new(Bucket::new(bucket.url().clone(), Arc::new(watched)));
     let config = CoordinatorConfig { group_width: 256, ..CoordinatorConfig::new("c0".into()) };
     let coordinator = Coordinator::start(cluster.env.clone(), buckets, cluster.network.clone(), config);

@@ -32,6 +32,8 @@ use leasehold_bucket::{BucketUrl, Buckets};
 use leasehold_control::{
     Node, Span, Standing,
     state::{Map, StateVersion},
+    test_write,
+    timing::LONG_POLL,
     timing::SUSPICION,
     watch::{until, update},
     wire::{Intent, Reply, Request, ScribeReport},
@@ -328,6 +330,12 @@ impl Member {
             Ok(Request::Settle(settlement)) => {
                 let handover = settlement.carry_out(&self.shared.env, &self.shared.buckets).await;
                 handover.map_or_else(|cause| Reply::Unreadable(cause.to_string()), Reply::Settled)
+            }
+            Ok(Request::Probe) => {
+                let Shared { env, buckets, config, .. } = &*self.shared;
+                let write =
+                    async { test_write(env, &buckets.named(config.log_bucket.as_ref()).ok()?).await.ok() };
+                env.timeout(LONG_POLL, write).await.ok().flatten().map_or(Reply::NotYet, |()| Reply::Done)
             }
             Ok(_) => Reply::NotLeader,
             Err(error) => Reply::Unreadable(error.to_string()),

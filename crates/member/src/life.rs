@@ -131,11 +131,15 @@ async fn join(shared: &Shared, bucket: &Bucket) -> Option<Incarnation> {
         knows_scribes: config.storage.scribes_from.is_some(),
         standing: Standing::Serving,
     };
-    let request = Request::Join(link.term(), node);
+    let term = link.term();
+    let request = Request::Join(term, node);
     let mut backoff = Backoff::new(Duration::from_millis(20), RENEW_EVERY);
     loop {
         match link.ask(&request, LEASE).await {
-            Ok(Reply::Done) => return Some(incarnation),
+            Ok(Reply::Done) => {
+                link.first_term.get_or_init(|| term);
+                return Some(incarnation);
+            }
             Ok(_) => return None,
             Err(_) if *shared.wish.borrow() != Intent::Serve => return None,
             Err(_) => link.pause(backoff.next_pause()).await,

@@ -4,7 +4,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU32, Ordering},
     },
     time::Duration,
@@ -19,7 +19,7 @@ use leasehold_control::{
     watch::{until, update},
     wire::{Reply, Request},
 };
-use leasehold_model::{Address, CallError, Env, Tick, Transport};
+use leasehold_model::{Address, CallError, Env, Incarnation, Tick, Transport};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -53,13 +53,27 @@ pub(super) struct Link {
     announcements: watch::Sender<()>,
     /// How many nodes will look at the bucket together when the leader goes.
     pub fleet_size: AtomicU32,
+    /// The term in which this process first joined.
+    pub first_term: OnceLock<Term>,
 }
 
 impl Link {
     pub fn new(env: Env, bucket: Bucket, transport: Arc<dyn Transport>) -> Self {
         let answers = watch::Sender::new(env.now());
-        let (leader, in_touch, heard, refusals, announcements, fleet_size) = Default::default();
-        Self { env, bucket, transport, leader, in_touch, answers, heard, refusals, announcements, fleet_size }
+        let (leader, in_touch, heard, refusals, announcements, fleet_size, first_term) = Default::default();
+        Self {
+            env,
+            bucket,
+            transport,
+            leader,
+            in_touch,
+            answers,
+            heard,
+            refusals,
+            announcements,
+            fleet_size,
+            first_term,
+        }
     }
 
     pub fn term(&self) -> Term {
@@ -169,9 +183,9 @@ impl Link {
     }
 
     /// The last change to the catalog, if the leader can show that it has no successor.
-    pub async fn last_change(&self) -> Option<StateVersion> {
+    pub async fn last_change(&self, me: Option<Incarnation>) -> Option<StateVersion> {
         let address = self.leader.borrow().as_ref()?.address.clone();
-        match Reply::decode(&self.transport.call(&address, Request::LastChange.encode()).await.ok()?) {
+        match Reply::decode(&self.transport.call(&address, Request::LastChange(me).encode()).await.ok()?) {
             Ok(Reply::LastChange(version)) => Some(version),
             // A leader of 0.2.1 can't show it, and functions must serve through an outage during an upgrade too.
             Ok(Reply::Unreadable(_)) => Some(StateVersion::default()),

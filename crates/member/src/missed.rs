@@ -9,7 +9,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, persist};
-use leasehold_control::{LEASE, state::StateVersion, timing::LONG_POLL, watch::until};
+use leasehold_control::{
+    LEASE, settlement::notice_key, state::StateVersion, timing::LONG_POLL, watch::until,
+};
 use leasehold_model::{TenantId, Tick};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -225,13 +227,21 @@ async fn look_when_needed(shared: Arc<Shared>, witness: Witness) {
 }
 
 async fn look(shared: Arc<Shared>, witness: Witness, turn: u64) -> Option<()> {
-    let Shared { env, buckets, link, marks, view, .. } = &*shared;
+    let Shared { env, buckets, config, link, marks, view, .. } = &*shared;
     let ask = async {
         match witness {
             Witness::ControlBucket => Some(list(buckets.control()).await.ok()?.pop().unwrap_or_default()),
-            Witness::Leader => link.last_change().await,
+            Witness::Leader => {
+                let me = view.borrow().local.as_ref().map(|(me, _)| *me);
+                link.last_change(me).await
+            }
             Witness::OwnLog => {
-                let (_, storage) = view.borrow().local.clone()?;
+                let (me, storage) = view.borrow().local.clone()?;
+                // Before the put, since the notice is deleted once the log is sealed.
+                if !config.jurisdictions.is_empty() {
+                    let notice = buckets.named(config.log_bucket.as_ref()).ok()?.get(&notice_key(me)).await;
+                    (notice == Err(BucketError::NotFound)).then_some(())?;
+                }
                 storage.gate().pass().await.ok().map(|()| StateVersion::default())
             }
         }

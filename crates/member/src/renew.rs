@@ -51,6 +51,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
             node,
             intent: if surrendered { Intent::Surrender } else { *wish.borrow() },
             applied: *shared.applied.borrow(),
+            first_term: link.first_term.get().copied(),
             log_lag_ms: health.failing_for.unwrap_or_default().as_millis() as u64,
             log_crawls: health.is_crawling,
             unreachable: unreachable.borrow().clone(),

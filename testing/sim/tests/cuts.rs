@@ -264,10 +264,8 @@ fn a_newcomer_that_no_peer_has_reached_never_owns_an_object() {
     assert!(!owned.contains(&true), "an unreachable newcomer owned objects");
 }
 
-/// An open bug: only balancing waits for a newcomer to be reached.
 #[test]
-#[should_panic(expected = "an unreachable newcomer inherited objects")]
-fn expected_failure_a_drain_passes_over_a_newcomer_that_no_peer_has_reached() {
+fn a_drain_passes_over_a_newcomer_that_no_peer_has_reached() {
     let run = async |sim: Sim| {
         let cluster = Cluster::start(sim.clone(), Shape { objects: 64, ..Shape::default() }).await;
         sim.sleep(Duration::from_secs(10)).await;

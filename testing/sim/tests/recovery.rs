@@ -267,6 +267,25 @@ fn a_region_whose_nodes_are_lost_fails_over_to_another() {
     play("large region and leader lost", large, lose_with_leader).is_within(15.0, 6);
 }
 
+#[test]
+fn a_dead_node_is_settled_though_the_leader_alone_is_cut_from_its_log_bucket() {
+    for kind in KINDS {
+        let run = async move |sim: Sim| {
+            let cluster =
+                Cluster::start(sim.clone(), Shape { nodes: 6, regions: 2, ..Shape::default() }).await;
+            sim.sleep(seconds(5.0)).await;
+            let (leader, witness) = (cluster.leaders()[0], cluster.member(cluster.nodes()[0]));
+            cluster.cut_both_ways(Side::One(leader), Side::One(cluster.store(1)), kind, seconds(60.0));
+            let node = cluster.nodes()[1];
+            let (dead, _) = cluster.member(node).incarnation().unwrap();
+            sim.kill(node);
+            sim.sleep(seconds(7.0)).await;
+            assert!(witness.has_departed(dead), "{kind:?}");
+        };
+        Sim::run(0, run).unwrap();
+    }
+}
+
 /// `time` is in seconds, and should hold whole rounds of sweeping.
 fn assert_store_is_asked_little(nodes: usize, time: u64) {
     let run = move |sim: Sim| async move {

@@ -149,20 +149,109 @@ fn a_region_that_is_cut_off_with_its_bucket_serves_just_the_tenants_whose_change
     });
 }
 
-/// An open bug. To the old leader and its nodes, this is exactly an outage of the store. Its successor may be
-/// new, or a standby that had lost touch with it earlier.
+#[test]
+fn the_last_node_serves_through_an_outage_of_the_store() {
+    play(Shape { nodes: 5, ..Shape::default() }, |cluster, kind| async move {
+        cluster.cut_both_ways(Side::Stores, Side::Everything, kind, CUT);
+        cluster.sim.sleep(LAPSE).await;
+        cluster.nodes()[1..].iter().for_each(|node| cluster.sim.kill(*node));
+        for _ in 0..6 {
+            cluster.sim.sleep(LAPSE).await;
+            assert!(serves(&cluster, cluster.nodes()[0], TENANT).await);
+        }
+    });
+}
+
+#[test]
+fn a_node_that_was_expired_just_before_an_outage_of_the_store_serves_through_it() {
+    play(Shape::default(), |cluster, kind| async move {
+        let node = cluster.nodes()[0];
+        cluster.sim.pause(node, 0, 2 * LAPSE);
+        cluster.sim.sleep(LAPSE).await;
+        cluster.cut_both_ways(Side::Stores, Side::Everything, kind, CUT);
+        cluster.sim.sleep(3 * LAPSE).await;
+        assert!(cluster.member(node).incarnation().is_none() && serves(&cluster, node, TENANT).await);
+    });
+}
+
+/// Cuts every coordinator and the first `nodes` off from the store and the rest, which get a new coordinator.
+async fn start_a_stranger_beyond_a_cut(cluster: &Arc<Cluster>, kind: CutKind, nodes: usize) {
+    let (all, old) = (cluster.nodes(), cluster.coordinators());
+    cluster.start_coordinator(old.len());
+    let beyond = [&all[nodes..], &[cluster.coordinators()[old.len()], cluster.store(0)]].concat();
+    part(cluster, kind, &[&all[..nodes], &old].concat(), &beyond);
+    cluster.sim.sleep(3 * LAPSE).await;
+}
+
+#[test]
+fn a_coordinator_that_the_leader_does_not_know_confirms_no_change_while_that_leader_may_serve() {
+    async fn test(cluster: Arc<Cluster>, kind: CutKind) {
+        let nodes = cluster.nodes();
+        start_a_stranger_beyond_a_cut(&cluster, kind, 2).await;
+        assert!(serves(&cluster, nodes[0], TENANT).await);
+        assert!(!change(&cluster, nodes[2], TENANT, GroupId(0)).await);
+        cluster.sim.sleep(CUT).await;
+        assert!(change(&cluster, nodes[2], TENANT, GroupId(0)).await);
+    }
+    [1, 3].into_iter().for_each(|coordinators| play(Shape { coordinators, ..Shape::default() }, test));
+}
+
+#[test]
+fn a_standby_that_the_leader_has_forgotten_confirms_no_change_while_that_leader_may_serve() {
+    play(Shape::default(), |cluster, kind| async move {
+        let (nodes, leader) = (cluster.nodes(), cluster.leaders()[0]);
+        let standbys = Vec::from_iter(cluster.coordinators().into_iter().filter(|it| *it != leader));
+        let old = [nodes[0], nodes[1], leader, standbys[0]];
+        // The node is expired meanwhile, so no incarnation is on both leaders' maps.
+        part(&cluster, kind, &old, &[nodes[2], standbys[1]]);
+        cluster.sim.sleep(3 * LAPSE).await;
+        part(&cluster, kind, &old, &[cluster.store(0)]);
+        cluster.sim.sleep(3 * LAPSE).await;
+        assert!(serves(&cluster, nodes[0], TENANT).await);
+        assert!(!change(&cluster, nodes[2], TENANT, GroupId(0)).await);
+    });
+}
+
+#[test]
+fn a_lone_coordinator_is_replaced_though_a_node_is_lost_with_it() {
+    play(Shape { coordinators: 1, ..Shape::default() }, |cluster, kind| async move {
+        let nodes = cluster.nodes();
+        start_a_stranger_beyond_a_cut(&cluster, kind, 1).await;
+        assert!(change(&cluster, nodes[2], TENANT, GroupId(0)).await);
+        assert!(!serves(&cluster, nodes[0], TENANT).await);
+    });
+}
+
+#[test]
+fn after_every_coordinator_and_a_node_are_lost_changes_wait_until_the_other_nodes_restart() {
+    play(Shape::default(), |cluster, _| async move {
+        let nodes = cluster.nodes();
+        cluster.coordinators().into_iter().chain([nodes[0]]).for_each(|it| cluster.sim.kill(it));
+        cluster.start_coordinator(0);
+        cluster.sim.sleep(2 * LAPSE).await;
+        for seat in [1, 2] {
+            assert!(!change(&cluster, nodes[2], TENANT, GroupId(0)).await);
+            cluster.terminate(nodes[seat]).await;
+            cluster.start_node(seat);
+            cluster.sim.sleep(LAPSE).await;
+        }
+        assert!(change(&cluster, cluster.nodes()[0], TENANT, GroupId(0)).await);
+    });
+}
+
+/// An open bug. To the old side this is exactly an outage of the store, and to the new side a loss of power.
 #[test]
 #[should_panic(expected = "a node served after it had missed a change")]
-fn expected_failure_nodes_that_are_cut_off_with_the_leader_refuse_once_a_coordinator_that_it_does_not_know_leads()
- {
+fn expected_failure_a_cluster_that_is_cut_off_from_its_store_refuses_once_another_is_started_there() {
     let run = async |sim: Sim| {
-        let cluster = Cluster::start(sim.clone(), Shape { coordinators: 1, ..Shape::default() }).await;
+        let cluster = Cluster::start(sim.clone(), Shape::default()).await;
         let (nodes, old) = (cluster.nodes(), cluster.coordinators());
-        cluster.start_coordinator(1);
-        let beyond = [nodes[2], cluster.coordinators()[1], cluster.store(0)];
-        part(&cluster, CutKind::Drop, &[&nodes[..2], &old].concat(), &beyond);
+        cluster.start_coordinator(3);
+        cluster.start_node(3);
+        let beyond = [cluster.nodes()[3], cluster.coordinators()[3], cluster.store(0)];
+        part(&cluster, CutKind::Drop, &[nodes.clone(), old].concat(), &beyond);
         sim.sleep(3 * LAPSE).await;
-        change(&cluster, nodes[2], TENANT, GroupId(0)).await && serves(&cluster, nodes[0], TENANT).await
+        change(&cluster, beyond[0], TENANT, GroupId(0)).await && serves(&cluster, nodes[0], TENANT).await
     };
     assert!(!Sim::run(0, run).unwrap(), "a node served after it had missed a change");
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use leasehold_bucket::BucketUrl;
 use leasehold_control::{
-    EXPIRY,
+    EXPIRY, Node,
     state::Change,
     timing::{HEARTBEAT, RENEW_EVERY},
 };
@@ -44,15 +44,27 @@ impl Leader {
     pub fn neighbours_of(&self, now: Tick, dead: Incarnation) -> Vec<Address> {
         let map = &self.state.map;
         let Some(dead) = map.nodes.get(&dead) else { return Vec::new() };
-        if dead.log_bucket.is_none() || map.nodes.values().all(|node| node.region == dead.region) {
+        if map.nodes.values().all(|node| node.region == dead.region) {
             return Vec::new();
         }
-        let near = map
-            .serving_nodes()
-            .filter(|node| node.region == dead.region && node.log_bucket == dead.log_bucket);
+        let near = self.sound_writers(now, &dead.log_bucket).filter(|node| node.region == dead.region);
+        near.map(|node| node.address.clone()).collect()
+    }
+
+    /// The nodes that can reach a log bucket for a leader that can't. One that has lost the control bucket is replaced.
+    pub fn writers_of(&self, now: Tick, bucket: &Option<BucketUrl>) -> Vec<Address> {
+        self.sound_writers(now, bucket).map(|node| node.address.clone()).collect()
+    }
+
+    fn sound_writers(&self, now: Tick, bucket: &Option<BucketUrl>) -> impl Iterator<Item = &Node> {
+        let nodes = self.state.map.serving_nodes().map(|node| &**node);
         // A node of 0.2.1 can't do the job.
-        let able = near.filter(|node| node.knows_scribes && self.leases[&node.incarnation].is_sound(now));
-        able.map(|node| node.address.clone()).collect()
+        nodes.filter(move |node| {
+            bucket.is_some()
+                && node.log_bucket == *bucket
+                && node.knows_scribes
+                && self.leases[&node.incarnation].is_sound(now)
+        })
     }
 
     /// Lets nodes write shared logs to their buckets, if `able` are all the nodes that there are.

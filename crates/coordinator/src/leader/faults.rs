@@ -1,5 +1,5 @@
 //! Faults that look like a dead node and are not: the leader's own pause or isolation.
-//! None of this bears on safety. It keeps healthy nodes in place.
+//! No shard's safety rests on this. It keeps healthy nodes in place.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -19,6 +19,7 @@ impl Leader {
     pub(super) fn excuse_own_pause(&mut self, now: Tick) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         if gap > PAUSE {
+            self.woke_at = Some(now);
             for lease in self.leases.values_mut() {
                 (lease.began, lease.heard) = (now.min(lease.began + gap), now.min(lease.heard + gap));
             }
@@ -61,9 +62,9 @@ impl Leader {
         self.schedule.last_saved = Some(now);
     }
 
-    pub fn hears_half(&self, now: Tick) -> bool {
-        let (heard, fleet) = self.roll_call(now);
-        2 * heard >= fleet
+    /// Whether a message that was read at `heard` can't have waited through a pause of this process.
+    pub(super) fn is_fresh(&self, now: Tick, heard: Tick) -> bool {
+        now - self.last_tick <= PAUSE && self.woke_at.is_none_or(|woke| heard > woke + PAUSE)
     }
 
     /// Counts by name, so that a node which has restarted isn't also counted as missing.

@@ -31,6 +31,8 @@ pub(super) struct Lease {
     /// with it, and never the wait for its lease.
     pub earlier_silence: Duration,
     pub applied: StateVersion,
+    /// The term in which its process first joined, if it has said.
+    pub first_term: Option<Term>,
     pub health: Health,
     /// The nodes that were there before it are not yet known to reach it, or to reach it again.
     pub is_newcomer: bool,
@@ -94,6 +96,7 @@ impl Leader {
             node,
             intent,
             applied,
+            first_term,
             log_lag_ms,
             log_crawls,
             unreachable,
@@ -117,7 +120,7 @@ impl Leader {
         // If a node finds a new leader at once, its silence was the last leader's fault.
         let earlier = std::mem::take(&mut lease.earlier_silence);
         let silence = if gap > SUSPICION { gap + earlier } else { gap };
-        lease.has_spoken = true;
+        (lease.has_spoken, lease.first_term) = (true, first_term);
         lease.health.note_silence(silence, pauses);
         lease.applied = lease.applied.max(applied);
         let is_excused = log_crawls && !self.crawlers.is_alone(now, &self.state.map.nodes[&node].name);
@@ -170,7 +173,8 @@ impl Leader {
         }
         let runs = self.state.map.runs();
         let held = runs.filter(|(_, holding)| holding.owner.is_some_and(|owner| nodes.contains(&owner)));
-        let regions = nodes.iter().filter_map(|node| self.state.map.nodes[*node].region_with_own_bucket());
+        let speaking = nodes.iter().filter(|node| !self.silenced.contains(node));
+        let regions = speaking.filter_map(|node| self.state.map.nodes[*node].region_with_own_bucket());
         let regions = BTreeSet::from_iter(regions);
         let at_home = self.state.map.homes.iter().filter(|(_, home)| regions.contains(home));
         held.map(|(span, _)| span.group()).chain(at_home.map(|(group, _)| *group)).collect()

@@ -13,6 +13,7 @@ mod leases;
 mod names;
 mod placement;
 mod report;
+mod rivals;
 mod shards;
 #[cfg(test)]
 mod tests;
@@ -34,12 +35,15 @@ use leasehold_model::{
     catalog::{Conflict, Edit, Transaction},
 };
 
-pub(crate) use self::health::LONGEST_KNOCK;
 use self::{
     buckets::BucketWatch,
     health::{Crawlers, Cuts, HoldOffs, Patience},
     leases::Lease,
     placement::{Balancer, Usages, Weights},
+};
+pub(crate) use self::{
+    health::LONGEST_KNOCK,
+    rivals::{Quorum, Rival},
 };
 
 /// A release follows its recall within this time, and nodes have heard of the heir in as long again.
@@ -65,10 +69,15 @@ pub(crate) struct Leader {
     /// For how long before that they are known to have granted none, as far as that may count.
     interregnum: Duration,
     last_tick: Tick,
+    /// When this process last came out of a pause.
+    woke_at: Option<Tick>,
+    rivals: Vec<Rival>,
     /// One for each node that is not expired.
     leases: BTreeMap<Incarnation, Lease>,
     /// Who was expired in this term.
     expired: BTreeSet<Incarnation>,
+    /// The expired nodes that have been given notice, and so no longer serve their regions' tenants.
+    silenced: BTreeSet<Incarnation>,
     buckets: BTreeMap<Option<BucketUrl>, BucketWatch>,
     /// How many leaders in a row have resigned because they heard under half of the fleet.
     resignations: u32,
@@ -114,7 +123,10 @@ impl Leader {
             started: now,
             interregnum: Duration::ZERO,
             last_tick: now,
+            woke_at: None,
+            rivals: Vec::new(),
             expired: BTreeSet::new(),
+            silenced: BTreeSet::new(),
             buckets: BTreeMap::new(),
             resignations,
             alone_at: now,
@@ -203,6 +215,7 @@ impl Leader {
     pub fn tick(&mut self, now: Tick) {
         self.excuse_own_pause(now);
         self.part_namesakes();
+        self.outlast_rivals(now);
         self.measure_patience(now);
         if self.hears_enough(now) {
             self.judge_health(now);

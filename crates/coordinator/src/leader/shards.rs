@@ -101,12 +101,18 @@ impl Leader {
         self.effects.push(Effect::Settle { node, bucket, held: held.collect() });
     }
 
+    /// The node's [notice](leasehold_control::settlement::notice_key) is in its log bucket.
+    pub fn gave_notice(&mut self, node: Incarnation) {
+        self.silenced.insert(node);
+    }
+
     pub fn settled(&mut self, now: Tick, node: Incarnation, handover: &Handover) {
         assert_eq!(self.state.map.standing(node), Some(Standing::Expired));
         self.shards_failed_over += handover.0.iter().map(|(span, ..)| u64::from(span.count())).sum::<u64>();
         self.vacate(now, node, handover);
         assert!(self.state.map.runs_of(node).next().is_none(), "a settling covers all that the node held");
         self.record(Change::Depart(node));
+        self.silenced.remove(&node);
         // Moves would compete with the heirs' restores.
         self.schedule.settling.extend(now, 2 * SETTLE);
         self.assign_vacant(now);
@@ -156,7 +162,12 @@ impl Leader {
         let is_last_resort = |node| self.verdict(now, node) != Verdict::Well;
         let (map, weights, usages, group_width) =
             (&self.state.map, &self.weights, &self.usages, self.group_width);
-        Fleet::new(Facts { now, map, weights, usages, group_width }, is_fit, is_last_resort)
+        Fleet::new(
+            Facts { now, map, weights, usages, group_width },
+            is_fit,
+            is_last_resort,
+            self.unreached_newcomers(now),
+        )
     }
 
     /// Whether some nodes are likely to turn up in a moment.
@@ -201,7 +212,8 @@ impl Leader {
         let mut fleet = self.fleet(now);
         fleet.evacuate();
         let Schedule { settling, loads_known, .. } = &self.schedule;
-        let is_early = self.has_unreached_newcomer(now) && now < settling.began + SETTLE * BURST_LIMIT;
+        let is_early =
+            !self.unreached_newcomers(now).is_empty() && now < settling.began + SETTLE * BURST_LIMIT;
         if now >= settling.until.max(*loads_known) && !is_early {
             balancer.plan(&mut fleet);
         }

@@ -9,7 +9,7 @@
 //! | Its machine takes a connection | It may be slow | Gets all of the fleet's patience, or a renewal more for each of a few others that are slow |
 //! | Neither | It is dead or cut off, since a kernel takes connections for a process that is starved | Gets the least |
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use leasehold_control::{
     EXPIRY, Standing,
@@ -91,8 +91,10 @@ impl Leader {
         self.leases.entry(node).and_modify(|lease| lease.health.reached = peers);
     }
 
-    /// Whether some node has yet to be reached, and has not had the time to be found unreachable.
-    pub(in crate::leader) fn has_unreached_newcomer(&self, now: Tick) -> bool {
-        self.leases.values().any(|lease| lease.is_unreached && now - lease.began < EXPIRY)
+    /// The nodes that have yet to be reached, and have not had the time to be found unreachable.
+    pub(in crate::leader) fn unreached_newcomers(&self, now: Tick) -> BTreeSet<Incarnation> {
+        let unreached =
+            self.leases.iter().filter(|(_, lease)| lease.is_unreached && now - lease.began < EXPIRY);
+        unreached.map(|(node, _)| *node).collect()
     }
 }

@@ -125,6 +125,8 @@ pub(super) struct Fleet<'a> {
     fit: Vec<&'a Node>,
     /// Those that are given shards only if no other may take them.
     last_resorts: Vec<&'a Node>,
+    /// Their peers may turn out not to reach them.
+    unreached: BTreeSet<Incarnation>,
     /// The nodes whose logs no other may read.
     irreplaceable: Vec<Incarnation>,
     /// The regions that have a node.
@@ -137,6 +139,7 @@ impl<'a> Fleet<'a> {
         Facts { now, map, weights, usages, group_width }: Facts<'a>,
         is_fit: impl Fn(Incarnation) -> bool,
         is_last_resort: impl Fn(Incarnation) -> bool,
+        unreached: BTreeSet<Incarnation>,
     ) -> Self {
         let fit = map.nodes.values().map(|node| &**node);
         let fit = fit.filter(|node| node.standing == Standing::Serving && is_fit(node.incarnation));
@@ -159,6 +162,7 @@ impl<'a> Fleet<'a> {
             holders,
             fit,
             last_resorts,
+            unreached,
             irreplaceable,
             regions: map.nodes.values().map(|node| &node.region).collect(),
             moves,
@@ -293,12 +297,16 @@ impl<'a> Fleet<'a> {
     }
 
     /// The nodes that a group's shards may go to. A home region gives way when it has no fit
-    /// node. A jurisdiction never does.
+    /// node. A jurisdiction never does. An unreached newcomer is taken only if it has no equal.
     fn pool(&self, group: GroupId) -> Vec<Incarnation> {
         let choices =
             [(&self.fit, false), (&self.fit, true), (&self.last_resorts, false), (&self.last_resorts, true)];
         let mut pools = choices.into_iter().map(|(nodes, anywhere)| self.allowed(group, nodes, anywhere));
-        pools.find(|pool| !pool.is_empty()).unwrap_or_default()
+        let mut pool = pools.find(|pool| !pool.is_empty()).unwrap_or_default();
+        if pool.iter().any(|node| !self.unreached.contains(node)) {
+            pool.retain(|node| !self.unreached.contains(node));
+        }
+        pool
     }
 
     fn allowed(&self, group: GroupId, nodes: &[&Node], anywhere: bool) -> Vec<Incarnation> {

@@ -209,6 +209,7 @@ impl World {
         }
         for (node, actor) in self.actors.iter_mut().filter(|(_, actor)| actor.is_heard) {
             let renewal = Renewal {
+                first_term: None,
                 needed_slots: None,
                 owners_lengths: Default::default(),
                 shared_lengths: Default::default(),

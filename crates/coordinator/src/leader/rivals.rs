@@ -1,0 +1,101 @@
+//! Confirms no change while an earlier leader may still be telling nodes that there is none.
+//!
+//! A leader that has lost the store speaks for the catalog if it hears the [`Quorum`] that its log names. To its
+//! successor it is a [`Rival`] until that quorum is known to be broken. Usually the successor is one of its coordinators.
+//!
+//! A loss of power to every machine looks just like a cut with every machine beyond it, and must not end changes for
+//! good. So a rival is also taken for dead if nodes serve here and none of them has been running since its term.
+
+use std::collections::BTreeSet;
+
+use leasehold_control::{EXPIRY, LEASE, StateVersion, term::Term};
+use leasehold_model::{Address, Incarnation, Tick};
+use serde::{Deserialize, Serialize};
+
+use super::Leader;
+
+/// Whom a leader must hear, to speak without the store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Quorum {
+    pub term: Term,
+    /// All of these, of which it is one.
+    pub coordinators: BTreeSet<Address>,
+    /// And so many of the nodes in its map.
+    pub nodes: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Rival {
+    quorum: Quorum,
+    /// The names in its map that no later leader has heard.
+    unheard: BTreeSet<String>,
+    /// Since when it has had too few nodes, or has been taken for dead.
+    #[serde(skip)]
+    beaten_at: Option<Tick>,
+}
+
+impl Leader {
+    /// Takes the rivals of the last term that counts, and that term's own quorum.
+    pub fn with_rivals(mut self, rivals: Vec<Rival>, last: Option<Quorum>) -> Self {
+        let unheard = BTreeSet::from_iter(self.live_names().into_iter().cloned());
+        self.rivals = rivals;
+        self.rivals.extend(last.map(|quorum| Rival { quorum, unheard, beaten_at: None }));
+        self
+    }
+
+    pub fn rivals(&self) -> &[Rival] {
+        &self.rivals
+    }
+
+    /// A leader with no standby needs half of the nodes, so that it can be replaced though a few of them are dead.
+    pub fn quorum(&self, coordinators: BTreeSet<Address>) -> Quorum {
+        let nodes = if coordinators.len() > 1 { 1 } else { self.live_names().len().div_ceil(2).max(1) };
+        Quorum { term: self.term, coordinators, nodes }
+    }
+
+    /// Whether the node is live, and its joining is saved.
+    pub fn has_follower(&self, node: Incarnation) -> bool {
+        self.leases.get(&node).is_some_and(|lease| lease.applied > StateVersion::default())
+    }
+
+    /// Whether so many followers have renewed within a lease, and after `since`.
+    pub fn is_followed_by(&self, now: Tick, since: Option<Tick>, nodes: usize) -> bool {
+        let is_recent = |heard| now - heard < LEASE && Some(heard) > since && self.is_fresh(now, heard);
+        let mut recent =
+            self.leases.iter().filter(|(node, lease)| is_recent(lease.heard) && self.has_follower(**node));
+        let mut names = BTreeSet::new();
+        recent.any(|(node, _)| names.insert(&self.state.map.nodes[node].name) && names.len() >= nodes)
+    }
+
+    /// The coordinator at this address has seen this term, and so will agree to no earlier one.
+    pub fn note_coordinator(&mut self, address: &Address) {
+        self.rivals.retain(|rival| !rival.quorum.coordinators.contains(address));
+    }
+
+    pub(super) fn outlast_rivals(&mut self, now: Tick) {
+        let heard = self.leases.iter().filter(|(_, lease)| lease.has_spoken);
+        self.rivals.retain_mut(|Rival { quorum, unheard, beaten_at }| {
+            heard.clone().for_each(|(node, _)| _ = unheard.remove(&self.state.map.nodes[node].name));
+            let is_all_new = heard.clone().next().is_some()
+                && heard.clone().all(|(_, lease)| lease.first_term.is_none_or(|first| first > quorum.term));
+            *beaten_at = (unheard.len() < quorum.nodes || is_all_new).then(|| beaten_at.unwrap_or(now));
+            // It goes on counting a node for a lease after it last heard it.
+            !unheard.is_empty() && beaten_at.is_none_or(|at| now - at < EXPIRY)
+        });
+    }
+
+    pub fn warn_of_rivals(&self) {
+        for Rival { quorum, unheard, .. } in self.rivals.iter().filter(|rival| rival.beaten_at.is_none()) {
+            tracing::warn!(
+                coordinators = ?quorum.coordinators,
+                nodes = ?Vec::from_iter(unheard.iter().take(10)),
+                "no change is confirmed, since these may be cut off and still serving; bring back one of the \
+                 coordinators or all of the nodes, or if they are gone for good, restart every other node"
+            );
+        }
+    }
+
+    fn live_names(&self) -> BTreeSet<&String> {
+        self.state.map.live_nodes().map(|node| &node.name).collect()
+    }
+}

@@ -1,0 +1,44 @@
+# A successor that the leader didn't know confirmed changes behind its back
+
+**Found by** a model tester of [the fix for nodes that are cut off together](cut-off-together.md), as two bugs.
+
+**How it showed.**
+
+- The leader and half of the nodes were cut off from the store. A new coordinator, or a standby that the leader had forgotten, led beyond the cut and confirmed a deploy. The old side ran the old code.
+- With the store paused and two of three nodes killed, the last node answered 503 to requests that call no object, though every coordinator was up. 0.2.1 served them.
+
+**Cause.** Only the old leader held back, and it had to guess. It spoke without the store if it heard its standbys and half of the nodes. That was too little for the first case, and too much for the second.
+
+**The fix.** The leader writes in each entry whom it must hear in order to speak: itself, its standbys and one node, or half of the nodes if it has no standby. It keeps to every such quorum that a successor
+could find at the end of its log. The successor confirms no change until the quorum is broken, and hands that duty on in its own entries (`leader/rivals.rs`). It still leads, so failovers don't wait.
+
+| The quorum is broken when | As after |
+| --- | --- |
+| The last entry names none | A clean stop |
+| One of its coordinators' addresses leads or stands by in a later term | Any ordinary takeover, or a restart |
+| Every node of the old map has been heard, by name | New coordinators on new addresses |
+| Too few are unheard, for 3.2 s | The loss of a lone coordinator with a few nodes |
+| No node here has been running since that term, for 3.2 s | A loss of power, with new addresses and names; or an operator's restart of the survivors |
+
+**Rejected.**
+
+| Way | Why not |
+| --- | --- |
+| An unknown coordinator may not lead | Dead nodes' objects would wait with it, though the store and a coordinator are up |
+| The old leader speaks for a fixed time, and the new one waits it out | Every function would stop in any longer outage of the store, and each cold start would hold deploys up for as long |
+| Telling a survivor by its incarnation | In the tester's case the node beyond the cut had been expired first, so it joined as a new one. Renewals name the process's first term instead |
+
+**A wrong first version** waited 3.2 s even when every node had been heard, for the sake of an expired node that asks the old leader. `a_restarted_coordinator_finds_the_end_of_a_long_log_at_once` caught the delay.
+Such a node now waits for a renewal from one that is in the map.
+
+**Tests.** In `testing/sim/tests/stale.rs`: `the_last_node_serves_through_an_outage_of_the_store`, the two that end in `confirms_no_change_while_that_leader_may_serve`, and three for the ways out.
+
+**Cost.**
+
+- If every coordinator and a node are lost for good, and the new coordinators have new addresses, changes take effect but answer 503 until the other nodes are restarted. The leader's log says so.
+- The first change after a cold start on new addresses and names waits 3.2 s.
+- In an outage of the store, each request on an expired node waits 1 s. A coordinator with no standby still needs half of the nodes.
+- Entries have two new fields and renewals one, which 0.2.1 ignores. A successor of 0.2.1 waits for nobody.
+
+**Still open.** Every node beyond the cut was started after it began. That side sees just what it sees after a loss of power, and the other just an outage of the store. Closing it means stopping every function in such an outage, or
+confirming no change after a cold start on new machines. The test is `expected_failure_a_cluster_that_is_cut_off_from_its_store_refuses_once_another_is_started_there`.
