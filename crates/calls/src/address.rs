@@ -110,7 +110,7 @@ fn read_origin(text: &str) -> Option<(Origin, &str)> {
     let (at_ms, namespace, id) = (words.next()?.parse().ok()?, words.next()?, words.next()?);
     let object = namespace.parse().ok().zip(id.parse().ok());
     let object = object.map(|(namespace, id)| ObjectKey { kind: Kind::Durable, namespace, id });
-    Some((Origin { at_ms, object }, words.next()?))
+    Some((Origin::new(at_ms, object), words.next()?))
 }
 
 impl FromStr for Target {

@@ -75,9 +75,9 @@ impl Gate for ProcessGate {
     }
 
     fn has_undone_writes_since(&self, origin: &Origin) -> bool {
-        self.0
-            .upgrade()
-            .is_none_or(|host| host.intake().undone_at_ms(origin.object.as_ref()) >= Some(origin.at_ms))
+        self.0.upgrade().is_none_or(|host| {
+            host.intake().undone_at_ms(origin.object.as_ref()).is_some_and(|at_ms| origin.may_precede(at_ms))
+        })
     }
 
     fn starting_call(&self) -> Option<OwnedRwLockReadGuard<()>> {

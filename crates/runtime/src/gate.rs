@@ -9,6 +9,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
+    time::{Instant, SystemTime},
 };
 
 use bytes::Bytes;
@@ -35,8 +36,27 @@ pub struct Closed;
 /// When a process that runs objects made a call, by its own clock, and which of them did if it knows.
 #[derive(Clone, Copy, Debug)]
 pub struct Origin {
-    pub at_ms: u64,
+    at_ms: u64,
+    arrived: Instant,
     pub object: Option<ObjectKey>,
+}
+
+impl Origin {
+    /// For a call that has just arrived.
+    pub fn new(at_ms: u64, object: Option<ObjectKey>) -> Self {
+        Self { at_ms, arrived: Instant::now(), object }
+    }
+
+    /// Whether the call may have been made before something that the same wall clock has stamped.
+    pub fn may_precede(&self, stamp_ms: u64) -> bool {
+        let age = self.arrived.elapsed();
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        // The two differ if the clock has been set back since the call, and a stamp may then be by either setting.
+        let made_ms = self.at_ms.min(now.saturating_sub(age).as_millis() as u64);
+        // A stamp in the future is from before the clock was set back. If the call is not, it came later.
+        let is_older = made_ms == self.at_ms && u128::from(stamp_ms) > now.as_millis();
+        stamp_ms >= made_ms && !is_older
+    }
 }
 
 pub trait Gate: Send + Sync + 'static {
@@ -158,5 +178,22 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Gated<S> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_is_set_back_neither_hides_a_later_loss_nor_shows_an_earlier_one() {
+        const HOUR_MS: u64 = 3_600_000;
+        let start_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let (steady, before_step) = (Origin::new(start_ms, None), Origin::new(start_ms + HOUR_MS, None));
+        assert!(steady.may_precede(start_ms) && !steady.may_precede(start_ms - 1));
+        assert!(
+            before_step.may_precede(start_ms + HOUR_MS / 2) && before_step.may_precede(start_ms + HOUR_MS)
+        );
+        assert!(!steady.may_precede(start_ms + HOUR_MS));
     }
 }
