@@ -90,8 +90,10 @@ impl Connections {
         mut request: Request,
     ) -> Result<(http::Response<hyper::body::Incoming>, Connection), RunError> {
         let is_read_first = request.extensions().get::<ReadFirst>().is_some();
-        let broken = |connection: &Connection, error| {
-            if is_read_first && connection.left_unread.load(Relaxed) {
+        let broken = |connection: &Connection, error: hyper::Error| {
+            if error.is_parse() {
+                RunError::failed(crate::error::UNFIT_HEADERS)
+            } else if is_read_first && connection.left_unread.load(Relaxed) {
                 RunError::not_started(error)
             } else {
                 RunError::failed(error)

@@ -7,6 +7,10 @@ use leasehold_workerd::config::Unfit;
 
 use crate::Response;
 
+/// Why a response that workerd has sent can't be passed on.
+pub(crate) const UNFIT_HEADERS: &str =
+    "The function's response has a control character in a header, or more headers than can be sent.";
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum RunError {
     /// The code doesn't start, and only another deploy will help. The text is for its author.
@@ -49,6 +53,9 @@ impl IntoResponse for RunError {
             Self::NotStarted(_) => {
                 let text = "The function is unavailable. Try again.\n";
                 (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, "1")], text).into_response()
+            }
+            Self::Failed(cause) if cause == UNFIT_HEADERS => {
+                (StatusCode::BAD_GATEWAY, cause + "\n").into_response()
             }
             Self::Failed(_) => {
                 (StatusCode::BAD_GATEWAY, "The function stopped before it answered.\n").into_response()

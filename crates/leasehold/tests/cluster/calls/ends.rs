@@ -248,3 +248,15 @@ async fn a_service_worker_script_may_declare_names_that_the_glue_uses() {
         assert_eq!(app.get_when_served("/").await.text(), "ok");
     }
 }
+
+/// HTTP forbids it, though stock workerd sends it.
+#[tokio::test]
+async fn a_response_with_a_control_character_in_a_header_is_refused_as_that() {
+    let cluster = Cluster::start(1).await;
+    let code =
+        "export default { fetch: ({ url }) => new Response('', { headers: { mark: decodeURI(url) } }) }";
+    let app = cluster.deploy(Script::new("marks", code)).await;
+    app.get_when_served("/%09").await;
+    let reply = app.get("/%1b").await;
+    assert!(reply.status == 502 && reply.text().contains("control character"), "{}", reply.text());
+}
