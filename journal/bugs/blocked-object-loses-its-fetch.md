@@ -1,10 +1,16 @@
-# An object loses a `fetch` if it then calls the same stub in `blockConcurrencyWhile`
+# An object lost a `fetch` if it then called the same stub in `blockConcurrencyWhile`
 
-**Found by** a model tester of the fixes to calls. Release 0.2.1 does the same. The object is blocked for 5 s, and the `fetch` then fails as retryable, without having run. Stock workerd answers both at once.
+**Found by** a model tester of the fixes to calls. Release 0.2.1 does the same. The object was blocked for 5 s, and the `fetch` then failed as retryable, without having run. Stock workerd answers both at once.
 
-**Cause,** which we read and did not trace. In an object, a native `fetch` sets out in a later turn, after the output gate, and so must pass the input gate too. The block has shut that. The glue has numbered the `fetch` first,
-so the node holds the later call for it, and that call holds the gate. A plain `fetch` travels as an RPC, and escapes this.
+**Cause.** In an object, a native `fetch` sets out in a later turn, after the output gate, and so must pass the input gate too. The block has shut that. The glue had numbered the `fetch` first,
+so the node held the later call for it, and that call held the gate. A plain `fetch` travels as an RPC, and escaped this.
 
-**Not fixed.** The later call could go first, as it does on stock workerd. But the glue can't see whether the `fetch` has set out, so it would have to give up the order of every call made in a block. A retryable error is the smaller harm.
+**Fix.** A call that is made in a block first ends the lanes of its stub's fetches that the block holds up. The node then stops waiting for them, and runs them when they come. That is stock workerd's order.
+An async context says which block a call is in (`glue/calls/blocks.js`). While a stub has a `fetch` that has not set out, later ones are not packed, or they could pass it.
 
-**Test.** `calls::stubs::a_fetch_survives_a_call_on_its_stub_that_blocks_their_sender` is expected to fail.
+**Wrong guess.** We had thought that the glue can't see whether a `fetch` has set out. A `fetch` of a `data:` URL waits for the same gates and goes nowhere, so its answer says so.
+
+**Cost.** One such `fetch` for each that an object makes and that is not plain. RPCs that follow a `fetch` which a call in a block has passed may pass it too.
+A call that is made before the block, and waits behind such a `fetch`, still gives it up if the block lasts over 5 s and makes no call on that stub. The `fetch` then fails as retryable.
+
+**Tests.** `calls::stubs::a_fetch_survives_a_call_on_its_stub_that_blocks_their_sender` and `only_a_call_in_a_block_passes_the_fetches_that_the_block_holds_up`.

@@ -55,6 +55,11 @@ async fn turns_at_an_old_date() {
 }
 
 #[tokio::test]
+async fn urls_at_an_old_date() {
+    compare(&Cluster::start(1).await, "old-urls").await;
+}
+
+#[tokio::test]
 async fn code() {
     compare(&Cluster::start(NODES).await, "code").await;
 }

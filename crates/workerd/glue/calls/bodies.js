@@ -22,6 +22,7 @@ const CLIENT_LEFT = "The client has disconnected";
 const builtIns = /** @type {BodyBuiltIns} */ (/** @type {unknown} */ (globalThis));
 const { AbortController: Canceller, FixedLengthStream: SizedPipe, IdentityTransformStream: PlainPipe } = builtIns;
 const { ReadableStream: BodyStream, Request: SentRequest, Response: FetchedResponse, crypto: randomness } = builtIns;
+const { FormData: Fields, URLSearchParams: Parameters } = builtIns;
 /** What `console.log` reads these by. There is no other way to learn a stream's length. */
 const [LENGTH, SUPPORTS_BYOB] = ["length", "supportsBYOB"].map((name) =>
   Object.getOwnPropertySymbols(BodyStream.prototype).find(({ description }) => description === name),
@@ -31,6 +32,12 @@ const obeysClients = Cloudflare?.compatibilityFlags?.request_signal_passthrough;
 
 const lengthOf = (/** @type {ReadableStream} */ stream) => /** @type {bigint | undefined} */ (LENGTH && Reflect.get(stream, LENGTH));
 const pipeFor = (/** @type {bigint | undefined} */ length) => (length === undefined ? new PlainPipe() : new SizedPipe(length));
+
+/**
+ * What must be given again beside a `Request` that was made with `init`.
+ * @param {any} init
+ */
+export const optionsBeside = (init) => (init instanceof SentRequest ? undefined : { encodeResponseBody: init?.encodeResponseBody, fetcher: init?.fetcher });
 
 /**
  * A `fetch` that is cancelled if its body's stream fails.
@@ -52,10 +59,12 @@ export function watchGlobalFetch() {
  * @param {any[]} args Those of a `fetch`.
  * @param {boolean} isGlobal
  * @param {(...args: any[]) => Promise<Response>} send
+ * @returns {Promise<Response>}
  */
 function sendWatched(args, isGlobal, send) {
   const [input, init] = args;
   const given = init?.body;
+  if (mayBeIterated(given)) return sendIterated(args, isGlobal, send);
   const body = given === undefined && input instanceof SentRequest ? input.body : given;
   if (!(body instanceof BodyStream) || body.locked) return send(...args);
   const length = lengthOf(body);
@@ -94,6 +103,27 @@ function sendWatched(args, isGlobal, send) {
   let mayBeMisread = !goesOut && length === undefined;
   copy(request.body, writable, Number(length), lastWord).then(() => (mayBeMisread = false), cancel);
   return send(request, { ...options, body: readable }).then((response) => (mayBeMisread ? tiedToRequest(response, options.encodeResponseBody) : response));
+}
+
+/** @param {any} body */
+function mayBeIterated(body) {
+  if (typeof body !== "object" || !body || body instanceof BodyStream || ArrayBuffer.isView(body)) return false;
+  return !(body instanceof Fields || body instanceof Parameters) && (Symbol.asyncIterator in body || Symbol.iterator in body);
+}
+
+/**
+ * A `Request` turns a generator into a stream, which can fail like any other.
+ * @type {typeof sendWatched}
+ */
+function sendIterated([input, init], isGlobal, send) {
+  let request;
+  try {
+    request = new SentRequest(input, init);
+  } catch {
+    // A native `fetch` has its own words for what is wrong.
+    return send(input, init);
+  }
+  return sendWatched([request, optionsBeside(init)], isGlobal, send);
 }
 
 /**
@@ -140,9 +170,18 @@ function following(signal) {
 
 /** @param {ReadableStream} source */
 async function readToEnd(source) {
+  let left = Number(lengthOf(source));
   const reader = readerOf(source);
-  while (!(await reader.read()).done);
+  for (let next = await readOn(reader, left); !next.done; next = await readOn(reader, left)) left -= next.value.byteLength;
 }
+
+/**
+ * A source that has given all that it promised is whole, even if it then fails. A handler's request does, once it has been answered.
+ * @param {ReturnType<typeof readerOf>} reader
+ * @param {number} left The bytes that are still to come, or NaN.
+ * @returns {Promise<ReadableStreamReadResult>}
+ */
+const readOn = (reader, left) => (left === 0 ? reader.read().catch(() => ({ done: true })) : reader.read());
 
 /**
  * A plain reader takes 4 KiB at a time, and each turn counts toward the function's CPU time.
@@ -174,7 +213,7 @@ function readerOf(source) {
 async function copy(source, sink, left, lastWord) {
   if (!source) return;
   const [reader, writer] = [readerOf(source), sink.getWriter()];
-  for (let next = await reader.read(); !next.done; next = await reader.read()) {
+  for (let next = await readOn(reader, left); !next.done; next = await readOn(reader, left)) {
     const value = typeof next.value === "string" ? chunkEncoder.encode(next.value) : next.value;
     const isBytes = ArrayBuffer.isView(value) || value instanceof ArrayBuffer;
     if (!isBytes) throw new TypeError("This ReadableStream did not return bytes.");

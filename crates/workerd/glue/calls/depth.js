@@ -1,6 +1,8 @@
 // Tells an object how deep in a possible loop its caller is. loops.js is the object's end, and
 // crates/runtime/src/nesting.rs says where a depth comes from. Most calls have none, and are left alone.
 
+import { optionsBeside } from "leasehold:bodies";
+
 /** The object's namespace and the depth. A client that lacks the namespace's id can't forge it. */
 export const DEPTH_HEADER = "leasehold-object-depth";
 /** An RPC goes through this property of the object, and then through `at <depth>`. */
@@ -28,7 +30,7 @@ export function withDepth(args, namespace, depth) {
   try {
     const request = new MarkedRequest(args[0], args[1]);
     request.headers.set(DEPTH_HEADER, `${namespace} ${depth}`);
-    return [request];
+    return [request, optionsBeside(args[1])];
   } catch {
     // A native `fetch` has its own words for what is wrong.
     return args;

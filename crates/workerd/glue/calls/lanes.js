@@ -3,12 +3,17 @@
 // A run of RPCs that take the same way reaches the node in order, and is a lane. workerd keeps no
 // order between those and a `fetch`, so each `fetch` is a lane of its own. Every lane names the
 // one before it, and the node waits for that to end.
+//
+// An object's `fetch` sets out in a later turn, which a `blockConcurrencyWhile` puts off. A call in that block must go
+// first, as in stock workerd, or each would wait for the other.
 
-import { callOn, fetcher, fitsGateway, gateway, origin } from "leasehold:ways";
+import { callOn, fetcher, fitsGateway, gateway, isObjectRunning, origin } from "leasehold:ways";
 
 /** Longer than the node holds a call, and shorter than it remembers a lane. */
 const RECENT_MS = 15_000;
 const REOPEN_MS = 1000;
+/** Stands for the block of a `fetch` that a call has gone ahead of. */
+const PASSED = Infinity;
 
 const { now } = Date;
 const { max } = Math;
@@ -17,6 +22,29 @@ const ignore = () => {};
 let lastLane = 0;
 let isGatewayOpen = false;
 let nextOpening = 0;
+let blocksBegun = 0;
+/** @type {Blocks | undefined} Present where objects run. */
+let blocks;
+/** @type {() => (() => void) | undefined} Keeps the running request from ending, and gives what lets it. */
+let keepRequest = () => undefined;
+
+export const countBlock = () => ++blocksBegun;
+
+/** @param {Blocks} given */
+export function watchBlocksWith(given) {
+  blocks = given;
+}
+
+/** @param {typeof keepRequest} keep */
+export function keepRequestsWith(keep) {
+  keepRequest = keep;
+}
+
+/**
+ * @typedef {object} Blocks
+ * @property {() => number} running The number of the block that the running code is in, or 0.
+ * @property {() => Promise<unknown>} fetchesSent Settles once the running object's fetches so far have set out.
+ */
 
 /**
  * @typedef {object} Lane
@@ -33,6 +61,7 @@ let nextOpening = 0;
  * @property {string} target
  * @property {number} stub Tells stubs apart. Zero for one whose calls keep no order.
  * @property {Lane | undefined} lane The latest, unless all its calls are known to have started.
+ * @property {Map<Lane, number>} [unsent] Its fetches that may not have set out, each with the last block that it doesn't wait for.
  */
 
 /** @param {Lane} lane */
@@ -50,6 +79,37 @@ export function addressOf(target, lane, isLast = false) {
 
 /** @param {Lane} [lane] */
 const endOf = (lane) => addressOf("nowhere", lane, true);
+
+/**
+ * Tells the node not to wait for a lane's call. That still runs if it does arrive.
+ * @param {Route} route
+ * @param {Lane | undefined} lane
+ * @param {boolean} [isProxy]
+ */
+function endEarly(route, lane, isProxy) {
+  const end = endOf(lane);
+  (gateway(end)?.nothing() ?? fetcher(end, route, isProxy).fetch("http://nowhere/")).then(ignore, ignore);
+}
+
+/**
+ * @param {Route} route
+ * @param {Lane} lane
+ */
+function noteUntilSent(route, lane) {
+  const unsent = (route.unsent ??= new Map()).set(lane, blocksBegun);
+  // Once its lane has been ended, only the connection that it takes keeps later fetches behind it.
+  const forget = () => unsent.get(lane) !== PASSED && unsent.delete(lane);
+  blocks?.fetchesSent().then(forget, forget);
+}
+
+/** @param {Route} route */
+function passBlockedFetches(route) {
+  route.unsent?.forEach((lastBlock, lane, unsent) => {
+    if (!blocks || blocks.running() <= lastBlock) return;
+    unsent.set(lane, PASSED);
+    endEarly(route, lane);
+  });
+}
 
 /**
  * Ends a route's lane and starts the next.
@@ -84,6 +144,7 @@ export const canUseGateway = () => isGatewayOpen || openGateway();
  * @param {string} key
  */
 export function remoteProperty(route, key) {
+  passBlockedFetches(route);
   const way = fitsGateway(key) && canUseGateway() ? gateway : fetcher;
   const lane = route.lane?.way === way ? route.lane : change(route, way);
   return way(origin() + addressOf(route.target, lane), route)?.[key];
@@ -101,25 +162,37 @@ export function alone(route) {
  * Makes a `fetch`, or another call that isn't RPC.
  * @param {Route} route
  * @param {(stub: any) => any} call
- * @param {boolean} [isProxy]
+ * @param {"native" | "packed" | "proxied"} kind
  * @param {typeof callOn} way
  */
-export function send(route, call, isProxy, way = callOn) {
-  const address = alone(route);
-  const { lane } = route;
+export function send(route, call, kind, way = callOn) {
+  passBlockedFetches(route);
+  const [address, isProxy] = [alone(route), kind === "proxied"];
+  const lane = /** @type {Lane} */ (route.lane);
+  const release = isProxy ? undefined : keepRequest();
+  const settle = () => {
+    release?.();
+    route.unsent?.delete(lane);
+  };
   /** The call may not have been sent, as when its URL is invalid. Its lane must end all the same. */
   const failed = (/** @type {unknown} */ error) => {
-    const end = endOf(lane);
-    (gateway(end)?.nothing() ?? fetcher(end, route, isProxy).fetch("http://nowhere/")).then(ignore, ignore);
+    settle();
+    endEarly(route, lane, isProxy);
     throw error;
   };
   const answered = (/** @type {unknown} */ answer) => {
+    settle();
     if (route.lane === lane) route.lane = undefined;
     return answer;
   };
   try {
     const result = way(address, call, route, isProxy);
-    return result.then ? result.then(answered, failed) : result;
+    if (!result.then) {
+      settle();
+      return result;
+    }
+    if (kind === "native" && isObjectRunning()) noteUntilSent(route, lane);
+    return result.then(answered, failed);
   } catch (error) {
     return failed(error);
   }

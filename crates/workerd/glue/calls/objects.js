@@ -6,6 +6,7 @@
 import workers from "cloudflare-internal:workers";
 import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
 import { digitsWithin, fetchLocally, label, secrets } from "leasehold:namespaces";
+import { numberBlocks } from "leasehold:blocks";
 import { countLoops, fetchAtDepth } from "leasehold:loops";
 import { isFacet, markFacets, nameFacets } from "leasehold:facets";
 import { waitForSaving } from "leasehold:saving";
@@ -68,6 +69,7 @@ export function host(namespace, className, exported) {
     construct(userClass, args) {
       const ctx = args[0];
       tagObjects(ctx);
+      numberBlocks(ctx);
       waitForSaving(ctx);
       markFacets(ctx);
       // A facet needs no grant of its own. It has the id of its parent, or one that its parent chose.

@@ -39,7 +39,7 @@ const { Request: NativeRequest, Response: NativeResponse } = globalThis;
 const { parse: parseHead, stringify: writeHead } = JSON;
 const cloneResponse = NativeResponse.prototype.clone;
 const [headEncoder, headDecoder] = [new TextEncoder(), new TextDecoder()];
-const passesSignalsOn = Cloudflare.compatibilityFlags.request_signal_passthrough;
+const passesSignalsOn = Cloudflare.compatibilityFlags?.request_signal_passthrough;
 
 /**
  * Whether this has no body, and no signal that a `fetch` would obey. Any request may hide a signal, but one that a
@@ -120,7 +120,7 @@ function asFetched(response, url) {
  */
 export function sendPacked(route, { request, bytes }, nativeFetch) {
   const call = (/** @type {any} */ methods) => methods.request(bytes);
-  return send(route, call, false, (address) => call(gateway(`packed ${address}`))).then((/** @type {ArrayBuffer} */ result) => {
+  return send(route, call, "packed", (address) => call(gateway(`packed ${address}`))).then((/** @type {ArrayBuffer} */ result) => {
     const answer = new Uint8Array(result);
     const bodyStart = answer.indexOf(NEWLINE) + 1;
     const head = parseHead(headDecoder.decode(answer.subarray(0, bodyStart)));

@@ -17,6 +17,12 @@ const ROUTE = Symbol("route");
 /** An address travels as a C string, which a NUL would end, so a name is quoted. */
 const { stringify } = JSON;
 
+const { Request: UrlHolder } = globalThis;
+/** Until a `Request` parses its URL, each stub does. A debug port's takes it for relative, and keeps its scheme's case. */
+const parsesUrls = Cloudflare.compatibilityFlags?.fetch_standard_url;
+const needsFullUrls = Cloudflare.compatibilityFlags?.durable_object_fetch_requires_full_url;
+const FULL_URL = /^[a-z][a-z\d+.-]*:\/\//i;
+
 let isConnected = false;
 let stubs = 0;
 /** @type {object | undefined} That of a native remote property, by which libraries know one. */
@@ -54,15 +60,21 @@ export function connectStubs(bindings) {
       /** @param {unknown[]} args */
       [key](...args) {
         const route = routeOf(this);
+        if (key === "fetch" && !parsesUrls && (needsFullUrls || !route.stub)) {
+          const url = args[0] instanceof UrlHolder ? args[0].url : args[0];
+          // The gateway is as strict as a native stub, and so refuses this without sending it.
+          if (typeof url === "string" && !FULL_URL.test(url)) return apply(method, bindings.gateway, args);
+          if (typeof url === "string") args[0] = withLowerScheme(url, args[0]);
+        }
         const depth = currentDepth();
         // An object's target is `object <namespace> ...`.
         if (depth && route.stub && key === "fetch") args = withDepth(args, route.target.split(" ")[1], depth);
         const call = (/** @type {unknown} */ stub) => apply(method, stub, args);
         const way = key === "fetch" ? keepingUrl(args[0]) : callOn;
         if (!route.stub) return way(serviceAddress(route), call);
-        if (key !== "fetch" || mayUpgrade(args)) return send(route, call, false, way);
-        const packed = pack(args);
-        return packed ? sendPacked(route, packed, method) : send(route, call, false, way);
+        // A packed `fetch` sets out at once, and so could pass one that a block holds up.
+        const packed = key === "fetch" && !route.unsent?.size && !mayUpgrade(args) && pack(args);
+        return packed ? sendPacked(route, packed, method) : send(route, call, "native", way);
       },
     };
     defineProperty(Fetcher.prototype, key, { value, writable: true, configurable: true });
@@ -78,6 +90,16 @@ export function connectStubs(bindings) {
   });
   setPrototypeOf(Fetcher.prototype, wildcard);
   return NOTHING;
+}
+
+/**
+ * @param {string} url
+ * @param {any} input What has that URL.
+ */
+function withLowerScheme(url, input) {
+  const lower = url.replace(FULL_URL, (scheme) => scheme.toLowerCase());
+  if (lower === url) return input;
+  return input === url ? lower : new UrlHolder(lower, input);
 }
 
 /**

@@ -26,6 +26,7 @@ declare module "cloudflare-internal:workers" {
     WorkerEntrypoint: { new (ctx: unknown, env: unknown): object; prototype: any };
     DurableObject: { prototype: object };
     RpcTarget: { new (): object };
+    waitUntil(work: Promise<unknown>): void;
   };
   export default workers;
 }
@@ -73,10 +74,12 @@ declare module "cloudflare-internal:filesystem" {
 interface BodyBuiltIns {
   AbortController: typeof AbortController;
   FixedLengthStream: typeof FixedLengthStream;
+  FormData: typeof FormData;
   IdentityTransformStream: typeof IdentityTransformStream;
   ReadableStream: typeof ReadableStream;
   Request: typeof Request;
   Response: typeof Response;
   TextEncoder: typeof TextEncoder;
+  URLSearchParams: typeof URLSearchParams;
   crypto: Crypto;
 }

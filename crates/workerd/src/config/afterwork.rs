@@ -10,7 +10,9 @@ const GLUE: &str = include_str!("../../glue/afterwork.js");
 const ENTRYPOINT: &str = "__leasehold_afterwork";
 
 /// `cloudflare:workers` binds the internal module's `waitUntil` when the function first imports it.
+/// `leasehold:unawaited` needs the one that counts nothing.
 const FOR_MODULES: &str = "import workers from 'cloudflare-internal:workers';
+    import 'leasehold:unawaited';
     watchWaitUntil(workers);
     export default { fetch: (request, _, ctx) => answer(request, ctx) };";
 

@@ -43,7 +43,7 @@ const CALLER_MODULES: [(&str, &str); 9] = [
     (NAMESPACES_MODULE, include_str!("../../glue/calls/namespaces.js")),
 ];
 /// What only modules use.
-const CALLEE_MODULES: [(&str, &str); 10] = [
+const CALLEE_MODULES: [(&str, &str); 12] = [
     ("leasehold:requests", include_str!("../../glue/calls/requests.js")),
     ("leasehold:resets", include_str!("../../glue/calls/resets.js")),
     ("leasehold:passing", include_str!("../../glue/calls/passing.js")),
@@ -51,6 +51,8 @@ const CALLEE_MODULES: [(&str, &str); 10] = [
     ("leasehold:streams", include_str!("../../glue/calls/streams.js")),
     ("leasehold:facets", include_str!("../../glue/calls/facets.js")),
     ("leasehold:saving", include_str!("../../glue/calls/saving.js")),
+    ("leasehold:unawaited", include_str!("../../glue/calls/unawaited.js")),
+    ("leasehold:blocks", include_str!("../../glue/calls/blocks.js")),
     ("leasehold:loops", include_str!("../../glue/calls/loops.js")),
     ("leasehold:objects", include_str!("../../glue/calls/objects.js")),
     (HOST_MODULE, include_str!("../../glue/calls/host.js")),

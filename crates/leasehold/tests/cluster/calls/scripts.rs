@@ -49,6 +49,7 @@ async fn a_script_may_declare_the_name_of_any_built_in() {
         (&*all, "const NAME = 1;", "number"),
         (&*all, "var NAME = 1;", "number"),
         (of_workerd, "function NAME() {}", "function"),
+        ("Request Cloudflare", "function NAME() {}", "function"),
     ];
     for (index, (names, declaration, kind)) in declarations.into_iter().enumerate() {
         let code = String::from_iter(names.split_whitespace().map(|name| declaration.replace("NAME", name)))
@@ -59,6 +60,19 @@ async fn a_script_may_declare_the_name_of_any_built_in() {
         let app = cluster.deploy(with_echo(classic(&format!("classic{index}"), &code))).await;
         assert_eq!(app.get_when_served("/").await.text(), format!("{kind} false"), "{declaration}");
     }
+}
+
+/// Its declaration replaces the language's own before any glue can run.
+#[tokio::test]
+async fn a_script_may_declare_a_function_named_map() {
+    let cluster = Cluster::start(1).await;
+    cluster.deploy(Script::new("echo", ECHO)).await;
+    let code = "function Map() {}
+        const echo = async () => ECHO.fetch('http://echo/', { method: 'PUT', body: 'echoed' });
+        addEventListener('fetch', (event) => event.respondWith(echo().catch((error) => new Response(`${error}`))));";
+    let app = cluster.deploy(with_echo(classic("classic", code))).await;
+    let answer = app.get_when_served("/").await.text();
+    expected_failure("is not a function", async { assert_eq!(answer, "echoed") }).await;
 }
 
 /// A script can't ask which request is running, and so can't find that request's connection.

@@ -6,8 +6,10 @@ export class Desk extends DurableObject {
   log = [];
   gate = Promise.withResolvers();
 
-  fetch({ url }) {
-    return Response.json(this.add(new URL(url).pathname));
+  fetch(request) {
+    const { pathname } = new URL(request.url);
+    const note = () => Response.json(this.add(pathname));
+    return pathname === "/unawaited" ? request.text().then(note) : note();
   }
 
   add(entry) {
@@ -44,6 +46,22 @@ export class Desk extends DurableObject {
     const fetched = stub.fetch(new Request("http://desk/fetched", { method: "POST", body: "text" })).then(() => "answered", String);
     await this.ctx.blockConcurrencyWhile(() => stub.add("called"));
     return fetched;
+  }
+
+  /** Says in what order the calls arrived. */
+  async blockAmidCalls(name) {
+    const stub = this.env.DESKS.getByName(name);
+    await stub.add("opened");
+    const calls = [stub.fetch(new Request("http://desk/first", { method: "POST", body: "text" })), stub.fetch("http://desk/second")];
+    if (name === "rpc") calls.push(stub.add("rpc"));
+    const inBlock = async () => {
+      await scheduler.wait(1);
+      if (name === "fetch") await stub.fetch("http://desk/block");
+      else if (name !== "idle") await stub.add("/block");
+    };
+    await this.ctx.blockConcurrencyWhile(inBlock);
+    await Promise.all([...calls, name === "idle" ? stub.add("/last") : stub.fetch("http://desk/last")]);
+    return (await stub.add("")).slice(1, -1);
   }
 
   mimic() {
@@ -126,6 +144,31 @@ const cases = {
 
   fetchAndBlock: (desk) => desk("blocked").fetchAndBlock(),
 
+  blockAmidCalls: (desk, name) => desk("blocked").blockAmidCalls(name),
+
+  unawaited(desk, kind) {
+    const body = { none: null, text: "text", bytes: new Uint8Array(5), stream: new Blob(["text"]).stream() }[kind];
+    void desk(kind).fetch("http://desk/unawaited", { method: "POST", body });
+    return null;
+  },
+
+  /** The body is there to be read before the handler's answer closes it. */
+  passOn(desk, kind, _, request, ctx) {
+    const init = { method: "POST", body: request.body };
+    const args = kind === "itself" ? ["http://desk/unawaited", request] : [new Request("http://desk/unawaited", init)];
+    ctx.waitUntil(desk(kind).fetch(...args));
+    return null;
+  },
+
+  hasArrived: async (desk, kind) => (await desk(kind).add("asked")).includes("/unawaited"),
+
+  /** More than a request may have timers. */
+  async fanOut(desk) {
+    const fetches = Array.from({ length: 10_001 }, () => desk("many").fetch("no URL").catch(() => {}));
+    await Promise.all([scheduler.wait(1), ...fetches]);
+    return null;
+  },
+
   async cutStream(desk) {
     const reader = (await desk("streamer").stream()).getReader();
     await reader.read();
@@ -135,8 +178,8 @@ const cases = {
 };
 
 export default {
-  async fetch({ url }, env) {
-    const [, name, argument] = new URL(url).pathname.split("/");
-    return Response.json(await cases[name]((id) => env.DESKS.getByName(id), argument, env));
+  async fetch(request, env, ctx) {
+    const [, name, argument] = new URL(request.url).pathname.split("/");
+    return Response.json(await cases[name]((id) => env.DESKS.getByName(id), argument, env, request, ctx));
   },
 };

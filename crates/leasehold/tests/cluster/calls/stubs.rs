@@ -99,10 +99,49 @@ async fn an_rpc_stream_whose_object_is_lost_fails_as_retryable() {
     expected_failure("is not retryable", async { assert_eq!(retryable, true, "it is not retryable") }).await;
 }
 
-/// workerd holds the `fetch` until the block ends, and the node holds the RPC for the `fetch`.
+/// workerd holds the `fetch` until the block ends, so the node must not hold the RPC for the `fetch`.
 #[tokio::test]
 async fn a_fetch_survives_a_call_on_its_stub_that_blocks_their_sender() {
     let (_cluster, app) = desks().await;
-    let outcome = app.get("/fetchAndBlock").await.ok().json();
-    expected_failure("Network connection lost", async { assert_eq!(outcome, "answered") }).await;
+    assert_eq!(app.get("/fetchAndBlock").await.ok().json(), "answered");
+}
+
+#[tokio::test]
+async fn only_a_call_in_a_block_passes_the_fetches_that_the_block_holds_up() {
+    let (_cluster, app) = desks().await;
+    let orders = [
+        ("fetch", json!(["/block", "/first", "/second", "/last"])),
+        ("rpc", json!(["rpc", "/block", "/first", "/second", "/last"])),
+        ("idle", json!(["/first", "/second", "/last"])),
+    ];
+    for (case, order) in orders {
+        assert_eq!(app.get(&format!("/blockAmidCalls/{case}")).await.ok().json(), order, "{case}");
+    }
+}
+
+async fn until_one_arrives(app: &App, case: &str, kind: &str) {
+    let arrives = async || {
+        app.post(&format!("/{case}/{kind}"), "text").await.ok();
+        (app.get(&format!("/hasArrived/{kind}")).await.ok().json() == true).then_some(())
+    };
+    eventually(&format!("one arrives, of the kind {kind}"), arrives).await;
+}
+
+/// Its request is kept for a limited time, so a slow machine may need several.
+#[tokio::test]
+async fn a_fetch_that_nobody_awaits_reaches_its_object() {
+    let (_cluster, app) = desks().await;
+    for body in ["none", "text", "bytes", "stream"] {
+        until_one_arrives(&app, "unawaited", body).await;
+    }
+    app.get("/fanOut").await.ok();
+}
+
+/// As in stock workerd, that is a race with the handler's answer, which a body must not always lose.
+#[tokio::test]
+async fn a_small_request_can_be_passed_on_under_wait_until() {
+    let (_cluster, app) = desks().await;
+    for form in ["itself", "anew"] {
+        until_one_arrives(&app, "passOn", form).await;
+    }
 }

@@ -1,4 +1,4 @@
-// Large bodies of known length on their way to an object.
+// Large bodies on their way to an object.
 
 import { DurableObject } from "cloudflare:workers";
 
@@ -69,9 +69,36 @@ const cases = {
   },
 };
 
+/** Each gives a body of `LENGTH` bytes, or fails half way. */
+const sources = {
+  pipe: (breaks) => fill(new IdentityTransformStream(), breaks),
+  sizedPipe: (breaks) => fill(new FixedLengthStream(LENGTH), breaks),
+  *generator(breaks) {
+    yield new Uint8Array(LENGTH / 2);
+    if (breaks) throw new Error("broken");
+    yield new Uint8Array(LENGTH / 2);
+  },
+  async *asyncGenerator(breaks) {
+    yield* sources.generator(breaks);
+  },
+};
+
+function fill({ readable, writable }, breaks) {
+  const writer = writable.getWriter();
+  void writer.write(new Uint8Array(breaks ? LENGTH / 2 : LENGTH)).then(() => (breaks ? writer.abort() : writer.close()));
+  return readable;
+}
+
+for (const [name, source] of Object.entries(sources)) {
+  cases[name] = async (sink) => {
+    const send = async (breaks) => (await sink.fetch("http://sink/count", { method: "PUT", body: source(breaks) })).text();
+    return Response.json([await send(false), await send(true).catch(() => "threw")]);
+  };
+}
+
 export default {
   fetch(request, env) {
     const run = cases[new URL(request.url).pathname.slice(1)] ?? cases.held;
-    return run(env.SINKS.getByName("sink"), request, env);
+    return run(env.SINKS.get(env.SINKS.idFromName("sink")), request, env);
   },
 };

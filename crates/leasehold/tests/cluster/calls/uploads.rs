@@ -1,29 +1,48 @@
-//! Large bodies of known length on their way to an object.
+//! Large bodies on their way to an object.
 
 use leasehold_testbed::Reply;
 
 use super::*;
 
+/// From this compatibility date on, a generator can be a body.
+const GENERATORS: &str = "2026-02-19";
+/// One before all the others, and then each at which workerd changes how a body is read, made or cancelled.
+const DATES: [&str; 7] =
+    ["2021-11-01", "2021-11-10", "2022-11-30", "2024-05-13", "2024-06-03", GENERATORS, "2026-11-17"];
+
 async fn sinks_on(cluster: &Cluster) -> App {
-    let app = cluster
-        .deploy(
-            Script::new("sinks", include_str!("uploads.js"))
-                .set("compatibility_date", json!("2026-09-01"))
-                .object("SINKS", "Sink"),
-        )
-        .await;
+    sinks_at("2026-09-01", cluster).await
+}
+
+async fn sinks_at(date: &str, cluster: &Cluster) -> App {
+    let script = Script::new(&format!("sinks-{date}"), include_str!("uploads.js"));
+    let app = cluster.deploy(script.set("compatibility_date", json!(date)).object("SINKS", "Sink")).await;
     app.get_when_served("/waiting").await;
     app
 }
 
 #[tokio::test]
+async fn a_body_arrives_whole_or_fails_at_every_date() {
+    let cluster = Cluster::start(1).await;
+    for date in DATES {
+        let app = sinks_at(date, &cluster).await;
+        let generators = ["/generator", "/asyncGenerator"].into_iter().filter(|_| date >= GENERATORS);
+        for source in ["/pipe", "/sizedPipe"].into_iter().chain(generators) {
+            assert_eq!(app.get(source).await.ok().json(), json!(["3000000", "threw"]), "{source} at {date}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_large_request_is_sent_again_if_it_is_in_memory_and_streamed_if_it_is_not() {
     let cluster = Cluster::start(1).await;
-    let app = sinks_on(&cluster).await;
-    for case in ["/bytes", "/blob", "/late"] {
-        assert_eq!(app.get(case).await.ok().text(), "3000000", "{case}");
+    for date in DATES.into_iter().chain(["2026-09-01"]) {
+        let app = sinks_at(date, &cluster).await;
+        for case in ["/bytes", "/blob", "/late"] {
+            assert_eq!(app.get(case).await.ok().text(), "3000000", "{case} at {date}");
+        }
+        assert_eq!(app.get("/broken").await.ok().text(), "threw", "at {date}");
     }
-    assert_eq!(app.get("/broken").await.ok().text(), "threw");
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ export class Probe extends DurableObject {
   own = () => "an own property";
 
   async fetch(request) {
+    if (request.url.endsWith("/gzip")) return new Response("x".repeat(500), { headers: { "content-encoding": "gzip" } });
     const headers = Object.fromEntries(request.headers);
     const hasDepth = delete headers["leasehold-object-depth"] && request.headers.has("leasehold-object-depth");
     return Response.json({ hasDepth, request: [request.method, request.url, headers, request.cf, await request.text()] });
@@ -60,6 +61,7 @@ export default {
       () => stub.alarm(),
       () => stub.ctx,
       () => stub.fetch("no URL"),
+      async () => (await (await stub.fetch("http://probe/gzip", { encodeResponseBody: "manual" })).arrayBuffer()).byteLength,
     ];
     const outcomes = await Promise.all(calls.map((call) => (async () => call())().catch((error) => `${error}`)));
     const response = await stub.fetch("http://probe/a//b", { method: "PUT", body: "text", cf: { colo: "AMS" } });
