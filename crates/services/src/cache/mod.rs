@@ -7,6 +7,9 @@
 
 mod policy;
 mod store;
+#[cfg(test)]
+mod tests;
+mod tickets;
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,7 +24,9 @@ use futures::StreamExt;
 use http::{HeaderValue, Method, StatusCode};
 use hyper::ext::ReasonPhrase;
 use leasehold_member::Owner;
-use leasehold_model::{Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Shares, TenantId, catalog::Tenant};
+use leasehold_model::{
+    Address, CallError, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Shares, TenantId, catalog::Tenant,
+};
 use leasehold_native::NativeNode;
 use leasehold_runtime::config::CF_HEADER;
 use leasehold_storage::Storage;
@@ -36,6 +41,8 @@ const STATUS: &str = "cf-cache-status";
 /// Carries an entry's status text between nodes, since HTTP/2 has none.
 const REASON: &str = "leasehold-reason";
 const TENANT: &str = "leasehold-tenant";
+/// A put's ticket, after the epoch in which it was issued and a colon.
+const TICKET: &str = "leasehold-ticket";
 /// The most that one stream between nodes sends ahead of its reader.
 const STREAM_WINDOW_BYTES: u64 = 1 << 20;
 /// Well under the window of a whole connection between nodes.
@@ -108,6 +115,7 @@ impl Cache {
         // The default cache has no name, which is not the same as an empty one.
         let name = format!("{:?}", request.headers().get("cf-cache-namespace"));
         let cf = request.headers_mut().remove(CF_HEADER);
+        request.headers_mut().remove(TICKET);
         let key = key_of(request.uri().to_string(), cf.as_ref().map_or(b"{}", |cf| cf.as_bytes()));
         let id = ObjectId(Sha256::digest(format!("{} {name} {key}", tenant.id)).into());
         let shard = ObjectKey { kind: Kind::Kv, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);
@@ -117,8 +125,7 @@ impl Cache {
             && answer.as_ref().is_none_or(|answer| answer.status() != StatusCode::NO_CONTENT)
         {
             // The entry that it was to replace must not be served.
-            let purge = Request::builder().method("PURGE").body(Body::empty()).expect("the method is valid");
-            self.ask_owner(tenant.id, shard, id, purge).await;
+            self.ask_owner(tenant.id, shard, id, bodiless("PURGE")).await;
         }
         let answer = answer.and_then(|answer| self.within_share(tenant.id, answer));
         let mut response = answer.unwrap_or_else(|| unanswered(&method));
@@ -148,12 +155,27 @@ impl Cache {
                     .headers_mut()
                     .insert(TENANT, tenant.to_string().try_into().expect("an id is hexadecimal"));
                 tokio::select! {
-                    response = self.node.peers.request(&address, request) => response.ok(),
+                    response = self.send(&address, request) => response.ok(),
                     () = self.node.member.deposed(shard, epoch) => None,
                     () = self.node.env.sleep(PATIENCE), if !is_put => None,
                 }
             }
         }
+    }
+
+    /// A put goes with a ticket, unless its owner is of 0.2.1, which has none.
+    async fn send(&self, owner: &Address, mut request: Request) -> Result<Response, CallError> {
+        if request.method() == Method::PUT {
+            let mut asking = bodiless("RESERVE");
+            *asking.uri_mut() = request.uri().clone();
+            let answer = self.node.peers.request(owner, asking).await?;
+            if let Some(ticket) = answer.headers().get(TICKET) {
+                request.headers_mut().insert(TICKET, ticket.clone());
+            } else if answer.status() != StatusCode::NOT_FOUND {
+                return Err(CallError::NotSent(format!("{owner} gave no ticket")));
+            }
+        }
+        self.node.peers.request(owner, request).await
     }
 
     /// A body that its function has yet to read fills buffers here, and the window of the connection
@@ -187,8 +209,16 @@ impl Cache {
                 Some(hit) => hit,
                 None => return miss(),
             },
-            "PUT" => return self.store.put(tenant, key, request).await.into_response(),
-            "PURGE" if self.store.remove(&key) => StatusCode::OK.into_response(),
+            "RESERVE" => return [(TICKET, format!("{}:{}", key.1, self.store.ticket(key)))].into_response(),
+            "PUT" => {
+                let ticket = match wire::header(request.headers(), TICKET) {
+                    Some(text) => text.strip_prefix(&format!("{}:", key.1)).and_then(|it| it.parse().ok()),
+                    None => Some(self.store.ticket(key)),
+                };
+                let Some(ticket) = ticket else { return StatusCode::CONFLICT.into_response() };
+                return self.store.put(tenant, key, ticket, request).await.into_response();
+            }
+            "PURGE" if self.store.remove(key) => StatusCode::OK.into_response(),
             _ => StatusCode::NOT_FOUND.into_response(),
         };
         // With a lease, it needn't wait for other objects' commits as the gate would.
@@ -196,6 +226,10 @@ impl Cache {
             || matches!(self.node.env.timeout(PATIENCE, storage.gate().pass()).await, Ok(Ok(())));
         if is_unsealed && !storage.has_released(shard) { response } else { unanswered(&method) }
     }
+}
+
+fn bodiless(method: &str) -> Request {
+    Request::builder().method(method).body(Body::empty()).expect("the method is valid")
 }
 
 fn miss() -> Response {

@@ -19,7 +19,10 @@ use tempfile::{NamedTempFile, TempPath};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::io::ReaderStream;
 
-use super::{REASON, STATUS, policy};
+use super::{
+    REASON, STATUS, policy,
+    tickets::{Ticket, Tickets},
+};
 use crate::wire::{self, Incoming};
 
 const BUDGET_BYTES: usize = 256 << 20;
@@ -34,6 +37,7 @@ const FILES_WRITTEN_AT_ONCE: u64 = 32;
 pub(super) type Key = (ObjectId, Epoch);
 
 struct Entry {
+    ticket: Ticket,
     tenant: TenantId,
     variant: [u8; 32],
     status: StatusCode,
@@ -52,16 +56,36 @@ pub(super) struct Store {
     env: Env,
     dir: Arc<Path>,
     entries: Lru<Key, Arc<Entry>>,
+    tickets: Tickets,
     writers: Shares,
 }
 
 impl Store {
     pub fn new(env: Env, dir: Arc<Path>) -> Self {
-        Self { env, dir, entries: Lru::new(BUDGET_BYTES), writers: Shares::new(FILES_WRITTEN_AT_ONCE) }
+        let (entries, writers) = (Lru::new(BUDGET_BYTES), Shares::new(FILES_WRITTEN_AT_ONCE));
+        Self { env, dir, entries, tickets: Tickets::new(), writers }
     }
 
-    pub fn remove(&self, key: &Key) -> bool {
-        self.entries.remove(key).is_some_and(|entry| entry.expires_ms > self.env.wall_ms())
+    pub fn ticket(&self, key: Key) -> Ticket {
+        self.tickets.issue(key)
+    }
+
+    pub fn remove(&self, key: Key) -> bool {
+        let removed = self.replace(key, self.ticket(key), None);
+        removed.is_some_and(|entry| entry.expires_ms > self.env.wall_ms())
+    }
+
+    /// Takes out what an earlier ticket put, even if this one is void: the function meant to replace it.
+    fn replace(&self, key: Key, ticket: Ticket, new: Option<(Entry, usize)>) -> Option<Arc<Entry>> {
+        self.tickets.spend(key, ticket, |is_good| {
+            let old = self.entries.get(&key).filter(|old| old.ticket < ticket);
+            match new {
+                Some((entry, weight)) if is_good => self.entries.insert(key, Arc::new(entry), weight),
+                _ if old.is_some() => drop(self.entries.remove(&key)),
+                _ => {}
+            }
+            old
+        })
     }
 
     /// Erases what has expired, and what deleted tenants left.
@@ -76,19 +100,24 @@ impl Store {
     }
 
     /// The request's body is a whole HTTP response.
-    pub async fn put(&self, tenant: TenantId, key: Key, request: Request) -> StatusCode {
+    pub async fn put(&self, tenant: TenantId, key: Key, ticket: Ticket, request: Request) -> StatusCode {
         let (request, body) = request.into_parts();
         let mut body = Incoming::new(body);
-        let kept = self.keep(tenant, key, &request.headers, &mut body).await;
-        if kept.is_none() {
-            // The function meant to replace it.
-            self.remove(&key);
-        }
+        let entry = self.receive(tenant, ticket, &request.headers, &mut body).await;
+        let status = if entry.is_some() { StatusCode::NO_CONTENT } else { StatusCode::PAYLOAD_TOO_LARGE };
+        self.replace(key, ticket, entry);
         body.drain().await;
-        if kept.is_some() { StatusCode::NO_CONTENT } else { StatusCode::PAYLOAD_TOO_LARGE }
+        status
     }
 
-    async fn keep(&self, tenant: TenantId, key: Key, request: &HeaderMap, body: &mut Incoming) -> Option<()> {
+    /// The entry and its weight, if it may be kept.
+    async fn receive(
+        &self,
+        tenant: TenantId,
+        ticket: Ticket,
+        request: &HeaderMap,
+        body: &mut Incoming,
+    ) -> Option<(Entry, usize)> {
         let front = body.take_bytes(IN_MEMORY_BYTES).await.ok()?;
         let (head_bytes, status, mut headers) = parse_head(&front)?;
         let now_ms = self.env.wall_ms();
@@ -104,12 +133,7 @@ impl Store {
         };
         let weight = weight + headers.len() * size_of::<(HeaderName, HeaderValue)>();
         let variant = policy::variant(request, &headers);
-        self.entries.insert(
-            key,
-            Arc::new(Entry { tenant, variant, status, headers, expires_ms, size, body }),
-            weight,
-        );
-        Some(())
+        Some((Entry { ticket, tenant, variant, status, headers, expires_ms, size, body }, weight))
     }
 
     async fn write_file(&self, start: Bytes, rest: &mut Incoming) -> io::Result<(u64, TempPath)> {

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, join};
 use leasehold_testbed::{
-    Account, Cut, Fleet, Launch, Minio, PATIENCE, Reply, STORE, Script, Treatment, api_result, client,
-    eventually, expected_failure_at_times, reqwest::Method, succeeds,
+    Account, App, Cut, Fleet, Launch, Minio, PATIENCE, Reply, STORE, Script, Treatment, api_result, client,
+    eventually, exchange, reqwest::Method, succeeds,
 };
 use serde_json::json;
 
@@ -136,20 +136,23 @@ async fn nodes_that_are_cut_off_together_run_no_old_code() {
     assert_ne!(answer, "old", "old code ran after the deploy");
 }
 
-/// Does one thing to each of many entries, and answers with how many were found.
+/// Does one thing to each of many entries, and answers with how many were found. A WebSocket does so for each message.
 const CACHER: &str = "export default { async fetch(request) {
     const verb = new URL(request.url).pathname.slice(1);
     const page = () => new Response('old', { headers: { 'cache-control': 'max-age=3600' } });
     const one = (url) => (verb === 'put' ? caches.default.put(url, page()) : caches.default[verb](url));
     const urls = Array.from({ length: 32 }, (_, index) => `https://example.com/${index}`);
-    const found = await Promise.all(urls.map((url) => one(url).catch(() => {})));
-    return Response.json(found.filter(Boolean).length);
+    const all = async () => (await Promise.all(urls.map((url) => one(url).catch(() => {})))).filter(Boolean).length;
+    if (!request.headers.has('upgrade')) return Response.json(await all());
+    const [client, server] = Object.values(new WebSocketPair());
+    server.accept();
+    server.addEventListener('message', async () => server.send(`${await all()}`));
+    return new Response(null, { status: 101, webSocket: client });
 } }";
 
-#[tokio::test(flavor = "multi_thread")]
-async fn it_serves_no_cache_entry_that_was_deleted_elsewhere() {
-    // Alone, it owns every entry.
-    let mut fleet = Fleet::start(1, 1).await;
+/// A node that owns every entry, and has no lease.
+async fn lone_cacher() -> (Fleet, App) {
+    let fleet = Fleet::start(1, 1).await;
     let app = fleet.deploy(Script::new("cacher", CACHER)).await;
     let found = async |verb| app.get(verb).await.ok().json();
     let filled = async || {
@@ -162,14 +165,11 @@ async fn it_serves_no_cache_entry_that_was_deleted_elsewhere() {
     fleet.coordinators[0].pause();
     tokio::time::sleep(Duration::from_secs(4)).await;
     assert_eq!(found("/match").await, 32);
+    (fleet, app)
+}
 
-    // It can't learn that it is sealed. It can still see that it has missed no change, or it would run nothing.
-    let owner = fleet.nodes[0].ip;
-    fleet.store.treat(move |request| {
-        let is_for_its_log = request.sender == owner && request.path.contains("/cluster/logs/");
-        if is_for_its_log { Treatment::Reset } else { Treatment::Pass }
-    });
-    fleet.network.cut(owner, Cut::Both, &[fleet.coordinators[0].ip]);
+async fn delete_on_an_heir(fleet: &mut Fleet) {
+    fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[fleet.coordinators[0].ip]);
     fleet.coordinators[0].resume();
     let heir = fleet.add_node(Default::default()).await.ip;
     fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[heir]);
@@ -177,6 +177,34 @@ async fn it_serves_no_cache_entry_that_was_deleted_elsewhere() {
     let has_all = async || fleet.shards_of(&fleet.nodes[0]).await.is_none().then_some(());
     eventually("the first node has been replaced", has_all).await;
     fleet.app("cacher").via(1).get_when_served("/delete").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_serves_no_cache_entry_when_it_has_lost_the_whole_store() {
+    let (mut fleet, app) = lone_cacher().await;
+    // It takes no new request, so only a handler that is already running can reach its cache.
+    let (mut matcher, mut deleter) = join!(app.websocket("/match"), app.websocket("/delete"));
+    assert_eq!(exchange(&mut matcher).await.unwrap(), 32);
+    fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[STORE]);
+    delete_on_an_heir(&mut fleet).await;
+    let (matched, request) = join!(exchange(&mut matcher), app.get("/match"));
+    assert_eq!(request.status, 503);
+    for found in [matched, exchange(&mut deleter).await].into_iter().flatten() {
+        assert_eq!(found, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_serves_no_cache_entry_that_was_deleted_elsewhere() {
+    let (mut fleet, app) = lone_cacher().await;
+    let found = async |verb| app.get(verb).await.ok().json();
+    // It can't learn that it is sealed. It can still see that it has missed no change, or it would run nothing.
+    let owner = fleet.nodes[0].ip;
+    fleet.store.treat(move |request| {
+        let is_for_its_log = request.sender == owner && request.path.contains("/cluster/logs/");
+        if is_for_its_log { Treatment::Reset } else { Treatment::Pass }
+    });
+    delete_on_an_heir(&mut fleet).await;
     assert_eq!(join!(found("/match"), found("/delete")), (json!(0), json!(0)));
 }
 
@@ -199,5 +227,5 @@ async fn a_cache_put_that_was_given_up_undoes_no_later_delete() {
     fleet.network.heal();
     tokio::time::sleep(Duration::from_secs(1)).await;
     let found = app.via(owner).get_when_served("/match").await.json();
-    expected_failure_at_times("came back", async { assert_eq!(found, 0, "deleted entries came back") }).await;
+    assert_eq!(found, 0, "deleted entries came back");
 }
