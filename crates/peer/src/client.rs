@@ -26,7 +26,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{
     CONNECTION_WINDOW_BYTES, CONTROL_PATH, Credentials, MAX_CONTROL_BYTES, MAX_FRAME_BYTES, MAX_HEADER_BYTES,
-    STREAM_WINDOW_BYTES, tls,
+    STREAM_WINDOW_BYTES, abortive::Abortive, tls,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -138,7 +138,7 @@ impl Peers {
             .max_header_list_size(MAX_HEADER_BYTES)
             .max_pending_accept_reset_streams(usize::MAX)
             .max_local_error_reset_streams(None)
-            .handshake(TokioIo::new(self.dial(to, None).await?))
+            .handshake(TokioIo::new(Abortive::new(self.dial(to, None).await?)?))
             .await
             .map_err(io::Error::other)?;
         leasehold_tasks::spawn(connection);

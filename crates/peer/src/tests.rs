@@ -42,6 +42,31 @@ async fn peers_with_the_same_secret_talk() {
 }
 
 #[tokio::test]
+async fn a_call_that_was_given_up_is_not_sent_later() {
+    let secret = new_secret();
+    let (server, peers) = (echo_server(&secret).await, Peers::new(&secret, None));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    socket2::SockRef::from(&listener).set_recv_buffer_size(4096).unwrap();
+    let address = Address::from(listener.local_addr().unwrap().to_string().as_str());
+    let mut far = tokio::net::TcpStream::connect(&*server.0).await.unwrap();
+    let mut near = None;
+    let relay = async {
+        let near = near.insert(listener.accept().await.unwrap().0);
+        tokio::io::copy_bidirectional(near, &mut far).await
+    };
+    tokio::select! { answer = peers.call(&address, "hello".into()) => drop(answer.unwrap()), _ = relay => panic!() }
+
+    // The link now takes no more than its buffer, and the rest waits in the caller's kernel.
+    tokio::time::pause();
+    let failure = peers.call(&address, vec![7; 32 << 10].into()).await.unwrap_err();
+    assert!(matches!(failure, CallError::OutcomeUnknown(_)), "{failure}");
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let mut arrived = Vec::new();
+    _ = near.unwrap().read_to_end(&mut arrived).await;
+    assert!(arrived.len() < 32 << 10, "the whole call arrived");
+}
+
+#[tokio::test]
 async fn another_secret_is_refused_by_name() {
     let address = echo_server(&new_secret()).await;
     let refusal = Peers::new(new_secret(), None).call(&address, "hello".into()).await.unwrap_err();
