@@ -33,7 +33,12 @@ Another tester left one request of the check unanswered, and the new node's KV h
 
 **Cost.** Six store requests at a node's start, and six every 5 s while the clocks differ. Keys then expire, and delayed messages and crons come, late by up to the difference. That is new where it is the store that is wrong.
 
-**No fix is possible if both stay wrong.** Take a cluster on one machine that is stopped, has its clock set an hour ahead, and is started. Take another that was off for an hour. Every
+**A store on the node's machine** shares its mistakes, so a jump there hid live keys at once. The services now also ask up to five other nodes, and take their median where that is further off than the store
+(`services/src/clock.rs`). It takes two answers, since one node that differs is as likely to be the wrong one, and would make every other late. That costs five messages a check, and up to 1 s at a start beside a dead node.
+If most nodes are wrong together, a right one is now late too. A node that starts before two others answer isn't checked against them until its clock jumps.
+`a_wrong_clock_that_a_node_shares_with_its_store_expires_no_key` shows the fix, and `one_of_two_nodes_that_shares_a_wrong_clock_with_its_store_expires_no_key` is expected to fail.
+
+**No fix is possible if all stay wrong.** Take a cluster on one machine that is stopped, has its clock set an hour ahead, and is started. Take another that was off for an hour. Every
 clock and every file that either can read is the same, since the steady clock begins anew. The second must treat a key with half an hour left as expired, so the first does too. The same holds for a
 jump while it runs, which is what a frozen machine sees when it is set right; there deletion can wait, and does, but reads can't. More witnesses only move the question to a clock that they all share.
 No test is kept for this, as it would have to fail on a cluster whose clock is right.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_testbed::{Fleet, Launch, Treatment, eventually, reqwest::Method};
+use leasehold_testbed::{Fleet, Launch, Treatment, eventually, expected_failure, reqwest::Method};
 use serde_json::json;
 
 use super::{Shop, attempt};
@@ -79,6 +79,44 @@ async fn what_a_node_that_starts_behind_writes_has_its_whole_life() {
 async fn a_store_whose_clock_has_gone_ahead_makes_nothing_early() {
     let ahead = Treatment::Misdate("Thu, 01 Jan 2099 00:00:00 GMT");
     outlive_a_change_of_clock(Launch::default(), Launch::default(), ahead).await;
+}
+
+/// The store is on the first node's machine.
+async fn share_a_wrong_clock_with_the_store(other_nodes: usize) {
+    let (folder, shifted) = with_clock_shifted_in_steps(TEN_MINUTES);
+    let nodes = [vec![shifted], vec![Launch::default(); other_nodes]].concat();
+    let shop = Shop::on(Fleet::start_with(1, nodes).await).await;
+    for key in 0..48 {
+        shop.run(1, "call", json!(["KV", "put", format!("session/{key}"), "", {"expirationTtl": 300}])).await;
+    }
+    let ahead = jiff::Timestamp::now() + Duration::from_secs(TEN_MINUTES.into());
+    let ahead = Treatment::Misdate(ahead.strftime("%a, %d %b %Y %H:%M:%S GMT").to_string().leak());
+    let (node, (checks, checked)) = (shop.fleet.nodes[0].ip, tokio::sync::watch::channel(0));
+    shop.fleet.store.treat(move |request| {
+        let is_check = request.sender == node && request.path.contains("/probes/");
+        checks.send_modify(|count| *count += usize::from(is_check && request.method == Method::GET));
+        if is_check && request.method == Method::GET { ahead } else { Treatment::Pass }
+    });
+    folder.write("hours", [0; 2]);
+
+    let app = shop.app(1);
+    let is_in_doubt = async || {
+        let has_asked_again = *checked.borrow() >= 2;
+        let listed = attempt(&app, "call", json!(["KV", "list", {"prefix": "session/"}])).await.ok()?;
+        assert_eq!(listed["keys"].as_array().unwrap().len(), 48, "keys have expired early");
+        has_asked_again.then_some(())
+    };
+    eventually("the node has heard the store's time, and still doubts it", is_in_doubt).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_clock_that_a_node_shares_with_its_store_expires_no_key() {
+    share_a_wrong_clock_with_the_store(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_two_nodes_that_shares_a_wrong_clock_with_its_store_expires_no_key() {
+    expected_failure("keys have expired early", share_a_wrong_clock_with_the_store(1)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
