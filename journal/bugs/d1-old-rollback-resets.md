@@ -1,4 +1,4 @@
-# A conflict in a large table from 0.2.1 reset its database (fixed in part)
+# A conflict in a large table from 0.2.1 reset its database
 
 **Found by** the model that [bounded the rebuild](d1-rebuild-locks-out-database.md) of such tables, as that fix's cost.
 
@@ -12,5 +12,6 @@
 
 **Cost.** Each request to a database with such a table reads its schema, and each statement is read as tokens.
 
-**What is left.** `OR ABORT` would also override an `IGNORE` or `REPLACE` that the statement may meet, so such a statement stays as it is; the test's last step is that, as an expected failure. So does a `DELETE`,
-which takes no action.
+**The rest.** `OR ABORT` would also override an `IGNORE` or `REPLACE` that the statement may meet, and a `DELETE` takes no action. Such a conflict still resets the object, but its process remembers the error,
+and the node asks for it as it does after a slow import (`run_query` in `d1/owner.rs`). The process is not killed, and queries that wait are not failed. The test's function asks in the node's place,
+since no statement can make such a table now. We also made one with 0.2.1 and upgraded: eight conflicts of eight named their constraint, where none had.

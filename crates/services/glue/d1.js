@@ -20,8 +20,8 @@ const SETTINGS = ["case_sensitive_like", "ignore_check_constraints", "legacy_alt
 const NO_PARENT_TABLE = /^no such table: main\./;
 const SLOW_IMPORT_MS = 10_000;
 
-/** @type {{ name: string | null, error: unknown } | undefined} It outlives a reset of the object. */
-let failedImport;
+/** @type {{ name: string | null, error: unknown } | undefined} The last transaction that failed. It outlives a reset of the object. */
+let failure;
 
 /**
  * @param {Query[]} queries
@@ -74,13 +74,14 @@ export class Database {
     try {
       const body = pathname === "/import" ? null : await request.json();
       while (this.#reserved) await this.#reserved;
-      if (pathname === "/import") return Response.json(await this.#reserve(this.#import(request, searchParams.get("file"))));
-      if (pathname === "/imported") return this.#imported(searchParams.get("file"));
+      const name = searchParams.get("name");
+      if (pathname === "/import") return Response.json(await this.#reserve(this.#import(request, name)));
+      if (pathname === "/outcome") return this.#outcome(name);
       if (pathname === "/export") return this.#export(/** @type {import("./dump.js").Options} */ (body));
       const isScript = pathname === "/script";
       const work = statementsOf(/** @type {Query[]} */ ([body].flat()), isScript);
       const answer = (/** @type {UnenforcedKeys | null} */ keys) =>
-        this.#transaction(keys, () => {
+        this.#transaction(name, keys, () => {
           const json = new TextEncoder().encode(JSON.stringify(this.#run(work, keys, searchParams.get("resultsFormat"))));
           if (json.length > LONGEST_ANSWER) throw new Error(TOO_LONG);
           return json;
@@ -105,19 +106,27 @@ export class Database {
 
   /**
    * @template T
+   * @param {string | null} name What `#outcome` knows it by.
    * @param {UnenforcedKeys | null} keys
    * @param {() => T} work
    */
-  #transaction(keys, work) {
+  #transaction(name, keys, work) {
     try {
       return this.#storage.transactionSync(() => {
+        // An import may be tried again.
+        if (failure?.name === name) failure = undefined;
         this.#hasWritten = false;
         this.#rollbacks = this.#mayRollBack ? rollbacksLeft(this.#sql) : undefined;
         this.#mayRollBack = this.#rollbacks !== undefined;
-        const result = work();
-        keys?.endPart();
-        if (this.#mayDefer && this.#hasWritten) checkDeferredKeys(this.#storage);
-        return result;
+        try {
+          const result = work();
+          keys?.endPart();
+          if (this.#mayDefer && this.#hasWritten) checkDeferredKeys(this.#storage);
+          return result;
+        } catch (error) {
+          failure = { name, error };
+          throw error;
+        }
       });
     } finally {
       if (this.#mayHaveSwitched) for (const name of SETTINGS) this.#sql.exec(`PRAGMA ${name} = OFF`);
@@ -159,7 +168,7 @@ export class Database {
    * @param {(row: SqlStorageValue[]) => void} take
    */
   #execute(text, params, take) {
-    this.#mayDefer ||= /defer/i.test(text);
+    this.#mayDefer ||= /\b(deferred|defer_foreign_keys)\b/i.test(text);
     this.#mayHaveSwitched ||= /pragma/i.test(text);
     const cursor = this.#sql.exec(withoutRollback(this.#rollbacks ? withAbort(text, this.#rollbacks) : text), ...params);
     for (const row of rowsOf(cursor)) take(row);
@@ -235,7 +244,7 @@ export class Database {
    * Runs a file as one transaction.
    *
    * workerd resets an object whose transaction has taken 30 s, but only once its event loop turns, and
-   * one that never waits has committed by then. So a slow import leaves its outcome for `#imported`.
+   * one that never waits has committed by then. So a slow import leaves its outcome for `#outcome`.
    * @param {Request} request
    * @param {string | null} name
    */
@@ -259,14 +268,7 @@ export class Database {
       return result;
     };
     const commit = (/** @type {UnenforcedKeys | null} */ keys) =>
-      this.#storage.transaction(async () => {
-        try {
-          return this.#transaction(keys, () => run(keys));
-        } catch (error) {
-          failedImport = { name, error };
-          throw error;
-        }
-      });
+      this.#storage.transaction(async () => this.#transaction(name, keys, () => run(keys)));
     try {
       await file.receive(request.body);
       if (file.turnsKeysOff) return await this.#withKeysOff(commit);
@@ -282,13 +284,13 @@ export class Database {
   }
 
   /**
-   * The answer that an import could not give, if it is known.
+   * The answer that was lost in a reset, if it is known. A slow import causes one, and so does a conflict that rolls back.
    * @param {string | null} name
    */
-  #imported(name) {
+  #outcome(name) {
     const saved = /** @type {{ name: string, result: object } | undefined} */ (this.#storage.kv.get("imported"));
     if (saved?.name === name) return Response.json(saved.result);
-    if (failedImport?.name === name) throw failedImport.error;
+    if (failure?.name === name) throw failure.error;
     return Response.json({}, { status: 404 });
   }
 

@@ -1,14 +1,21 @@
 // Foreign keys, where workerd's transactions get in the way of SQLite's own rules.
 
-import { isUpsert, quoted, tokensOf } from "./statements.js";
+import { folded, isUpsert, quoted, tokensOf } from "./statements.js";
 import { Consequences } from "./writes.js";
 
 const SWITCH = /^pragma (?:\S+ \. )?["'`[]?foreign_keys["'`\]]? [=(] ["'`[]?(\w+)/i;
-/** Whether setting the columns in `target` may change what a foreign key with an action refers to. A generated column may follow any. */
-const SETS_KEY = `key.on_update != 'NO ACTION' AND EXISTS (
+/** Whether setting the columns in `target` may change what a foreign key refers to. A generated column may follow any. */
+const SETS_KEY = `EXISTS (
   SELECT 1 FROM pragma_table_xinfo(key."table") AS part, target
   WHERE coalesce(part.name = key."to" COLLATE NOCASE, part.pk > 0)
     AND (target.value = lower(part.name) OR part.hidden > 0 OR part.pk > 0 AND target.value IN ('rowid', '_rowid_', 'oid')))`;
+/** For a removal and for an update, what must hold of a foreign key for it to take an action, or else to be checked. */
+const ACTS = { remove: "key.on_delete != 'NO ACTION'", renumber: `key.on_update != 'NO ACTION' AND ${SETS_KEY}` };
+const CHECKS = { remove: "true", renumber: SETS_KEY };
+/** Each check in the middle of a part may read the whole database. A file is refused once they have read this much. */
+const CHECKED_BYTES = 512 << 20;
+/** SQLite's count of changes is set back by writing as many rows, which must not take long. */
+const MOST_CHANGES = 1_000_000;
 const UNDO = Symbol("undo");
 const MIXED =
   "The file runs as one transaction, so foreign keys can't be off for only a part of it. " +
@@ -27,7 +34,7 @@ export function switched(statement) {
 const totalChanges = (sql) => Number(sql.exec("SELECT total_changes() AS count").one().count);
 
 /** @param {SqlStorage} sql */
-export const hasDeferredKeys = (sql) => sql.exec("SELECT 1 FROM sqlite_schema WHERE sql LIKE '%deferred%' LIMIT 1").toArray().length > 0;
+export const hasDeferredKeys = (sql) => sql.exec("SELECT 1 FROM sqlite_schema WHERE sql LIKE '%initially%deferred%' LIMIT 1").toArray().length > 0;
 
 /**
  * Throws if the commit would fail on a deferred key. workerd commits later, together with other
@@ -38,6 +45,7 @@ export const hasDeferredKeys = (sql) => sql.exec("SELECT 1 FROM sqlite_schema WH
  * @param {DurableObjectStorage} storage
  */
 export function checkDeferredKeys(storage) {
+  const { changes } = storage.sql.exec("SELECT min(changes(), ?) AS changes", MOST_CHANGES).one();
   let isViolated = false;
   try {
     storage.transactionSync(() => {
@@ -47,6 +55,8 @@ export function checkDeferredKeys(storage) {
       const before = totalChanges(storage.sql);
       storage.sql.exec(`DROP TABLE "leasehold child"`);
       isViolated = totalChanges(storage.sql) > before;
+      // The tenant's next request may ask for `changes()`, which no rollback sets back.
+      storage.sql.exec(`WITH n(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n LIMIT ?) INSERT INTO "leasehold parent" SELECT id FROM n`, changes);
       throw UNDO;
     });
   } catch (error) {
@@ -69,6 +79,9 @@ export class UnenforcedKeys {
   /** @type {Map<string, Record<string, SqlStorageValue>[]>} The schema's answers to `#childOf`, which a long file asks for each row. */
   #children = new Map();
   #hasNewSchema = false;
+  /** @type {Set<string>} Parents that may have lost a key since the last check. A new row with that key would adopt its children. */
+  #bereft = new Set();
+  #checkedBytes = 0;
 
   /** @param {SqlStorage} sql */
   constructor(sql) {
@@ -82,22 +95,44 @@ export class UnenforcedKeys {
     this.#areWanted = wanted ?? this.#areWanted;
     if (this.#hasNewSchema) [this.#consequences, this.#children] = [undefined, new Map()];
     this.#hasNewSchema = /^(create|alter|drop)\b/i.test(statement);
+    if (this.#hasNewSchema || /^pragma\b/i.test(statement)) this.#checkBereft();
     if (!this.#areWanted || !/^(insert|replace|update|delete|with|drop)\b/i.test(statement)) return;
     this.#orphans ??= orphansOf(this.#sql);
     const consequences = (this.#consequences ??= new Consequences(this.#sql));
-    if (consequences.areNone && /^insert\s+into\b/i.test(statement) && !isUpsert(statement)) return;
+    if (this.#bereft.size === 0 && consequences.areNone && /^insert\s+into\b/i.test(statement) && !isUpsert(statement)) return;
     const writes = consequences.writesOf(statement);
+    if (writes.some(({ event, table }) => event !== "delete" && this.#bereft.has(table))) this.#checkBereft();
     for (const { event, table, columns } of writes) {
       if (event === "insert") continue;
-      const [verb, condition] = event === "update" ? ["renumber", SETS_KEY] : ["remove", "key.on_delete != 'NO ACTION'"];
-      const child = this.#childOf(table, condition, columns, writes);
-      if (child === undefined) continue;
-      throw new Error(`"${statement.slice(0, 60)}" may ${verb} rows that ${child} refers to, while foreign keys are on. ${MIXED}`);
+      const verb = event === "update" ? "renumber" : "remove";
+      const child = this.#childOf(table, ACTS[verb], columns, writes);
+      if (child !== undefined) throw new Error(`"${statement.slice(0, 60)}" may ${verb} rows that ${child} refers to, while foreign keys are on. ${MIXED}`);
+      if (this.#childOf(table, CHECKS[verb], columns, writes) !== undefined && !this.defersAll()) this.#bereft.add(table);
+    }
+  }
+
+  defersAll() {
+    return this.#sql.exec("PRAGMA defer_foreign_keys").one().defer_foreign_keys === 1;
+  }
+
+  /** SQLite would have checked at the end of the statement that took the key, unless the child defers that. */
+  #checkBereft() {
+    if (this.#bereft.size === 0) return;
+    if (this.#checkedBytes > CHECKED_BYTES) throw new Error(`Too many statements may replace rows that others refer to. ${MIXED}`);
+    this.#checkedBytes += this.#sql.databaseSize;
+    this.#checkOrphans((child, parent) => this.#bereft.has(folded(parent)) && !mayDefer(this.#sql, child));
+    this.#bereft.clear();
+  }
+
+  /** @param {KeyFilter} isDue */
+  #checkOrphans(isDue) {
+    for (const [key, count] of orphansOf(this.#sql, isDue)) {
+      if (count > (this.#orphans?.get(key) ?? 0)) throw new Error(`FOREIGN KEY constraint failed. ${MIXED}`);
     }
   }
 
   /**
-   * A table whose foreign key meets the condition, so that its action would be skipped. It has rows, or may be given some.
+   * A table whose foreign key meets the condition. It has rows, or may be given some.
    * @param {string} parent
    * @param {string} condition
    * @param {string[]} columns
@@ -109,33 +144,41 @@ export class UnenforcedKeys {
       WHERE child.sql LIKE '%references%' AND key."table" = ? COLLATE NOCASE AND ${condition}`;
     const hasRows = (/** @type {unknown} */ name) => this.#sql.exec(`SELECT 1 FROM ${quoted(name)} LIMIT 1`).toArray().length > 0;
     const getsRows = (/** @type {unknown} */ name) => writes.some(({ event, table }) => event === "insert" && table === name);
-    const question = JSON.stringify([parent, condition === SETS_KEY, columns]);
+    const question = JSON.stringify([parent, condition, columns]);
     const found = this.#children.get(question) ?? this.#sql.exec(children, JSON.stringify(columns), parent).toArray();
     this.#children.set(question, found);
     return found.find(({ name, lower }) => getsRows(lower) || hasRows(name))?.name;
   }
 
   endPart() {
-    const before = this.#orphans;
+    if (this.#orphans !== null) this.#checkOrphans(() => true);
     this.#orphans = null;
-    if (before === null) return;
-    for (const [key, count] of orphansOf(this.#sql)) {
-      if (count > (before.get(key) ?? 0)) throw new Error(`FOREIGN KEY constraint failed. ${MIXED}`);
-    }
+    this.#bereft.clear();
   }
 }
+
+/** @typedef {(child: string, parent: string) => boolean} KeyFilter */
+
+/**
+ * SQLite doesn't say which of a table's keys are deferred.
+ * @param {SqlStorage} sql
+ * @param {string} table
+ */
+const mayDefer = (sql, table) => sql.exec("SELECT 1 FROM sqlite_schema WHERE name = ? AND sql LIKE '%initially%deferred%'", table).toArray().length > 0;
 
 /**
  * How many rows refer to each parent that is missing. A total would let an old orphan that was mended hide a new one.
  * @param {SqlStorage} sql
+ * @param {KeyFilter} isWanted
  */
-function orphansOf(sql) {
+function orphansOf(sql, isWanted = () => true) {
   /** @type {Map<string, SqlStorageValue[]>} */
   const broken = new Map();
   for (const [table, , parent, id] of sql.exec("PRAGMA foreign_key_check").raw()) broken.set(`${id} ${table}`, [table, parent, id]);
   /** @type {Map<string, number>} */
   const counts = new Map();
   for (const [table, parent, id] of broken.values()) {
+    if (!isWanted(`${table}`, `${parent}`)) continue;
     const parts = sql.exec(`SELECT key."from", part.name FROM pragma_foreign_key_list(?) AS key
       LEFT JOIN pragma_table_xinfo(key."table") AS part ON coalesce(part.name = key."to" COLLATE NOCASE, part.pk = key.seq + 1)
       WHERE key.id = ? ORDER BY key.seq`, table, id).toArray();
@@ -166,6 +209,11 @@ export class KeysCheckedLast extends UnenforcedKeys {
   constructor(sql) {
     super(sql);
     this.#sql = sql;
+  }
+
+  /** @override */
+  defersAll() {
+    return true;
   }
 
   /**

@@ -4,6 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::body::Body;
+use bytes::Bytes;
 use http::Request;
 use leasehold_native::{Failure, Place, Unserved};
 use leasehold_objects::{Caller, Refusal, Visit};
@@ -42,7 +43,7 @@ impl D1 {
                 }
             })?;
         let exchanged = match call {
-            Call::Query { .. } => self.query(&visit, place, call).await,
+            Call::Query { path, body } => self.query(&visit, place, path, body).await,
             Call::Import { .. } | Call::Export { .. } => {
                 let transfer = Arc::new(place.key.namespace);
                 self.transfers.lock().push(Arc::downgrade(&transfer));
@@ -66,11 +67,33 @@ impl D1 {
     async fn transfer_file(&self, visit: &Visit, place: Place, call: Call) -> Result<Answer, Failure> {
         match (self.exchange(visit, place, call.clone()).await, call) {
             // workerd resets the object after a long import, whether or not that committed.
-            (Err(Failure::OutcomeUnknown), Call::Import { file }) => {
-                let ask = Call::Query { path: format!("/imported?file={file}"), body: "null".into() };
-                self.exchange(visit, place, ask).await.map_err(|_| Failure::OutcomeUnknown)
-            }
+            (Err(Failure::OutcomeUnknown), Call::Import { file }) => self.outcome(visit, place, &file).await,
             (answer, _) => answer,
+        }
+    }
+
+    /// The answer that was lost in a reset of the object, if its process knows it.
+    async fn outcome(&self, visit: &Visit, place: Place, name: &str) -> Result<Answer, Failure> {
+        let ask = Call::Query { path: format!("/outcome?name={name}"), body: "null".into() };
+        self.exchange(visit, place, ask).await.map_err(|_| Failure::OutcomeUnknown)
+    }
+
+    /// A conflict in a table that still has 0.2.1's `ROLLBACK` resets the object, which takes the error with it.
+    async fn run_query(
+        &self,
+        visit: &Visit,
+        place: Place,
+        path: String,
+        body: Bytes,
+    ) -> Result<Answer, Failure> {
+        let name = self.node.env.random().to_string();
+        let path = format!("{path}{}name={name}", if path.contains('?') { '&' } else { '?' });
+        match self.exchange(visit, place, Call::Query { path, body }).await {
+            Err(Failure::OutcomeUnknown) => match self.outcome(visit, place, &name).await? {
+                Answer::Refused(why) if why.contains("SQLITE_CONSTRAINT") => Ok(Answer::Refused(why)),
+                _ => Err(Failure::OutcomeUnknown),
+            },
+            answer => answer,
         }
     }
 
@@ -90,7 +113,7 @@ impl D1 {
     }
 
     /// Gives up on a query that overruns, unless it is only waiting for a transfer.
-    async fn query(&self, visit: &Visit, place: Place, call: Call) -> Result<Answer, Failure> {
+    async fn query(&self, visit: &Visit, place: Place, path: String, body: Bytes) -> Result<Answer, Failure> {
         // It waits here if it can, where the reset after a long import won't fail it.
         let start = self.node.env.now();
         while self.is_transferring(place) {
@@ -121,7 +144,7 @@ impl D1 {
         };
         tokio::select! {
             biased;
-            answer = self.exchange(visit, place, call) => return answer,
+            answer = self.run_query(visit, place, path, body) => return answer,
             () = visit.cut() => {}
             () = overrun => {}
         }
@@ -134,7 +157,7 @@ impl D1 {
             Call::Query { path, body } => (path.clone(), Body::from(body.clone())),
             Call::Export { options, .. } => ("/export".to_owned(), Body::from(options.clone())),
             Call::Import { file } => match self.open(&files()?, file).await? {
-                Some(sql) => (format!("/import?file={file}"), sql),
+                Some(sql) => (format!("/import?name={file}"), sql),
                 None => return Ok(Answer::Refused("The file was not uploaded, or has expired.".into())),
             },
         };

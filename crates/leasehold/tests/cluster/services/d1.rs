@@ -120,6 +120,7 @@ async fn a_table_is_not_rebuilt_if_that_would_take_long_or_was_killed_before() {
 async fn a_rollback_in_a_table_that_is_not_rebuilt_fails_only_its_own_query() {
     let more = "CREATE TABLE mixed (a UNIQUE ON CONFLICT ROLLBACK, b UNIQUE ON CONFLICT IGNORE);
         INSERT INTO mixed VALUES (1, 1); CREATE TABLE orders (code);
+        CREATE TRIGGER again AFTER DELETE ON mixed BEGIN INSERT INTO codes VALUES ('x'); END;
         CREATE TRIGGER use AFTER INSERT ON orders BEGIN INSERT INTO codes VALUES (new.code); END";
     let cluster = Cluster::start(1).await;
     let app = cluster.deploy(old_database().var("SAVED_KEY", "rewriting").var("MORE_SQL", more)).await;
@@ -143,12 +144,10 @@ async fn a_rollback_in_a_table_that_is_not_rebuilt_fails_only_its_own_query() {
     ] {
         assert_eq!(sql(statement).await.ok().json(), json!([]), "{statement}");
     }
+    is_refused("INSERT INTO seats (name) VALUES ('f'); INSERT INTO mixed VALUES (1, 2)").await;
+    is_refused("DELETE FROM mixed").await;
     assert_eq!(sql("SELECT name FROM seats ORDER BY id").await.ok().json(), json!([["a"], ["b"]]));
-    leasehold_testbed::expected_failure(
-        "the database was reset",
-        is_refused("INSERT INTO mixed VALUES (1, 2)"),
-    )
-    .await;
+    assert_eq!(sql("SELECT * FROM mixed").await.ok().json(), json!([[1, 1]]));
 }
 
 #[tokio::test]

@@ -173,6 +173,18 @@ async fn a_broken_constraint_is_named_and_fails_only_its_own_request() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_check_of_deferred_keys_leaves_the_count_of_changes() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows(&format!("{FAMILY} CREATE TABLE late (show REFERENCES shows DEFERRABLE INITIALLY DEFERRED)"))
+        .await;
+    for (write, count) in [("INSERT INTO late VALUES (1), (2)", 2), ("DELETE FROM late WHERE show = 9", 0)] {
+        db.rows(write).await;
+        assert_eq!(db.rows("SELECT changes(), last_insert_rowid()").await, json!([[count, 2]]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_pragma_lasts_for_its_own_request() {
     let shop = Shop::start(1).await;
     let db = Database::new(&shop, "db").await;
@@ -353,6 +365,40 @@ async fn a_file_makes_no_orphan_and_heeds_restrict_while_its_keys_are_on() {
         .await
         .unwrap();
     assert_eq!(db.rows("SELECT * FROM tickets").await, json!([[1], [8], ["1"], [null], [2]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_turns_keys_back_on_gives_no_children_to_another_parent() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows(
+        "CREATE TABLE Shows (id INTEGER PRIMARY KEY, title UNIQUE); CREATE TABLE tickets (show REFERENCES SHOWS);
+        CREATE TABLE notes (show REFERENCES shows DEFERRABLE INITIALLY DEFERRED);
+        INSERT INTO shows VALUES (1, 'a'), (2, 'b'), (3, 'c'); INSERT INTO tickets VALUES (1); INSERT INTO notes VALUES (2)",
+    )
+    .await;
+    let switch = "PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON;";
+    let reuse =
+        |id| format!("DELETE FROM shows WHERE id = {id}; INSERT INTO shows VALUES ({id}, 'new {id}');");
+    for sql in [
+        &reuse(1),
+        "UPDATE shows SET id = 9 WHERE id = 1; UPDATE shows SET id = 1 WHERE id = 3",
+        "REPLACE INTO shows VALUES (9, 'a'); REPLACE INTO shows VALUES (1, 'z')",
+        "CREATE TABLE other (id INTEGER PRIMARY KEY); INSERT INTO other VALUES (1), (2);
+        DROP TABLE shows; ALTER TABLE other RENAME TO shows",
+    ] {
+        let file = format!("{switch} {sql}");
+        for done in [db.import(&file).await, db.script(&file).await] {
+            let is_refused = done.as_ref().is_err_and(|it| it.contains("FOREIGN KEY constraint failed"));
+            assert!(is_refused, "{sql}: {done:?}");
+        }
+    }
+    let allowed = [reuse(2), reuse(3), "REPLACE INTO shows VALUES (1, 'a');".repeat(50)].concat();
+    db.import(&format!("{switch} {allowed} PRAGMA defer_foreign_keys=ON; {}", reuse(1))).await.unwrap();
+    assert_eq!(
+        db.rows("SELECT title FROM shows ORDER BY id").await,
+        json!([["new 1"], ["new 2"], ["new 3"]])
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -27,7 +27,10 @@ export class Old extends Database {
 export default {
   async fetch(request, env) {
     const body = JSON.stringify({ sql: await request.text() });
-    const answer = await (await env.OLD.getByName("db").fetch("http://d1/query", { method: "POST", body })).json();
+    const name = crypto.randomUUID();
+    const ask = (path) => env.OLD.getByName("db").fetch(`http://d1/${path}?name=${name}`, { method: "POST", body });
+    // As the database's owner does after a reset.
+    const answer = await (await ask("query").catch(() => ask("outcome"))).json();
     return Response.json(answer.error ?? answer[0].results.map(Object.values));
   },
 };
