@@ -121,8 +121,9 @@ impl R2 {
         };
         let length = wire::content_length(&request.headers).map(|all| all.saturating_sub(json.len() as u64));
         let body = Body { stream, length };
+        // Half of a surrogate pair comes as bytes that aren't UTF-8. They are replaced, as in stock workerd.
         let Request { object: key, ssec, operation } =
-            serde_json::from_slice(&json).map_err(|_| Fault::InvalidRequest)?;
+            serde_json::from_str(&String::from_utf8_lossy(&json)).map_err(|_| Fault::InvalidRequest)?;
         // Ignoring the key would leave in the clear what the tenant believes is encrypted.
         if ssec.is_some() {
             return Err(Fault::CustomerKey.into());

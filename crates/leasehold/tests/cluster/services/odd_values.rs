@@ -37,6 +37,22 @@ async fn the_binding_reads_back_the_delete_character() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn r2_replaces_half_of_an_emoji() {
+    let code = "export default { async fetch(_, { R2 }) {
+        const name = 'ab😀'.slice(0, 3);
+        await R2.put(name, 'body', { customMetadata: { name } });
+        const object = await R2.get(name);
+        await R2.delete(name);
+        return Response.json([object.key, object.customMetadata.name, await object.text(), await R2.head(name)]);
+    } }";
+    let shop = Shop::start(1).await;
+    let bucket = json!({"type": "r2_bucket", "name": "R2", "bucket_name": "files"});
+    let app = shop.fleet.deploy(Script::new("emoji", code).binding(bucket)).await;
+    let name = "ab\u{fffd}\u{fffd}\u{fffd}";
+    assert_eq!(app.get("/").await.ok().json(), json!([name, name, "body", null]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn kv_metadata_may_hold_the_delete_character() {
     let shop = Shop::start(1).await;
     let put = async { _ = shop.run(0, "call", json!(["KV", "put", "key", "", {"metadata": "\x7f"}])).await };
