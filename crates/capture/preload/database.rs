@@ -11,7 +11,7 @@ use crate::{
     name::{ALARM_LIST, Place},
     pages::{Disk, Pages},
     ring::Ring,
-    sys::{self, EIO, Result},
+    sys::{self, EIO, ENOSPC, Result},
     transactions::Kind,
     wal::{Transaction, Wal},
     wire::{NO_ALARM, PAGE, Tag},
@@ -117,7 +117,7 @@ impl Database {
         if private {
             transaction.each_page(.., |index, page| self.pages.write(disk, page, offset(index)))?;
         } else {
-            self.grow(disk, &transaction)?;
+            self.grow(disk, ring, &transaction)?;
             if let Err(error) = self.overwrite_and_publish(disk, ring, &transaction) {
                 sys::die("writing a commit", error);
             }
@@ -127,11 +127,15 @@ impl Database {
     }
 
     /// Does all that needs new space, so that a full disk is met before anything is overwritten.
-    fn grow(&mut self, disk: &mut Disk, transaction: &Transaction) -> Result<()> {
+    fn grow(&mut self, disk: &mut Disk, ring: &Ring, transaction: &Transaction) -> Result<()> {
         if self.is_blank() && !transaction.writes(0) {
             return Err(EIO);
         }
         let before = self.pages.length();
+        let added_bytes = offset(transaction.page_count).saturating_sub(before);
+        if transaction.page_count > MAX_PAGES_IN_MEMORY && !ring.take_room(added_bytes) {
+            return Err(ENOSPC);
+        }
         let blank = self.is_blank().then(|| self.page(disk, 0)).transpose()?;
         // workerd copies a facet's file behind SQLite's back, so that has to be real.
         if self.place.name.file != 0 || transaction.page_count > MAX_PAGES_IN_MEMORY {

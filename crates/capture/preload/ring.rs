@@ -56,6 +56,15 @@ impl Ring {
         &self.header.polls
     }
 
+    /// Whether the tenant's share of the disk has room for so much more.
+    pub fn take_room(&self, bytes: u64) -> bool {
+        let is_taken = self.header.room.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(bytes)).is_ok();
+        if !is_taken {
+            self.header.lacked_room.store(1, SeqCst);
+        }
+        is_taken
+    }
+
     /// Wakes the node if it is waiting for records.
     pub fn announce(&self) {
         // Pairs with the node, which sets `listening` and then looks at `published` once more.

@@ -119,6 +119,7 @@ impl Ring {
         ftruncate(&memory, MAPPED as u64)?;
         fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
         let mapping = Arc::new(Mapping::new(&memory)?);
+        mapping.header().room.store(u64::MAX, SeqCst);
         let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let descriptors = [memory, event.try_clone()?];
         // SAFETY: an `OwnedFd` keeps its descriptor open and unchanged.
@@ -137,6 +138,12 @@ impl Ring {
     pub fn polls(&self) -> impl Fn() -> u32 + Send + Sync + use<> {
         let mapping = self.mapping.clone();
         move || mapping.header().polls.load(Acquire)
+    }
+
+    /// Sets how much commits may add to files from now on, and says whether the last limit refused any.
+    pub fn limit_growth(&self, bytes: u64) -> bool {
+        self.mapping.header().room.store(bytes, SeqCst);
+        self.mapping.header().lacked_room.swap(0, SeqCst) != 0
     }
 
     pub fn answerer(&self) -> Answerer {

@@ -67,6 +67,10 @@ pub struct Header {
     pub answer: AtomicU32,
     /// How often the event loop has polled. It does so after any slow turn, however many more are queued.
     pub polls: AtomicU32,
+    /// Set by the library when a commit needs more than `room`.
+    pub lacked_room: AtomicU32,
+    /// The bytes that commits may yet add to files. The node sets it, and the library takes from it.
+    pub room: AtomicU64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

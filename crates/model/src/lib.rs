@@ -25,5 +25,5 @@ pub use ids::{
 pub use names::look_up;
 pub use placement::{GroupId, Jurisdiction, Kind, ObjectKey, ShardId};
 pub use recent::Recent;
-pub use shares::{Share, Shares};
+pub use shares::{Share, Shares, room_in_share};
 pub use transport::{Address, CallError, Transport};

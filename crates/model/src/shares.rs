@@ -16,6 +16,11 @@ use crate::TenantId;
 
 const HELD_PER_FREE: u64 = 3;
 
+/// How much more a tenant may take of a limit that is counted elsewhere.
+pub fn room_in_share(held: u64, free: u64) -> u64 {
+    free.saturating_mul(HELD_PER_FREE).saturating_sub(held) / (HELD_PER_FREE + 1)
+}
+
 #[derive(Clone)]
 pub struct Shares(Arc<(Mutex<State>, Notify)>);
 

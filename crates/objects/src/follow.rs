@@ -33,7 +33,8 @@ pub async fn follow(node: Arc<ObjectsNode>) {
         inheritances(&node),
         failovers(&node),
         old_suspects(&node),
-        room::keep(&node)
+        room::keep(&node),
+        crate::disk_shares::keep(&node)
     );
 }
 

@@ -169,6 +169,16 @@ impl Intake {
         self.ring.as_ref().is_some_and(Ring::is_attached)
     }
 
+    /// The size of all the objects that the process holds.
+    pub fn stored_bytes(&self) -> u64 {
+        self.residents.by_key.values().filter_map(|it| Some(it.holding.as_ref()?.object.size())).sum()
+    }
+
+    /// See [`Ring::limit_growth`].
+    pub fn limit_growth(&self, bytes: u64) -> bool {
+        self.ring.as_ref().is_some_and(|ring| ring.limit_growth(bytes))
+    }
+
     pub fn is_closed(&self) -> bool {
         self.ring.is_none()
     }

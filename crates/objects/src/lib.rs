@@ -24,6 +24,7 @@
 //! | `follow` | Deploys, due alarms and failovers take effect with no call to prompt them |
 
 mod admission;
+mod disk_shares;
 mod doors;
 mod follow;
 mod gate;

@@ -6,7 +6,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use leasehold_check::apps;
-use leasehold_testbed::{Fleet, Launch, Scratch, Script, Treatment, Trial, Verdict, eventually, files_under};
+use leasehold_testbed::{
+    App, Fleet, Launch, Scratch, Script, Treatment, Trial, Verdict, client, eventually, expected_failure,
+    files_under,
+};
 
 #[track_caller]
 fn assert_the_sale_went_on(verdict: &Verdict, from: usize) {
@@ -79,22 +82,66 @@ async fn a_node_whose_disk_has_no_room_for_a_process_forwards_even_a_busy_functi
     }
 }
 
+const HEAP: &str = "import { DurableObject } from 'cloudflare:workers';
+    export class Heap extends DurableObject {
+        add(key) { this.ctx.storage.kv.put(key, new Uint8Array(1e6)) }
+        remove(key) { return this.ctx.storage.kv.delete(key) }
+        count() { return Array.from(this.ctx.storage.kv.list(), () => 0).length }
+        sort(megabytes) {
+            const rows = `WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ${megabytes * 10})`;
+            for (const _ of this.ctx.storage.sql.exec(`${rows} SELECT randomblob(1e5) FROM n ORDER BY 1`));
+        }
+    }
+    export default { async fetch({ url }, env) {
+        const [, verb, key] = new URL(url).pathname.split('/');
+        return Response.json((await env.HEAP.getByName('')[verb](key)) ?? null);
+    } }";
+
+async fn heap_on_200_megabytes(disk: &Scratch) -> (Fleet, App) {
+    let fleet = Fleet::start_with(1, vec![on_small_disk(disk, "size=200m")]).await;
+    let app = fleet.deploy(Script::new("heap", HEAP).object("HEAP", "Heap")).await;
+    app.get_when_served("/add/first").await;
+    (fleet, app)
+}
+
+/// Says how many megabytes it could add, of 165.
+async fn fill(app: &App) -> usize {
+    let mut megabytes = 0;
+    while megabytes < 165 && app.get(&format!("/add/{megabytes}")).await.status.is_success() {
+        megabytes += 1;
+    }
+    megabytes
+}
+
 /// A node's other limits leave a quarter for the next tenant.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenant_leaves_a_share_of_a_local_disk_for_another() {
     let disk = Scratch::default();
-    let fleet = Fleet::start_with(1, vec![on_small_disk(&disk, "size=200m")]).await;
-    let code = "import { DurableObject } from 'cloudflare:workers';
-        export class Heap extends DurableObject { add(key) { this.ctx.storage.kv.put(key, new Uint8Array(1e6)) } }
-        export default { fetch: ({ url }, env) => env.HEAP.getByName('').add(url).then(() => new Response()) }";
-    let app = fleet.deploy(Script::new("heap", code).object("HEAP", "Heap")).await;
-    app.get_when_served("/first").await;
-    let mut megabytes = 0;
-    while megabytes < 165 && app.get(&format!("/{megabytes}")).await.status.is_success() {
-        megabytes += 1;
-    }
-    let is_refused = async { assert!(megabytes < 165, "it took over three quarters") };
-    leasehold_testbed::expected_failure_at_times("over three quarters", is_refused).await;
+    let (fleet, app) = heap_on_200_megabytes(&disk).await;
+    fleet.operator().tenant(&client(), "other", None).await.unwrap();
+    let megabytes = fill(&app).await;
+    assert!(megabytes < 165, "it took over three quarters");
+    assert!(megabytes > 130, "it was refused after {megabytes} MB");
+    assert_eq!(app.get_when_served("/count").await.json(), megabytes + 1);
+    assert_eq!(app.get_when_served("/remove/0").await.json(), true);
+    assert_eq!(fleet.metric(&fleet.nodes[0], "leasehold_node_bad_disk").await, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_tenant_may_take_more_than_a_share_of_a_local_disk() {
+    let disk = Scratch::default();
+    let (_fleet, app) = heap_on_200_megabytes(&disk).await;
+    assert_eq!(fill(&app).await, 165);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenants_sort_leaves_a_share_of_a_local_disk() {
+    let disk = Scratch::default();
+    let (fleet, app) = heap_on_200_megabytes(&disk).await;
+    fleet.operator().tenant(&client(), "other", None).await.unwrap();
+    let is_sorted = app.get("/sort/165").await.status.is_success();
+    expected_failure("over three quarters", async { assert!(!is_sorted, "it took over three quarters") })
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
