@@ -14,6 +14,10 @@ and a claim is refused unless it knows of the mark. Callees' processes serve all
 **A second cause** came with the rule that a node with no lease serves only on a witness's word, and CI found it. A store that answers in 4 s is too late for a request, so the node took itself for cut off and stopped its processes, the
 run's among them. A late answer that names no missed change now keeps running work alive (`left_behind` in `member/src/missed.rs`). A store that takes over 5 s still counts as silent.
 
+**A sudden slowness** still stops a run for a while. With the coordinator killed and every answer delayed by 4 s at the same moment, a run that takes a step a second stood for 45 s, took six steps, and stood again (one run,
+on a loaded machine). By reading, it needs one slow proof and then the saving of its mark, and two proofs in a row outlast 30 s. It is only late. Marking a run as soon as a proof is overdue would shorten that,
+but a node that is cut from the store would then make its heir wait 37.5 s, so we left it.
+
 **Tests.** `services::cron_fence::a_run_goes_on_with_no_coordinator_and_a_slow_store`, and `cron::tests::every_heir_of_a_slow_run_knows_that_it_is`.
 
 **Cost.** A slow run is repeated 37.5 s after its node's seal. A schedule has a new table, `slow_runs`, which older builds ignore, as they do the claim's new field. A run still stands while a proof takes over 30 s, or its schedule's owner can't be reached.
