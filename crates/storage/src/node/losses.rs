@@ -23,15 +23,6 @@ use crate::{
 const MOST_REWRITTEN_BYTES: u64 = 64 << 20;
 const CHECKS_AT_ONCE: usize = 32;
 
-/// Gives packs back to compaction, also if the operator's request is cut short.
-struct Claim<'a>(&'a StorageNode, &'a [Layer]);
-
-impl Drop for Claim<'_> {
-    fn drop(&mut self) {
-        compact::release(self.0, self.1);
-    }
-}
-
 impl StorageNode {
     /// Returns how many shards were hit.
     pub(super) async fn accept_losses(self: &Arc<Self>) -> usize {
@@ -124,11 +115,11 @@ impl StorageNode {
             }
             backoff.wait(&self.env).await;
         }
-        let _claim = Claim(self, layers);
         loop {
             match self.copy_what_is_left(layers).await {
                 Ok((copy, lost)) => {
                     self.holdings.write().replace(layers, copy);
+                    compact::release(self, layers);
                     return lost;
                 }
                 Err(cause) => tracing::debug!(%cause, "could not copy what is left of a pack"),

@@ -103,6 +103,8 @@ struct StorageNode {
     pins: Mutex<pins::Pins>,
     compaction: compact::Compaction,
     fold_now: Notify,
+    /// Held while losses are being accepted.
+    accepting: Arc<tokio::sync::Mutex<()>>,
     wind_backs: AtomicU64,
     /// The namespaces that adoptions have brought, until they are asked for.
     inherited: watch::Sender<BTreeSet<(Kind, NamespaceId)>>,

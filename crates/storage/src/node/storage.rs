@@ -11,7 +11,7 @@ use futures::{Stream, stream};
 use leasehold_bucket::{Bucket, Buckets};
 use leasehold_model::{Env, Epoch, GroupId, Incarnation, Kind, NamespaceId, ObjectKey, ShardId, Tick};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{
     DueAlarm, Gate, OpenObject, ShardLoad, StorageNode, apply, compact, fold,
@@ -147,6 +147,7 @@ impl Storage {
             alarms: Default::default(),
             compaction: Default::default(),
             fold_now: Default::default(),
+            accepting: Default::default(),
             wind_backs: Default::default(),
             inherited: Default::default(),
         });
@@ -306,8 +307,17 @@ impl Storage {
     /// Serves again, from what can still be read, the shards and objects that a damaged log or pack
     /// has barred. That breaks a promise, so only an operator asks for it. It returns how many
     /// shards were hit.
+    ///
+    /// A run goes on if its caller gives up, and the next waits for it. Once it has replaced a pack, nothing
+    /// else knows which objects have yet to be saved.
     pub async fn accept_losses(&self) -> Result<usize, Deposed> {
-        self.node.unless_deposed(self.node.accept_losses()).await
+        let turn = self.node.unless_deposed(self.node.accepting.clone().lock_owned()).await?;
+        let (node, (done, outcome)) = (self.node.clone(), oneshot::channel());
+        self.node.spawn(async move {
+            _ = done.send(node.accept_losses().await);
+            drop(turn);
+        });
+        outcome.await.map_err(|_| Deposed)
     }
 
     /// It rises when an accepted loss may have made an object forget something that it was told.

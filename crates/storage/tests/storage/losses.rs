@@ -2,7 +2,7 @@
 
 use leasehold_bucket::Store;
 use leasehold_storage::{Change, Portion};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     damage::{assert_damaged, flip, populate},
@@ -307,4 +307,28 @@ async fn an_object_is_opened_as_lost_only_once_not_even_the_cache_has_it() {
             assert_eq!(node.read((shard, key)).await, b"confirmed");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acceptance_that_is_cut_short_and_repeated_saves_every_open_object() {
+    for round_trips in 0..150 {
+        let world = World::new();
+        let (node, file) = (world.owner_of(1), tempfile::NamedTempFile::new().unwrap());
+        let object = node.restored(place(0, 0)).await;
+        object.commit(put(b"confirmed")).unwrap();
+        std::fs::write(&file, b"confirmed").unwrap();
+        sleep(seconds(60)).await;
+        world.store.files.delete(vec![world.keys("state/").await.remove(0)]).await.unwrap();
+        tokio::spawn(async move {
+            object.wanted_back().await;
+            object.rescue(move |_| file.reopen()).await;
+        });
+        let first = timeout(ROUND_TRIP * round_trips, node.storage.accept_losses()).await;
+        node.storage.accept_losses().await.unwrap();
+        assert_eq!(world.fail_over(&node).await.read(place(0, 0)).await, b"confirmed");
+        if first.is_ok() {
+            return;
+        }
+    }
+    panic!("the first run never ended");
 }
