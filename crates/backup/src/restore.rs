@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use leasehold_bucket::{Bucket, BucketError, Buckets};
+use leasehold_bucket::{Bucket, BucketError, Buckets, identity::first_writer_wins};
 use leasehold_model::Env;
 use leasehold_storage::unless_down;
 
@@ -52,7 +52,7 @@ pub async fn restore(
         }
     }
     let found = patiently(|| target.get(SECRET_CHECK)).await;
-    ensure!(found == Ok(mark), "{url} is not empty; a restore needs a folder or prefix of its own");
+    ensure!(found.as_ref() == Ok(&mark), "{url} is not empty; a restore needs a folder or prefix of its own");
 
     let is_there = |key: &String, size| {
         present.binary_search_by(|file| file.key.cmp(key)).is_ok_and(|at| present[at].size == size)
@@ -73,7 +73,11 @@ pub async fn restore(
     let mut problems = Vec::from_iter(copies.try_collect::<Vec<_>>().await?.into_iter().flatten());
     if problems.is_empty() || accept_damage {
         let own = Bytes::from(format!("{:016x}\n", Env::system().random()));
-        patiently(|| target.put(RESTORED, own.clone()))
+        // This run may have stalled while another finished, and a cluster may be using the bucket by now.
+        let found =
+            patiently(|| target.get(SECRET_CHECK)).await.with_context(|| format!("cannot read {url}"))?;
+        ensure!(found == mark, "another restore has finished in {url} meanwhile");
+        patiently(|| first_writer_wins(&target, RESTORED, own.clone()))
             .await
             .with_context(|| format!("cannot write to {url}"))?;
         let (env, buckets) = (Env::system(), Buckets::new(target.clone()));

@@ -13,17 +13,31 @@ use leasehold_model::GroupId;
 
 use crate::*;
 
-/// A store that goes down for good after so many requests.
-struct Failing(Bucket, AtomicI64);
+/// A store that has a fault after so many requests.
+struct Failing {
+    bucket: Bucket,
+    requests: AtomicI64,
+    /// Without one it goes down for good.
+    pause: Option<Duration>,
+}
 
 impl Failing {
-    fn after(requests: i64, bucket: &Bucket) -> Bucket {
-        Bucket::new(BucketUrl::memory("failing"), Arc::new(Self(bucket.clone(), requests.into())))
+    fn with(pause: Option<Duration>, requests: i64, bucket: &Bucket) -> Bucket {
+        let store = Self { bucket: bucket.clone(), requests: requests.into(), pause };
+        Bucket::new(BucketUrl::memory("failing"), Arc::new(store))
     }
 
-    fn bucket(&self) -> Result<&Bucket, BucketError> {
-        let is_up = self.1.fetch_sub(1, Relaxed) > 0;
-        is_up.then_some(&self.0).ok_or_else(|| BucketError::Unavailable("it is down".into()))
+    fn after(requests: i64, bucket: &Bucket) -> Bucket {
+        Self::with(None, requests, bucket)
+    }
+
+    async fn bucket(&self) -> Result<&Bucket, BucketError> {
+        match (self.requests.fetch_sub(1, Relaxed), self.pause) {
+            (..=0, None) => return Err(BucketError::Unavailable("it is down".into())),
+            (0, Some(pause)) => tokio::time::sleep(pause).await,
+            _ => {}
+        }
+        Ok(&self.bucket)
     }
 }
 
@@ -31,21 +45,21 @@ impl Failing {
 impl Store for Failing {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         match range {
-            Some(range) => self.bucket()?.get_range(key, range).await,
-            None => self.bucket()?.get(key).await,
+            Some(range) => self.bucket().await?.get_range(key, range).await,
+            None => self.bucket().await?.get(key).await,
         }
     }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
-        self.bucket()?.put(key, content).await
+        self.bucket().await?.put(key, content).await
     }
     async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
-        self.bucket()?.create(key, content).await
+        self.bucket().await?.create(key, content).await
     }
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
-        self.bucket()?.list(prefix).await
+        self.bucket().await?.list(prefix).await
     }
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
-        self.bucket()?.delete(keys).await
+        self.bucket().await?.delete(keys).await
     }
 }
 
@@ -100,4 +114,24 @@ async fn a_restore_ends_whenever_its_store_goes_down_and_can_then_be_finished() 
         is_done
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_goes_on_after_its_repeat_leaves_the_cluster_its_identity() {
+    let place = Bucket::in_memory();
+    back_up(cluster_with(GroupId(0)).await, place.clone()).await.unwrap();
+    let repository = Repository::open(place).await.unwrap();
+    let into = async |target| {
+        restore(&repository, repository.backup(None).await?, target, false, &Progress::default()).await
+    };
+    for requests in 0..20 {
+        let target = Bucket::in_memory();
+        let repeat = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            _ = into(target.clone()).await;
+            Source::fingerprint_of(&target).await.unwrap()
+        };
+        let stalled = into(Failing::with(Some(Duration::from_millis(500)), requests, &target));
+        assert_eq!(tokio::join!(stalled, repeat).1, Source::fingerprint_of(&target).await.unwrap());
+    }
 }
