@@ -199,6 +199,7 @@ async fn send(
         alarm_ms: prepared.facts.alarm_ms,
         replace,
         replace_if_lost: false,
+        ticket: None,
         index_bytes: 0,
     };
     upload(client, object, prepared.files, sent).await
@@ -218,6 +219,9 @@ pub async fn upload(
     let contents = contents.map_ok(|file| ReaderStream::with_capacity(file, 1 << 20)).try_flatten();
     let contents = contents.inspect_ok(move |bytes| _ = sent.fetch_add(bytes.len() as u64, Relaxed));
     let contents = stream::iter([Ok(index.into())]).chain(contents);
+    if upload.replace {
+        upload.ticket = Some(client.call(Method::POST, &["data", "ticket"], json!(upload.key)).await?);
+    }
     let query = [("upload", serde_json::to_string(&upload)?)];
     client.upload(&["data", "import"], &query, reqwest::Body::wrap_stream(contents)).await?;
     Ok(())

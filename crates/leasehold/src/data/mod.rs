@@ -14,6 +14,7 @@ mod owner;
 mod place;
 pub mod revert;
 mod sqlite;
+mod tickets;
 mod values;
 pub mod verify;
 
@@ -29,8 +30,8 @@ use leasehold_model::{
     GroupId, Kind, NamespaceId, ObjectId,
     catalog::{Catalog, Detail},
 };
-pub use owner::Imports;
 use serde::{Deserialize, Serialize};
+pub use {owner::Imports, tickets::Tickets};
 
 use crate::process::stop_signal;
 

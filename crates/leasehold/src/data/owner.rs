@@ -8,7 +8,7 @@ use std::{
 
 use axum::{
     Json, Router,
-    body::{Body, to_bytes},
+    body::{Body, Bytes, to_bytes},
     extract::{Query, State},
     http::{Request, StatusCode},
     routing::post,
@@ -22,11 +22,11 @@ use leasehold_model::{Address, Epoch, FunctionId, Kind, ObjectKey, ShardId};
 use leasehold_peer::{Peers, Secret};
 use leasehold_storage::{Change, OpenError, OpenObject, PAGE_BYTES, Storage};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 use tokio_util::io::StreamReader;
 
-use super::Selection;
+use super::{Selection, Tickets};
 
 const PIECE_BYTES: u64 = 1 << 20;
 /// The object serves nobody during an import, so a client that stalls is cut off.
@@ -46,6 +46,8 @@ pub struct Upload {
     /// Without `replace`: overwrite it all the same if its owner can't read it.
     #[serde(default)]
     pub replace_if_lost: bool,
+    /// For `replace`, from the owner's [`Tickets`]. The command of 0.2.1 sends none.
+    pub ticket: Option<u64>,
     pub index_bytes: u32,
 }
 
@@ -65,6 +67,7 @@ pub struct Imports {
     pub control: Bucket,
     /// An existing folder.
     pub scratch: PathBuf,
+    pub tickets: Tickets,
 }
 
 impl Imports {
@@ -72,6 +75,7 @@ impl Imports {
         let routes = Router::new()
             .route("/resolve", post(resolve))
             .route("/fingerprint", post(fingerprint))
+            .route("/ticket", post(ticket))
             .route("/import", post(import))
             .route("/accept-loss", post(accept_everywhere));
         Router::new()
@@ -80,21 +84,27 @@ impl Imports {
     }
 
     pub fn peer_router(&self) -> Router {
-        let routes =
-            Router::new().route("/import", post(import_here)).route("/accept-loss", post(accept_here));
+        let routes = Router::new()
+            .route("/ticket", post(ticket_here))
+            .route("/import", post(import_here))
+            .route("/accept-loss", post(accept_here));
         Router::new().nest("/data", routes).with_state(self.clone())
     }
 
     fn locate(&self, query: &UploadQuery) -> Result<(ShardId, Upload), ApiError> {
         let upload: Upload = serde_json::from_str(&query.upload).map_err(ApiError::invalid)?;
+        Ok((self.shard_of(upload.key)?, upload))
+    }
+
+    fn shard_of(&self, key: ObjectKey) -> Result<ShardId, ApiError> {
         let catalog = self.member.catalog();
-        let ObjectKey { kind, namespace, .. } = upload.key;
+        let ObjectKey { kind, namespace, .. } = key;
         let tenant = match kind {
             Kind::Cron => catalog.function(FunctionId(namespace.0)).map(|function| function.tenant),
             _ => catalog.namespace(namespace).filter(|it| it.detail.kind() == kind).map(|it| it.tenant),
         };
         let tenant = tenant.and_then(|tenant| catalog.tenant(tenant));
-        Ok((upload.key.shard(tenant.ok_or_else(|| ApiError::invalid("no such namespace"))?.group), upload))
+        Ok(key.shard(tenant.ok_or_else(|| ApiError::invalid("no such namespace"))?.group))
     }
 
     async fn ask(&self, peer: &Address, path: String, body: Body) -> Reply {
@@ -118,6 +128,25 @@ async fn fingerprint(State(node): State<Imports>) -> Reply {
     ok(Source::fingerprint_of(&node.control).await.map_err(ApiError::unavailable)?)
 }
 
+async fn ticket(State(node): State<Imports>, Json(key): Json<ObjectKey>) -> Reply {
+    let (shard, node) = (node.shard_of(key)?, &node);
+    let attempt = |owner| async move {
+        match owner {
+            Owner::Local(_) => ok(node.tickets.issue(key, node.member.epoch(shard))),
+            Owner::Remote { address, epoch } => {
+                node.ask(&address, "/data/ticket".into(), json!((key, epoch)).to_string().into()).await
+            }
+        }
+        .map_err(Miss::Failed)
+    };
+    node.member.with_owner(shard, attempt).await.map_err(unrouted)
+}
+
+async fn ticket_here(State(node): State<Imports>, body: Bytes) -> Reply {
+    let (key, epoch) = serde_json::from_slice(&body).map_err(ApiError::invalid)?;
+    ok(node.tickets.issue(key, epoch))
+}
+
 async fn import(
     State(node): State<Imports>,
     Query(query): Query<UploadQuery>,
@@ -131,7 +160,7 @@ async fn import(
         let body = body.take().expect("no attempt here asks to be repeated");
         async move {
             let outcome = match owner {
-                Owner::Local(storage) => write(&storage, shard, upload, body, &node.scratch).await,
+                Owner::Local(storage) => write(node, &storage, shard, upload, body).await,
                 Owner::Remote { address, epoch } => {
                     node.ask(&address, format!("/data/import?{raw_query}&epoch={epoch}"), body).await
                 }
@@ -139,10 +168,14 @@ async fn import(
             outcome.map_err(Miss::Failed)
         }
     };
-    node.member.with_owner(shard, attempt).await.map_err(|error| match error {
+    node.member.with_owner(shard, attempt).await.map_err(unrouted)
+}
+
+fn unrouted(error: RouteError<ApiError>) -> ApiError {
+    match error {
         RouteError::Failed(error) => error,
         RouteError::Unavailable | RouteError::Cut => moved(),
-    })
+    }
 }
 
 fn moved() -> ApiError {
@@ -152,7 +185,7 @@ fn moved() -> ApiError {
 async fn import_here(State(node): State<Imports>, Query(query): Query<UploadQuery>, body: Body) -> Reply {
     let (shard, upload) = node.locate(&query)?;
     let storage = node.member.hosting(shard, query.epoch).await.map_err(|_| moved())?;
-    write(&storage, shard, &upload, body, &node.scratch).await
+    write(&node, &storage, shard, &upload, body).await
 }
 
 /// `None` if the object has state that the upload must not overwrite.
@@ -175,8 +208,8 @@ async fn open(
 }
 
 /// The object keeps its old state unless the whole body arrives.
-async fn write(storage: &Storage, shard: ShardId, upload: &Upload, body: Body, scratch: &Path) -> Reply {
-    let object = open(storage, shard, upload, scratch).await.map_err(|error| match error {
+async fn write(node: &Imports, storage: &Storage, shard: ShardId, upload: &Upload, body: Body) -> Reply {
+    let object = open(storage, shard, upload, &node.scratch).await.map_err(|error| match error {
         OpenError::NotHere | OpenError::Deposed => moved(),
         other => ApiError::unavailable(other),
     })?;
@@ -190,6 +223,11 @@ async fn write(storage: &Storage, shard: ShardId, upload: &Upload, body: Body, s
         };
         return Err(ApiError::new(StatusCode::CONFLICT, 10000, why));
     };
+    if upload.ticket.is_some_and(|ticket| !node.tickets.redeem(upload.key, object.epoch(), ticket)) {
+        return Err(ApiError::unavailable(
+            "the object moved, or another command came for it meanwhile; try again",
+        ));
+    }
     tokio::select! {
         staged = stage(&object, upload.index_bytes, body) => staged.map_err(|error| ApiError::invalid(format!("{error:#}")))?,
         () = object.wanted_back() => return Err(moved()),

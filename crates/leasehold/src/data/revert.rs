@@ -110,7 +110,7 @@ fn by_suffix(paths: Vec<PathBuf>) -> Vec<(String, PathBuf)> {
 }
 
 fn replacing(key: ObjectKey, name: Option<String>, alarm_ms: Option<u64>) -> Upload {
-    Upload { key, name, alarm_ms, replace: true, replace_if_lost: false, index_bytes: 0 }
+    Upload { key, name, alarm_ms, replace: true, replace_if_lost: false, ticket: None, index_bytes: 0 }
 }
 
 fn ensure_sound(findings: &[Finding]) -> Result<()> {

@@ -93,6 +93,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         peers: peers.clone(),
         control: buckets.control().clone(),
         scratch: settings.data.join("services"),
+        tickets: crate::data::Tickets::new(&env),
     };
     let scraped = metrics.clone();
     let console = Console::start(leasehold_console::Parts {

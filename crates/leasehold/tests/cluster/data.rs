@@ -3,6 +3,7 @@
 pub mod backups;
 mod damaged;
 mod files;
+mod late;
 mod lost_bucket;
 mod names;
 mod queues;
