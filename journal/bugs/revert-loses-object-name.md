@@ -11,3 +11,6 @@
 **Test.** `objects_whose_alarms_fall_due_as_they_are_removed_keep_their_names`.
 
 **What failed.** At first we only left out the order to wake. The test still failed, and we infer that the process's own timer made the instance once the object was granted.
+
+**It came back** as a rare failure of that test. The check asked whether the alarm was among the node's openings, which it leaves after 250 ms. So an alarm that waited longer for the
+removal to be saved got through. The grant now records that an alarm asked for it. `objects_whose_alarms_wait_long_for_their_removal_keep_their_names` slows the store, and failed at once.

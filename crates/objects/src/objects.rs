@@ -203,6 +203,8 @@ impl ObjectsNode {
         name: Option<&str>,
     ) -> Result<Visit, Refusal> {
         let version = || Target::version_of(&self.member.catalog(), key.namespace);
+        // An alarm is among the openings only for its turn, which this may outlast.
+        let is_for_alarm = name.is_none() && self.openings.alarms.lock().contains(&key);
         let attempts = async {
             if self.member.catalog().namespace(key.namespace).is_none() {
                 let mut catalogs = self.member.watch_catalog();
@@ -210,7 +212,7 @@ impl ObjectsNode {
                 timeout(CATALOG_LAG, known).await.ok().ok_or(Refusal::Gone)?.map_err(|_| Refusal::NotHere)?;
             }
             loop {
-                if let Some(visit) = self.grant(shard, key, name)?.visit(name, version).await? {
+                if let Some(visit) = self.grant(shard, key, name, is_for_alarm)?.visit(name, version).await? {
                     return Ok(visit);
                 }
             }
@@ -225,14 +227,15 @@ impl ObjectsNode {
         shard: ShardId,
         key: ObjectKey,
         name: Option<&str>,
+        is_for_alarm: bool,
     ) -> Result<Arc<Grant>, Refusal> {
         let mut grants = self.grants.lock();
         if let Some(grant) = grants.get(&key) {
             return Ok(grant.clone());
         }
         let tenant = self.member.catalog().namespace(key.namespace).ok_or(Refusal::Gone)?.tenant;
-        let grant =
-            Grant::new(shard, key, name, self.grant_shares.take(tenant, 1).ok_or(Refusal::Overloaded)?);
+        let share = self.grant_shares.take(tenant, 1).ok_or(Refusal::Overloaded)?;
+        let grant = Grant::new(shard, key, name, is_for_alarm, share);
         grants.insert(key, grant.clone());
         drop(grants);
         tokio::spawn(grant::live(self.clone(), grant.clone()));

@@ -110,10 +110,7 @@ impl<'a> Stay<'a> {
             None => Arc::new(storage.open(grant.shard, grant.key).await.map_err(Refusal::from)?),
         };
         // A revert may have removed it while its alarm waited. Granted now, it would run with no name.
-        if object.is_new()
-            && grant.state.lock().name.is_none()
-            && node.openings.alarms.lock().contains(&grant.key)
-        {
+        if object.is_new() && grant.is_for_alarm && grant.state.lock().name.is_none() {
             return Err(Some(Refusal::Unavailable("it has just been removed".into())));
         }
         let catalog = node.member.catalog();

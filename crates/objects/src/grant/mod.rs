@@ -43,6 +43,8 @@ pub struct Busy {
 pub struct Grant {
     pub shard: ShardId,
     pub key: ObjectKey,
+    /// Whether an alarm asked for it, and so gave no name.
+    is_for_alarm: bool,
     state: Mutex<State>,
     /// Tells callers of a new phase.
     phase_changed: Notify,
@@ -119,7 +121,13 @@ impl Drop for Ticket {
 }
 
 impl Grant {
-    pub fn new(shard: ShardId, key: ObjectKey, name: Option<&str>, share: Share) -> Arc<Self> {
+    pub fn new(
+        shard: ShardId,
+        key: ObjectKey,
+        name: Option<&str>,
+        is_for_alarm: bool,
+        share: Share,
+    ) -> Arc<Self> {
         let state = State {
             phase: Phase::Opening,
             version: None,
@@ -135,6 +143,7 @@ impl Grant {
         Arc::new(Self {
             shard,
             key,
+            is_for_alarm,
             state: state.into(),
             phase_changed: Notify::new(),
             attention: Notify::new(),

@@ -1,6 +1,8 @@
 //! A bad deploy is undone from a kept backup, in the running cluster.
 
-use leasehold_testbed::{Fleet, Reply, Scratch, Script, client, fails, reqwest::Method, succeeds};
+use std::time::Duration;
+
+use leasehold_testbed::{Fleet, Reply, Scratch, Script, Treatment, client, fails, reqwest::Method, succeeds};
 use serde_json::json;
 
 use super::{
@@ -97,12 +99,11 @@ async fn an_r2_object_whose_key_is_empty_is_exported() {
     let (place, out) = (scratch.join("backups"), scratch.join("export"));
     succeeds(offline(minio, &["backup", text(&place)]).await, "Backup 1");
     let arguments = ["export", text(&out), "--namespace=files"];
-    let export = tokio::time::timeout(std::time::Duration::from_secs(60), offline(minio, &arguments));
+    let export = tokio::time::timeout(Duration::from_secs(60), offline(minio, &arguments));
     succeeds(export.await.expect("the export ends"), "1 keys");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn objects_whose_alarms_fall_due_as_they_are_removed_keep_their_names() {
+async fn remove_objects_as_their_alarms_fall_due(put_delay: Duration) {
     const TICKERS: &str = "export class Ticker {
           constructor(ctx) { this.ctx = ctx }
           alarm() { return this.ctx.storage.setAlarm(Date.now() + 200) }
@@ -128,6 +129,21 @@ async fn objects_whose_alarms_fall_due_as_they_are_removed_keep_their_names() {
     };
     all_know_their_names().await;
     let revert = ["revert", text(&place), "--number=1", "--bucket", &bucket, "--namespace=Ticker"];
+    fleet.store.treat(move |request| match request.path.contains("/logs/") && request.method == "PUT" {
+        true if !put_delay.is_zero() => Treatment::Delay(put_delay),
+        _ => Treatment::Pass,
+    });
     succeeds(fleet.run(&revert).await, "Removed as newer: 40");
+    fleet.store.treat(|_| Treatment::Pass);
     all_know_their_names().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_whose_alarms_fall_due_as_they_are_removed_keep_their_names() {
+    remove_objects_as_their_alarms_fall_due(Duration::ZERO).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_whose_alarms_wait_long_for_their_removal_keep_their_names() {
+    remove_objects_as_their_alarms_fall_due(Duration::from_millis(400)).await;
 }
