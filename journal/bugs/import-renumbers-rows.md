@@ -12,3 +12,6 @@ answered a search for one word with another's row. Files from workerd and Wrangl
 **Test.** `data::sqlite::tests::another_page_size_changes_no_rowid`.
 
 **Cost.** None. The second copy lies beside the first, where it was in SQLite's temporary folder.
+
+**Wrong guesses.** The first version bound the new file's path as bytes and cast it to text, to allow any path. A model tester of the fix found that SQLite casts in the database's own encoding, so a UTF-16 file
+was refused and left a copy under a garbled name. The path is now bound as text, and the test's file is UTF-16.

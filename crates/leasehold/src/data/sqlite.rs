@@ -62,7 +62,8 @@ pub fn prepare(original: &Path, copy: &Path) -> anyhow::Result<Facts> {
 fn repage(database: Connection, file: &Path) -> anyhow::Result<Connection> {
     let rewritten = file.with_added_extension("repaged");
     database.pragma_update(None, "page_size", PAGE_BYTES as u32)?;
-    database.execute("VACUUM INTO CAST(? AS TEXT)", [rewritten.as_os_str().as_encoded_bytes()])?;
+    database
+        .execute("VACUUM INTO ?", [rewritten.to_str().context("the working folder's path is not UTF-8")?])?;
     database.close().map_err(|(_, error)| error)?;
     fs::rename(rewritten, file)?;
     Ok(Connection::open(file)?)
@@ -93,7 +94,8 @@ mod tests {
     fn another_page_size_changes_no_rowid() {
         let folder = tempfile::tempdir().unwrap();
         let [original, copy] = ["original", "copy"].map(|name| folder.path().join(name));
-        let rows = "PRAGMA page_size = 1024; PRAGMA journal_mode = WAL; CREATE TABLE notes (text);
+        let rows = "PRAGMA page_size = 1024; PRAGMA encoding = 'UTF-16'; PRAGMA journal_mode = WAL;
+                    CREATE TABLE notes (text);
                     INSERT INTO notes VALUES ('apple'), ('banana'); DELETE FROM notes WHERE text = 'apple'";
         Connection::open(&original).unwrap().execute_batch(rows).unwrap();
         prepare(&original, &copy).unwrap();
