@@ -35,6 +35,7 @@ use crate::{
     offer::{ASK_TIMEOUT, READY_PATH, ready},
     refusal::Refusal,
     resolve::Target,
+    tunnel::{self, Tunnel},
     unsent::Unsent,
 };
 
@@ -65,6 +66,7 @@ impl Forwarder {
         Node { address: node, release, .. }: &Node,
         target: &Target,
         mut request: Request<Body>,
+        tunnel: Option<Tunnel>,
     ) -> Result<Response<Body>, Refusal> {
         let (kv_news, told) = self.kv_writes.news_for(target.tenant.id, node);
         let envelope = Envelope {
@@ -77,12 +79,18 @@ impl Forwarder {
             cf: request.extensions_mut().remove::<CfBlob>().map(|cf| cf.0).unwrap_or_default(),
         };
         envelope.put(release, &mut request)?;
-        // HTTP/2 would drop each header that this one names, the platform's own included.
-        request.headers_mut().remove(CONNECTION);
+        let answer = async move {
+            if let Some(tunnel) = tunnel {
+                return Box::pin(tunnel.send(request)).await;
+            }
+            // HTTP/2 would drop each header that this one names, the platform's own included.
+            request.headers_mut().remove(CONNECTION);
+            self.peers.request(node, request).await
+        };
         metrics::counter!("leasehold_requests_forwarded_total").increment(1);
         let response = tokio::select! {
             biased;
-            response = self.peers.request(node, request) => response,
+            response = answer => response,
             () = member.until_silent(node) => Err(CallError::OutcomeUnknown(format!("{node} is silent"))),
         };
         let mut response = response.map_err(|error| {
@@ -108,6 +116,7 @@ impl Ingress {
         Router::new()
             .route(READY_PATH, get(ready))
             .route(RUN_PATH, any(run))
+            .route(tunnel::PATH, post(tunnel::serve))
             .route(late_news::PATH, post(late_news::hear))
             .with_state(self.clone())
     }
@@ -125,7 +134,7 @@ impl Ingress {
     }
 }
 
-async fn run(
+pub(crate) async fn run(
     State(ingress): State<Arc<Ingress>>,
     mut request: Request<Body>,
 ) -> Result<Response<Body>, Refusal> {

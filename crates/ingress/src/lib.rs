@@ -21,6 +21,7 @@ mod own_hosts;
 mod processors;
 mod refusal;
 mod resolve;
+mod tunnel;
 mod unsent;
 
 use std::{
