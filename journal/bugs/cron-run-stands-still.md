@@ -12,7 +12,8 @@ and a claim is refused unless it knows of the mark. Callees' processes serve all
 **A wrong guess.** At first each request of a slow run still waited for a proof of its own. The test passed, but with answers of 4 s, steps came 16 to 28 s apart, so it passed by its phase. A slow run now goes on by its last proof while the next is made.
 
 **A second cause** came with the rule that a node with no lease serves only on a witness's word, and CI found it. A store that answers in 4 s is too late for a request, so the node took itself for cut off and stopped its processes, the
-run's among them. A late answer that names no missed change now keeps running work alive (`left_behind` in `member/src/missed.rs`). A store that takes over 5 s still counts as silent.
+run's among them. A late answer that names no missed change now keeps running work alive (`left_behind` in `member/src/missed.rs`). A store that takes over 5 s still counts as silent,
+and a node that hears no witness for 8 s must stop its processes, since it may have missed a suspension. `a_run_is_not_ended_by_a_very_slow_store_with_no_coordinator` is expected to fail.
 
 **A sudden slowness** still stops a run for a while. With the coordinator killed and every answer delayed by 4 s at the same moment, a run that takes a step a second stood for 45 s, took six steps, and stood again (one run,
 on a loaded machine). By reading, it needs one slow proof and then the saving of its mark, and two proofs in a row outlast 30 s. It is only late. Marking a run as soon as a proof is overdue would shorten that,

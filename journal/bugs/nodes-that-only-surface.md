@@ -38,3 +38,6 @@ The first change alone left the worst stall at 18.6 s. With all four, the longes
 | 2.5 s or 3.1 s, 10 ms | 96 each | 13.7 s |
 
 The test is `most_nodes_pausing_for_just_under_a_lease_stall_nothing_for_fifteen_seconds`.
+
+**A third fix.** Another model tester stopped a node for 1 s and woke it for 20 ms, in a loop, and it kept its shards. Only a gap of over 1.2 s counted as a pause, and any shorter one as having run. A node's own timer is due
+every 0.25 s, so it now counts any gap over 0.5 s. The test is `an_owner_that_runs_for_a_moment_each_second_loses_its_shards`. Shorter pauses still pass for a slow machine.

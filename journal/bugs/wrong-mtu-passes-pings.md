@@ -13,4 +13,7 @@ We did not enlarge the write test: its keys are shared, and on MinIO [a half-sen
 
 **Cost.** About 12 KB a second from each node.
 
+**On the leader's path to the store,** which a second model tester tried, a dead node's log was never settled, since no node was asked in a cluster of one region. A settling in the control bucket that takes over 3.2 s is now
+offered to the nodes too, and so may be done twice. The test is `a_node_settles_for_a_leader_that_cannot_read_a_dead_nodes_log`.
+
 **Not covered.** A path that loses large packets only between a node and the store, or only those over 2 KB.

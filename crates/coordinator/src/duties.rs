@@ -180,7 +180,8 @@ async fn probe(leadership: Arc<Leadership>, transport: Arc<dyn Transport>, url: 
     let own = async { test_write(env, &leadership.buckets.named(url.as_ref()).ok()?).await.ok() };
     let writers = leadership.core.lock().leader.writers_of(env.now(), &url);
     let by_node = async {
-        if writers.is_empty() {
+        // A leader that can't write to the control bucket is replaced.
+        if url.is_none() || writers.is_empty() {
             return None;
         }
         env.sleep(HEARTBEAT).await;

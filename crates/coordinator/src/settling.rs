@@ -22,6 +22,8 @@ use super::leadership::Leadership;
 
 /// How long a neighbour has the job to itself.
 const HEAD_START: Duration = Duration::from_millis(600);
+/// How much longer the leader has it to itself in the control bucket, which it is known to reach.
+const CONTROL_HEAD_START: Duration = Duration::from_secs(2);
 
 /// `turns` bounds the logs that the leader itself holds in memory.
 pub(super) async fn settle_node(
@@ -110,7 +112,7 @@ async fn by_neighbour(
     ask_one(leadership, transport, &neighbours, settlement).await
 }
 
-/// For a leader that is cut from the log's bucket.
+/// For a leader that is cut from the log's bucket, or whose path there loses large packets.
 async fn by_any_writer(
     leadership: &Leadership,
     transport: &dyn Transport,
@@ -121,6 +123,9 @@ async fn by_any_writer(
         let writers = leadership.core.lock().leader.writers_of(env.now(), &settlement.bucket);
         if writers.is_empty() { None } else { ask_one(leadership, transport, &writers, settlement).await }
     };
+    if settlement.bucket.is_none() {
+        env.sleep(CONTROL_HEAD_START).await;
+    }
     loop {
         env.sleep(2 * HEAD_START).await;
         if let Some(handover) = first_answer(env, 0, ask).await {

@@ -342,11 +342,31 @@ async fn a_jurisdictions_only_node_that_is_cut_off_with_its_log_bucket_refuses_o
     assert!(eu.check_up_to_date(|| Some(TenantId([1; 16]))).await.is_err());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_node_settles_for_a_leader_that_cannot_read_a_dead_nodes_log() {
+    let mut cluster = Cluster::start(3).await;
+    let control = cluster.buckets.control().clone();
+    let view =
+        Arc::new(Watched { bucket: control.clone(), segment_reads: Arc::default(), is_cut: false.into() });
+    cluster.kill("c0");
+    cluster.buckets = Buckets::new(Bucket::new(control.url().clone(), view.clone()));
+    cluster.add_coordinator("c1");
+    let config = NodeConfig::new("plain", "plain".into());
+    let plain = Member::start(cluster.env.clone(), Buckets::new(control), cluster.network.clone(), config);
+    cluster.network.0.lock().insert("plain".into(), Process::Node(plain));
+    cluster.add_tenant(1).await;
+    sleep(Duration::from_secs(20)).await;
+    let shard = cluster.shard_on("plain");
+    view.is_cut.store(true, Relaxed);
+    cluster.kill("plain");
+    assert!(cluster.call("n0", shard).await.is_ok());
+}
+
 /// A coordinator's view of a bucket, which notes whether it was asked for a node's segment.
 struct Watched {
     bucket: Bucket,
     segment_reads: Arc<AtomicU32>,
-    /// Listings fail.
+    /// Listings fail, and so do reads of nodes' logs.
     is_cut: AtomicBool,
 }
 
@@ -355,6 +375,9 @@ impl Store for Watched {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         self.segment_reads
             .fetch_add((key.starts_with("logs/") || key.starts_with("shared/")).into(), Relaxed);
+        if key.starts_with("logs/") && self.is_cut.load(Relaxed) {
+            return Err(BucketError::Unavailable("cut off".into()));
+        }
         self.bucket.get_range(key, range.unwrap_or(0..u64::MAX)).await
     }
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {

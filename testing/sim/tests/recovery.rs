@@ -126,6 +126,30 @@ fn an_owner_that_is_cut_off_is_replaced_in_five_seconds() {
 }
 
 #[test]
+fn an_owner_that_is_cut_from_a_slow_store_loses_its_shards() {
+    let cut = async |it: Arc<Scene>| {
+        it.cluster.set_weather(&Weather { latency_ms: 510..550, mishaps: 0 });
+        it.cut(it.owner, Side::Stores, 25.0);
+        it.wait(9.0).await;
+        assert_ne!(it.cluster.owners(0), [it.owner], "it kept its shards");
+        it.cluster.set_weather(&it.cluster.shape.weather);
+    };
+    play("cut from a slow store", Shape::default(), cut).is_within(15.0, 1);
+}
+
+#[test]
+fn an_owner_that_runs_for_a_moment_each_second_loses_its_shards() {
+    let stutter = async |it: Arc<Scene>| {
+        for _ in 0..13 {
+            it.cluster.sim.pause(it.owner, 0, seconds(1.0));
+            it.wait(1.02).await;
+        }
+        assert!(it.cluster.owners(0).iter().any(|owner| *owner != it.owner), "it kept its shards");
+    };
+    play("stuttering", Shape::default(), stutter).is_within(15.0, 1);
+}
+
+#[test]
 fn a_node_that_has_lost_only_the_coordinator_still_routes() {
     let cut = async |it: Arc<Scene>| {
         it.cluster

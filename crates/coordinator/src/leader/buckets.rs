@@ -21,6 +21,9 @@ const FRESH: Duration = RENEW_EVERY.saturating_mul(2);
 const BRISK: Duration = RENEW_EVERY;
 /// How long a bucket must be brisk before a node is blamed for a stalled log.
 const BRISK_FOR: Duration = FRESH;
+/// The same two, for a log that has stalled for longer.
+const STEADY: Duration = BRISK.saturating_mul(4);
+const STEADY_FOR: Duration = BRISK_FOR.saturating_mul(4);
 /// After an outage, the time that writers get to give up on dead connections.
 const RECONNECTING: Duration = Duration::from_secs(8);
 
@@ -29,9 +32,10 @@ pub(super) struct BucketWatch {
     probing_since: Option<Tick>,
     next_probe: Tick,
     up_until: Tick,
-    /// The start of an unbroken run of brisk probes.
-    brisk_since: Tick,
+    /// The start of an unbroken run of probes that worked.
+    answering_since: Tick,
     reconnecting_until: Tick,
+    unsteady_until: Tick,
     /// When the first of the probes was sent that have failed since one last worked.
     failing_since: Option<Tick>,
     /// When its last outage ended.
@@ -44,14 +48,14 @@ impl Leader {
     pub fn neighbours_of(&self, now: Tick, dead: Incarnation) -> Vec<Address> {
         let map = &self.state.map;
         let Some(dead) = map.nodes.get(&dead) else { return Vec::new() };
-        if map.nodes.values().all(|node| node.region == dead.region) {
+        if dead.log_bucket.is_none() || map.nodes.values().all(|node| node.region == dead.region) {
             return Vec::new();
         }
         let near = self.sound_writers(now, &dead.log_bucket).filter(|node| node.region == dead.region);
         near.map(|node| node.address.clone()).collect()
     }
 
-    /// The nodes that can reach a log bucket for a leader that can't. One that has lost the control bucket is replaced.
+    /// The nodes that can reach a log bucket for a leader that can't.
     pub fn writers_of(&self, now: Tick, bucket: &Option<BucketUrl>) -> Vec<Address> {
         self.sound_writers(now, bucket).map(|node| node.address.clone()).collect()
     }
@@ -60,10 +64,7 @@ impl Leader {
         let nodes = self.state.map.serving_nodes().map(|node| &**node);
         // A node of 0.2.1 can't do the job.
         nodes.filter(move |node| {
-            bucket.is_some()
-                && node.log_bucket == *bucket
-                && node.knows_scribes
-                && self.leases[&node.incarnation].is_sound(now)
+            node.log_bucket == *bucket && node.knows_scribes && self.leases[&node.incarnation].is_sound(now)
         })
     }
 
@@ -81,6 +82,9 @@ impl Leader {
         if !took_the_write || now - sent > BRISK {
             watch.reconnecting_until = now + RECONNECTING;
         }
+        if !took_the_write || now - sent > STEADY {
+            watch.unsteady_until = now + RECONNECTING;
+        }
         let tried_since = watch.failing_since.take().unwrap_or(sent);
         if !took_the_write {
             watch.failing_since = Some(tried_since);
@@ -88,7 +92,7 @@ impl Leader {
             watch.back_at = now;
         }
         if sent > watch.up_until {
-            watch.brisk_since = sent;
+            watch.answering_since = sent;
         }
         watch.up_until = if took_the_write { now + FRESH } else { Tick::default() };
         watch.next_probe = now + HEARTBEAT;
@@ -116,17 +120,33 @@ impl Leader {
 
     /// Whether the node's bucket can't be to blame for its stalled log.
     pub(super) fn bucket_is_well(&self, now: Tick, node: Incarnation) -> bool {
-        let is_well = |watch: &BucketWatch| {
+        self.bucket_has_answered(now, node, BRISK, BRISK_FOR, |watch| watch.reconnecting_until)
+    }
+
+    /// Whether it can't be to blame for a long stall, though it may be slow.
+    pub(super) fn bucket_is_steady(&self, now: Tick, node: Incarnation) -> bool {
+        self.bucket_has_answered(now, node, STEADY, STEADY_FOR, |watch| watch.unsteady_until)
+    }
+
+    fn bucket_has_answered(
+        &self,
+        now: Tick,
+        node: Incarnation,
+        within: Duration,
+        for_time: Duration,
+        doubted_until: fn(&BucketWatch) -> Tick,
+    ) -> bool {
+        let has_answered = |watch: &BucketWatch| {
             now < watch.up_until
-                && now - watch.brisk_since >= BRISK_FOR
-                && now >= watch.reconnecting_until
-                && watch.probing_since.is_none_or(|sent| now - sent < BRISK)
+                && now - watch.answering_since >= for_time
+                && now >= doubted_until(watch)
+                && watch.probing_since.is_none_or(|sent| now - sent < within)
         };
         // A leader that took over as an outage ended never saw it.
         let term = now - self.started;
         let may_have_missed_an_outage =
             self.leases[&node].health.log_lag > term + EXPIRY && term < RECONNECTING;
-        self.watch_of(node).is_some_and(is_well) && !may_have_missed_an_outage
+        self.watch_of(node).is_some_and(has_answered) && !may_have_missed_an_outage
     }
 
     fn watch_of(&self, node: Incarnation) -> Option<&BucketWatch> {

@@ -42,6 +42,8 @@ use super::Leader;
 const LONGEST_STALL: Duration = Duration::from_secs(15);
 /// How long a log may stall.
 const LONGEST_LAG: Duration = RENEW_EVERY.saturating_mul(4);
+/// The same, if its bucket is slow.
+const LONGEST_LAG_IF_SLOW: Duration = LONGEST_LAG.saturating_mul(3);
 /// How long a drain may take. A release waits for files to close, which on a hung disk they never do.
 const LONGEST_DRAIN: Duration = RENEW_EVERY.saturating_mul(3);
 /// By how much a node's silences may exceed the time between them. No one silence counts for this much.
@@ -94,7 +96,7 @@ pub(super) struct Health {
 impl Health {
     /// Takes the time between two renewals, under this leader or the last.
     pub fn note_silence(&mut self, silence: Duration, pauses: Option<Pauses>) {
-        self.submerged = pauses.unwrap_or(self.submerged.after(silence));
+        self.submerged = pauses.unwrap_or(self.submerged.after(silence, SUSPICION));
     }
 
     /// Takes what a renewal says, and the time since the one before.
@@ -135,7 +137,9 @@ impl Leader {
             Verdict::Seal(Symptom::KeepsPausing)
         } else if self.has_better_owner
             && health.log_lag >= patience.extend(LONGEST_LAG)
-            && self.bucket_is_well(now, node)
+            && (self.bucket_is_well(now, node)
+                || (health.log_lag >= patience.extend(LONGEST_LAG_IF_SLOW)
+                    && self.bucket_is_steady(now, node)))
         {
             Verdict::Seal(Symptom::StalledLog)
         } else if let Some(fault) = fault {

@@ -136,8 +136,7 @@ async fn a_drain_lets_a_finished_runs_callee_finish_its_later_work() {
     assert_eq!(heard.lock().len(), 8, "{heard:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_run_goes_on_with_no_coordinator_and_a_slow_store() {
+async fn run_with_no_coordinator() -> (Fleet, Heard) {
     let fleet = Fleet::start(1, 1).await;
     let (quick, heard) = (TcpListener::bind((fleet.outside, 0)).await.unwrap(), Heard::default());
     fleet
@@ -152,6 +151,25 @@ async fn a_run_goes_on_with_no_coordinator_and_a_slow_store() {
     eventually("the run has begun", async || heard.lock().first().map(drop)).await;
 
     fleet.coordinators[0].kill();
+    (fleet, heard)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_is_not_ended_by_a_very_slow_store_with_no_coordinator() {
+    let (fleet, _) = run_with_no_coordinator().await;
+    fleet.store.treat(|_| Treatment::DelayAnswer(Duration::from_secs(7)));
+    let lives = async {
+        for _ in 0..60 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            assert!(!fleet.nodes[0].runtimes().is_empty(), "the run's processes were stopped");
+        }
+    };
+    expected_failure("the run's processes were stopped", lives).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_goes_on_with_no_coordinator_and_a_slow_store() {
+    let (fleet, heard) = run_with_no_coordinator().await;
     let slow_down = async |delay| {
         fleet.store.treat(move |_| Treatment::DelayAnswer(delay));
         // Until the lease, and what was proven before, have run out.
