@@ -308,7 +308,6 @@ async fn a_jurisdictions_only_node_that_is_cut_off_with_its_log_bucket_refuses_o
     cluster.add_coordinator("c1");
     let view =
         Arc::new(Watched { bucket: control.clone(), segment_reads: Arc::default(), is_cut: false.into() });
-    let link = Arc::new(Network(cluster.network.0.lock().clone().into()));
     let start = async |name: &str, jurisdictions, buckets, network: Arc<Network>| {
         let config =
             NodeConfig { jurisdictions, log_bucket: Some(url.clone()), ..NodeConfig::new(name, name.into()) };
@@ -318,6 +317,7 @@ async fn a_jurisdictions_only_node_that_is_cut_off_with_its_log_bucket_refuses_o
         member
     };
     let node = start("n0", vec![], cluster.buckets.clone(), cluster.network.clone()).await;
+    let link = Arc::new(Network(cluster.network.0.lock().clone().into()));
     let buckets = Buckets::new(Bucket::new(control.url().clone(), view.clone())).with(logs.clone());
     let eu = start("eu", vec![Jurisdiction::Eu], buckets, link.clone()).await;
     assert_eq!(cluster.call("n0", Jurisdiction::Eu.group().shards().next().unwrap()).await.unwrap(), "eu");
