@@ -55,6 +55,7 @@ pub async fn serve(node: Arc<CallsNode>, requester: Requester, mut stream: Held<
     let translator =
         StubTranslator { node: node.clone(), process: requester.process, version: requester.version.clone() };
     let (gate, requester) = (requester.gate.clone(), Arc::new(requester));
+    let events = requester.events.clone();
     let order = node.orders.of(requester.process);
     let arrive = |line: Line, Arrival { address, cf, is_fetch }| {
         let Address { origin, url, depth, kind, place, target } = match address {
@@ -96,7 +97,7 @@ pub async fn serve(node: Arc<CallsNode>, requester: Requester, mut stream: Held<
             }
         }
     };
-    Switch::for_caller(translator).serve_caller(stream, unread, gate, arrive).await;
+    Switch::for_caller(translator).serve_caller(stream, unread, gate, events, arrive).await;
 }
 
 /// An `external` service asks for a tunnel before it speaks Cap'n Proto. A debug port doesn't.

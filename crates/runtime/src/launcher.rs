@@ -157,14 +157,15 @@ impl Launcher {
         let folder = fs::File::open(&working_folder)?;
         let exited = CancellationToken::new();
         let announce_exit = exited.clone().drop_guard();
+        let events = EventCount::default();
         let requester = Requester {
             tenant: version.tenant,
             version: version.clone(),
             process: id,
             depth: plan.role.depth(),
             gate,
+            events: events.clone(),
         };
-        let events = EventCount::default();
         let to_node = sockets::Unbound::new()?;
 
         // The config holds secrets, so it never touches a disk.
@@ -197,8 +198,9 @@ impl Launcher {
         }
 
         let child = launch.start(self.sandbox.clone()).await?;
-        sockets::serve(to_node, requester, events.clone(), self.clone(), &exited)?;
-        let life = Arc::new(Life::new(id, version, plan, events, child, exited));
+        sockets::serve(to_node, requester, self.clone(), &exited)?;
+        let life =
+            Arc::new(Life::new(id, version, plan, events, self.options.memory_budget_bytes, child, exited));
         self.fairness.place(&life);
         self.lives.lock().insert(id, life.clone());
         gauge!("leasehold_runtime_processes").increment(1);

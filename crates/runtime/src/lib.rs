@@ -8,6 +8,7 @@
 //! objects. What a process asks of its node goes to a [`Backend`].
 
 mod backend;
+mod buffers;
 mod check;
 mod connections;
 mod error;
@@ -36,6 +37,7 @@ mod versions;
 mod watchdog;
 
 pub use backend::{Backend, Requester};
+pub use buffers::{Buffers, Download};
 pub use check::{Entrypoint, Exports};
 pub use error::RunError;
 pub use events::{Batch, Format, QueueMessage, QueueOutcome, Retry, ScheduledOutcome};

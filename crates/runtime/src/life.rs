@@ -17,6 +17,7 @@ use tokio::io::AsyncWrite;
 use tokio_util::{io::InspectWriter, sync::CancellationToken};
 
 use crate::{
+    Buffers,
     config::{Plan, Role},
     connections::Listening,
     fairness::Fairness,
@@ -75,7 +76,7 @@ impl Exit {
 pub struct EventCount(Arc<AtomicU64>);
 
 impl EventCount {
-    pub(crate) fn add(&self) {
+    pub fn add(&self) {
         self.0.fetch_add(1, Relaxed);
     }
 
@@ -118,10 +119,9 @@ pub(crate) struct Life {
     pub events: EventCount,
     /// Has a clone for each connection that its bindings and outbound traffic have open.
     pub connections: Arc<()>,
-    /// Has a clone for each request with a large body that it has yet to answer.
-    pub uploads: Arc<()>,
-    /// The most of those that it has had at once. Its allocator keeps what they took.
-    pub most_uploads: AtomicU32,
+    pub buffers: Buffers,
+    /// The most that is allowed for those. A process that has its node to itself has no other bound.
+    budget_bytes: u64,
     pub objects: AtomicU32,
     pub polls_and_calls: OnceLock<Box<dyn Fn() -> (u32, u32) + Send + Sync>>,
     pub alarm_signs: AtomicU64,
@@ -159,6 +159,7 @@ impl Life {
         version: Arc<Version>,
         plan: &Plan,
         events: EventCount,
+        budget_bytes: u64,
         child: Child,
         exited: CancellationToken,
     ) -> Self {
@@ -177,8 +178,8 @@ impl Life {
             exited,
             turns: 0.into(),
             in_flight: 0.into(),
-            uploads: Arc::default(),
-            most_uploads: 0.into(),
+            buffers: Buffers::default(),
+            budget_bytes,
             requests: 0.into(),
             has_afterwork: false.into(),
             events,
@@ -303,7 +304,7 @@ impl Life {
             is_probed: watch.probe.is_some(),
             events: requests + self.events.0.load(Relaxed) + alarms,
             in_flight: self.in_flight.load(Relaxed) + calls,
-            most_uploads: self.most_uploads.load(Relaxed),
+            buffer_bytes: self.buffers.most_bytes().min(self.budget_bytes),
             objects: self.objects.load(Relaxed).max(self.hosts_objects().into()),
             lingering: if self.has_afterwork.load(Relaxed) { requests } else { 0 },
         }

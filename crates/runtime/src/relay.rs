@@ -2,15 +2,14 @@
 
 use std::{
     pin::Pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use axum::body::Body;
 use bytes::Bytes;
 use http::{
     HeaderName, HeaderValue, StatusCode, Uri,
-    header::{CONNECTION, HOST},
+    header::{CONNECTION, HOST, SEC_WEBSOCKET_EXTENSIONS},
     uri::{Authority, Scheme},
 };
 use http_body::{Body as _, Frame, SizeHint};
@@ -18,11 +17,14 @@ use hyper::{body::Incoming, upgrade::OnUpgrade};
 use leasehold_streams::{drained, websocket::splice};
 
 use crate::{
-    Booking, Request, Response, RunError, config::CF_HEADER, connections::Connection, output::Exceptions,
+    Booking, Download, Request, Response, RunError,
+    buffers::{Allowance, SMALL_BODY_BYTES},
+    config::CF_HEADER,
+    connections::Connection,
+    output::Exceptions,
 };
 
 const RAY: HeaderName = HeaderName::from_static("cf-ray");
-const SMALL_BODY_BYTES: u64 = 16 << 10;
 
 /// A request extension: the JSON text of `request.cf`.
 #[derive(Clone, Debug)]
@@ -45,24 +47,32 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
     drop(upload);
     if response.status() == StatusCode::SWITCHING_PROTOCOLS {
         let visitor = visitor.ok_or(RunError::failed("this connection can't be upgraded"))?;
-        tokio::spawn(booking.hold_for_socket(splice(visitor, hyper::upgrade::on(&mut response))));
+        let life = booking.process().life();
+        let is_compressed = response.headers().contains_key(SEC_WEBSOCKET_EXTENSIONS);
+        let (events, compression) =
+            (life.events.clone(), is_compressed.then(|| life.buffers.for_compression()));
+        let socket = splice(visitor, hyper::upgrade::on(&mut response), move || events.add());
+        tokio::spawn(async move {
+            booking.hold_for_socket(socket).await;
+            drop(compression);
+        });
         return Ok(response.map(|_| Body::empty()));
     }
     if let Some(ray) = ray.filter(|_| Exceptions::is_failure(&response)) {
         booking.process().life().exceptions.get().inspect(|exceptions| exceptions.failed(&ray));
     }
     response.headers_mut().remove(CONNECTION);
-    Ok(response.map(|body| Body::new(Booked { body, connection: Some(connection), booking })))
+    let download = Download::default();
+    Ok(response.map(|body| Body::new(Booked { body, download, connection: Some(connection), booking })))
 }
 
 /// Lets the watchdog allow for the buffers of a large body, which are not the function's own.
-fn count_upload(booking: &Booking, request: &Request) -> Option<Arc<()>> {
+fn count_upload(booking: &Booking, request: &Request) -> Option<Allowance> {
     let (life, body) = (booking.process().life(), request.body());
     if body.is_end_stream() || body.size_hint().upper().is_some_and(|bytes| bytes <= SMALL_BODY_BYTES) {
         return None;
     }
-    life.most_uploads.fetch_max(Arc::strong_count(&life.uploads) as u32, Relaxed);
-    Some(life.uploads.clone())
+    Some(life.buffers.for_upload())
 }
 
 /// Puts the request in the form that workerd's socket takes: a whole URL, and `cf` in a header.
@@ -103,6 +113,7 @@ fn ascii(json: String) -> String {
 
 struct Booked {
     body: Incoming,
+    download: Download,
     connection: Option<Connection>,
     booking: Booking,
 }
@@ -115,7 +126,12 @@ impl http_body::Body for Booked {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        Pin::new(&mut self.body).poll_frame(cx)
+        let Self { body, download, booking, .. } = &mut *self;
+        let frame = ready!(Pin::new(body).poll_frame(cx));
+        if let Some(data) = frame.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref()) {
+            download.add(data.len(), &booking.process().life().buffers);
+        }
+        Poll::Ready(frame)
     }
 
     fn is_end_stream(&self) -> bool {

@@ -30,7 +30,7 @@ use tokio::{
 use tokio_util::{io::InspectWriter, sync::CancellationToken};
 
 use crate::{
-    Backend, CfBlob, EventCount, Gated, Request, Requester, Response,
+    Backend, CfBlob, Gated, Request, Requester, Response,
     config::{
         AFTERWORK_HOST, CACHE, CF_HEADER, CHANNEL_HEADER, GATEWAY_SOCKET, NODE_SOCKET, OUTBOUND, STUB_SOCKET,
         TAIL,
@@ -75,7 +75,6 @@ impl Incoming {
 pub(crate) struct Listeners {
     sockets: [UnixListener; 3],
     requester: Requester,
-    events: EventCount,
     launcher: Arc<Launcher>,
     exited: CancellationToken,
 }
@@ -100,14 +99,12 @@ impl Unbound {
 pub(crate) fn serve(
     Unbound(sockets): Unbound,
     requester: Requester,
-    events: EventCount,
     launcher: Arc<Launcher>,
     exited: &CancellationToken,
 ) -> io::Result<()> {
     let [node, stub, gateway] = sockets.map(|socket| UnixListener::from_std(socket.into()));
     let sockets = [node?, stub?, gateway?];
-    let listeners =
-        Listeners { sockets, requester, events, launcher: launcher.clone(), exited: exited.clone() };
+    let listeners = Listeners { sockets, requester, launcher: launcher.clone(), exited: exited.clone() };
     // With nobody to serve them, the process's connections are refused.
     _ = launcher.node.listeners.send(listeners);
     Ok(())
@@ -115,10 +112,10 @@ pub(crate) fn serve(
 
 impl Listeners {
     async fn serve(self, backend: Arc<dyn Backend>) {
-        let Self { sockets: [node, stub, gateway], requester, events, launcher, .. } = self;
+        let Self { sockets: [node, stub, gateway], requester, launcher, .. } = self;
         let egress = Egress::new(launcher.node.network.clone(), requester.tenant, requester.brake());
         let tenant = requester.tenant;
-        let sockets = Arc::new(Sockets { requester, events, launcher, egress, backend });
+        let sockets = Arc::new(Sockets { requester, launcher, egress, backend });
         let for_stubs = sockets.clone();
         let serve_stub = move |it| for_stubs.clone().serve_stub(it);
         tokio::join!(
@@ -173,7 +170,6 @@ async fn accept<F>(
 
 struct Sockets {
     requester: Requester,
-    events: EventCount,
     launcher: Arc<Launcher>,
     egress: Egress,
     backend: Arc<dyn Backend>,
@@ -188,7 +184,7 @@ impl Sockets {
         let _counted = self.launcher.life(self.requester.process).map(|life| life.connections.clone());
         // What comes in on a socket is a new event, as the answer to a request is not.
         let is_socket = Arc::new(AtomicBool::new(false));
-        let (events, counts) = (self.events.clone(), is_socket.clone());
+        let (events, counts) = (self.requester.events.clone(), is_socket.clone());
         let stream = InspectWriter::new(stream.map(Resetting::new), move |_| {
             if counts.load(Relaxed) {
                 events.add();

@@ -30,9 +30,6 @@ const LENIENCE: Duration = Duration::from_millis(50);
 /// What a request may hold outside the heap. A WebSocket that is passed on to an object takes 87 KB.
 const REQUEST_BYTES: u64 = 128 << 10;
 
-/// What workerd holds of a body that is passed on to a stub which isn't reading: about 700 KB.
-const UPLOAD_BYTES: u64 = 768 << 10;
-
 const FROZEN_TICKS: u32 = 6;
 
 /// How long `waitUntil` may go on after a response.
@@ -58,8 +55,8 @@ pub(crate) struct Sample {
     /// How many requests, calls, socket messages and alarms it has been given.
     pub events: u64,
     pub in_flight: u32,
-    /// The most large uploads that it has had at once.
-    pub most_uploads: u32,
+    /// What is allowed for its [`Buffers`](crate::Buffers).
+    pub buffer_bytes: u64,
     pub objects: u32,
     /// How many requests it has been given that may work on after their response.
     pub lingering: u64,
@@ -106,8 +103,7 @@ impl Watchdog {
             false => Duration::ZERO,
         };
 
-        let for_requests =
-            u64::from(sample.in_flight) * REQUEST_BYTES + u64::from(sample.most_uploads) * UPLOAD_BYTES;
+        let for_requests = u64::from(sample.in_flight) * REQUEST_BYTES + sample.buffer_bytes;
         if self.frozen_ticks >= FROZEN_TICKS {
             Verdict::Frozen
         } else if sample.memory_bytes > limits.memory_bytes + for_requests {

@@ -26,19 +26,29 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// No ping can follow a frame that was cut short, so the messages before it are only given some time.
 const PAUSE: Duration = Duration::from_secs(1);
 
-pub async fn splice(client: OnUpgrade, process: OnUpgrade) {
+/// `arrived` is called for each frame of a message from the client.
+pub async fn splice(client: OnUpgrade, process: OnUpgrade, arrived: impl Fn()) {
     if let Ok((client, process)) = tokio::try_join!(client, process) {
         // An error is one side going away, which the other learns when it is dropped.
-        let _ = join(TokioIo::new(client), TokioIo::new(process)).await;
+        let _ = join(TokioIo::new(client), TokioIo::new(process), arrived).await;
     }
 }
 
-async fn join(client: impl AsyncRead + AsyncWrite, process: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+async fn join(
+    client: impl AsyncRead + AsyncWrite,
+    process: impl AsyncRead + AsyncWrite,
+    arrived: impl Fn(),
+) -> io::Result<()> {
     let ((from_client, mut to_client), (mut from_process, mut to_process)) = (split(client), split(process));
     let caught_up = CancellationToken::new();
     let inward = async {
         let (mut frames, mut is_owed) = (Frames::default(), false);
-        let mut note = |opcode, _| is_owed = opcode < CLOSE || (is_owed && opcode != CLOSE);
+        let mut note = |opcode, _| {
+            is_owed = opcode < CLOSE || (is_owed && opcode != CLOSE);
+            if opcode < CLOSE {
+                arrived();
+            }
+        };
         let from_client = InspectReader::new(from_client, |bytes| frames.follow(bytes, &mut note));
         let carried = carry(from_client, &mut to_process).await;
         if is_owed {

@@ -16,7 +16,7 @@ use std::{io, pin::Pin, sync::Arc};
 
 use bytes::{Buf, BytesMut};
 use leasehold_annex::Held;
-use leasehold_runtime::{EventCount, Gate};
+use leasehold_runtime::{Buffers, EventCount, Gate};
 use parking_lot::Mutex;
 use tokio::{io::AsyncRead, net::UnixStream};
 use tokio_util::io::poll_read_buf;
@@ -103,7 +103,8 @@ impl Switch {
     }
 
     /// Carries a callee's lines until the connection ends.
-    pub async fn serve_callee(&self, stream: UnixStream, events: EventCount) {
+    pub async fn serve_callee(&self, stream: UnixStream, events: EventCount, buffers: Buffers) {
+        self.state.lock().0.buffers = buffers;
         self.serve(stream.into(), events, BytesMut::new(), |frames| {
             self.take(frames, |table, message, frame, out| {
                 table.receive(table.line_of(message), false, message, frame, out)
@@ -119,8 +120,11 @@ impl Switch {
         stream: Held<UnixStream>,
         unread: BytesMut,
         gate: Option<Arc<dyn Gate>>,
+        events: EventCount,
         mut arrive: impl FnMut(Line, Arrival),
     ) {
+        // Not every write counts, or a loop that awaits calls would never be stopped.
+        self.state.lock().0.events = events;
         let mut reception = Reception::default();
         self.serve(stream, EventCount::default(), unread, |frames| {
             let taken =

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use foldhash::HashMap;
+use leasehold_runtime::{Buffers, Download, EventCount};
 use smallvec::SmallVec;
 
 use super::ledger::{End, Index, Ledger, Stray, bounce};
@@ -37,6 +38,7 @@ struct Event {
     own: [u32; 2],
     opening: Step,
     delivery: Step,
+    download: Download,
 }
 
 /// Step 4 or 5. The far end uses an id again once it has its answer.
@@ -75,6 +77,9 @@ fn strands_a_question(stray: &Message) -> bool {
 
 #[derive(Default)]
 pub struct Table {
+    /// For the watchdog: what starts a caller's code, and what a callee holds for its answers.
+    pub events: EventCount,
+    pub buffers: Buffers,
     lines: HashMap<LineId, Entry>,
     index: Index,
     backlog: Backlog,
@@ -117,7 +122,8 @@ impl Table {
         workerd::get_stub(out, stub, DEBUG_PORT, recipient);
         workerd::start_event(out, event, stub, cf);
         if let Some(entry) = self.lines.get_mut(&line) {
-            entry.event = Some(Event { own, opening: Step::Expected, delivery: Step::Expected });
+            let download = Download::default();
+            entry.event = Some(Event { own, opening: Step::Expected, delivery: Step::Expected, download });
         }
         Ok((line, inbox))
     }
@@ -159,6 +165,11 @@ impl Table {
         }
         if message != *original {
             message.rewrite(frame)?;
+        }
+        if let (Message::Call(call), Some(event)) = (&message, &mut entry.event)
+            && call.method == workerd::BODY_WRITE
+        {
+            event.download.add(frame.len(), &self.buffers);
         }
         let progress = entry.event.as_mut().map_or(Some(Progress::Running), |event| event.follow(&message));
         if let Err(failure) = entry.inbox.push(frame, progress.unwrap_or_default()) {
@@ -226,6 +237,9 @@ impl Table {
                     entry.inbox.wake();
                 }
                 continue;
+            }
+            if matches!(&message, Message::Call(call) if workerd::starts_code(call.method)) {
+                self.events.add();
             }
             message.rewrite(frame)?;
             out.extend_from_slice(frame);

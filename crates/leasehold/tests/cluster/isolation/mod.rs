@@ -2,6 +2,7 @@
 
 mod limits;
 mod neighbours;
+mod passing;
 mod reach;
 
 use std::{
