@@ -14,7 +14,7 @@ Stock workerd stops no loop, and reports no CPU time for a request. The node see
 A response shows a turn for free. Failing that, a process that is computing is sent bytes that are no HTTP, which workerd
 refuses without running code. (The first probe was a request with no URL. I had tried it on the wrong kind of socket:
 on ours it reached the tenant's handler, as the comparison with stock workerd showed.) For loops that yield, a second rule bounds the CPU time used since a request last began
-or ended. Neither rule reads a clock.
+or ended, or [a call or message arrived](bugs/listener-taken-for-a-loop.md). Neither rule reads a clock.
 
 A limit is for one request, and a process serves many. So the process is over it only when it has used more than all its
 requests, objects and possible `waitUntil` tasks could between them. That errs toward letting a loop live.
