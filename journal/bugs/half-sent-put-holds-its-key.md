@@ -23,7 +23,7 @@ lost in the cut, and MinIO waits out its 30 s. The option needs Linux 6.15. Olde
 | Put the payload under its own key, and claim the slot at the same time | A sealer that finds the claim without the payload has to fence the payload's key too |
 | The same, one after the other | Sound, and not built. Every write would take two round trips and two puts, in a format that 0.2.1 takes for damage |
 | A multipart upload with one part, and the condition on its completion | The likeliest fix, and not built. See below |
-| Refuse such a store at start | A cluster of 0.2.1 that followed its manual could not roll |
+| Refuse such a store at start | A cluster of 0.2.1 that followed its manual could not roll. The only test is to leave a put half sent and wait, so even a store that is set up right would add 5 s to every start |
 
 **Multipart.** In the source of MinIO's release of 2025-01-20, `CompleteMultipartUpload` checks the condition under the key's lock, and its small body has been read by then.
 The stored file is the same, so 0.2.1 can read and seal it. A script tried it on that release. With a part half sent, a seal took 18 ms, and the late completion got 412.

@@ -1,11 +1,15 @@
 //! The store fails for everyone. Writes wait or fail as retryable, nobody is deposed, and it heals.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use leasehold_check::apps;
 use leasehold_testbed::reqwest::StatusCode;
-use leasehold_testbed::{Cut, Fleet, Launch, Minio, STORE, StoreRequest, Treatment, Trial, expected_failure};
+use leasehold_testbed::{
+    App, Cut, Fleet, Launch, Minio, STORE, Script, StoreRequest, Treatment, Trial, eventually,
+    expected_failure,
+};
 
 async fn break_the_store(seconds: f64, fault: impl FnOnce(&Trial)) {
     // Requests pile up for as long as the store is down, and one process makes them all.
@@ -117,4 +121,44 @@ async fn a_machine_is_lost_in_mid_put() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_machine_is_lost_in_mid_put_on_minio_with_its_default_timeout() {
     expected_failure("stalled for over 15 s", lose_a_machine_in_mid_put(Launch::default())).await;
+}
+
+/// As behind a wrong MTU. Its puts and their answers get through, so its log looks healthy.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_heir_that_gets_no_large_answer_from_the_store_loses_its_shards() {
+    const BLOBS: &str = "export class Blob {
+          constructor(ctx) { this.sql = ctx.storage.sql }
+          fetch() {
+            this.sql.exec('CREATE TABLE IF NOT EXISTS t AS SELECT randomblob(100000)');
+            return new Response();
+          }
+        }
+        export default { fetch: (request, env) => env.BLOBS.getByName('a').fetch(request) }";
+    let fleet = Fleet::start(1, 3).await;
+    fleet.deploy(Script::new("blobs", BLOBS).object("BLOBS", "Blob")).await.get_when_served("/").await;
+    let owner = eventually("the object is open", async || {
+        fleet.app("blobs").get_when_served("/").await;
+        for node in &fleet.nodes {
+            if fleet.metric(node, "leasehold_objects_granted").await > 0.0 {
+                return Some(node);
+            }
+        }
+        None
+    });
+    let owner = owner.await;
+    let (heir, others) = (OnceLock::new(), [owner.ip, fleet.coordinators[0].ip]);
+    fleet.store.treat(move |request| {
+        let is_large = request.range_bytes > Some(1400) && !others.contains(&request.sender);
+        match is_large && *heir.get_or_init(|| request.sender) == request.sender {
+            true => Treatment::LandInSilence,
+            false => Treatment::Pass,
+        }
+    });
+    owner.destroy();
+    let others = fleet.nodes.iter().filter(|node| node.ip != owner.ip).map(|node| node.address);
+    let app = App::new("blobs.dev.localhost", others.collect());
+    let served = tokio::time::timeout(Duration::from_secs(15), app.get_when_served("/")).await.is_ok();
+    fleet.store.heal();
+    app.get_when_served("/").await;
+    expected_failure("stalled for over 15 s", async { assert!(served, "it stalled for over 15 s") }).await;
 }
