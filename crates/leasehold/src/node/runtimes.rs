@@ -43,11 +43,12 @@ pub async fn start(
 }
 
 /// Refusing new requests is not enough, since a WebSocket keeps a tenant's code running. This looks
-/// every second, as a process may finish starting after the catalog has changed. New limits are
+/// again and again, as a process may finish starting after the catalog has changed. New limits are
 /// applied here for the same reason.
 pub async fn stop_barred_tenants(member: Member, runtimes: Runtimes) {
     loop {
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        // Half of the second that is promised, which leaves the rest for the processes to end.
+        tokio::time::sleep(Duration::from_millis(500)).await;
         let catalog = member.catalog();
         let is_deleted = |id| catalog.revision(id) > 0;
         runtimes
