@@ -71,6 +71,12 @@ class Store extends DurableObject {
     if (way === "before") return Promise.all([slowly(), storage.deleteAll()]).then(() => {});
     if (way === "around") return slowly(() => facets.delete("copy"));
     if (way === "plain") return slowly();
+    if (way === "busy") return slowly(() => void (facets.delete("copy"), this.spin())).finally(() => (this.isSpinning = false));
+  }
+
+  // While it runs, the loop is never idle.
+  async spin() {
+    for (this.isSpinning = true; this.isSpinning; ) await scheduler.wait(0);
   }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use leasehold_testbed::Reply;
+use leasehold_testbed::{Reply, expected_failure_at_times};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use reqwest::Method;
 use serde::Serialize;
@@ -177,6 +177,14 @@ async fn a_transaction_that_awaits_beside_a_deletion_is_no_lost_turn() {
     rig.fill(1).await;
     assert!(rig.try_to(json!(["waitInNewFacet", 10])).await.is_some());
     assert_eq!(rig.state().await["left"], 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_deletes_a_facet_may_await_a_call_in_a_busy_process() {
+    let rig = Rig::start().await;
+    rig.fill(1).await;
+    let answer = tokio::time::timeout(Duration::from_secs(15), rig.try_to(json!(["wait", "busy", 10]))).await;
+    expected_failure_at_times("it stalled", async { assert!(answer.expect("it stalled").is_some()) }).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
