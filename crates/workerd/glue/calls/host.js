@@ -1,4 +1,3 @@
 // What the entry module of a process that hosts objects imports. Internal modules are closed to it.
 
 export { host, orders } from "leasehold:objects";
-export { gateStreamsForEntrypoints } from "leasehold:streams";

@@ -1,28 +1,28 @@
-// No chunk that JavaScript makes leaves its instance ahead of the commit of the writes before it.
+// No chunk that a facet's JavaScript makes leaves it ahead of the commit of the writes before it.
 //
-// workerd waits for that commit before all other output, but pumps a stream's chunks out at once. If the reader is in the
-// same process, as a facet's parent or an entrypoint is, no gate of the node's comes between:
+// workerd waits for that commit before all other output, but pumps a stream's chunks out at once. No gate of the node's
+// comes between a facet and its parent:
 //
-//   instance   put ── enqueue ───────────── reset
-//   reader                       "SOLD"
+//   facet    put ── enqueue ───────────── reset
+//   parent                     "SOLD"
 //
-// workerd doesn't say when it starts a pump. So user code is given a *front* in place of the stream that it made. That
-// holds each chunk for the commit, unless its reader is known to be the instance's own JavaScript.
+// workerd doesn't say when it starts a pump. So a facet is given a *front* in place of the stream that it made. That
+// holds each chunk for the commit, unless its reader is known to be the facet's own JavaScript.
 
-import workers from "cloudflare-internal:workers";
 import { apply, construct, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys, uncurry } from "leasehold:primordials";
 import { isNamedObjectRunning, isObjectRunning } from "leasehold:ways";
 
 const READ_BYTES = 16 << 10;
 const [BATCH_BYTES, BATCH_CHUNKS] = [256 << 10, 1024];
 const QUEUED_READ_MICROTASKS = 8;
-/** @type {(string | symbol)[]} */
-const NOT_METHODS = ["constructor", "fetch", "connect", "queue", "scheduled", "email", "tail", "tailStream", "trace", "test"];
 /** Without these, no stream's chunks come straight from JavaScript. */
 export const hasStreamConstructors = Cloudflare.compatibilityFlags.streams_enable_constructors;
 
 const [Readable, Identity, Reply] = [ReadableStream, IdentityTransformStream, Response];
 const getReader = uncurry(Readable.prototype.getReader);
+const bodies = getPrototypeOf(Reply.prototype);
+/** @type {(message: any) => any} A subclass may have a getter of its own. */
+const bodyOf = (message) => (bodies.isPrototypeOf(message) ? Reflect.get(bodies, "body", message) : undefined);
 
 /** @type {(prototype: object, name: string) => symbol} One by which `inspect` looks inside a stream. */
 const inspector = (prototype, name) => /** @type {symbol} */ (ownKeys(prototype).find((key) => String(key) === `Symbol(${name})`));
@@ -35,9 +35,8 @@ export const EXPECTS_BYTES = inspector(WritableStream.prototype, "expectsBytes")
  * @type {WeakMap<ReadableStream, ReadableStream[] | undefined>}
  */
 const fronts = new WeakMap();
-/** A front costs time, so an instance has none unless something in its process can read its streams. */
-const gated = { objects: false, facets: false };
-const isNeeded = () => gated.facets && isObjectRunning() && (gated.objects || !isNamedObjectRunning());
+let hasFacets = false;
+const isNeeded = () => hasFacets && isObjectRunning() && !isNamedObjectRunning();
 
 /** @type {(stream: ReadableStream) => boolean} */
 const isPumped = (stream) => stream.locked && (fronts.get(stream)?.some(isPumped) ?? true);
@@ -87,7 +86,8 @@ function frontOf(source, kind = Readable, autoAllocateChunkSize) {
     const next = await (isBytes ? reader.readAtLeast(wanted?.atLeast ?? 1, view) : reader.read());
     if (!isPumped(front)) return next;
     if (isBytes) spare = next.value?.buffer;
-    return { ...next, value: copyOf(next.value) };
+    // A clone's other branch may have a reader that cares what its chunks are.
+    return isBytes || !fronts.get(front) ? { ...next, value: copyOf(next.value) } : next;
   }
 
   /** A pump sends all that is queued in one write. */
@@ -122,8 +122,10 @@ function frontOf(source, kind = Readable, autoAllocateChunkSize) {
   async function followEnd() {
     const [end] = await Promise.allSettled([reader.closed]);
     while (pulling) await pulling;
-    if (end.status === "rejected") controller.error(end.reason);
-    else if (!ahead) await pass({ chunks: [], done: true });
+    // While there are chunks to lose, the next read is left to find the end.
+    if (ahead) return;
+    if (end.status === "fulfilled") await pass({ chunks: [], done: true });
+    else if (controller.desiredSize >= 0) controller.error(end.reason);
   }
 
   const behaviour = {
@@ -194,81 +196,74 @@ function putFrontsOnSources() {
     });
   }
 
-  if (!Cloudflare.compatibilityFlags.fetch_iterable_type_support) return;
   /** @type {(made: any, given: unknown) => boolean} */
-  const isGenerated = (made, given) =>
-    given instanceof Object && !(given instanceof Readable) && isNeeded() && made.body?.[SUPPORTS_BYOB] === false;
-  interceptClass("Response", (made, [body], native, kind) => (isGenerated(made, body) ? construct(native, [frontOf(made.body), made], kind) : made));
-  interceptClass("Request", (made, [, init], native, kind) =>
-    isGenerated(made, init?.body) ? construct(native, [made, { body: frontOf(made.body) }], kind) : made,
+  const isGenerated = (made, given) => given instanceof Object && !(given instanceof Readable) && bodyOf(made)?.[SUPPORTS_BYOB] === false;
+  interceptClass("Response", (made, [body], native, kind) =>
+    isNeeded() && isGenerated(made, body) ? construct(native, [frontOf(bodyOf(made)), made], kind) : made,
   );
+  interceptClass("Request", (made, [input, init], native, kind) => {
+    if (!isNeeded()) return made;
+    if (isGenerated(made, init?.body)) return construct(native, [made, { body: frontOf(bodyOf(made)) }], kind);
+    // A copy takes over its original's body, as a new stream.
+    for (const original of [input, init]) {
+      const [before, after] = [bodyOf(original), bodyOf(made)];
+      if (fronts.has(before) && before.locked && !fronts.get(before) && after && after !== before && !fronts.has(after)) feed(before, [after]);
+    }
+    return made;
+  });
 }
 
-/** Their chunks stay in the instance. A wait would split its turn, and let other events in. */
+/**
+ * Notes that JavaScript reads a stream, or that it feeds `branches`.
+ * @param {ReadableStream} stream
+ * @param {ReadableStream[]} branches
+ * @returns {() => void} Call it if the stream is released, since it may then be pumped.
+ */
+function feed(stream, branches = []) {
+  for (const branch of branches) fronts.set(branch, undefined);
+  fronts.set(stream, branches);
+  return () => void (fronts.get(stream) === branches && fronts.set(stream, undefined));
+}
+
+/** Their chunks stay in the facet. A wait would split its turn, and let other events in. */
 function noticeOwnReaders() {
   /**
    * @param {object} holder
    * @param {(string | symbol)[]} names
-   * @param {(stream: ReadableStream, result: any, args: any[], receiver: any) => unknown} note Hears of a call that has locked a front.
+   * @param {(stream: ReadableStream, result: any, args: any[], receiver: any) => unknown} note Hears of a call that has locked a front, and may give it another result.
    */
   function watch(holder, names, note) {
     for (const name of names) {
       intercept(holder, name, (native, receiver, args) => {
-        const stream = holder === Readable.prototype ? receiver : receiver?.body;
+        const stream = holder === Readable.prototype ? receiver : bodyOf(receiver);
         const isFree = fronts.has(stream) && !stream.locked;
         const result = apply(native, receiver, args);
-        if (isFree && stream.locked) note(stream, result, args, receiver);
-        return result;
+        return (isFree && stream.locked && note(stream, result, args, receiver)) || result;
       });
     }
   }
-  /** @type {(stream: ReadableStream, branches?: ReadableStream[]) => void} */
-  function feed(stream, branches = []) {
-    for (const branch of branches) fronts.set(branch, undefined);
-    fronts.set(stream, branches);
-  }
-  // One that can be left unfinished may be pumped later.
   const streams = Readable.prototype;
-  watch(streams, ["getReader"], (stream, { closed }) => {
-    const branches = /** @type {ReadableStream[]} */ ([]);
-    feed(stream, branches);
-    closed.catch(() => fronts.get(stream) === branches && fronts.set(stream, undefined));
+  watch(streams, ["getReader"], (stream, reader) => void reader.closed.catch(feed(stream)));
+  for (const name of ["ReadableStreamDefaultReader", "ReadableStreamBYOBReader"]) {
+    interceptClass(name, (reader, [stream]) => (fronts.has(stream) && reader.closed.catch(feed(stream)), reader));
+  }
+  watch(streams, ["values", Symbol.asyncIterator], (stream, iterator) => {
+    const [release, leave] = [feed(stream), iterator.return.bind(iterator)];
+    defineProperty(iterator, "return", { value: (/** @type {unknown} */ value) => leave(value).finally(release), writable: true, configurable: true });
   });
-  watch(streams, ["values", Symbol.asyncIterator], (stream, _, [options]) => options?.preventCancel || feed(stream));
-  watch(streams, ["pipeTo"], (stream, _, [end, options]) => end[EXPECTS_BYTES] || options?.preventCancel || feed(stream));
-  watch(streams, ["pipeThrough"], (stream, _, [pair, options]) => pair.writable[EXPECTS_BYTES] || options?.preventCancel || feed(stream));
-  watch(streams, ["tee"], (stream, branches) => feed(stream, [...branches]));
-  watch(getPrototypeOf(Reply.prototype), ["arrayBuffer", "blob", "bytes", "formData", "json", "text"], (stream) => feed(stream));
-  for (const { prototype } of [Request, Reply]) watch(prototype, ["clone"], (stream, copy, _, original) => feed(stream, [original.body, copy.body]));
+  watch(streams, ["pipeTo"], (stream, piped, [end]) => !end[EXPECTS_BYTES] && piped.finally(feed(stream)));
+  watch(streams, ["pipeThrough"], (stream, _, [pair]) => void (pair.writable[EXPECTS_BYTES] || feed(stream)));
+  // Each branch has a reader of its own.
+  watch(streams, ["tee"], (stream, branches) => (feed(stream), branches.map((/** @type {unknown} */ branch) => frontOf(branch))));
+  watch(bodies, ["arrayBuffer", "blob", "bytes", "formData", "json", "text"], (stream) => void feed(stream));
+  for (const { prototype } of [Request, Reply]) watch(prototype, ["clone"], (stream, copy, _, original) => void feed(stream, [bodyOf(original), bodyOf(copy)]));
 }
 
 /** A parent's streams need none for its facets' sake, since its reset is theirs too. */
 export function gateStreamsOfFacets() {
-  if (gated.facets || !hasStreamConstructors) return;
-  gated.facets = true;
+  if (hasFacets || !hasStreamConstructors) return;
+  hasFacets = true;
   noticeOwnReaders();
-}
-
-/** @param {any} exported */
-function takesCalls(exported) {
-  const isClass = typeof exported === "function";
-  // A Proxy around a class may refuse to get its prototype.
-  let holder = isClass ? getOwnPropertyDescriptor(exported, "prototype")?.value : exported;
-  const base = isClass ? workers.WorkerEntrypoint.prototype : Object.prototype;
-  if (!(isClass ? holder instanceof workers.WorkerEntrypoint : holder && getPrototypeOf(holder) === base)) return false;
-  for (; holder !== base; holder = getPrototypeOf(holder)) {
-    if (ownKeys(holder).some((key) => !NOT_METHODS.includes(key))) return true;
-  }
-  return false;
-}
-
-/**
- * An object can pass a stream to an entrypoint of its own function, through `ctx.exports`.
- * @param {Record<string, unknown>} module
- */
-export function gateStreamsForEntrypoints(module) {
-  gated.objects = Object.values(module).some(takesCalls);
-  if (gated.objects) gateStreamsOfFacets();
 }
 
 // User code may keep a constructor from its first line on.

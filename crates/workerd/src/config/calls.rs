@@ -222,8 +222,7 @@ fn add_entry_module(worker: &mut Worker, version: &Version, role: Role) {
     let mut entry = format!("import {{ StubProxy, offer }} from '{ENTRY_MODULE}';");
     if role == Role::Objects {
         entry += &format!(
-            "import {{ gateStreamsForEntrypoints, host, orders }} from '{HOST_MODULE}';
-             gateStreamsForEntrypoints(main);
+            "import {{ host, orders }} from '{HOST_MODULE}';
              export {{ orders as {ORDERS} }};"
         );
         for (index, (name, class)) in version.classes.iter().enumerate() {

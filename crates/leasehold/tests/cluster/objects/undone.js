@@ -74,13 +74,20 @@ export class Service extends WorkerEntrypoint {
     return this.env.HEARERS.getByName(name).listen(stream.pipeThrough(new TransformStream()));
   }
 
+  async fetch({ body, url }) {
+    this.listenLater(body, url.split("/").pop());
+    await this.listening;
+    return new Response();
+  }
+
   // It outlives its caller, and passes on what it reads in calls of its own.
   listenLater(stream, name) {
     const hearer = this.env.HEARERS.getByName(name);
     const read = async () => {
       for await (const chunk of stream) await hearer.hear(chunk);
     };
-    this.ctx.waitUntil(read().catch(() => {}).then(() => hearer.listen([])));
+    this.listening = read().catch(() => {}).then(() => hearer.listen([]));
+    this.ctx.waitUntil(this.listening);
   }
 }
 
@@ -99,6 +106,7 @@ export class Part extends DurableObject {
       callback: () => hearer.listen(() => body),
       service: () => SERVICE.listen(body, name),
       loopback: () => this.ctx.exports.Service.listenLater(body, name),
+      generator: () => this.ctx.exports.Service.fetch(`http://service/${name}`, { method: "POST", body: body.values() }),
       facet: () => this.on(true, "listenLater", [body, name]),
       passed: async () => (await hearer.echo(hearer)).listen(body),
       body: () => hearer.fetch("http://hearer/", { method: "POST", body }),

@@ -1,24 +1,13 @@
 //! No stream tells of a write that is then lost, however it leaves its object. Other output goes on.
 
-use leasehold_testbed::{api_result, client, expected_failure};
+use leasehold_testbed::{api_result, client, expected_failure, expected_failure_at_times};
 use reqwest::Method;
 
 use super::*;
 
-const CODE: &str = include_str!("undone.js");
 const ENDINGS: [&str; 4] = ["return", "abort", "throw", "violate"];
 
 async fn start() -> (Fleet, App) {
-    let service = json!({"type": "service", "name": "SERVICE", "service": "undone", "entrypoint": "Service"});
-    deploy(Script::new("undone", CODE).binding(service)).await
-}
-
-/// Only the node guards the streams of its objects.
-async fn start_without_entrypoint() -> (Fleet, App) {
-    deploy(Script::new("undone", &CODE.replace("export class Service", "class Service"))).await
-}
-
-async fn deploy(script: Script) -> (Fleet, App) {
     let fleet = Fleet::start(1, 1).await;
     let account = fleet.account().await;
     let create = async |path, body: Value| {
@@ -26,10 +15,11 @@ async fn deploy(script: Script) -> (Fleet, App) {
     };
     let kv = create("/storage/kv/namespaces", json!({"title": "news"})).await;
     create("/r2/buckets", json!({"name": "news"})).await;
-    let script = script
+    let script = Script::new("undone", include_str!("undone.js"))
         .set("compatibility_date", json!("2026-12-01"))
         .object("SELLERS", "Seller")
         .object("HEARERS", "Hearer")
+        .binding(json!({"type": "service", "name": "SERVICE", "service": "undone", "entrypoint": "Service"}))
         .binding(json!({"type": "kv_namespace", "name": "KV", "namespace_id": kv["id"]}))
         .binding(json!({"type": "r2_bucket", "name": "R2", "bucket_name": "news"}));
     let app = fleet.deploy(script).await;
@@ -76,20 +66,6 @@ async fn check_kinds(app: &App, mut plan: Value) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_node_alone_keeps_an_objects_streams_from_telling_of_a_lost_write() {
-    let (_fleet, app) = start_without_entrypoint().await;
-    for way in
-        ["argument", "request", "callback", "passed", "body", "result", "response", "kv", "r2", "cache"]
-    {
-        for ending in ENDINGS {
-            for is_sized in [false, true] {
-                check(&app, json!({"way": way, "ending": ending, "isSized": is_sized})).await;
-            }
-        }
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_stream_in_a_call_that_an_object_makes_tells_of_no_lost_write() {
     check_ways(&["argument", "request", "callback", "service", "passed"]).await;
 }
@@ -97,6 +73,11 @@ async fn a_stream_in_a_call_that_an_object_makes_tells_of_no_lost_write() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_body_or_a_result_tells_of_no_lost_write() {
     check_ways(&["body", "result", "response", "kv", "r2", "cache"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_generated_body_tells_an_entrypoint_of_no_lost_write() {
+    check_ways(&["generator"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -118,7 +99,7 @@ async fn a_facets_lost_write_closes_no_socket_of_its_parent() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_facets_lost_write_breaks_no_stream_of_its_parent() {
-    let (_fleet, app) = start_without_entrypoint().await;
+    let (_fleet, app) = start().await;
     for loss in ["abort", "throw", "violate"] {
         check(&app, json!({"way": "result", "ending": "return", "meanwhile": "its facet", "loss": loss}))
             .await;
@@ -127,27 +108,27 @@ async fn a_facets_lost_write_breaks_no_stream_of_its_parent() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_facets_lost_transaction_breaks_no_stream_of_its_parent() {
-    let (_fleet, app) = start_without_entrypoint().await;
+    let (_fleet, app) = start().await;
     let plan = json!({"way": "result", "ending": "return", "meanwhile": "its facet", "loss": "transaction"});
     expected_failure("the stream was broken off", check(&app, plan)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_facets_stream_tells_its_parent_of_no_lost_write() {
-    let (_fleet, app) = start_without_entrypoint().await;
+    let (_fleet, app) = start().await;
     check_kinds(&app, json!({"way": "parent", "isFacet": true})).await;
     check_kinds(&app, json!({"way": "fetched", "isFacet": true})).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_facets_stream_that_its_parent_passes_on_tells_of_no_lost_write() {
-    let (_fleet, app) = start_without_entrypoint().await;
+    let (_fleet, app) = start().await;
     check_kinds(&app, json!({"way": "result", "isFacet": true})).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_parents_stream_tells_its_facet_of_no_lost_write() {
-    let (_fleet, app) = start_without_entrypoint().await;
+    let (_fleet, app) = start().await;
     for ending in ENDINGS {
         check(&app, json!({"way": "facet", "ending": ending})).await;
     }
@@ -172,7 +153,9 @@ async fn a_parent_may_pass_a_stream_as_soon_as_it_has_caught_a_facets_failure() 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_tells_an_entrypoint_in_its_own_process_of_no_lost_write() {
     let (_fleet, app) = start().await;
-    check_kinds(&app, json!({"way": "loopback"})).await;
+    check_kinds(&app, json!({"way": "loopback", "isFacet": true})).await;
+    let plan = json!({"way": "loopback", "ending": "abort"});
+    expected_failure_at_times("an undone write was heard of", check(&app, plan)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

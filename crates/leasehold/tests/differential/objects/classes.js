@@ -15,6 +15,13 @@ export function remote(action, run) {
   };
 }
 
+/** As `remote`, but `action` runs in a facet of the object. */
+export function inFacet(action, run) {
+  const key = `${inside.size}`;
+  inside.set(key, action);
+  return remote(({ ctx }, ...args) => ctx.facets.get("acting", () => ({ class: ctx.exports.Facet })).act(key, ...args), run);
+}
+
 export const friend = (self) => self.env.PROBES.getByName(`${self.ctx.id.name} friend`);
 
 export class Counter extends RpcTarget {
@@ -117,6 +124,10 @@ export class OldStore extends Probe {}
 export class Unbound extends Probe {}
 
 export class Facet extends DurableObject {
+  act(key, ...args) {
+    return inside.get(key)(this, ...args);
+  }
+
   whoami() {
     return this.ctx.id.name;
   }

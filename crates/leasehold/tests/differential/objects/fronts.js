@@ -1,12 +1,16 @@
-// This function has an entrypoint that takes calls, so its objects' streams are behind the glue's fronts.
+// A facet's streams are behind the glue's fronts.
 
 import { outcome } from "../runner.js";
-import { chunks, digest, remote, until } from "./classes.js";
+import { chunks, digest, inFacet, until } from "./classes.js";
 
 const OWN_READERS = {
   reader: async (stream) => {
     for (const reader = stream.getReader(); !(await reader.read()).done; );
   },
+  constructed: (stream) => new ReadableStreamDefaultReader(stream).read(),
+  keptByIterator: (stream) => Array.fromAsync(stream.values({ preventCancel: true })),
+  keptByPipe: (stream) => stream.pipeTo(new WritableStream(), { preventCancel: true }),
+  copiedRequest: (body) => new Request(new Request("https://any.example/", { method: "POST", body })).text(),
   iterator: (stream) => Array.fromAsync(stream),
   body: (stream) => new Response(stream).text(),
   clone: (stream) => new Response(stream).clone().text(),
@@ -29,7 +33,7 @@ function uneven(seed) {
 }
 
 export default {
-  readingAnOwnStreamSplitsNoTurn: remote(
+  readingAnOwnStreamSplitsNoTurn: inFacet(
     async ({ ctx }, reader) => {
       if (!reader) return ctx.storage.kv.get("half") ?? "nothing";
       ctx.storage.kv.put("half", reader);
@@ -42,15 +46,30 @@ export default {
       return act();
     },
   ),
-  unevenStreams: remote(
+  aBranchKeepsItsChunksWhileTheOtherIsPumped: inFacet(async () => {
+    const [own, pumped] = ReadableStream.from([Float64Array.of(0.5)]).tee();
+    return Promise.all([Array.fromAsync(own), new Response(pumped.pipeThrough(new IdentityTransformStream())).bytes()]);
+  }),
+  chunksComeBeforeAnError: inFacet(async () => {
+    const seen = [];
+    const rows = function* () {
+      for (let row = 0; row < 5; row++) yield Uint8Array.of(row);
+      throw new Error("over");
+    };
+    const read = async () => {
+      for await (const chunk of ReadableStream.from(rows()).pipeThrough(new IdentityTransformStream())) seen.push(...chunk);
+    };
+    return ["threw" in (await outcome(read)), seen];
+  }),
+  unevenStreams: inFacet(
     (_, seed) => uneven(seed),
     ({ act }) => Promise.all(Array.from({ length: 200 }, async (_, index) => new Response(await act(7919 * (index + 1))).bytes())),
   ),
-  manyQueuedChunks: remote(
+  manyQueuedChunks: inFacet(
     () => ReadableStream.from(Array.from({ length: 20_000 }, (_, index) => Uint32Array.of(index))),
     async ({ act }) => digest(await act()),
   ),
-  streamThatIsCancelled: remote(
+  streamThatIsCancelled: inFacet(
     (self, isAsking) => {
       if (isAsking) return until(() => self.isCancelled);
       self.isCancelled = false;
@@ -61,14 +80,14 @@ export default {
       return [await reader.read(), await reader.cancel(), await act(true)];
     },
   ),
-  streamWithAnExpectedLength: remote(
+  streamWithAnExpectedLength: inFacet(
     () => new Response(new ReadableStream({ expectedLength: 1, start: (controller) => (controller.enqueue(Uint8Array.of(1)), controller.close()) })),
     async ({ fetch }) => {
       const response = await fetch();
       return [response.headers.get("content-length"), await response.bytes()];
     },
   ),
-  streamsKeepTheirClasses: remote(async () => {
+  streamsKeepTheirClasses: inFacet(async () => {
     class Own extends ReadableStream {}
     const transform = new TransformStream();
     const { value } = await chunks(3, 4).getReader({ mode: "byob" }).readAtLeast(6, new Uint8Array(6));
