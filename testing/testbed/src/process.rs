@@ -32,7 +32,8 @@ fn stat(pid: u32) -> Option<Stat> {
     let number = |index: usize| fields.get(index)?.parse::<u64>().ok();
     Some(Stat {
         name: name.into(),
-        zombie: fields[0] == "Z",
+        // The state is the first thread's. The others keep the process's ports and files until they too have ended.
+        zombie: fields[0] == "Z" && number(17)? <= 1,
         parent: number(1)? as u32,
         started: number(19)?,
         own_ticks: number(11)? + number(12)?,
@@ -213,5 +214,29 @@ impl Drop for Child {
     fn drop(&mut self) {
         self.process.kill();
         let _ = self.child.wait();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Scratch;
+
+    const OUTLIVES_MAIN: &str = "#include <pthread.h>\n#include <unistd.h>
+        void *stay(void *unused) { pause(); return unused; }
+        int main() { pthread_t other; pthread_create(&other, 0, stay, 0); pthread_exit(0); }";
+
+    #[tokio::test]
+    async fn a_process_runs_until_its_last_thread_has_ended() {
+        let folder = Scratch::with_files(&[("stay.c", OUTLIVES_MAIN)]);
+        let compiled =
+            Command::new("cc").args(["-pthread", "-o", "stay", "stay.c"]).current_dir(&folder).status();
+        assert!(compiled.unwrap().success());
+        let child = Child::spawn(&mut Command::new(folder.join("stay")), &folder.join("log"));
+        let stat = format!("/proc/{}/stat", child.process.pid);
+        eventually("its first thread ends", async || fs::read_to_string(&stat).ok()?.find(") Z ")).await;
+        assert!(child.process.is_running());
+        child.process.kill();
+        child.process.ended().await;
     }
 }
