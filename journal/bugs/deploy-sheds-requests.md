@@ -24,4 +24,4 @@ while any request that waited is unanswered, one that finds no place waits for o
 The cost is that such a tenant's first refusals after a deploy can take 4 s. The test is `a_slow_deploy_refuses_no_request_that_takes_a_second`, which failed 4 runs of 4 without this.
 
 **The tests were tied to one machine.** Their function started with a fixed number of steps, meant to take a second. On a heavily loaded machine it passed the 5 s allowed, and the
-deploy was refused in most runs. They now time the loop first, and take the steps of 1.2 s.
+deploy was refused in most runs. They now time the loop first, and take fewer steps only where the old number would need over 2 s.

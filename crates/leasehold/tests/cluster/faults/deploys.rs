@@ -11,7 +11,7 @@ use leasehold_testbed::{Fleet, Script, succeeds};
 const WORK: &str =
     "let sum = 0; const work = (steps) => { for (let i = 0; i < steps; i++) sum += Math.sqrt(i) };";
 
-/// The steps of `WORK` that take this machine 1.2 s. A fixed number would pass the limit at start-up on a slow one.
+/// Steps of `WORK` that take about a second. A machine on which they would near the 5 s allowed at start-up gets 2 s of them.
 async fn steps_of_a_slow_start(fleet: &Fleet) -> f64 {
     const STEPS: f64 = 1e8;
     let code = format!("{WORK} export default {{ fetch() {{ work({STEPS}); return new Response(sum) }} }}");
@@ -22,7 +22,7 @@ async fn steps_of_a_slow_start(fleet: &Fleet) -> f64 {
         app.get("/").await.ok();
         quickest = quickest.min(start.elapsed());
     }
-    STEPS * 1.2 / quickest.as_secs_f64()
+    (STEPS * 2.0 / quickest.as_secs_f64()).min(4e8)
 }
 
 /// It takes `steps` to start, and `answer_ms` to answer.

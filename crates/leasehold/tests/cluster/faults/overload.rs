@@ -30,7 +30,7 @@ async fn goodput_holds_through_a_tenfold_spike() {
 
     let normal = peak * 0.4;
     let load = Load::start(options(Pace::Rate(normal)), OnSale::default()).await.unwrap();
-    for (until, next_rate) in [(15, normal * 10.0), (45, normal), (55, normal)] {
+    for (until, next_rate) in [(15, normal * 10.0), (45, normal), (65, normal)] {
         load.run_until(Duration::from_secs(until)).await;
         load.set_rate(next_rate);
     }
@@ -46,7 +46,11 @@ async fn goodput_holds_through_a_tenfold_spike() {
     let (before, after) = (summary.during(5..15).all(), summary.during(50..55).all());
     assert_eq!(after.failed, 0);
     let (p99_ms, normal_ms) = (after.quantile_ms(0.99), 100f64.max(2.0 * before.quantile_ms(0.99)));
-    // The known issue is the spike's own alarms and evictions, 10 s later. A queue that still stood would be another bug.
+    // The known issue is the spike's own alarms, which end 10 s after it. Slowness that is worse, or outlasts them, is another bug.
+    let later = Vec::from_iter((55..65).map(|second| summary.during(second..second + 1).all()));
+    assert!(later.iter().all(|second| second.failed == 0));
+    let slow_seconds = later.iter().filter(|second| second.quantile_ms(0.99) > normal_ms).count();
+    assert!(slow_seconds < 5, "latency did not return to normal");
     assert!(p99_ms <= normal_ms.max(500.0), "a backlog outlasted the spike: p99 is {p99_ms} ms");
     expected_failure_at_times("slow after the spike", async {
         assert!(p99_ms <= normal_ms, "slow after the spike: p99 is {p99_ms} ms");
