@@ -1,6 +1,9 @@
 //! When a process for objects starts, and when it may be ended.
 
+use std::time::Duration;
+
 use leasehold_testbed::{Launch, Scratch, expected_failure};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use super::*;
 
@@ -81,4 +84,31 @@ async fn a_loop_that_yields_is_stopped_while_other_objects_are_called() {
         }
     };
     expected_failure("ten times its limit", stopped).await;
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_start_processes_gives_up_its_objects() {
+    let cluster = Cluster::start(3).await;
+    let app = cluster.deploy(shops()).await.via(0);
+    let serve_all = || {
+        futures::future::join_all(
+            (0..40).map(async |shop| app.get_when_served(&format!("/{shop}/count")).await),
+        )
+    };
+    serve_all().await;
+    // A limit on forks doesn't bind root. With no room for a stack, a new program can't run either.
+    let (node, usual) = (cluster.node(2), getrlimit(Resource::Stack));
+    let limit_stacks = |current| {
+        for pid in node.family().into_iter().filter_map(|it| Pid::from_raw(it.pid.cast_signed())) {
+            // It may have ended meanwhile.
+            _ = prlimit(Some(pid), Resource::Stack, Rlimit { current, ..usual });
+        }
+    };
+    limit_stacks(Some(0));
+    node.runtimes().into_iter().for_each(|process| process.kill());
+    let is_served = tokio::time::timeout(Duration::from_secs(15), serve_all()).await.is_ok();
+
+    limit_stacks(usual.current);
+    serve_all().await;
+    expected_failure("kept its objects", async { assert!(is_served, "it kept its objects for 15 s") }).await;
 }
