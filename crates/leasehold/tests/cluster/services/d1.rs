@@ -125,8 +125,8 @@ async fn a_rollback_in_a_table_that_is_not_rebuilt_fails_only_its_own_query() {
     let cluster = Cluster::start(1).await;
     let app = cluster.deploy(old_database().var("SAVED_KEY", "rewriting").var("MORE_SQL", more)).await;
     let sql = async |text: &'static str| app.post("/", text).await;
-    let is_refused = async |statement| {
-        let answer = sql(statement).await.text();
+    let is_refused = async |path, statement: &'static str| {
+        let answer = app.post(path, statement).await.text();
         assert!(answer.contains("constraint failed"), "the database was reset: {statement}: {answer}");
     };
     for statement in [
@@ -135,7 +135,7 @@ async fn a_rollback_in_a_table_that_is_not_rebuilt_fails_only_its_own_query() {
         "INSERT INTO holds VALUES (1, NULL)",
         "INSERT INTO orders VALUES ('x')",
     ] {
-        is_refused(statement).await;
+        is_refused("/", statement).await;
     }
     for statement in [
         "INSERT OR IGNORE INTO codes VALUES ('x')",
@@ -144,8 +144,8 @@ async fn a_rollback_in_a_table_that_is_not_rebuilt_fails_only_its_own_query() {
     ] {
         assert_eq!(sql(statement).await.ok().json(), json!([]), "{statement}");
     }
-    is_refused("INSERT INTO seats (name) VALUES ('f'); INSERT INTO mixed VALUES (1, 2)").await;
-    is_refused("DELETE FROM mixed").await;
+    is_refused("/may-reset", "INSERT INTO seats (name) VALUES ('f'); INSERT INTO mixed VALUES (1, 2)").await;
+    is_refused("/may-reset", "DELETE FROM mixed").await;
     assert_eq!(sql("SELECT name FROM seats ORDER BY id").await.ok().json(), json!([["a"], ["b"]]));
     assert_eq!(sql("SELECT * FROM mixed").await.ok().json(), json!([[1, 1]]));
 }

@@ -29,8 +29,9 @@ export default {
     const body = JSON.stringify({ sql: await request.text() });
     const name = crypto.randomUUID();
     const ask = (path) => env.OLD.getByName("db").fetch(`http://d1/${path}?name=${name}`, { method: "POST", body });
-    // As the database's owner does after a reset.
-    const answer = await (await ask("query").catch(() => ask("outcome"))).json();
+    // As the database's owner does after a reset. On any other path, a reset fails the request.
+    const afterReset = request.url.endsWith("/may-reset") ? () => ask("outcome") : undefined;
+    const answer = await (await ask("query").catch(afterReset)).json();
     return Response.json(answer.error ?? answer[0].results.map(Object.values));
   },
 };
