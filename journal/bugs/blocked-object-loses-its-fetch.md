@@ -8,9 +8,12 @@ so the node held the later call for it, and that call held the gate. A plain `fe
 **Fix.** A call that is made in a block first ends the lanes of its stub's fetches that the block holds up. The node then stops waiting for them, and runs them when they come. That is stock workerd's order.
 An async context says which block a call is in (`glue/calls/blocks.js`). While a stub has a `fetch` that has not set out, later ones are not packed, or they could pass it.
 
+A model tester of that fix then showed the same with `storage.transaction`, whose callback is now a block too. workerd's source has no third caller of that gate.
+
 **Wrong guess.** We had thought that the glue can't see whether a `fetch` has set out. A `fetch` of a `data:` URL waits for the same gates and goes nowhere, so its answer says so.
 
 **Cost.** One such `fetch` for each that an object makes and that is not plain. RPCs that follow a `fetch` which a call in a block has passed may pass it too.
-A call that is made before the block, and waits behind such a `fetch`, still gives it up if the block lasts over 5 s and makes no call on that stub. The `fetch` then fails as retryable.
+
+**Left.** A call that is made before the block, and waits behind such a `fetch`, still gives it up if the block lasts over 5 s and makes no call on that stub. The `fetch` then fails as retryable: `a_fetch_survives_a_later_call_and_a_long_block` is expected to fail.
 
 **Tests.** `calls::stubs::a_fetch_survives_a_call_on_its_stub_that_blocks_their_sender` and `only_a_call_in_a_block_passes_the_fetches_that_the_block_holds_up`.

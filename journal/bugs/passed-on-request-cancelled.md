@@ -8,6 +8,6 @@
 
 **Fix.** A source that has given all the bytes that it promised is whole, whatever it does next.
 
-**Cost.** None. It is still a race, as in stock workerd: bodies of 30 KB were lost on all three, and the `fetch` then fails.
+**Cost.** None. It is still a race, as in stock workerd: bodies of 30 KB were lost on all three.
 
 **Test.** `calls::stubs::a_small_request_can_be_passed_on_under_wait_until`.

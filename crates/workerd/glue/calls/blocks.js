@@ -1,4 +1,5 @@
-// Tells lanes.js which `blockConcurrencyWhile` a call is made in, and which fetches such a block may hold up.
+// Tells lanes.js which block a call is made in, and which fetches a block may hold up. A block is the callback of
+// `blockConcurrencyWhile` or of `storage.transaction`, which both shut the input gate.
 
 import hooks from "node-internal:async_hooks";
 import { countBlock, watchBlocksWith } from "leasehold:lanes";
@@ -18,11 +19,15 @@ export function numberBlocks(anyContext) {
     // It waits for the same gates as any other `fetch`, and goes nowhere.
     fetchesSent: () => nativeFetch("data:,", { method: "HEAD" }),
   });
-  const prototype = getPrototypeOf(anyContext);
-  prototype.blockConcurrencyWhile = new Proxy(prototype.blockConcurrencyWhile, {
+  /** @type {ProxyHandler<Function>} */
+  const numbering = {
     apply(native, receiver, args) {
       const work = args[0];
-      return apply(native, receiver, typeof work === "function" ? [() => made.run(countBlock(), work)] : args);
+      if (typeof work === "function") args[0] = (/** @type {unknown[]} */ ...given) => made.run(countBlock(), () => apply(work, undefined, given));
+      return apply(native, receiver, args);
     },
-  });
+  };
+  const [state, storage] = [getPrototypeOf(anyContext), getPrototypeOf(anyContext.storage)];
+  state.blockConcurrencyWhile = new Proxy(state.blockConcurrencyWhile, numbering);
+  storage.transaction = new Proxy(storage.transaction, numbering);
 }

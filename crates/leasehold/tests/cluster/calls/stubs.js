@@ -9,7 +9,7 @@ export class Desk extends DurableObject {
   fetch(request) {
     const { pathname } = new URL(request.url);
     const note = () => Response.json(this.add(pathname));
-    return pathname === "/unawaited" ? request.text().then(note) : note();
+    return pathname.startsWith("/unawaited") ? request.text().then(note) : note();
   }
 
   add(entry) {
@@ -59,9 +59,21 @@ export class Desk extends DurableObject {
       if (name === "fetch") await stub.fetch("http://desk/block");
       else if (name !== "idle") await stub.add("/block");
     };
-    await this.ctx.blockConcurrencyWhile(inBlock);
+    await (name === "transaction" ? this.ctx.storage.transaction(inBlock) : this.ctx.blockConcurrencyWhile(inBlock));
     await Promise.all([...calls, name === "idle" ? stub.add("/last") : stub.fetch("http://desk/last")]);
     return (await stub.add("")).slice(1, -1);
+  }
+
+  /** The block makes no call on the stub, and lasts until that stub's RPC has arrived. */
+  async fetchCallAndBlock() {
+    const [stub, watcher] = [0, 1].map(() => this.env.DESKS.getByName("watched"));
+    const fetched = stub.fetch(new Request("http://desk/fetched", { method: "POST", body: "text" })).then(() => "answered", String);
+    const called = stub.add("called");
+    await this.ctx.blockConcurrencyWhile(async () => {
+      while (!(await watcher.add("asked")).includes("called")) await scheduler.wait(100);
+    });
+    await called;
+    return fetched;
   }
 
   mimic() {
@@ -91,6 +103,9 @@ export class Inner extends WorkerEntrypoint {
 
   nothing() {}
 }
+
+/** Tells one test's fetches apart, by the number in their requests' queries. */
+const markedUrl = ({ url }) => `http://desk/unawaited/${url.split("?")[1]}`;
 
 const cases = {
   async keptMethod(desk) {
@@ -144,23 +159,32 @@ const cases = {
 
   fetchAndBlock: (desk) => desk("blocked").fetchAndBlock(),
 
+  fetchCallAndBlock: (desk) => desk("blocked").fetchCallAndBlock(),
+
   blockAmidCalls: (desk, name) => desk("blocked").blockAmidCalls(name),
 
-  unawaited(desk, kind) {
+  unawaited(desk, kind, _, request) {
     const body = { none: null, text: "text", bytes: new Uint8Array(5), stream: new Blob(["text"]).stream() }[kind];
-    void desk(kind).fetch("http://desk/unawaited", { method: "POST", body });
+    void desk(kind).fetch(markedUrl(request), { method: "POST", body });
     return null;
   },
 
   /** The body is there to be read before the handler's answer closes it. */
   passOn(desk, kind, _, request, ctx) {
     const init = { method: "POST", body: request.body };
-    const args = kind === "itself" ? ["http://desk/unawaited", request] : [new Request("http://desk/unawaited", init)];
+    const args = kind === "itself" ? [markedUrl(request), request] : [new Request(markedUrl(request), init)];
     ctx.waitUntil(desk(kind).fetch(...args));
     return null;
   },
 
-  hasArrived: async (desk, kind) => (await desk(kind).add("asked")).includes("/unawaited"),
+  async hasArrived(desk, kind, _, request) {
+    const { pathname } = new URL(markedUrl(request));
+    for (let tries = 0; tries < 20; tries++) {
+      if ((await desk(kind).add("asked")).includes(pathname)) return true;
+      await scheduler.wait(10);
+    }
+    return false;
+  },
 
   /** More than a request may have timers. */
   async fanOut(desk) {

@@ -106,12 +106,21 @@ async fn a_fetch_survives_a_call_on_its_stub_that_blocks_their_sender() {
     assert_eq!(app.get("/fetchAndBlock").await.ok().json(), "answered");
 }
 
+/// The RPC was made before the block, so the node holds it for the `fetch`, and then gives that up.
+#[tokio::test]
+async fn a_fetch_survives_a_later_call_and_a_long_block() {
+    let (_cluster, app) = desks().await;
+    let outcome = app.get("/fetchCallAndBlock").await.ok().json();
+    expected_failure("Network connection lost", async { assert_eq!(outcome, "answered") }).await;
+}
+
 #[tokio::test]
 async fn only_a_call_in_a_block_passes_the_fetches_that_the_block_holds_up() {
     let (_cluster, app) = desks().await;
     let orders = [
         ("fetch", json!(["/block", "/first", "/second", "/last"])),
         ("rpc", json!(["rpc", "/block", "/first", "/second", "/last"])),
+        ("transaction", json!(["/block", "/first", "/second", "/last"])),
         ("idle", json!(["/first", "/second", "/last"])),
     ];
     for (case, order) in orders {
@@ -119,29 +128,34 @@ async fn only_a_call_in_a_block_passes_the_fetches_that_the_block_holds_up() {
     }
 }
 
-async fn until_one_arrives(app: &App, case: &str, kind: &str) {
-    let arrives = async || {
-        app.post(&format!("/{case}/{kind}"), "text").await.ok();
-        (app.get(&format!("/hasArrived/{kind}")).await.ok().json() == true).then_some(())
+/// Sends fetches until ten in a row have arrived.
+async fn until_all_arrive(app: &App, case: &str, kind: &str) {
+    let (mut sent, mut in_a_row) = (0, 0);
+    let arrive = async || {
+        sent += 1;
+        app.post(&format!("/{case}/{kind}?{sent}"), "text").await.ok();
+        let has_arrived = app.get(&format!("/hasArrived/{kind}?{sent}")).await.ok().json() == true;
+        in_a_row = if has_arrived { in_a_row + 1 } else { 0 };
+        (in_a_row == 10).then_some(())
     };
-    eventually(&format!("one arrives, of the kind {kind}"), arrives).await;
+    eventually(&format!("all arrive, of the kind {kind}"), arrive).await;
 }
 
-/// Its request is kept for a limited time, so a slow machine may need several.
+/// Its request is kept for a limited time, so a slow machine may lose one.
 #[tokio::test]
 async fn a_fetch_that_nobody_awaits_reaches_its_object() {
     let (_cluster, app) = desks().await;
     for body in ["none", "text", "bytes", "stream"] {
-        until_one_arrives(&app, "unawaited", body).await;
+        until_all_arrive(&app, "unawaited", body).await;
     }
     app.get("/fanOut").await.ok();
 }
 
-/// As in stock workerd, that is a race with the handler's answer, which a body must not always lose.
+/// As in stock workerd, that is a race with the handler's answer, which a small body should seldom lose.
 #[tokio::test]
 async fn a_small_request_can_be_passed_on_under_wait_until() {
     let (_cluster, app) = desks().await;
     for form in ["itself", "anew"] {
-        until_one_arrives(&app, "passOn", form).await;
+        until_all_arrive(&app, "passOn", form).await;
     }
 }
