@@ -71,7 +71,9 @@ class Store extends DurableObject {
     if (way === "before") return Promise.all([slowly(), storage.deleteAll()]).then(() => {});
     if (way === "around") return slowly(() => facets.delete("copy"));
     if (way === "plain") return slowly();
-    if (way === "busy") return slowly(() => void (facets.delete("copy"), this.spin())).finally(() => (this.isSpinning = false));
+    const busily = (first) => slowly(() => void (first?.(), this.spin())).finally(() => (this.isSpinning = false));
+    if (way === "busy") return busily();
+    if (way === "busyAround") return busily(() => facets.delete("copy"));
   }
 
   // While it runs, the loop is never idle.

@@ -183,8 +183,11 @@ async fn a_transaction_that_awaits_beside_a_deletion_is_no_lost_turn() {
 async fn a_transaction_that_deletes_a_facet_may_await_a_call_in_a_busy_process() {
     let rig = Rig::start().await;
     rig.fill(1).await;
-    let answer = tokio::time::timeout(Duration::from_secs(15), rig.try_to(json!(["wait", "busy", 10]))).await;
-    expected_failure_at_times("it stalled", async { assert!(answer.expect("it stalled").is_some()) }).await;
+    assert!(rig.try_to(json!(["wait", "busy", 10])).await.is_some(), "it failed with no deletion");
+    let answer = rig.try_to(json!(["wait", "busyAround", 20]));
+    let answer = tokio::time::timeout(Duration::from_secs(15), answer).await;
+    let check = async { assert!(answer.expect("the deletion stalled it").is_some()) };
+    expected_failure_at_times("the deletion stalled it", check).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

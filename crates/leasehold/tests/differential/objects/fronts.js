@@ -33,19 +33,15 @@ function uneven(seed) {
 }
 
 export default {
-  readingAnOwnStreamSplitsNoTurn: inFacet(
-    async ({ ctx }, reader) => {
-      if (!reader) return ctx.storage.kv.get("half") ?? "nothing";
-      ctx.storage.kv.put("half", reader);
-      await OWN_READERS[reader](ReadableStream.from([Uint8Array.of(1), Uint8Array.of(2)]));
-      ctx.abort();
-    },
-    async ({ env, name, key }) => {
-      const act = (reader) => env.PROBES.getByName(name).act(key, reader);
-      for (const reader of Object.keys(OWN_READERS)) await outcome(() => act(reader));
-      return act();
-    },
-  ),
+  readingAnOwnStreamSplitsNoTurn: inFacet(async () => {
+    const finished = [];
+    for (const [name, read] of Object.entries(OWN_READERS)) {
+      read(ReadableStream.from([Uint8Array.of(1), Uint8Array.of(2)])).then(() => finished.push(name));
+    }
+    // Microtasks never outlast their turn.
+    for (let step = 0; step < 2000; step++) await undefined;
+    return finished.toSorted();
+  }),
   aBranchKeepsItsChunksWhileTheOtherIsPumped: inFacet(async () => {
     const [own, pumped] = ReadableStream.from([Float64Array.of(0.5)]).tee();
     return Promise.all([Array.fromAsync(own), new Response(pumped.pipeThrough(new IdentityTransformStream())).bytes()]);
