@@ -12,12 +12,9 @@ Only the first three nodes in the function's rank are tried. Taking any three th
 
 **Cost.** One more hop during such a cut. On a node that is cut from all, a function's first requests may wait up to 1.8 s before they run there.
 
-**WebSockets** were at first left out, since HTTP/2 has no upgrade, and we thought that they needed calls to be relayed. Now the two bodies of one call between the nodes carry an HTTP/1.1 connection, on which the request is forwarded
-as any other (`ingress/src/tunnel.rs`). That is a new path between nodes. One of 0.2.1 answers 404 before anything has run, and the socket then stays where it came in. Such a socket closes if either node is lost, and keeps
-its detour after the cut has ended. Test: `a_node_that_is_cut_from_one_peer_opens_sockets_to_its_objects`.
+**Left.** Both of these need calls to be relayed, and have tests that are expected to fail.
 
-**Left.** This needs calls to be relayed, and has a test that is expected to fail.
-
+- A request for a WebSocket can't be forwarded: `a_node_that_is_cut_from_one_peer_opens_sockets_to_its_objects`.
 - A node takes forwarded requests until the leader has drained it, and their calls fail as retryable: `a_request_is_not_forwarded_to_a_node_that_has_just_been_cut_from_the_owners`.
   It could refuse offers once an owner is silent, but that takes 1.5 s to know. And after any node's death every home would refuse, so each entry node would start the function just when the heirs need their cores.
 
@@ -25,3 +22,7 @@ The two reproductions from 0.2.1 assume that a tenant has objects on every node,
 the pair's longest stall was 5.5 s, and the forwarded requests' was 3.0 s, just over that reproduction's limit.
 
 **Test.** `faults::detours::a_node_that_is_cut_from_one_peer_serves_its_objects_through_a_third`.
+
+**A fix for WebSockets was built and undone** (6b56f77). The two bodies of one call between nodes carried an HTTP/1.1 connection, so a third node could open the socket. A model tester of it found that 37 of 120 clients
+that left with a message unread lost their last messages and their Close frame, and none of 240 on a direct path. By reading, the entry node drops both halves of the tunnel at the client's first error.
+It should carry the client's bytes to their end, and discard what comes back. That was not built, and a refused socket is better than one that drops messages.

@@ -16,7 +16,6 @@ use crate::{
     listener::Place,
     refusal::Refusal,
     resolve::Target,
-    tunnel::Tunnel,
 };
 
 impl Ingress {
@@ -26,7 +25,7 @@ impl Ingress {
         mut request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
         Place::claim(&mut request, target.tenant.id)?;
-        // A socket stays where it came in, unless that node has lost a cut: a second hop is a second
+        // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it. A depth is not passed between nodes.
         if !request.headers().contains_key(UPGRADE) && target.depth == 0 {
             let rate = self.homes.arrive(&self.member, target.function);
@@ -34,19 +33,13 @@ impl Ingress {
             if !self.member.is_ready()
                 && let Some(node) = Box::pin(self.find_detour(&target)).await
             {
-                return Box::pin(self.forwarder.send(&self.member, &node, &target, request, None)).await;
+                return Box::pin(self.forwarder.send(&self.member, &node, &target, request)).await;
             }
             if !self.runtimes.is_warm(target.version)
                 && let Some(home) = Box::pin(self.find_process(&target, rate)).await
             {
-                return Box::pin(self.forwarder.send(&self.member, &home, &target, request, None)).await;
+                return Box::pin(self.forwarder.send(&self.member, &home, &target, request)).await;
             }
-        } else if target.depth == 0
-            && !self.member.is_ready()
-            && let Some(node) = Box::pin(self.find_detour(&target)).await
-            && let Some(tunnel) = Box::pin(Tunnel::open(&self.forwarder.peers, &node.address)).await
-        {
-            return Box::pin(self.forwarder.send(&self.member, &node, &target, request, Some(tunnel))).await;
         }
         self.run_here(&target, request).await
     }

@@ -35,7 +35,6 @@ use crate::{
     offer::{ASK_TIMEOUT, READY_PATH, ready},
     refusal::Refusal,
     resolve::Target,
-    tunnel::{self, Tunnel},
     unsent::Unsent,
 };
 
@@ -66,7 +65,6 @@ impl Forwarder {
         Node { address: node, release, .. }: &Node,
         target: &Target,
         mut request: Request<Body>,
-        tunnel: Option<Tunnel>,
     ) -> Result<Response<Body>, Refusal> {
         let (kv_news, told) = self.kv_writes.news_for(target.tenant.id, node);
         let envelope = Envelope {
@@ -79,18 +77,12 @@ impl Forwarder {
             cf: request.extensions_mut().remove::<CfBlob>().map(|cf| cf.0).unwrap_or_default(),
         };
         envelope.put(release, &mut request)?;
-        let answer = async move {
-            if let Some(tunnel) = tunnel {
-                return Box::pin(tunnel.send(request)).await;
-            }
-            // HTTP/2 would drop each header that this one names, the platform's own included.
-            request.headers_mut().remove(CONNECTION);
-            self.peers.request(node, request).await
-        };
+        // HTTP/2 would drop each header that this one names, the platform's own included.
+        request.headers_mut().remove(CONNECTION);
         metrics::counter!("leasehold_requests_forwarded_total").increment(1);
         let response = tokio::select! {
             biased;
-            response = answer => response,
+            response = self.peers.request(node, request) => response,
             () = member.until_silent(node) => Err(CallError::OutcomeUnknown(format!("{node} is silent"))),
         };
         let mut response = response.map_err(|error| {
@@ -116,7 +108,6 @@ impl Ingress {
         Router::new()
             .route(READY_PATH, get(ready))
             .route(RUN_PATH, any(run))
-            .route(tunnel::PATH, post(tunnel::serve))
             .route(late_news::PATH, post(late_news::hear))
             .with_state(self.clone())
     }
@@ -134,7 +125,7 @@ impl Ingress {
     }
 }
 
-pub(crate) async fn run(
+async fn run(
     State(ingress): State<Arc<Ingress>>,
     mut request: Request<Body>,
 ) -> Result<Response<Body>, Refusal> {

@@ -21,7 +21,6 @@ mod own_hosts;
 mod processors;
 mod refusal;
 mod resolve;
-mod tunnel;
 mod unsent;
 
 use std::{
