@@ -9,7 +9,7 @@ crawling, which no leader excuses, and its copies took more of the link. The ear
 
 **A wrong guess** was the limit of 2 s on connecting. Our runs failed with no such error in any log. One would have done the same harm, though, since a slot's movement didn't count after any error.
 
-**The fix.** A put is neither failing nor sent again while any put of its log moves. Once a log has crawled for 2 s, it may seem still for 5 s, since its last bytes are in the queue. A slot's movement stops counting only
+**The fix.** A put is neither failing nor sent again while any put of its log moves. Once a log has crawled for 2 s, it may seem still for 3 s, since its last bytes are in the queue. A slot's movement stops counting only
 when an attempt fails after it has moved.
 
 | Link's queue | Before | After |
@@ -18,11 +18,16 @@ when an attempt fails after it has moved.
 | 2 s, three nodes | The same | Saved in 29 s; none deposed |
 | 200 ms, one node | Reset after 66 s | Saved in 43 s |
 
-Each is one run.
+Each is one run, of the first version.
+
+**What that version broke.** A model tester lost one answer on a link that was a third full. Later puts kept moving, so the slot got no copy for up to 23 s. A slot is now excused only until one that was sent 0.5 s after it
+last moved is saved. The lull was also 5 s, and counted as lag once it was over, so the node could be deposed before its copy was answered.
 
 **Tests.** `narrow_tests::*` in the log's tests.
 
-**Cost.** A dead connection gets its copy only when the log's other puts are through, which the window bounds. A node that is cut off while it crawls is replaced 3 s later.
+**Cost.** A node that is cut off while it crawls is replaced 2.5 s later. If it loses only the answers, its queued uploads are sent first.
 
-**Still open.** The first such write in an hour, or under a new leader, can cost a failover, and the second stalls its node's other objects for as long as it takes: 11 to 20 s in these runs.
+**Still open.** The second version sends more copies on a full link. With it the write was saved in 55 s behind a queue of 200 ms, and behind those of 50 ms and 2 s its object was reset by workerd's timeout, twice each. We had no time to find out why.
+
+The first such write in an hour, or under a new leader, can cost a failover, and the second stalls its node's other objects for as long as it takes: 11 to 20 s in these runs.
 The test is `expected_failure_a_second_narrow_link_among_wide_ones_costs_its_node_its_shards`.

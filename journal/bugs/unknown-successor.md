@@ -16,6 +16,7 @@ could find at the end of its log. The successor confirms no change until the quo
 | --- | --- |
 | The last entry names none | A clean stop |
 | One of its coordinators' addresses leads or stands by in a later term | Any ordinary takeover, or a restart |
+| One of its coordinators' machines runs another, and nothing listens at the old port | A restart with the default port, which the system picks |
 | Every node of the old map has been heard, by name | New coordinators on new addresses |
 | Too few are unheard, for 3.2 s | The loss of a lone coordinator with a few nodes |
 | No node here has been running since that term, for 3.2 s | A loss of power, with new addresses and names; or an operator's restart of the survivors |
@@ -31,11 +32,14 @@ could find at the end of its log. The successor confirms no change until the quo
 **A wrong first version** waited 3.2 s even when every node had been heard, for the sake of an expired node that asks the old leader. `a_restarted_coordinator_finds_the_end_of_a_long_log_at_once` caught the delay.
 Such a node now waits for a renewal from one that is in the map.
 
+**What the fix broke.** It knew a coordinator by its address, and by default the port changes at each start. A model tester killed every coordinator and a node, restarted the coordinators, and no change was confirmed.
+Hence the row for machines. The test is `a_coordinator_that_restarts_on_another_port_confirms_changes_though_a_node_is_down`.
+
 **Tests.** In `testing/sim/tests/stale.rs`: `the_last_node_serves_through_an_outage_of_the_store`, the two that end in `confirms_no_change_while_that_leader_may_serve`, and three for the ways out.
 
 **Cost.**
 
-- If every coordinator and a node are lost for good, and the new coordinators have new addresses, changes take effect but answer 503 until the other nodes are restarted. The leader's log says so.
+- If every coordinator and a node are lost for good, and the new coordinators are on other machines, changes take effect but answer 503 until the other nodes are restarted. The leader's log says so, but `status` and `doctor` don't.
 - The first change after a cold start on new addresses and names waits 3.2 s.
 - In an outage of the store, each request on an expired node waits 1 s. A coordinator with no standby still needs half of the nodes.
 - Entries have two new fields and renewals one, which 0.2.1 ignores. A successor of 0.2.1 waits for nobody.

@@ -9,7 +9,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use leasehold_bucket::{BucketError, BucketUrl};
 use leasehold_control::{
     StateVersion, test_write,
-    timing::{HEARTBEAT, LEASE, LONG_POLL},
+    timing::{HEARTBEAT, LEASE, LONG_POLL, SUSPICION},
     watch::until,
     wire::{Reply, Request},
 };
@@ -27,7 +27,7 @@ use super::{
     settling::settle_node,
     stored::{Base, SNAPSHOTS, snapshot_keys},
 };
-use crate::leader::{Effect, LONGEST_KNOCK};
+use crate::leader::{Effect, LONGEST_KNOCK, STEADY};
 
 const TICK: Duration = Duration::from_millis(50);
 /// A settling holds a log's tail in memory. The limit is for each bucket, so that one which is down
@@ -50,6 +50,7 @@ pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: V
     let _hand_over_watcher =
         leadership.env.task(watch_hand_overs(leadership.clone(), shared.transport.clone()));
     let _knocker = leadership.env.task(knock(leadership.clone(), shared.transport.clone()));
+    let _restart_finder = leadership.env.task(find_restarted(leadership.clone(), shared.transport.clone()));
     let _marker = leadership.env.task(mark_progress(leadership.clone()));
     let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, sealed));
     let _sweeper =
@@ -150,6 +151,25 @@ async fn knock(leadership: Arc<Leadership>, transport: Arc<dyn Transport>) {
     }
 }
 
+/// A coordinator may come back on another port. If its machine is in reach and nothing listens at the old one, it is gone.
+async fn find_restarted(leadership: Arc<Leadership>, transport: Arc<dyn Transport>) {
+    let env = &leadership.env;
+    while !leadership.core.lock().leader.rivals().is_empty() {
+        let suspects = {
+            let mut core = leadership.core.lock();
+            let present =
+                Vec::from_iter(core.standbys.recent(env.now()).chain([leadership.claim.address.clone()]));
+            core.leader.rivals_beside(&present)
+        };
+        for address in suspects {
+            if let Ok(false) = env.timeout(SUSPICION, transport.is_listening(&address)).await {
+                leadership.core.lock().leader.note_coordinator(&address);
+            }
+        }
+        env.sleep(HEARTBEAT).await;
+    }
+}
+
 async fn mark_progress(leadership: Arc<Leadership>) {
     let mut marked = StateVersion::default();
     loop {
@@ -184,7 +204,8 @@ async fn probe(leadership: Arc<Leadership>, transport: Arc<dyn Transport>, url: 
         if url.is_none() || writers.is_empty() {
             return None;
         }
-        env.sleep(HEARTBEAT).await;
+        // So its write shows that the bucket is up, and never that a stalled log is its node's fault.
+        env.sleep(STEADY + TICK).await;
         let writer = &writers[env.random() as usize % writers.len()];
         let answer = transport.call(writer, Request::Probe.encode()).await.ok()?;
         matches!(Reply::decode(&answer), Ok(Reply::Done)).then_some(())

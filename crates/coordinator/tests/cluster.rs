@@ -59,6 +59,10 @@ impl Transport for Network {
             () = killed => Err(CallError::OutcomeUnknown("reset".into())),
         }
     }
+
+    async fn is_listening(&self, peer: &Address) -> bool {
+        self.0.lock().contains_key(peer)
+    }
 }
 
 struct Cluster {
@@ -360,6 +364,19 @@ async fn a_node_settles_for_a_leader_that_cannot_read_a_dead_nodes_log() {
     view.is_cut.store(true, Relaxed);
     cluster.kill("plain");
     assert!(cluster.call("n0", shard).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_that_restarts_on_another_port_confirms_changes_though_a_node_is_down() {
+    let cluster = Cluster::start(2).await;
+    cluster.kill("c0");
+    cluster.add_coordinator("machine:1");
+    cluster.add_tenant(1).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.kill("machine:1");
+    cluster.kill("n1");
+    cluster.add_coordinator("machine:2");
+    cluster.add_tenant(2).await;
 }
 
 /// A coordinator's view of a bucket, which notes whether it was asked for a node's segment.

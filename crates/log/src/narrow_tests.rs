@@ -25,12 +25,21 @@ struct Narrow {
     link: tokio::sync::Mutex<()>,
     puts: AtomicU64,
     is_cut: AtomicBool,
+    /// Each put takes a tenth of a second instead, and the first lands with no answer.
+    is_wide: bool,
 }
 
 #[async_trait::async_trait]
 impl Store for Narrow {
     async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
-        if self.puts.fetch_add(1, Relaxed) == 0 {
+        let is_first = self.puts.fetch_add(1, Relaxed) == 0;
+        if self.is_wide {
+            sleep(Duration::from_millis(100)).await;
+            Progress::current().iter().for_each(Progress::note);
+            let answer = self.files.create(key, content).await;
+            return if is_first { std::future::pending().await } else { answer };
+        }
+        if is_first {
             return Err(BucketError::Unavailable("timed out connecting".into()));
         }
         let turn = self.link.lock().await;
@@ -43,7 +52,7 @@ impl Store for Narrow {
         }
         drop(turn);
         // Its last bytes are in the queue.
-        sleep(Duration::from_secs(3)).await;
+        sleep(Duration::from_millis(2500)).await;
         self.files.create(key, content).await
     }
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
@@ -88,4 +97,21 @@ async fn a_narrow_link_that_is_cut_is_failing_within_five_seconds() {
     let cut = Instant::now();
     writer.progress().wait_for(|now| now.failing_since.is_some()).await.unwrap();
     assert!(cut.elapsed() <= Duration::from_secs(5), "{:?}", cut.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_answer_is_made_up_for_while_later_puts_move() {
+    let store = Arc::new(Narrow { is_wide: true, ..Narrow::default() });
+    let writer = Log::new(Env::paused(0), Bucket::new(BucketUrl::memory("wide"), store), "log").writer(16);
+    let first = writer.append("segment".into());
+    let others = async {
+        for _ in 0..5 {
+            sleep(Duration::from_millis(350)).await;
+            writer.append("segment".into());
+        }
+    };
+    tokio::select! {
+        saved = writer.saved(first) => saved.unwrap(),
+        () = others => panic!("it was not sent again"),
+    }
 }

@@ -39,7 +39,7 @@ const QUICK_HEDGE_WAITS: &[f64] = &[1.0, 1.0, 1.0, 0.3, 0.3, 4.0, 8.0];
 /// A crawl ends with a slot that is confirmed in less than this, or with as long a rest.
 const SLOW_SLOT: Duration = Duration::from_secs(2);
 /// How long a log that has crawled for that long may seem to stand still. A narrow link has seconds of bytes queued.
-const LONGEST_LULL: Duration = Duration::from_secs(5);
+const LONGEST_LULL: Duration = Duration::from_secs(3);
 
 /// The log was sealed, or another writer took the slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -101,6 +101,14 @@ impl State {
     fn patience(&self, usual: Duration) -> Duration {
         let is_narrow = self.crawling_since.is_some_and(|since| self.moved_at >= since + SLOW_SLOT);
         if is_narrow { usual.max(LONGEST_LULL) } else { usual }
+    }
+
+    /// Whether a later slot is saved that was sent well after this one last moved. Then this one is not waiting its turn.
+    fn is_overtaken(&self, slot: &Sent) -> bool {
+        let still_since = slot.movement.iter().map(|it| it.moved_at()).fold(slot.first_sent, Tick::max);
+        self.sent
+            .iter()
+            .any(|later| later.outcome == Outcome::Ours && later.first_sent >= still_since + HEDGE_AFTER)
     }
 
     fn sent_mut(&mut self, slot: Slot) -> Option<&mut Sent> {
@@ -257,7 +265,8 @@ impl Shared {
     fn excuse(&self, slot: Slot, patience: Duration) -> Option<Tick> {
         let mut state = self.state.lock();
         let at = state.moved_at();
-        let first_sent = state.sent_mut(slot).filter(|sent| sent.movement.is_some())?.first_sent;
+        let sent = state.sent.get(slot.0.checked_sub(state.saved_through.0)? as usize)?;
+        let first_sent = (sent.movement.is_some() && !state.is_overtaken(sent)).then_some(sent.first_sent)?;
         if at > first_sent {
             state.crawling_since.get_or_insert(first_sent);
         }
@@ -274,7 +283,8 @@ impl Shared {
         let mut state = self.state.lock();
         let Some(index) = slot.0.checked_sub(state.saved_through.0) else { return };
         state.sent[index as usize].outcome = outcome;
-        let moved_at = state.moved_at();
+        // After a lull, a copy gets as long to be answered as it does on a wide link.
+        let moved_at = state.moved_at() + state.patience(HEDGE_AFTER).saturating_sub(HEDGE_AFTER);
         if outcome == Outcome::Ours {
             state.pace.saved();
         }

@@ -310,6 +310,31 @@ fn a_dead_node_is_settled_though_the_leader_alone_is_cut_from_its_log_bucket() {
     }
 }
 
+#[test]
+fn a_log_bucket_that_fails_the_leader_and_one_node_deposes_nobody() {
+    let run = async |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { nodes: 6, regions: 2, ..Shape::default() }).await;
+        sim.sleep(seconds(5.0)).await;
+        let (node, before) = (cluster.nodes()[1], incarnations(&cluster).await);
+        for process in [cluster.leaders()[0], node] {
+            cluster.cut_both_ways(
+                Side::One(process),
+                Side::One(cluster.store(1)),
+                CutKind::Drop,
+                seconds(5.0),
+            );
+        }
+        let write = async |member: leasehold_member::Member| {
+            let (_, storage) = member.incarnation().unwrap();
+            storage.end_lease();
+            storage.gate().pass().await.is_ok()
+        };
+        assert_eq!(cluster.on(node, write).await, Some(true));
+        assert_eq!(incarnations(&cluster).await, before);
+    };
+    Sim::run(0, run).unwrap();
+}
+
 /// `time` is in seconds, and should hold whole rounds of sweeping.
 fn assert_store_is_asked_little(nodes: usize, time: u64) {
     let run = move |sim: Sim| async move {

@@ -21,8 +21,8 @@ const FRESH: Duration = RENEW_EVERY.saturating_mul(2);
 const BRISK: Duration = RENEW_EVERY;
 /// How long a bucket must be brisk before a node is blamed for a stalled log.
 const BRISK_FOR: Duration = FRESH;
-/// The same two, for a log that has stalled for longer.
-const STEADY: Duration = BRISK.saturating_mul(4);
+/// The same two, for a log that has stalled for longer. A probe that has needed a second request takes over this.
+pub(crate) const STEADY: Duration = BRISK.saturating_mul(2);
 const STEADY_FOR: Duration = BRISK_FOR.saturating_mul(4);
 /// After an outage, the time that writers get to give up on dead connections.
 const RECONNECTING: Duration = Duration::from_secs(8);

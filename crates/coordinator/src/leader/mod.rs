@@ -42,6 +42,7 @@ use self::{
     placement::{Balancer, Usages, Weights},
 };
 pub(crate) use self::{
+    buckets::STEADY,
     health::LONGEST_KNOCK,
     rivals::{Quorum, Rival},
 };

@@ -67,7 +67,15 @@ impl Leader {
         recent.any(|(node, _)| names.insert(&self.state.map.nodes[node].name) && names.len() >= nodes)
     }
 
-    /// The coordinator at this address has seen this term, and so will agree to no earlier one.
+    /// The rivals' coordinators that ran on the same machine as one of these.
+    pub fn rivals_beside(&self, present: &[Address]) -> Vec<Address> {
+        let host = |address: &Address| address.0.rsplit_once(':').map(|(host, _)| host.to_owned());
+        let hosts = BTreeSet::from_iter(present.iter().filter_map(host));
+        let coordinators = self.rivals.iter().flat_map(|rival| &rival.quorum.coordinators);
+        coordinators.filter(|it| host(it).is_some_and(|it| hosts.contains(&it))).cloned().collect()
+    }
+
+    /// The coordinator at this address is gone or has seen this term, and so will agree to no earlier one.
     pub fn note_coordinator(&mut self, address: &Address) {
         self.rivals.retain(|rival| !rival.quorum.coordinators.contains(address));
     }
