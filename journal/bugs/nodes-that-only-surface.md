@@ -39,5 +39,7 @@ The first change alone left the worst stall at 18.6 s. With all four, the longes
 
 The test is `most_nodes_pausing_for_just_under_a_lease_stall_nothing_for_fifteen_seconds`.
 
-**A third fix.** Another model tester stopped a node for 1 s and woke it for 20 ms, in a loop, and it kept its shards. Only a gap of over 1.2 s counted as a pause, and any shorter one as having run. A node's own timer is due
-every 0.25 s, so it now counts any gap over 0.5 s. The test is `an_owner_that_runs_for_a_moment_each_second_loses_its_shards`. Shorter pauses still pass for a slow machine.
+**A third fix was undone.** Another model tester stopped a node for 1 s and woke it for 20 ms, in a loop, and it kept its shards. Only a gap of over 1.2 s counted as a pause, and any shorter one as having run. A node's own timer is due
+every 0.25 s, so we made it count any gap over 0.5 s. A model tester of that change then stopped every node for 0.55 s and woke it for 0.15 s. All were expired and none could join again, so every object was down
+for as long as it lasted, where the longest stall had been 0.7 s. The leader still took such nodes for steady heirs, and a node joins only once it counts no pause. A fix must change both of those too.
+The first bug is open: `expected_failure_an_owner_that_runs_for_a_moment_each_second_loses_its_shards`.

@@ -18,7 +18,7 @@ use crate::{
     settlement::Settlement,
     state::StateVersion,
     term::{Claim, Term},
-    timing::HEARTBEAT,
+    timing::{HEARTBEAT, SUSPICION},
 };
 use leasehold_model::record::Record;
 
@@ -147,9 +147,9 @@ pub struct Pauses {
 }
 
 impl Pauses {
-    /// Takes the time between two signs of life, which with no pause is at most `usual`.
-    pub fn after(self, gap: Duration, usual: Duration) -> Self {
-        if gap > usual {
+    /// Takes the time between two signs of life.
+    pub fn after(self, gap: Duration) -> Self {
+        if gap > SUSPICION {
             Self { count: self.count.saturating_add(1), total: self.total.saturating_add(gap) }
         } else if gap >= HEARTBEAT {
             Self::default()

@@ -16,7 +16,7 @@ pub(super) struct PauseCounter(Mutex<Option<(Tick, Pauses)>>);
 impl PauseCounter {
     /// It includes a pause that has only just ended.
     pub fn read(&self, now: Tick) -> Pauses {
-        self.0.lock().map_or_else(Pauses::default, |(ran, pauses)| pauses.after(now - ran, 2 * HEARTBEAT))
+        self.0.lock().map_or_else(Pauses::default, |(ran, pauses)| pauses.after(now - ran))
     }
 }
 

@@ -96,7 +96,7 @@ pub(super) struct Health {
 impl Health {
     /// Takes the time between two renewals, under this leader or the last.
     pub fn note_silence(&mut self, silence: Duration, pauses: Option<Pauses>) {
-        self.submerged = pauses.unwrap_or(self.submerged.after(silence, SUSPICION));
+        self.submerged = pauses.unwrap_or(self.submerged.after(silence));
     }
 
     /// Takes what a renewal says, and the time since the one before.
