@@ -1,4 +1,4 @@
-# D1's `changes()` gave 0 after a write
+# D1's `changes()` gave 0 after a write (fixed in part)
 
 **Found by** a model tester of the services, who compared answers with SQLite's. 0.2.1 didn't have it.
 
@@ -6,8 +6,9 @@
 
 **Cause.** The check of deferred keys runs statements of its own after each write. They are undone, but a rollback doesn't restore that count.
 
-**Fix.** The check ends by inserting as many scratch rows as the count was. It also runs only where a key can be deferred.
+**Fix.** Only a schema that says `INITIALLY DEFERRED` is checked now. One that really has such a key still gets 0.
 
-**Test.** `services::d1_files::the_check_of_deferred_keys_leaves_the_count_of_changes`.
+**What failed.** We also set the count back, by writing as many scratch rows. A model tester of that found that any statement but a plain `SELECT` runs the check, and leaves the count as large for the next.
+After an update of 500,000 rows, reads that began with `WITH` waited 15 s at 20 a second. That part was undone. Skipping the check when `total_changes()` has not moved has not been tried.
 
-**Cost.** In a database with deferred keys, a request's last write costs one more small row for each that it changed. `total_changes()` counts those, as it did the check's one row. Past a million rows, the next request's `changes()` gives a million; `meta.changes` is always right.
+**Test.** `the_check_of_deferred_keys_leaves_the_count_of_changes`, an expected failure.

@@ -110,8 +110,7 @@ impl Bucket {
         env.witnessed_by(move || bucket.clone().clock_ms(machine.clone()))
     }
 
-    /// The store's time, rounded down to a second.
-    pub async fn clock_ms(self, machine: Env) -> Option<u64> {
+    async fn clock_ms(self, machine: Env) -> Option<u64> {
         let key = format!("probes/{:016x}", machine.random());
         first_answer(&machine, 0, || self.put(&key, Bytes::new())).await.ok()?;
         let written_ms = first_answer(&machine, 0, || measured("get", self.store.written_ms(&key))).await;

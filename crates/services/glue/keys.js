@@ -14,8 +14,6 @@ const ACTS = { remove: "key.on_delete != 'NO ACTION'", renumber: `key.on_update 
 const CHECKS = { remove: "true", renumber: SETS_KEY };
 /** Each check in the middle of a part may read the whole database. A file is refused once they have read this much. */
 const CHECKED_BYTES = 512 << 20;
-/** SQLite's count of changes is set back by writing as many rows, which must not take long. */
-const MOST_CHANGES = 1_000_000;
 const UNDO = Symbol("undo");
 const MIXED =
   "The file runs as one transaction, so foreign keys can't be off for only a part of it. " +
@@ -45,7 +43,6 @@ export const hasDeferredKeys = (sql) => sql.exec("SELECT 1 FROM sqlite_schema WH
  * @param {DurableObjectStorage} storage
  */
 export function checkDeferredKeys(storage) {
-  const { changes } = storage.sql.exec("SELECT min(changes(), ?) AS changes", MOST_CHANGES).one();
   let isViolated = false;
   try {
     storage.transactionSync(() => {
@@ -55,8 +52,6 @@ export function checkDeferredKeys(storage) {
       const before = totalChanges(storage.sql);
       storage.sql.exec(`DROP TABLE "leasehold child"`);
       isViolated = totalChanges(storage.sql) > before;
-      // The tenant's next request may ask for `changes()`, which no rollback sets back.
-      storage.sql.exec(`WITH n(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n LIMIT ?) INSERT INTO "leasehold parent" SELECT id FROM n`, changes);
       throw UNDO;
     });
   } catch (error) {

@@ -5,7 +5,6 @@
 
 mod cache;
 mod capacity;
-mod clock;
 mod cron;
 mod d1;
 #[doc(hidden)]
@@ -97,8 +96,8 @@ impl Services {
             std::fs::remove_dir_all(&dir)?;
         }
         std::fs::create_dir_all(&dir)?;
-        let node = NativeNode { env: Env::system(), member, peers, dir: dir.into() };
-        let node = NativeNode { env: clock::witnessed(&node, buckets.control()), ..node };
+        let env = buckets.control().as_witness_of(&Env::system());
+        let node = NativeNode { env, member, peers, dir: dir.into() };
         let tables = Tables::start(&node, buckets.control().clone());
         Ok(Self(Arc::new(Parts {
             kv: Kv::new(&node.env, tables.clone()),
@@ -124,7 +123,7 @@ impl Services {
         let Parts { tables, r2, queues, crons, d1, cache, rate_limits, .. } = &*self.0;
         let routers =
             [r2.router(), queues.router(), crons.router(), d1.router(), cache.router(), rate_limits.router()];
-        routers.into_iter().fold(tables.router(), Router::merge).merge(clock::router())
+        routers.into_iter().fold(tables.router(), Router::merge)
     }
 
     /// This node's recent KV writes, which travel with the requests that it forwards.

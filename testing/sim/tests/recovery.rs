@@ -81,7 +81,11 @@ where
     let runs = std::thread::scope(|scope| {
         let play_seed = &play_seed;
         let threads = Vec::from_iter((0..SEEDS).map(|seed| scope.spawn(move || play_seed(seed))));
-        Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+        Vec::from_iter(
+            threads
+                .into_iter()
+                .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))),
+        )
     });
     let mut worst = Worst::default();
     for this in runs {
