@@ -25,6 +25,7 @@ export class Hub extends DurableObject {
       return new Response(null, { status: 101, webSocket: client });
     }
     return upgrade((socket) => {
+      this.socket = socket;
       this.listener = () =>
         new Promise((resolve) => {
           socket.addEventListener("message", ({ data }) => resolve(+data), { once: true });
@@ -36,6 +37,16 @@ export class Hub extends DurableObject {
   subscribe(listener) {
     this.listener = listener.dup();
     return new Promise(() => {});
+  }
+
+  // How many of them were answered before the socket ended.
+  burst(count) {
+    return new Promise((resolve) => {
+      let answered = 0;
+      this.socket.addEventListener("message", () => ++answered === count && resolve(answered));
+      for (const end of ["close", "error"]) this.socket.addEventListener(end, () => resolve(answered));
+      for (let i = 0; i < count; i++) this.socket.send("news");
+    });
   }
 
   async publish() {
@@ -64,6 +75,8 @@ export default {
         return new Response(await env.LISTENERS.getByName("a")[way]());
       case "publish":
         return Response.json(await hub.publish());
+      case "burst":
+        return Response.json(await hub.burst(+way));
       case "talk":
         return upgrade(workForEachMessage);
       case "poll":

@@ -1,6 +1,6 @@
 //! What arrives for a function, or only passes through it, is not held against its limits.
 
-use leasehold_testbed::{api_result, exchange};
+use leasehold_testbed::{api_result, exchange, expected_failure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
@@ -54,6 +54,22 @@ async fn listen_by(way: &str) {
 #[tokio::test]
 async fn each_message_from_another_object_renews_the_processor_time() {
     listen_by("socket").await;
+}
+
+#[tokio::test]
+async fn a_backlog_of_short_messages_is_not_taken_for_a_loop() {
+    const MESSAGES: u64 = 500;
+    let (cluster, hub, listener) = start_listener().await;
+    listener.get("/listen/socket").await.ok();
+    expected_failure("the listener was killed for its CPU time", async {
+        let answered = hub.get(&format!("/burst/{MESSAGES}")).await.ok().json();
+        if answered != MESSAGES {
+            let is_logged = async || cluster.logs().contains("exceeded its CPU time limit").then_some(());
+            eventually("the log says why the socket ended", is_logged).await;
+            panic!("the listener was killed for its CPU time, after {answered} messages");
+        }
+    })
+    .await;
 }
 
 #[tokio::test]
