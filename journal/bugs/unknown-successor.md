@@ -39,7 +39,7 @@ Hence the row for machines. The test is `a_coordinator_that_restarts_on_another_
 
 **Cost.**
 
-- If every coordinator and a node are lost for good, and the new coordinators are on other machines, changes take effect but answer 503 until the other nodes are restarted. The leader's log says so, but `status` and `doctor` don't.
+- If every coordinator and a node are lost for good, and the new coordinators are on other machines, changes take effect but answer 503 until the other nodes are restarted. The leader's log says so, and so do [`status` and `doctor`](status-blind-to-unconfirmed-changes.md).
 - The first change after a cold start on new addresses and names waits 3.2 s.
 - In an outage of the store, each request on an expired node waits 1 s. A coordinator with no standby still needs half of the nodes.
 - Entries have two new fields and renewals one, which 0.2.1 ignores. A successor of 0.2.1 waits for nobody.

@@ -3,16 +3,31 @@
 
 use std::collections::BTreeMap;
 
-use leasehold_control::{NodeStatus, Standing, Status};
+use leasehold_control::{Awaited, NodeStatus, Standing, Status};
 
 use crate::{Figures, Finding};
 
 /// Longer than a change of leader or a slow put takes.
 const LASTING_SECONDS: u64 = 5;
 const CHECK_LINKS: &str = "check the network between the nodes, and read the leader's log";
+const MOST_NAMED: usize = 10;
+
+fn unconfirmed_changes(Awaited { coordinators, nodes, waited_ms }: &Awaited) -> Option<Finding> {
+    let coordinators = Vec::from_iter(coordinators.iter().map(ToString::to_string)).join(", ");
+    let mut named = Vec::from_iter(nodes.iter().take(MOST_NAMED).cloned());
+    named.extend((nodes.len() > MOST_NAMED).then(|| format!("and {} more", nodes.len() - MOST_NAMED)));
+    let detail = format!(
+        "changes take effect but answer 503, since earlier coordinators ({coordinators}) and nodes ({}) may be \
+         cut off and still serving",
+        named.join(", ")
+    );
+    let fix = "bring back one of those coordinators or all of those nodes; if they are down for good, restart \
+               each node that still runs, one at a time";
+    (waited_ms / 1000 >= LASTING_SECONDS).then(|| Finding::failure("changes", detail, fix))
+}
 
 pub fn outages(status: &Status, figures: &Figures) -> Vec<Finding> {
-    let mut findings = Vec::new();
+    let mut findings = Vec::from_iter(status.awaited.as_ref().and_then(unconfirmed_changes));
     let vacant: u32 =
         status.shards.iter().filter(|run| run.owner.is_none()).map(|run| run.span.count()).sum();
     if vacant > 0 {

@@ -10,6 +10,8 @@ import { isTroubled } from "./nodes.js";
 const [SOME_FAIL, MANY_FAIL] = [0.01, 0.05];
 /** The median time to answer, on any node. */
 const SLOW_MS = 1000;
+/** Longer than a change of leader takes. */
+const LASTING_MS = 5000;
 
 /**
  * @param {{ cluster: Feed<Cluster>, figures: Feed<Figures>, roster: Feed<Roster> }} feeds
@@ -25,6 +27,8 @@ export function problemsOf({ cluster, figures, roster }, processes) {
   if (roster.current?.bucket_problem) problems.push(["bad", `The bucket fails: ${roster.current.bucket_problem}`]);
   if (silent.includes(cluster) || cluster.value?.coordinator === null)
     problems.push(["bad", "No coordinator answers: no failover or deploys"]);
+  if ((cluster.current?.coordinator?.awaited?.waited_ms ?? 0) >= LASTING_MS)
+    problems.push(["bad", "No change is confirmed: run leasehold doctor"]);
   const runs = cluster.current?.coordinator?.shards ?? [];
   const vacant = runs.reduce((sum, { owner, span: [start, end] }) => sum + (owner ? 0 : end - start), 0);
   if (vacant > 0) problems.push(["bad", `${plural(vacant, "shard")} without an owner`]);

@@ -54,6 +54,7 @@ interface Status {
   shards: ShardRun[];
   shards_moved: number;
   shards_failed_over: number;
+  awaited?: { waited_ms: number };
 }
 
 interface Percentiles {

@@ -1,5 +1,7 @@
 //! The cluster as the leader sees it, for operators.
 
+use std::collections::BTreeSet;
+
 use leasehold_model::{Address, Epoch, GroupId, Incarnation};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,17 @@ pub struct Status {
     pub shards_moved: u64,
     /// Shards that were taken from expired nodes in this term.
     pub shards_failed_over: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited: Option<Awaited>,
+}
+
+/// An earlier leader's processes, which may be cut off and still serving. No change is confirmed meanwhile.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Awaited {
+    pub coordinators: BTreeSet<Address>,
+    pub nodes: BTreeSet<String>,
+    /// For how long this leader has waited.
+    pub waited_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

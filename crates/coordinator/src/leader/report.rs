@@ -63,6 +63,7 @@ impl Leader {
             shards: shards.collect(),
             shards_moved: self.shards_moved,
             shards_failed_over: self.shards_failed_over,
+            awaited: self.awaited(now),
         }
     }
 }

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use leasehold_control::{EXPIRY, LEASE, StateVersion, term::Term};
+use leasehold_control::{Awaited, EXPIRY, LEASE, StateVersion, term::Term};
 use leasehold_model::{Address, Incarnation, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -92,8 +92,20 @@ impl Leader {
         });
     }
 
+    fn unbeaten_rivals(&self) -> impl Iterator<Item = &Rival> {
+        self.rivals.iter().filter(|rival| rival.beaten_at.is_none())
+    }
+
+    pub(super) fn awaited(&self, now: Tick) -> Option<Awaited> {
+        self.unbeaten_rivals().next().map(|_| Awaited {
+            coordinators: self.unbeaten_rivals().flat_map(|it| it.quorum.coordinators.clone()).collect(),
+            nodes: self.unbeaten_rivals().flat_map(|it| it.unheard.clone()).collect(),
+            waited_ms: (now - self.started).as_millis() as u64,
+        })
+    }
+
     pub fn warn_of_rivals(&self) {
-        for Rival { quorum, unheard, .. } in self.rivals.iter().filter(|rival| rival.beaten_at.is_none()) {
+        for Rival { quorum, unheard, .. } in self.unbeaten_rivals() {
             tracing::warn!(
                 coordinators = ?quorum.coordinators,
                 nodes = ?Vec::from_iter(unheard.iter().take(10)),

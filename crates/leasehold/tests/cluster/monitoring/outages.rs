@@ -1,6 +1,6 @@
-//! Outages during which every process runs and a coordinator answers.
+//! Outages during which a coordinator answers.
 
-use leasehold_testbed::{Cut, Fleet, Launch, Minio, Script, Treatment, eventually, fails, printed};
+use leasehold_testbed::{Cut, Fleet, Launch, Minio, Script, Treatment, client, eventually, fails, printed};
 
 use super::{ROOMS, chat};
 
@@ -94,4 +94,32 @@ async fn objects_in_a_former_log_bucket_that_is_down_show_as_an_outage() {
         (!output.status.success() && printed(&output).contains("to read an object's state")).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_that_wait_for_a_lost_coordinator_and_node_show_as_an_outage_until_the_advice_is_taken() {
+    let mut fleet = Fleet::start(1, 2).await;
+    fleet.deploy(chat()).await.post("/", "lobby").await.ok();
+    let account = fleet.account().await;
+    fleet.coordinators[0].kill();
+    fleet.nodes[0].destroy();
+    fleet.add_coordinator(Launch::default()).await.ready().await;
+
+    let reason = "nodes (node0) may be cut off and still serving";
+    eventually("status fails with the reason", async || {
+        let output = fleet.run(&["status"]).await;
+        (!output.status.success() && printed(&output).contains(reason)).then_some(())
+    })
+    .await;
+    let refusal = account.upload(&client(), &chat().var("ROUND", "late")).await.unwrap_err();
+    assert!(format!("{refusal:#}").contains("the change is saved"), "{refusal:#}");
+    fails(fleet.run(&["doctor"]).await, reason);
+    fails(fleet.run(&["doctor"]).await, "restart each node that still runs");
+
+    fleet.nodes[1].process.terminate().await;
+    fleet.nodes[1].restart();
+    fleet.ready().await;
+    eventually("all is well again", async || fleet.run(&["status"]).await.status.success().then_some(()))
+        .await;
+    fleet.deploy(chat().var("ROUND", "last")).await;
 }
