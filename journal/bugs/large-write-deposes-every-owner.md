@@ -28,6 +28,8 @@ last moved is saved. The lull was also 5 s, and counted as lag once it was over,
 **Cost.** A node that is cut off while it crawls is replaced 2.5 s later. If it loses only the answers, its queued uploads are sent first.
 
 **Still open.** The second version sends more copies on a full link. With it the write was saved in 55 s behind a queue of 200 ms, and behind those of 50 ms and 2 s its object was reset by workerd's timeout, twice each. We had no time to find out why.
+`a_large_write_on_a_narrow_link_with_a_long_queue_is_saved` shows it on real processes, behind a relay that queues 2 MB of each connection. With that queue the write was unanswered after 90 s, and with none it was saved in 32 s.
+`a_large_write_on_a_narrow_link_stalls_no_other_object` shows the stall, with no queue. Both depend on the machine's timing, so each may also pass.
 
 The first such write in an hour, or under a new leader, can cost a failover, and the second stalls its node's other objects for as long as it takes: 11 to 20 s in these runs.
 The test is `expected_failure_a_second_narrow_link_among_wide_ones_costs_its_node_its_shards`.

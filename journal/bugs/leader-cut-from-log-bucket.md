@@ -15,4 +15,7 @@ The test is `a_log_bucket_that_fails_the_leader_and_one_node_deposes_nobody`.
 
 **Test.** `a_dead_node_is_settled_though_the_leader_alone_is_cut_from_its_log_bucket`.
 
-**Cost.** One new control message, which is sent to no node of 0.2.1. A slow settling may be done twice. If the dead node was its bucket's only one, nobody can be asked, and its objects wait as before.
+**Cost.** One new control message, which is sent to no node of 0.2.1. A slow settling may be done twice.
+
+**Still open.** If the dead node was its bucket's only one, nobody can be asked, and its objects wait for the whole cut.
+The test is `expected_failure_a_buckets_only_node_is_settled_though_the_leader_alone_is_cut_from_that_bucket`. It also requires that the node is settled once the cut ends.

@@ -36,5 +36,20 @@ What failed:
 **Still open.** A process that freezes for good on a machine that is up, while live nodes stall for up to 20 s, looks like one of them and waits as long:
 `expected_failure_a_node_that_freezes_among_long_stalls_has_heirs_in_fifteen_seconds`. And the first node to stall for over 3.2 s, with no other in trouble, is replaced, as a paused node must be.
 
-**After a loss of power,** earlier builds stalled objects for up to 35 s under load. The simulation doesn't show that: with 18 nodes that start over 5 s and then stall for up to 2 s at a time, every object answers within 6.6 s
-of the last start (`after_every_machine_has_lost_power_objects_answer_within_fifteen_seconds_of_the_last_start`). It has no workerd and no cost for work, so it clears only the control plane.
+**A fleet whose stalls reach 20 s** loses over a third of its nodes in about 1 run of 100. Any change redraws the simulation, so no seed can be pinned. With every stall between 10 and 20 s, four seeds lost
+21, 29, 29 and 60 nodes of 60: `expected_failure_a_fleet_whose_stalls_are_all_long_keeps_most_nodes`.
+
+**A hand-over that loses its leader** stalls for over 1 s in 8 runs of 1,200, and for 1.05 s at most, when the leader is cut from the nodes 0.28 to 0.4 s after the signal.
+`expected_failure_a_hand_over_that_loses_its_leader_stalls_nothing_for_a_second_on_any_seed` searches for such a run.
+
+**With no CPU to spare,** earlier builds stalled objects for 15 to 35 s, after a death or a loss of power. With 18 nodes that start over 5 s and then stall for up to 2 s at a time, the simulation shows no such stall
+(`after_every_machine_has_lost_power_objects_answer_within_fifteen_seconds_of_the_last_start`). It does once every process, coordinators included, keeps a processor for only up to 0.1 s at a time. These are the longest stalls on six nodes, in 12 seeds:
+
+| Wait for a processor | No other fault | An owner dies | Every process dies and starts again |
+| --- | --- | --- | --- |
+| Up to 0.6 s | 2.1 to 2.9 s | 4.8 to 12.2 s | 12.6 to 17.7 s |
+| Up to 1 s | 2.9 to 3.9 s | 14.9 to 47.1 s | 20.6 to 49.8 s |
+
+The tests are the two named `expected_failure_with_no_cpu_to_spare_…`. The simulation has no workerd and no cost for work, so it shows the symptom, and not that the real stalls had the same cause. We didn't trace either.
+
+**Not reproduced.** One object [stalled for 20.6 s](../scale.md) on 277 nodes, with no fault. Starved processes alone didn't do that in the simulation, as the table shows, and we no longer had the machines.

@@ -1,6 +1,6 @@
 //! How long each fault stops objects for, in simulated time, on a store that takes 20 ms.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use leasehold_model::Incarnation;
 use leasehold_sim::{Clients, Cluster, CutKind, ProcessId, Shape, Side, Sim, Weather};
@@ -187,19 +187,43 @@ fn losing_the_leader_stalls_nothing_and_deposes_nobody() {
     }
 }
 
+/// The hand-over begins after 0.25 s and takes 0.2 s.
+async fn lose_the_leader_in_a_hand_over(it: Arc<Scene>, cut_from: Option<Side>, after_ms: Range<u64>) {
+    let sim = &it.cluster.sim;
+    it.clients.avoid(it.owner);
+    let fault = async {
+        sim.sleep(sim.dice.millis(after_ms)).await;
+        cut_from.map_or_else(|| sim.kill(it.leader), |side| it.cut(it.leader, side, 20.0));
+    };
+    futures::join!(it.cluster.terminate(it.owner), fault);
+}
+
+/// An open bug, in under 1 run of 100. Any change redraws the simulation, so this searches for such a run.
+#[test]
+#[should_panic(expected = "stalled for just over a second")]
+fn expected_failure_a_hand_over_that_loses_its_leader_stalls_nothing_for_a_second_on_any_seed() {
+    for seed in 0..3000 {
+        let run = async move |sim: Sim| {
+            let cluster = Cluster::start(sim.clone(), Shape { objects: 6, ..Shape::default() }).await;
+            sim.sleep(Duration::from_millis(3000 + 130 * (seed % SEEDS))).await;
+            let clients = Clients::start(&cluster, 200, 800);
+            sim.sleep(seconds(1.0)).await;
+            let (owner, leader, began) = (cluster.owners(0)[0], cluster.leaders()[0], sim.now());
+            let scene = Scene { cluster, clients: clients.clone(), owner, leader, kind: CutKind::Hold };
+            lose_the_leader_in_a_hand_over(scene.into(), Some(Side::Nodes), 280..400).await;
+            sim.sleep(seconds(3.0)).await;
+            (clients.longest_stall(began), clients.failures())
+        };
+        let (stall, failures) = Sim::run(seed, run).unwrap();
+        assert!(failures == 0 && stall < seconds(1.25), "seed {seed}: {stall:?}, and {failures} failures");
+        assert!(stall <= seconds(1.0), "seed {seed} stalled for just over a second: {stall:?}");
+    }
+}
+
 #[test]
 fn losing_the_leader_in_the_middle_of_a_hand_over_stalls_nothing_for_a_second() {
     for cut_from in [None, Some(Side::Everything), Some(Side::Nodes), Some(Side::Stores)] {
-        let lose = move |it: Arc<Scene>| async move {
-            let sim = &it.cluster.sim;
-            it.clients.avoid(it.owner);
-            let fault = async {
-                // The hand-over begins after 0.25 s and takes 0.2 s.
-                sim.sleep(sim.dice.millis(220..480)).await;
-                cut_from.map_or_else(|| sim.kill(it.leader), |side| it.cut(it.leader, side, 20.0));
-            };
-            futures::join!(it.cluster.terminate(it.owner), fault);
-        };
+        let lose = move |it| lose_the_leader_in_a_hand_over(it, cut_from, 220..480);
         let worst =
             play(&format!("leader lost in a hand-over, cut from {cut_from:?}"), Shape::default(), lose);
         assert_eq!(worst.is_within(1.0, 1).failures, 0);
@@ -364,4 +388,27 @@ fn the_store_is_asked_no_more_for_a_large_fleet_at_rest_than_for_a_small_one() {
 #[ignore = "takes minutes"]
 fn nor_for_a_thousand_nodes() {
     assert_store_is_asked_little(1000, 330);
+}
+
+/// An open bug. No node is left in that bucket to show that it takes writes, or to seal the log.
+#[test]
+#[should_panic(expected = "a dead node waited for the whole cut")]
+fn expected_failure_a_buckets_only_node_is_settled_though_the_leader_alone_is_cut_from_that_bucket() {
+    let run = async |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { nodes: 3, regions: 2, ..Shape::default() }).await;
+        sim.sleep(seconds(5.0)).await;
+        let (leader, witness) = (cluster.leaders()[0], cluster.member(cluster.nodes()[0]));
+        cluster.cut_both_ways(Side::One(leader), Side::One(cluster.store(1)), CutKind::Drop, seconds(60.0));
+        let node = cluster.nodes()[1];
+        let (dead, _) = cluster.member(node).incarnation().unwrap();
+        sim.kill(node);
+        sim.sleep(seconds(15.0)).await;
+        let is_in_time = witness.has_departed(dead);
+        sim.sleep(seconds(44.0)).await;
+        assert_eq!(witness.has_departed(dead), is_in_time, "it was settled late, during the cut");
+        sim.sleep(seconds(40.0)).await;
+        assert!(witness.has_departed(dead), "it was not settled even after the cut");
+        is_in_time
+    };
+    assert!(Sim::run(0, run).unwrap(), "a dead node waited for the whole cut");
 }

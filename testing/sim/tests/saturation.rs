@@ -21,6 +21,8 @@ enum Ill {
     LateMessages(u64),
     /// Each node gets no processor now and then, for up to this many milliseconds.
     Stalls(u64),
+    /// The same, and for at least half as many.
+    LongStalls(u64),
 }
 
 impl Ill {
@@ -33,9 +35,9 @@ impl Ill {
             }
             cluster.set_lag(node, Duration::ZERO);
         };
-        let stall = async |node: ProcessId, most: u64| {
+        let stall = async |node: ProcessId, least: u64, most: u64| {
             while sim.now() < end {
-                let time = sim.dice.millis(0..most);
+                let time = sim.dice.millis(least..most);
                 sim.sleep(sim.dice.millis(0..15_000)).await;
                 sim.pause(node, 0, time);
                 sim.sleep(time).await;
@@ -55,7 +57,12 @@ impl Ill {
             Self::LateMessages(most) => {
                 drop(futures::future::join_all(nodes.map(|node| lag(node, most))).await)
             }
-            Self::Stalls(most) => drop(futures::future::join_all(nodes.map(|node| stall(node, most))).await),
+            Self::Stalls(most) => {
+                drop(futures::future::join_all(nodes.map(|node| stall(node, 0, most))).await)
+            }
+            Self::LongStalls(most) => {
+                drop(futures::future::join_all(nodes.map(|node| stall(node, most / 2, most))).await)
+            }
         }
     }
 }
@@ -325,4 +332,67 @@ fn expected_failure_a_node_that_freezes_among_long_stalls_has_heirs_in_fifteen_s
         |seed| Sim::run(seed, move |sim| burial_after(sim, Ill::Stalls(20_000), Cluster::freeze)).unwrap();
     let time = with_each_seed(8, run).into_iter().max().unwrap();
     assert!(time <= Duration::from_secs(15), "a frozen node had heirs only after {time:?}");
+}
+
+/// An open bug. With stalls from 0 s up it shows in about 1 run of 100, and with only long ones in most.
+#[test]
+#[should_panic(expected = "over a third of the fleet was expired")]
+fn expected_failure_a_fleet_whose_stalls_are_all_long_keeps_most_nodes() {
+    for seed in 0..SEEDS {
+        let count = Sim::run(seed, |sim| casualties(sim, &[Ill::LongStalls(20_000)])).unwrap();
+        assert!(count <= NODES / 3, "over a third of the fleet was expired: {count}, with seed {seed}");
+    }
+}
+
+/// For a minute after the fault, every process waits up to 1 s for a processor, and keeps it for up to 0.1 s.
+/// Gives the longest stall in that minute. With processor time, every object must then answer promptly.
+fn longest_stall_with_no_cpu_to_spare(fault: fn(&Arc<Cluster>)) -> Duration {
+    let run = move |sim: Sim| async move {
+        let cluster = Cluster::start(sim.clone(), Shape { nodes: 6, ..Shape::default() }).await;
+        let clients = Clients::start(&cluster, 50, 900);
+        sim.sleep(Duration::from_secs(5)).await;
+        fault(&cluster);
+        let began = sim.now();
+        let starve = async |process| {
+            while sim.now() - began < Duration::from_secs(60) {
+                let time = sim.dice.millis(0..1000);
+                sim.pause(process, 0, time);
+                sim.sleep(time + sim.dice.millis(1..100)).await;
+            }
+        };
+        let processes = [cluster.nodes(), cluster.coordinators()].concat();
+        futures::future::join_all(processes.into_iter().map(starve)).await;
+        let (stall, fed) = (clients.longest_stall(began), sim.now());
+        sim.sleep(Duration::from_secs(20)).await;
+        assert!(
+            clients.longest_stall(fed) <= Duration::from_secs(15),
+            "it did not recover with time to spare"
+        );
+        stall
+    };
+    with_each_seed(8, |seed| Sim::run(seed, run).unwrap()).into_iter().max().unwrap()
+}
+
+#[test]
+fn with_no_cpu_to_spare_and_no_other_fault_nothing_stalls_for_fifteen_seconds() {
+    assert!(longest_stall_with_no_cpu_to_spare(|_| {}) <= Duration::from_secs(15));
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "a starved failover took")]
+fn expected_failure_with_no_cpu_to_spare_a_dead_nodes_objects_answer_in_fifteen_seconds() {
+    let stall = longest_stall_with_no_cpu_to_spare(|cluster| cluster.sim.kill(cluster.owners(0)[0]));
+    assert!(stall <= Duration::from_secs(15), "a starved failover took {stall:?}");
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "a starved start took")]
+fn expected_failure_with_no_cpu_to_spare_objects_answer_in_fifteen_seconds_after_a_loss_of_power() {
+    let stall = longest_stall_with_no_cpu_to_spare(|cluster| {
+        [cluster.nodes(), cluster.coordinators()].concat().into_iter().for_each(|it| cluster.sim.kill(it));
+        cluster.fill_seats();
+    });
+    assert!(stall <= Duration::from_secs(15), "a starved start took {stall:?}");
 }

@@ -52,7 +52,7 @@ async fn deploys_race_with_alarms() {
 }
 
 /// Each node mounts a small disk of its own over this folder, in a namespace of its own.
-fn on_small_disk(disk: &Scratch, options: &str) -> Launch {
+pub fn on_small_disk(disk: &Scratch, options: &str) -> Launch {
     let mount = format!(r#"mount -t tmpfs -o {options} disk "$0" && exec "$@""#);
     let wrapper =
         ["unshare", "--mount", "--map-root-user", "sh", "-c", &mount, disk.path().to_str().unwrap()];
@@ -89,8 +89,10 @@ const HEAP: &str = "import { DurableObject } from 'cloudflare:workers';
         count() { return Array.from(this.ctx.storage.kv.list(), () => 0).length }
         sort(megabytes) {
             const rows = `WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ${megabytes * 10})`;
-            for (const _ of this.ctx.storage.sql.exec(`${rows} SELECT randomblob(1e5) FROM n ORDER BY 1`));
+            this.sorted = this.ctx.storage.sql.exec(`${rows} SELECT randomblob(1e5) FROM n ORDER BY 1`);
+            this.sorted.next();
         }
+        rest() { return Array.from(this.sorted, () => 0).length }
     }
     export default { async fetch({ url }, env) {
         const [, verb, key] = new URL(url).pathname.split('/');
@@ -139,9 +141,13 @@ async fn a_tenants_sort_leaves_a_share_of_a_local_disk() {
     let disk = Scratch::default();
     let (fleet, app) = heap_on_200_megabytes(&disk).await;
     fleet.operator().tenant(&client(), "other", None).await.unwrap();
-    let is_sorted = app.get("/sort/165").await.status.is_success();
-    expected_failure("over three quarters", async { assert!(!is_sorted, "it took over three quarters") })
-        .await;
+    // The sort keeps its files until its last row is read.
+    app.get("/sort/165").await.ok();
+    let room = rustix::fs::statvfs(format!("/proc/{}/root{}", fleet.nodes[0].pid, disk.path().display()));
+    let room = room.unwrap();
+    assert_eq!(app.get("/rest").await.ok().json(), 1649);
+    let has_share = async { assert!(4 * room.f_bfree >= room.f_blocks, "it took over three quarters") };
+    expected_failure("over three quarters", has_share).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,6 +13,7 @@ mod detours;
 mod layouts;
 pub mod local;
 mod moves;
+mod narrow;
 mod nodes;
 mod overload;
 mod regions;

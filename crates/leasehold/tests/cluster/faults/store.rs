@@ -1,14 +1,14 @@
 //! The store fails for everyone. Writes wait or fail as retryable, nobody is deposed, and it heals.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use leasehold_check::apps;
 use leasehold_testbed::reqwest::StatusCode;
 use leasehold_testbed::{
     App, Cut, Fleet, Launch, Minio, STORE, Script, StoreRequest, Treatment, Trial, eventually,
-    expected_failure,
+    expected_failure, printed,
 };
 
 async fn break_the_store(seconds: f64, fault: impl FnOnce(&Trial)) {
@@ -146,10 +146,11 @@ async fn an_heir_that_gets_no_large_answer_from_the_store_loses_its_shards() {
         None
     });
     let owner = owner.await;
-    let (heir, others) = (OnceLock::new(), [owner.ip, fleet.coordinators[0].ip]);
+    let (heir, others) = (Arc::new(OnceLock::new()), [owner.ip, fleet.coordinators[0].ip]);
+    let chosen = heir.clone();
     fleet.store.treat(move |request| {
         let is_large = request.range_bytes > Some(1400) && !others.contains(&request.sender);
-        match is_large && *heir.get_or_init(|| request.sender) == request.sender {
+        match is_large && *chosen.get_or_init(|| request.sender) == request.sender {
             true => Treatment::LandInSilence,
             false => Treatment::Pass,
         }
@@ -158,6 +159,18 @@ async fn an_heir_that_gets_no_large_answer_from_the_store_loses_its_shards() {
     let others = fleet.nodes.iter().filter(|node| node.ip != owner.ip).map(|node| node.address);
     let app = App::new("blobs.dev.localhost", others.collect());
     let served = tokio::time::timeout(Duration::from_secs(15), app.get_when_served("/")).await.is_ok();
+    if !served {
+        let heir = eventually("a large answer is lost", async || heir.get()).await;
+        let heir = fleet.nodes.iter().position(|node| node.ip == *heir).unwrap();
+        assert_eq!(fleet.shards_of(owner).await.unwrap_or(0), 0, "the dead node has no heirs yet");
+        let blame = format!("node{heir}: it has just failed");
+        let is_blamed = async || {
+            app.get("/").await;
+            printed(&fleet.run(&["status"]).await).contains(&blame).then_some(())
+        };
+        eventually("the heir is seen to fail its reads", is_blamed).await;
+        assert!(fleet.shards_of(&fleet.nodes[heir]).await > Some(0), "the heir lost its shards, but late");
+    }
     fleet.store.heal();
     app.get_when_served("/").await;
     expected_failure("stalled for over 15 s", async { assert!(served, "it stalled for over 15 s") }).await;

@@ -158,10 +158,18 @@ async fn run_with_no_coordinator() -> (Fleet, Heard) {
 async fn a_run_is_not_ended_by_a_very_slow_store_with_no_coordinator() {
     let (fleet, _) = run_with_no_coordinator().await;
     fleet.store.treat(|_| Treatment::DelayAnswer(Duration::from_secs(7)));
+    let node = &fleet.nodes[0];
     let lives = async {
         for _ in 0..60 {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            assert!(!fleet.nodes[0].runtimes().is_empty(), "the run's processes were stopped");
+            if node.runtimes().is_empty() {
+                let refusal = fleet.app("jobs").get("/").await.text();
+                assert!(refusal.contains("cut off from its cluster"), "it gives no such reason: {refusal}");
+                let metrics = fleet.metrics(node).await;
+                let mut exits = metrics.lines().filter(|it| it.starts_with("leasehold_runtime_exits_total"));
+                assert!(exits.all(|it| it.contains(r#"outcome="canceled""#)), "one died:\n{metrics}");
+                panic!("the run's processes were stopped");
+            }
         }
     };
     expected_failure("the run's processes were stopped", lives).await;
