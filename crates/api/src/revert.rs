@@ -14,6 +14,8 @@ use crate::{Api, ApiError, Reply, ok};
 /// What goes with a value.
 #[derive(Serialize, Deserialize)]
 pub struct PutBack {
+    /// What `begin` gave.
+    pub ticket: u64,
     pub key: String,
     /// As it is stored, in hexadecimal.
     pub head: String,
@@ -29,9 +31,19 @@ struct PutQuery {
 
 pub fn router() -> Router<Api> {
     Router::new()
+        .route("/data/keys/{namespace}/begin", post(begin))
         .route("/data/keys/{namespace}/list", post(list))
         .route("/data/keys/{namespace}/put", post(put))
         .route("/data/keys/{namespace}/remove", post(remove))
+}
+
+/// The body is an array that has the only key, or is empty for all.
+async fn begin(State(api): State<Api>, Path(id): Path<NamespaceId>, Json(only): Json<Vec<String>>) -> Reply {
+    ok(api
+        .services
+        .begin_revert(id, only.first().map(String::as_str))
+        .await
+        .map_err(ApiError::unavailable)?)
 }
 
 /// The body is the key to list after, in an array that is empty at first.
@@ -45,16 +57,20 @@ async fn put(
     Query(query): Query<PutQuery>,
     body: Body,
 ) -> Reply {
-    let PutBack { key, head, expires_ms, size } =
+    let PutBack { ticket, key, head, expires_ms, size } =
         serde_json::from_str(&query.put).map_err(ApiError::invalid)?;
     let head = hex::decode(head).map_err(ApiError::invalid)?.into();
     api.services
-        .put_back(id, key, (head, expires_ms, size), body.into_data_stream())
+        .put_back(id, ticket, key, (head, expires_ms, size), body.into_data_stream())
         .await
         .map_err(ApiError::unavailable)?;
     ok(())
 }
 
-async fn remove(State(api): State<Api>, Path(id): Path<NamespaceId>, Json(keys): Json<Vec<String>>) -> Reply {
-    ok(api.services.remove_keys(id, keys).await.map_err(ApiError::unavailable)?)
+async fn remove(
+    State(api): State<Api>,
+    Path(id): Path<NamespaceId>,
+    Json((ticket, keys)): Json<(u64, Vec<String>)>,
+) -> Reply {
+    ok(api.services.remove_keys(id, ticket, keys).await.map_err(ApiError::unavailable)?)
 }

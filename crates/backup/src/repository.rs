@@ -197,13 +197,19 @@ impl Repository {
         }
     }
 
+    /// The fingerprint of the cluster whose backups these are.
+    pub async fn owner(&self) -> Result<String> {
+        let owner = patiently(|| self.bucket.get(OWNER)).await;
+        let owner =
+            owner.with_context(|| format!("cannot read the file `{OWNER}` in {}", self.bucket.url()))?;
+        Ok(String::from_utf8_lossy(&owner).trim_end().to_owned())
+    }
+
     /// Refuses any cluster but the first, whose backups another would prune.
     pub(crate) async fn admit(&self, fingerprint: &str) -> Result<()> {
-        let ours = Bytes::from(format!("{fingerprint}\n"));
-        self.fill(OWNER, ours.clone()).await?;
-        let owner = patiently(|| self.bucket.get(OWNER)).await.context(OWNER)?;
+        self.fill(OWNER, format!("{fingerprint}\n").into()).await?;
         ensure!(
-            owner == ours,
+            self.owner().await? == fingerprint,
             "{} has the backups of another cluster; a restored cluster too needs a place of its own",
             self.bucket.url()
         );

@@ -16,17 +16,25 @@ use crate::{
 };
 
 /// Random text that tells a restored cluster from its original, whose `identity` file it has.
+/// A second line has the original's fingerprint.
 const RESTORED: &str = "restored";
 
 impl Source {
     /// Differs between any two clusters, and stays the same when a bucket is moved or upgraded.
     pub async fn fingerprint_of(control: &Bucket) -> Result<String> {
+        Ok(Self::lineage_of(control).await?.swap_remove(0))
+    }
+
+    /// A cluster's fingerprint, and those of the first of its line and of the one that it was restored from.
+    pub async fn lineage_of(control: &Bucket) -> Result<Vec<String>> {
         let restored = match patiently(|| control.get(RESTORED)).await {
             Err(BucketError::NotFound) => Bytes::new(),
             found => found.context(RESTORED)?,
         };
-        let both = [read_file(control, SECRET_CHECK).await?, restored].concat();
-        Ok(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&both)))
+        let identity = read_file(control, SECRET_CHECK).await?;
+        let with = |own: &[u8]| format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&[&identity, own].concat()));
+        let original = String::from_utf8_lossy(&restored).lines().nth(1).map(str::to_owned);
+        Ok([with(&restored), with(&[])].into_iter().chain(original).collect())
     }
 }
 
@@ -72,7 +80,12 @@ pub async fn restore(
     let copies = stream::iter(&due).map(|key| copy(key)).buffered(FILES_AT_ONCE);
     let mut problems = Vec::from_iter(copies.try_collect::<Vec<_>>().await?.into_iter().flatten());
     if problems.is_empty() || accept_damage {
-        let own = Bytes::from(format!("{:016x}\n", Env::system().random()));
+        let original = match repository.owner().await {
+            // The backup is whole without it.
+            Err(error) if error.downcast_ref() == Some(&BucketError::NotFound) => String::new(),
+            owner => owner?,
+        };
+        let own = Bytes::from(format!("{:016x}\n{original}\n", Env::system().random()));
         // This run may have stalled while another finished, and a cluster may be using the bucket by now.
         let found =
             patiently(|| target.get(SECRET_CHECK)).await.with_context(|| format!("cannot read {url}"))?;

@@ -11,7 +11,7 @@ use leasehold_model::{Kind, NamespaceId};
 
 use crate::{
     Services,
-    table::{self, Entry, Query, Refusal, Sink, Table, Write},
+    table::{self, Entry, Query, Refusal, Revert, Sink, Table, Write},
 };
 
 const PAGE_KEYS: usize = 1000;
@@ -40,10 +40,16 @@ impl Services {
         Ok(page.items.into_iter().map(|item| item.name).collect())
     }
 
+    /// Gives the ticket for a revert's writes, to all keys or to one. Those of earlier reverts are then refused.
+    pub async fn begin_revert(&self, id: NamespaceId, only: Option<&str>) -> Result<u64, RevertError> {
+        self.0.tables.begin_revert(&self.table_of(id)?, only).await.map_err(failed)
+    }
+
     /// Sets a key, with the head that it was stored with. The body must have exactly `size` bytes.
     pub async fn put_back<E>(
         &self,
         id: NamespaceId,
+        ticket: u64,
         key: String,
         (head, expires_ms, size): (Bytes, Option<u64>, u64),
         mut body: impl Stream<Item = Result<Bytes, E>> + Unpin,
@@ -57,31 +63,41 @@ impl Services {
         let entry = Entry { head, expires_ms, content: upload.content.clone() };
         let change = vec![(key.clone(), Some(entry))];
         if table.kind == Kind::Kv {
-            self.write_keys(&table, change).await?;
+            self.write_keys(&table, ticket, change).await?;
         } else {
             let closed_at = |reply: &Result<(), Refusal>| match reply {
                 Err(Refusal::Closed { revision }) => Some(*revision),
                 _ => None,
             };
-            let reply = self.0.tables.call_reopening(&table, &key, Write(change), closed_at).await;
+            let call = Revert { ticket, write: Write(change) };
+            let reply = self.0.tables.call_reopening(&table, &key, call, closed_at).await;
             reply.map_err(failed)?.map_err(failed)?;
         }
         upload.claimed();
         Ok(())
     }
 
-    pub async fn remove_keys(&self, id: NamespaceId, keys: Vec<String>) -> Result<(), RevertError> {
-        self.write_keys(&self.table_of(id)?, keys.into_iter().map(|key| (key, None)).collect()).await
+    pub async fn remove_keys(
+        &self,
+        id: NamespaceId,
+        ticket: u64,
+        keys: Vec<String>,
+    ) -> Result<(), RevertError> {
+        self.write_keys(&self.table_of(id)?, ticket, keys.into_iter().map(|key| (key, None)).collect()).await
     }
 
     async fn write_keys(
         &self,
         table: &Table,
+        ticket: u64,
         changes: Vec<(String, Option<Entry>)>,
     ) -> Result<(), RevertError> {
+        let write = |changes| self.0.tables.revert(table, ticket, changes);
         match table.kind {
-            Kind::Kv => self.0.kv.write(table, changes).await.map_err(|error| failed(error.message)),
-            _ => self.0.tables.write(table, changes).await.map_err(failed),
+            Kind::Kv => {
+                self.0.kv.write_by(table, changes, write).await.map_err(|error| failed(error.message))
+            }
+            _ => write(changes).await.map_err(failed),
         }
     }
 }

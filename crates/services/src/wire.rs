@@ -83,6 +83,7 @@ impl From<Refusal> for Error {
         match refusal {
             Refusal::Full => Self::new(StatusCode::INSUFFICIENT_STORAGE, refusal),
             Refusal::Lapsed | Refusal::Closed { .. } => Self::new(StatusCode::SERVICE_UNAVAILABLE, refusal),
+            Refusal::Overtaken => Self::new(StatusCode::CONFLICT, refusal),
             // Not 404, which a binding would take for a missing key.
             Refusal::Deleted => Self::bad(refusal).code(10006),
         }

@@ -75,6 +75,7 @@ impl Imports {
         let routes = Router::new()
             .route("/resolve", post(resolve))
             .route("/fingerprint", post(fingerprint))
+            .route("/lineage", post(lineage))
             .route("/ticket", post(ticket))
             .route("/import", post(import))
             .route("/accept-loss", post(accept_everywhere));
@@ -126,6 +127,10 @@ async fn resolve(State(node): State<Imports>, Json(selection): Json<Selection>) 
 
 async fn fingerprint(State(node): State<Imports>) -> Reply {
     ok(Source::fingerprint_of(&node.control).await.map_err(ApiError::unavailable)?)
+}
+
+async fn lineage(State(node): State<Imports>) -> Reply {
+    ok(Source::lineage_of(&node.control).await.map_err(ApiError::unavailable)?)
 }
 
 async fn ticket(State(node): State<Imports>, Json(key): Json<ObjectKey>) -> Reply {

@@ -16,7 +16,7 @@ use leasehold_api::{Client, PutBack};
 use leasehold_backup::Source;
 use leasehold_bucket::BucketUrl;
 use leasehold_model::{Jurisdiction, Kind, ObjectId, ObjectKey};
-use leasehold_services::StoredKey;
+use leasehold_services::{StoredKey, partition_ids};
 use leasehold_storage::{Damage, Fault, Finding, ObjectInfo};
 use serde_json::json;
 
@@ -68,7 +68,14 @@ struct Revert {
 }
 
 pub async fn run(Arguments { from, number, target, selection, which, key, bucket }: Arguments) -> Result<()> {
-    let (backup, client) = (from.source(Some(number)).await?, target.read()?.client()?);
+    let ((repository, backup), client) = (from.backup(Some(number)).await?, target.read()?.client()?);
+    let lineage: Vec<String> = client.call(Method::POST, &["data", "lineage"], json!({})).await?;
+    ensure!(
+        lineage.contains(&repository.owner().await?),
+        "{} has the backups of another cluster, and this one was not restored from them, so nothing was changed",
+        from.0
+    );
+    let backup = Source::backup(&repository, backup);
     let old = selection.resolve(&backup.catalog()).context("in the backup")?;
     let live = client.call(Method::POST, &["data", "resolve"], json!(selection)).await;
     let live: Resolved =
@@ -248,19 +255,33 @@ impl Revert {
             }
         }
 
-        let put = async |stored: StoredKey| if is_wanted(&stored) { self.put(stored).await } else { Ok(()) };
+        let ticket = self.begin(only).await.context(UNFINISHED)?;
+        let put = async |stored: StoredKey| {
+            if is_wanted(&stored) { self.put(ticket, stored).await } else { Ok(()) }
+        };
         let paths = partitions.values().flat_map(|(_, paths)| paths);
         let puts = stream::iter(paths).map(|partition| for_each_key(partition, old, &put));
         puts.buffer_unordered(OBJECTS_AT_ONCE).try_collect::<()>().await.context(UNFINISHED)?;
         if only.is_none() {
-            self.remove_all_but(&kept).await.context(UNFINISHED)?;
+            self.remove_all_but(ticket, &kept).await.context(UNFINISHED)?;
         }
         Ok(())
     }
 
-    async fn put(&self, stored: StoredKey) -> Result<(), Fault> {
+    /// After this, nothing that an earlier run has sent for these keys can land.
+    async fn begin(&self, only: Option<&str>) -> Result<u64> {
+        // That includes the replacement for a partition in which only the earlier run found damage.
+        for id in partition_ids().filter(|_| only.is_none()) {
+            let key = ObjectKey { kind: self.live.kind, namespace: self.live.id, id };
+            self.client.call::<u64>(Method::POST, &["data", "ticket"], json!(key)).await?;
+        }
+        let path = ["data", "keys", &self.live.id.to_string(), "begin"];
+        Ok(self.client.call(Method::POST, &path, json!(only.as_slice())).await?)
+    }
+
+    async fn put(&self, ticket: u64, stored: StoredKey) -> Result<(), Fault> {
         let (key, expires_ms) = (stored.key.clone(), stored.expires_ms);
-        let put = PutBack { key, head: hex::encode(&stored.head), expires_ms, size: stored.size() };
+        let put = PutBack { ticket, key, head: hex::encode(&stored.head), expires_ms, size: stored.size() };
         let body = reqwest::Body::wrap_stream(self.backup.value(stored));
         let (path, query) =
             (["data", "keys", &self.live.id.to_string(), "put"], [("put", json!(put).to_string())]);
@@ -270,7 +291,7 @@ impl Revert {
         Ok(())
     }
 
-    async fn remove_all_but(&self, kept: &HashSet<String>) -> Result<()> {
+    async fn remove_all_but(&self, ticket: u64, kept: &HashSet<String>) -> Result<()> {
         let (live, mut after) = (self.live.id.to_string(), Vec::new());
         loop {
             let path = |action| ["data", "keys", &live, action];
@@ -279,7 +300,7 @@ impl Revert {
             after = vec![last.clone()];
             keys.retain(|key| !kept.contains(key));
             for keys in keys.chunks(REMOVALS_AT_ONCE) {
-                self.client.call::<()>(Method::POST, &path("remove"), json!(keys)).await?;
+                self.client.call::<()>(Method::POST, &path("remove"), json!((ticket, keys))).await?;
                 self.removed.update(|count| count + keys.len() as u64);
             }
         }

@@ -29,7 +29,7 @@ use self::{
     rules::{BulkGet, Put, VALUE_BYTES, check_key, metadata},
 };
 use crate::{
-    table::{self, Entry, Item, Keep, Query, Sink, Table, Tables, Upload, UploadError},
+    table::{self, Entry, Item, Keep, Query, Sink, Table, Tables, Upload, UploadError, WriteError},
     wire::{self, Error, Result},
 };
 
@@ -105,10 +105,19 @@ impl Kv {
         self.write(table, keys.into_iter().map(|key| (key, None)).collect()).await
     }
 
+    async fn write(&self, table: &Table, changes: Vec<(String, Option<Entry>)>) -> Result<()> {
+        self.write_by(table, changes, |changes| self.tables.write(table, changes)).await
+    }
+
     /// A read that follows through this node sees the change.
-    pub async fn write(&self, table: &Table, changes: Vec<(String, Option<Entry>)>) -> Result<()> {
+    pub async fn write_by<F: Future<Output = std::result::Result<(), WriteError>>>(
+        &self,
+        table: &Table,
+        changes: Vec<(String, Option<Entry>)>,
+        write: impl FnOnce(Vec<(String, Option<Entry>)>) -> F,
+    ) -> Result<()> {
         let keys: Vec<_> = changes.iter().map(|(key, _)| news::digest(table.namespace, key)).collect();
-        let written = self.tables.write(table, changes).await;
+        let written = write(changes).await;
         self.writes.wrote(table, keys);
         Ok(written?)
     }

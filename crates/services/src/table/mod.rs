@@ -13,6 +13,7 @@ mod janitor;
 mod ledger;
 mod listing;
 mod partition;
+mod reverting;
 mod spares;
 pub(crate) mod stored;
 #[cfg(test)]
@@ -37,6 +38,7 @@ pub(crate) use self::{
     download::Keep,
     listing::{Item, Query, Scan, after},
     partition::{Partition, Refusal},
+    reverting::Revert,
     upload::{Inspect, Sink, Upload, UploadError},
     writing::WriteError,
 };
@@ -152,6 +154,8 @@ impl Tables {
             .merge(partitions.route::<Get>())
             .merge(partitions.route::<Write>())
             .merge(partitions.route::<Scan>())
+            .merge(partitions.route::<reverting::Begin>())
+            .merge(partitions.route::<Revert>())
             .merge(partitions.route::<ledger::Reserve>())
             .merge(partitions.route::<ledger::Hold>())
             .merge(partitions.route::<ledger::Abandon>())

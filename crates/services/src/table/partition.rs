@@ -22,6 +22,8 @@ pub(crate) enum Refusal {
     Closed { revision: u64 },
     #[error("The bound resource has been deleted.")]
     Deleted,
+    #[error("another revert has begun since this one")]
+    Overtaken,
 }
 
 pub(crate) struct Partition {

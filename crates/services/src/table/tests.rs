@@ -9,6 +9,7 @@ use super::{
     ledger::{Abandon, Hold, KEEP_MS, Reserve, Swept},
     listing::{Scan, merge},
     partition_of,
+    reverting::{Begin, Revert},
 };
 use crate::testing::Driven;
 
@@ -32,6 +33,26 @@ impl Driven<Partition> {
         let content = files.map_or(Content::Inline("small".into()), |files| Content::Stored(vec![files]));
         self.call(Write(vec![(key.into(), Some(Entry { head: Bytes::new(), expires_ms, content }))]))
     }
+}
+
+#[test]
+fn a_key_takes_only_the_newest_revert_that_covers_it() {
+    let mut partition = Driven::<Partition>::new();
+    let mut begin = |ticket, only: Option<&str>| {
+        partition.call(Begin { ticket, only: only.map(str::to_owned) });
+        partition.fail_over();
+        assert_eq!(partition.call(Scan(Query { limit: 9, ..Query::default() })), []);
+        ["", "a", "b"].map(|key| {
+            let removal = |ticket| Revert { ticket, write: Write(vec![(key.into(), None)]) };
+            Vec::from_iter((0..9).filter(|ticket| partition.call(removal(*ticket)).is_ok()))
+        })
+    };
+    assert_eq!(begin(1, Some("a")), [vec![], vec![1], vec![]]);
+    assert_eq!(begin(2, None), [[2], [2], [2]]);
+    assert_eq!(begin(3, Some("")), [[3], [2], [2]]);
+    assert_eq!(begin(4, Some("a")), [[3], [4], [2]]);
+    assert_eq!(begin(5, Some("a")), [[3], [5], [2]]);
+    assert_eq!(begin(6, None), [[6], [6], [6]]);
 }
 
 #[test]

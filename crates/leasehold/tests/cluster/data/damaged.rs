@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
+    process::Command,
     sync::Mutex,
 };
 
@@ -12,7 +13,7 @@ use leasehold_testbed::{
 };
 use serde_json::{Value, json};
 
-use super::{backups::offline, notes, text};
+use super::{backups::offline, late::give_up, notes, text};
 
 const PART_BYTES: u64 = 8 << 20;
 const APP: &str = r#"
@@ -184,6 +185,28 @@ async fn a_damaged_namespace_is_reverted() {
     let revert = ["revert", text(&place), "--number=1", "--namespace=items", "--bucket", &url];
     succeeds(fleet.run(&revert).await, "put back: 2.");
     assert_eq!(fleet.app("app").get_when_served("/kv/a").await.json(), json!([value, 2]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_partition_that_a_given_up_revert_had_sent_undoes_no_later_write() {
+    let scratch = Scratch::default();
+    let value = hex::encode(rand::random::<[u8; 32]>());
+    packed(&scratch, &[("/kv/a".into(), value.clone())]).await;
+    // Only the first run sees damage, so the repeat replaces no partition.
+    let [place, bucket, copy] = ["backups", "bucket", "copy"].map(|name| scratch.join(name));
+    assert!(Command::new("cp").arg("-a").args([&bucket, &copy]).status().unwrap().success());
+    damage(&copy, &value);
+    let fleet = on_folder(&bucket).await;
+    let revert = ["revert", text(&place), "--number=1", "--namespace=items", "--bucket"];
+    let late = give_up(&fleet, &[&revert[..], &[&url(&copy)]].concat(), "/import").await;
+    succeeds(fleet.run(&[&revert[..], &[&url(&bucket)]].concat()).await, "put back: 1.");
+    let app = fleet.app("app");
+    app.get_when_served("/kv/a").await;
+    for key in 0..64 {
+        app.post(&format!("/kv/{key}"), "later").await.ok();
+    }
+    late.send().await.unwrap();
+    assert_eq!(app.get_when_served("/kv/a").await.json(), json!([value, 65]), "writes were undone");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,11 +1,17 @@
 //! What `export` writes, `import` takes back, and for the same object.
 
-use std::{fs, process::Command};
+use std::{fs, path::Path, process::Command};
 
-use leasehold_testbed::{Child, Cluster, Script, Signal, eventually, fails, files_under, succeeds, tools};
+use leasehold_testbed::{
+    Child, Cluster, Fleet, Script, Signal, eventually, fails, files_under, succeeds, tools,
+};
 use serde_json::json;
 
-use super::{backups::offline, on_bucket, only_child, text};
+use super::{
+    backups::offline,
+    damaged::{on_folder, url},
+    notes, on_bucket, only_child, read, text,
+};
 
 const TABLES: &str = r#"
 import { DurableObject } from "cloudflare:workers";
@@ -142,4 +148,43 @@ async fn a_restored_cluster_is_not_taken_for_its_original() {
         "another cluster's",
     );
     succeeds(offline(&cluster.minio, &["backup", text(&place)]).await, "Backup 2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_is_reverted_only_to_its_own_backups_or_those_that_it_came_from() {
+    let (original, staging) = tokio::join!(Fleet::start(1, 1), Fleet::start(1, 1));
+    let [place, of_staging, of_drill, drill, heir] =
+        ["backups", "of-staging", "of-drill", "drill", "heir"].map(|name| original.scratch.join(name));
+    for (fleet, place, note) in [(&original, &place, "original"), (&staging, &of_staging, "staging")] {
+        fleet.deploy(notes("notes")).await.post("/alice", note).await.ok();
+        succeeds(offline(&fleet.minio, &["backup", text(place)]).await, "Backup 1");
+    }
+    drop(staging);
+    let minio = &original.minio;
+    succeeds(offline(minio, &["restore", text(&place), text(&drill)]).await, "Restored");
+    succeeds(offline(minio, &["backup", text(&of_drill), "--bucket", &url(&drill)]).await, "Backup 1");
+    // Losing this file bars no restore.
+    let (owner, aside) = (of_drill.join("owner"), original.scratch.join("aside"));
+    fs::rename(&owner, &aside).unwrap();
+    succeeds(
+        offline(minio, &["restore", text(&of_drill), text(&original.scratch.join("other"))]).await,
+        "Restored",
+    );
+    fs::rename(&aside, &owner).unwrap();
+    succeeds(offline(minio, &["restore", text(&of_drill), text(&heir)]).await, "Restored");
+
+    let revert = async |fleet: &Fleet, place: &Path| {
+        fleet.run(&["revert", text(place), "--number=1", "--namespace=Notes", "--name=alice"]).await
+    };
+    original.app("notes").post("/alice", "later").await.ok();
+    for place in [&of_staging, &of_drill] {
+        let outcome = revert(&original, place).await;
+        assert_eq!(read(&original.app("notes"), "alice").await, json!(["original", "later"]));
+        fails(outcome, "backups of another cluster");
+    }
+    let heir = on_folder(&heir).await;
+    for place in [&place, &of_drill] {
+        succeeds(revert(&heir, place).await, "put back: 1.");
+    }
+    fails(revert(&heir, &of_staging).await, "backups of another cluster");
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use axum::{Router, body::to_bytes, extract::Request, http::StatusCode};
-use leasehold_testbed::{Fleet, Scratch, client, expected_failure, fails, succeeds};
+use leasehold_testbed::{Fleet, client, fails, succeeds};
 use serde_json::{Value, json};
 use tokio::{net::TcpListener, process::Command};
 use tokio_util::task::AbortOnDropHandle;
@@ -11,13 +11,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{backups::offline, notes, read, text};
 use crate::services::Shop;
 
-/// Reverts through a balancer that times out on the request whose path has this ending, and then directly.
-/// It returns that request.
-async fn revert_twice(fleet: &Fleet, selection: &[&str], ending: &'static str) -> reqwest::RequestBuilder {
-    let scratch = Scratch::default();
-    let (place, file) = (scratch.join("backups"), scratch.join("cluster.json"));
-    succeeds(offline(&fleet.minio, &["backup", text(&place)]).await, "Backup 1");
-
+/// Runs a command through a balancer that times out on the request whose path has this ending, and returns that request.
+pub async fn give_up(fleet: &Fleet, revert: &[&str], ending: &'static str) -> reqwest::RequestBuilder {
+    let file = fleet.scratch.join("balanced.json");
     let (node, withheld) = (fleet.nodes[0].admin, Arc::new(Mutex::new(None)));
     let slot = withheld.clone();
     let balancer = Router::new().fallback(async move |request: Request| {
@@ -38,11 +34,19 @@ async fn revert_twice(fleet: &Fleet, selection: &[&str], ending: &'static str) -
     std::fs::write(&file, cluster.to_string()).unwrap();
     let _balancer = AbortOnDropHandle::new(tokio::spawn(axum::serve(listener, balancer).into_future()));
 
-    let revert = [&["revert", text(&place), "--number=1"], selection].concat();
-    let first = Command::new(&fleet.binary).args(&revert).arg("--cluster").arg(file).output().await;
+    let first = Command::new(&fleet.binary).args(revert).arg("--cluster").arg(file).output().await;
     fails(first.unwrap(), "run it again");
-    succeeds(fleet.run(&revert).await, "put back: 1.");
     withheld.lock().unwrap().take().expect("a request was withheld")
+}
+
+/// Takes a backup, gives up a revert to it, and repeats that. It returns the request that is still on its way.
+async fn revert_twice(fleet: &Fleet, selection: &[&str], ending: &'static str) -> reqwest::RequestBuilder {
+    let place = fleet.scratch.join("backups");
+    succeeds(offline(&fleet.minio, &["backup", text(&place)]).await, "Backup 1");
+    let revert = [&["revert", text(&place), "--number=1"], selection].concat();
+    let late = give_up(fleet, &revert, ending).await;
+    succeeds(fleet.run(&revert).await, "put back: 1.");
+    late
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -64,5 +68,23 @@ async fn a_key_that_a_given_up_revert_had_sent_undoes_no_later_write() {
     shop.run(0, "call", json!(["R2", "put", "a", "later"])).await;
     late.send().await.unwrap();
     let head = shop.run(0, "call", json!(["R2", "head", "a"])).await;
-    expected_failure("was undone", async { assert_eq!(head["size"], 5, "the write was undone") }).await;
+    assert_eq!(head["size"], 5, "the write was undone");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_a_given_up_revert_had_sent_undoes_no_later_write() {
+    let shop = Shop::start(2).await;
+    shop.run(0, "call", json!(["KV", "put", "kept", "old"])).await;
+    let place = shop.fleet.scratch.join("backups");
+    succeeds(offline(&shop.fleet.minio, &["backup", text(&place)]).await, "Backup 1");
+    shop.run(0, "call", json!(["KV", "put", "a", "bad"])).await;
+    let revert = ["revert", text(&place), "--number=1", "--namespace=items"];
+    let late = give_up(&shop.fleet, &revert, "/remove").await;
+    // So the repeat sends nothing for this key.
+    shop.run(0, "call", json!(["KV", "delete", "a"])).await;
+    succeeds(shop.fleet.run(&revert).await, "put back: 1. Removed as newer: 0");
+    shop.run(0, "call", json!(["KV", "put", "a", "later"])).await;
+    late.send().await.unwrap();
+    let listed = shop.run(0, "call", json!(["KV", "list"])).await;
+    assert_eq!(listed["keys"].as_array().unwrap().len(), 2, "the write was undone");
 }
