@@ -41,4 +41,11 @@ We ran 1,065 of workerd's own tests of streams with the glue loaded. All pass wi
 **Still open,** as in stock workerd: an object's stream that is passed by RPC to an entrypoint from `ctx.exports` (`a_stream_tells_an_entrypoint_in_its_own_process_of_no_lost_write`, an expected failure).
 The body of a `fetch` is safe, since `bodies.js` copies it through a writer. A model tester saw a generator leak there, until that was copied too (`a_generated_body_tells_an_entrypoint_of_no_lost_write`).
 
-**Not covered, by reading.** A facet under a compatibility date from before stream constructors, and a stream that is pumped after a `pipeThrough` with `preventCancel` has let it go.
+We looked again for a fix that touches only a stream that crosses, and tried these on stock workerd. There is no such place:
+
+- No JavaScript runs when a stream is serialized. A `Proxy` as its prototype sees nothing.
+- Each `entrypoint.method` is a new native callable, so there is no shared function to wrap, as there is for `fetch`. With a `Proxy` around one, `await entrypoint.property` throws "Illegal invocation".
+
+So the glue would have to stand in for every method and property of every entrypoint, and search each call's arguments, in all objects. It would still miss callbacks and `RpcTarget`s. We didn't build that.
+
+**Not covered, by reading.** A facet under a compatibility date from before stream constructors.

@@ -14,4 +14,6 @@ for it was still being made.
 
 **Left.** A `fetch` whose object takes over 1 s to open, or to read its body, is still cancelled, and so are those of a service-worker script and those on a stub that was passed on. Cloudflare promises none of these without `waitUntil`.
 
-**Test.** `calls::stubs::a_fetch_that_nobody_awaits_reaches_its_object`.
+On the pinned stock workerd, each of the three delivered 4 of 4 fetches with a text body. With no body it delivered none of 4 in that run, even from a plain handler, so there it is a race in stock workerd too.
+
+**Tests.** `calls::stubs::a_fetch_that_nobody_awaits_reaches_its_object`. The three that are left are expected failures, named `an_unawaited_fetch_reaches_an_object_…`. Each first checks that all arrive under `waitUntil`. The passed stub seldom loses its race: in one run of five, on a busy machine.

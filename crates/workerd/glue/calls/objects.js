@@ -4,12 +4,13 @@
 // construct others, for a stale alarm timer or a closing socket, and those are inert.
 
 import workers from "cloudflare-internal:workers";
-import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
+import { apply, construct, defineProperty, deleteProperty, getOwnPropertyDescriptor, getPrototypeOf, sealed } from "leasehold:primordials";
 import { digitsWithin, fetchLocally, label, secrets } from "leasehold:namespaces";
 import { numberBlocks } from "leasehold:blocks";
 import { countLoops, fetchAtDepth } from "leasehold:loops";
 import { isFacet, markFacets, nameFacets } from "leasehold:facets";
 import { waitForSaving } from "leasehold:saving";
+import { readText } from "leasehold:streams";
 import { nameRunningObject, tagObjects } from "leasehold:ways";
 
 /**
@@ -31,7 +32,6 @@ import { nameRunningObject, tagObjects } from "leasehold:ways";
 /** @typedef {{ time: number, count: number }} Failed How often the alarm for some time has ended a process. */
 
 const { Response } = globalThis;
-const readText = uncurry(Request.prototype.text);
 const promiseConstructor = { __proto__: null, value: Promise };
 const { parse, stringify } = JSON;
 const MOST_RETRIES = 6;

@@ -20,6 +20,8 @@ export const hasStreamConstructors = Cloudflare.compatibilityFlags.streams_enabl
 
 const [Readable, Identity, Reply] = [ReadableStream, IdentityTransformStream, Response];
 const getReader = uncurry(Readable.prototype.getReader);
+/** Taken before it is watched, for a body that user code must not get at. */
+export const readText = uncurry(Request.prototype.text);
 const bodies = getPrototypeOf(Reply.prototype);
 /** @type {(message: any) => any} A subclass may have a getter of its own. */
 const bodyOf = (message) => (bodies.isPrototypeOf(message) ? Reflect.get(bodies, "body", message) : undefined);
@@ -149,7 +151,9 @@ function frontOf(source, kind = Readable, autoAllocateChunkSize) {
  * @param {(native: any, receiver: any, args: any[]) => unknown} call
  */
 function intercept(holder, name, call) {
-  if (holder[name]) defineProperty(holder, name, { value: new Proxy(holder[name], { apply: call }) });
+  // User code may give `Object.prototype` a method with the name of a trap.
+  const traps = { __proto__: null, apply: call };
+  if (holder[name]) defineProperty(holder, name, { value: new Proxy(holder[name], traps) });
 }
 
 /**
@@ -235,6 +239,7 @@ function noticeOwnReaders() {
   function watch(holder, names, note) {
     for (const name of names) {
       intercept(holder, name, (native, receiver, args) => {
+        if (!hasFacets) return apply(native, receiver, args);
         const stream = holder === Readable.prototype ? receiver : bodyOf(receiver);
         const isFree = fronts.has(stream) && !stream.locked;
         const result = apply(native, receiver, args);
@@ -259,12 +264,41 @@ function noticeOwnReaders() {
   for (const { prototype } of [Request, Reply]) watch(prototype, ["clone"], (stream, copy, _, original) => void feed(stream, [bodyOf(original), bodyOf(copy)]));
 }
 
-/** A parent's streams need none for its facets' sake, since its reset is theirs too. */
-export function gateStreamsOfFacets() {
-  if (hasFacets || !hasStreamConstructors) return;
-  hasFacets = true;
-  noticeOwnReaders();
+/** A pipe with `preventCancel` can let its source go, which may then be pumped. `pipeTo` tells of that by settling. */
+function settlePipesOnRelease() {
+  /** @type {(stream: any, options: any) => boolean} */
+  const mayLetGo = (stream, options) => hasFacets && fronts.has(stream) && !stream.locked && options?.preventCancel;
+  /** @type {(end: any) => boolean} */
+  const isOwnEnd = (end) => end?.[EXPECTS_BYTES] === false && !end.locked;
+
+  // After a signal, workerd's pipe settles only once its end has aborted, and that may take long.
+  intercept(Readable.prototype, "pipeTo", (native, stream, args) => {
+    if (!mayLetGo(stream, args[1]) || !isOwnEnd(args[0])) return apply(native, stream, args);
+    const [end, { preventAbort, preventClose, signal }] = args;
+    if (preventAbort || !(signal instanceof AbortSignal) || signal.aborted) return apply(native, stream, args);
+    /** @type {Promise<void>} */
+    const piped = apply(native, stream, [end, { preventAbort: true, preventCancel: true, preventClose, signal }]);
+    return piped.catch((error) => end.abort(error).then(() => piped));
+  });
+
+  const pipeTo = uncurry(Readable.prototype.pipeTo);
+  intercept(Readable.prototype, "pipeThrough", (native, stream, args) => {
+    if (!mayLetGo(stream, args[1])) return apply(native, stream, args);
+    const { readable, writable } = args[0] ?? {};
+    if (readable instanceof Readable && isOwnEnd(writable)) pipeTo(stream, writable, args[1]).catch(() => {});
+    // workerd has its own words for a pipe that couldn't start.
+    return stream.locked ? readable : apply(native, stream, args);
+  });
 }
 
-// User code may keep a constructor from its first line on.
-if (hasStreamConstructors) putFrontsOnSources();
+/** A parent's streams need none for its facets' sake, since its reset is theirs too. */
+export function gateStreamsOfFacets() {
+  hasFacets = true;
+}
+
+// User code may keep a constructor or a method from its first line on.
+if (hasStreamConstructors) {
+  putFrontsOnSources();
+  noticeOwnReaders();
+  settlePipesOnRelease();
+}

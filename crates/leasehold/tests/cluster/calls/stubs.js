@@ -6,6 +6,11 @@ export class Desk extends DurableObject {
   log = [];
   gate = Promise.withResolvers();
 
+  constructor(ctx, env) {
+    super(ctx, env);
+    if (ctx.id.name.startsWith("slow")) void ctx.blockConcurrencyWhile(() => scheduler.wait(3000));
+  }
+
   fetch(request) {
     const { pathname } = new URL(request.url);
     const note = () => Response.json(this.add(pathname));
@@ -102,10 +107,20 @@ export class Inner extends WorkerEntrypoint {
   }
 
   nothing() {}
+
+  send(stub, url, isKept) {
+    post(stub, url, isKept && this.ctx);
+  }
 }
 
 /** Tells one test's fetches apart, by the number in their requests' queries. */
 const markedUrl = ({ url }) => `http://desk/unawaited/${url.split("?")[1]}`;
+
+/** Nobody awaits this `fetch`, but a `keeper` is given it. */
+function post(stub, url, keeper) {
+  const sent = stub.fetch(url, { method: "POST", body: "text" });
+  if (keeper) keeper.waitUntil(sent);
+}
 
 const cases = {
   async keptMethod(desk) {
@@ -166,6 +181,16 @@ const cases = {
   unawaited(desk, kind, _, request) {
     const body = { none: null, text: "text", bytes: new Uint8Array(5), stream: new Blob(["text"]).stream() }[kind];
     void desk(kind).fetch(markedUrl(request), { method: "POST", body });
+    return null;
+  },
+
+  post(desk, name, _, request, ctx) {
+    post(desk(name), markedUrl(request), name.endsWith("kept") && ctx);
+    return null;
+  },
+
+  async postOnPassedStub(desk, name, env, request) {
+    await env.INNER.send(desk(name), markedUrl(request), name.endsWith("kept"));
     return null;
   },
 

@@ -1,6 +1,6 @@
 //! Calls that share a stub, a connection or a node, and must not harm each other.
 
-use leasehold_testbed::{Dev, Process, expected_failure};
+use leasehold_testbed::{Dev, Process, expected_failure, expected_failure_at_times};
 
 use super::*;
 
@@ -149,6 +149,52 @@ async fn a_fetch_that_nobody_awaits_reaches_its_object() {
         until_all_arrive(&app, "unawaited", body).await;
     }
     app.get("/fanOut").await.ok();
+}
+
+/// Stock workerd delivers all of these fetches. Those to a desk whose name ends in `kept` are given to `waitUntil`.
+async fn check_unawaited(app: &App, sender: &App, case: &str, desk: &str) {
+    let send_all = async |desk: &str| {
+        let send = async |number| drop(sender.get(&format!("/{case}/{desk}?{number}")).await.ok());
+        join_all((0..10).map(send)).await;
+    };
+    let count_arrived = async |desk: &str| {
+        let ask = async |number| app.get(&format!("/hasArrived/{desk}?{number}")).await.ok().json();
+        join_all((0..10).map(ask)).await.into_iter().filter(|it| *it == true).count()
+    };
+    let kept = format!("{desk}-kept");
+    send_all(desk).await;
+    send_all(&kept).await;
+    eventually("those under waitUntil arrive", async || (count_arrived(&kept).await == 10).then_some(()))
+        .await;
+    let arrived = count_arrived(desk).await;
+    expected_failure_at_times("were dropped", async { assert_eq!(arrived, 10, "some were dropped") }).await;
+}
+
+#[tokio::test]
+async fn an_unawaited_fetch_reaches_an_object_that_is_slow_to_open() {
+    let (_cluster, app) = desks().await;
+    check_unawaited(&app, &app, "post", "slow").await;
+}
+
+#[tokio::test]
+async fn an_unawaited_fetch_reaches_an_object_through_a_passed_stub() {
+    let (_cluster, app) = desks().await;
+    check_unawaited(&app, &app, "postOnPassedStub", "passed").await;
+}
+
+#[tokio::test]
+async fn an_unawaited_fetch_reaches_an_object_from_a_script() {
+    let (cluster, app) = desks().await;
+    let code = "addEventListener('fetch', (event) => {
+            const [desk, number] = event.request.url.split('/').pop().split('?');
+            const sent = desk && DESKS.getByName(desk).fetch(`http://desk/unawaited/${number}`, { method: 'POST', body: 'text' });
+            if (desk.endsWith('kept')) event.waitUntil(sent);
+            event.respondWith(new Response());
+        });";
+    let desks = json!({"type": "durable_object_namespace", "name": "DESKS", "class_name": "Desk", "script_name": "desks"});
+    let sender = cluster.deploy(scripts::classic("sender", code).binding(desks)).await;
+    sender.get_when_served("/").await;
+    check_unawaited(&app, &sender, "post", "scripted").await;
 }
 
 /// As in stock workerd, that is a race with the handler's answer, which a small body should seldom lose.

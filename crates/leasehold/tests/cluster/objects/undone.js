@@ -33,6 +33,24 @@ const KINDS = {
   },
   piped: () => KINDS.changed((it) => it.pipeThrough(new TransformStream())),
   released: () => KINDS.changed((it) => (it.getReader().releaseLock(), it)),
+  async letGo(pipe) {
+    let news;
+    const stream = new ReadableStream({ start: (controller) => (news = controller).enqueue(bytes("piped")) });
+    await pipe(stream).catch(() => {});
+    while (stream.locked) await scheduler.wait(1);
+    news.enqueue(bytes("open"));
+    return [stream, (text) => (news.enqueue(bytes(text)), news.close())];
+  },
+  refused() {
+    const refusing = new TransformStream({ transform: () => Promise.reject(new Error("refused")) });
+    return KINDS.letGo((it) => it.pipeThrough(refusing, { preventCancel: true }).getReader().read());
+  },
+  // The pipe's end never finishes aborting.
+  stopped() {
+    const stopper = new AbortController();
+    const end = new WritableStream({ write: () => stopper.abort(), abort: () => new Promise(() => {}) });
+    return KINDS.letGo(async (it) => void it.pipeTo(end, { preventCancel: true, signal: stopper.signal }).catch(() => {}));
+  },
   branch: () => KINDS.changed((it) => ((([read, left]) => (Array.fromAsync(read), left))(it.tee()))),
   clone: () => KINDS.changed((it) => new Response(it).clone().body),
   rewritten: () => KINDS.changed((it) => new HTMLRewriter().transform(new Response(it)).body),
@@ -92,10 +110,10 @@ export class Service extends WorkerEntrypoint {
 }
 
 export class Part extends DurableObject {
-  open({ way, kind = "source", isSized, name }) {
+  async open({ way, kind = "source", isSized, name }) {
     const { HEARERS, SERVICE, KV, R2 } = this.env;
     const hearer = HEARERS.getByName(name);
-    const [stream, finish] = KINDS[kind]();
+    const [stream, finish] = await KINDS[kind]();
     this.finish = finish;
     const body = isSized || way === "r2" ? stream.pipeThrough(new FixedLengthStream("openSOLD".length)) : stream;
     if (way === "result" || way === "parent") return body;
@@ -153,6 +171,12 @@ export class Part extends DurableObject {
     read().catch(() => {}).then(() => hearer.listen([]));
   }
 
+  rewriteTwice() {
+    const rewrite = (response) => new HTMLRewriter().transform(response);
+    const stall = () => scheduler.wait(5000).then(() => "stalled");
+    return this.ctx.blockConcurrencyWhile(() => Promise.race([rewrite(rewrite(new Response(""))).text(), stall()]));
+  }
+
   heard() {
     return this.ctx.storage.kv.get("heard");
   }
@@ -197,6 +221,10 @@ export class Seller extends Part {
       await this.on(true, "sell", "abort").catch(() => hearer.listen(new Response("!").body));
     }
     return hearer.until("over");
+  }
+
+  rewriteTwiceInFacet() {
+    return this.on(true, "rewriteTwice");
   }
 
   life() {

@@ -126,6 +126,26 @@ async fn a_facets_stream_that_its_parent_passes_on_tells_of_no_lost_write() {
     check_kinds(&app, json!({"way": "result", "isFacet": true})).await;
 }
 
+/// It has been read from, so it can't be a body.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_facets_stream_that_a_pipe_has_let_go_tells_of_no_lost_write() {
+    let (_fleet, app) = start().await;
+    for kind in ["refused", "stopped"] {
+        for ending in ENDINGS {
+            check(&app, json!({"way": "parent", "isFacet": true, "kind": kind, "ending": ending})).await;
+        }
+    }
+}
+
+/// An object's streams have no fronts, and so are stock workerd's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_facet_may_chain_rewriters_in_a_block() {
+    let (_fleet, app) = start().await;
+    assert_eq!(app.get_when_served("/rewriteTwice").await.json(), "");
+    let text = app.get("/rewriteTwiceInFacet").await.ok().json();
+    expected_failure("stalled", async { assert_eq!(text, "") }).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_parents_stream_tells_its_facet_of_no_lost_write() {
     let (_fleet, app) = start().await;

@@ -1,9 +1,18 @@
 // A facet's streams are behind the glue's fronts.
 
-import { outcome } from "../runner.js";
+import { outcome, outcomes } from "../runner.js";
 import { chunks, digest, inFacet, until } from "./classes.js";
 
+// A library may keep these when it is loaded, before any facet has started.
+const { getReader } = ReadableStream.prototype;
+const { text } = Response.prototype;
+const KeptReader = ReadableStreamDefaultReader;
+
 const OWN_READERS = {
+  keptMethod: (stream) => getReader.call(stream).read(),
+  keptClass: (stream) => new KeptReader(stream).read(),
+  keptBodyMethod: (stream) => text.call(new Response(stream)),
+  keptByTransform: (stream) => Array.fromAsync(stream.pipeThrough(new TransformStream(), { preventCancel: true })),
   reader: async (stream) => {
     for (const reader = stream.getReader(); !(await reader.read()).done; );
   },
@@ -41,6 +50,31 @@ export default {
     // Microtasks never outlast their turn.
     for (let step = 0; step < 2000; step++) await undefined;
     return finished.toSorted();
+  }),
+  aKeptGetReaderGetsChunksAsTheyAre: inFacet(() => getReader.call(ReadableStream.from([Float64Array.of(0.5)])).read()),
+  pipesThatKeepTheirSource: inFacet(() => {
+    const pipe = (pair, signal) => async () => Array.fromAsync(ReadableStream.from([1, "two"]).pipeThrough(pair, { preventCancel: true, signal }));
+    const locked = new TransformStream();
+    locked.writable.getWriter();
+    const pairs = [new TransformStream(), locked, { readable: new ReadableStream() }, { writable: new WritableStream() }, undefined];
+    const signals = [AbortSignal.abort("early"), "no signal"];
+    return outcomes([...pairs.map((it) => pipe(it)), ...signals.map((it) => pipe(new TransformStream(), it))]);
+  }),
+  pipesThatASignalStops: inFacet(() => {
+    const pipe = (behaviour, options) => async () => {
+      const [stopper, seen] = [new AbortController(), []];
+      const stream = ReadableStream.from([1, 2, 3]);
+      const end = new WritableStream({
+        write: (chunk) => (seen.push(chunk), behaviour.write?.(stopper)),
+        close: () => void seen.push("closed"),
+        abort: (reason) => (seen.push(reason), behaviour.abort?.()),
+      });
+      const piped = await outcome(() => stream.pipeTo(end, { ...options, preventCancel: true, signal: stopper.signal }));
+      return [piped, seen, stream.locked, end.locked];
+    };
+    const [write, fail] = [(stopper) => stopper.abort("stopped"), () => Promise.reject("failed")];
+    const behaviours = [{}, { write }, { write, abort: fail }, { write: fail }];
+    return outcomes(behaviours.flatMap((it) => [pipe(it), pipe(it, { preventAbort: true }), pipe(it, { preventClose: true })]));
   }),
   aBranchKeepsItsChunksWhileTheOtherIsPumped: inFacet(async () => {
     const [own, pumped] = ReadableStream.from([Float64Array.of(0.5)]).tee();
