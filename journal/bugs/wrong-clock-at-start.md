@@ -33,10 +33,7 @@ Another tester left one request of the check unanswered, and the new node's KV h
 
 **Cost.** Six store requests at a node's start, and six every 5 s while the clocks differ. Keys then expire, and delayed messages and crons come, late by up to the difference. That is new where it is the store that is wrong.
 
-**A store on the node's machine** shares its mistakes, so a jump there hides live keys at once. That is open: `a_wrong_clock_that_a_node_shares_with_its_store_expires_no_key` is expected to fail.
-
-**A fix for it was undone** (73b98bc). The services also asked up to five other nodes, and took their median where that was further off than the store. A model tester of it ran three nodes ten minutes ahead, with a right store,
-and set one right. That node then believed the other two, hid 48 live keys of 48, and ran a cron up to 573 s early. Keeping the store's and the nodes' readings apart, and going by the earliest, has not been tried.
+**A store on the node's machine** shares its mistakes. That is in [clock-shared-with-the-store.md](clock-shared-with-the-store.md).
 
 **No fix is possible if all stay wrong.** Take a cluster on one machine that is stopped, has its clock set an hour ahead, and is started. Take another that was off for an hour. Every
 clock and every file that either can read is the same, since the steady clock begins anew. The second must treat a key with half an hour left as expired, so the first does too. The same holds for a

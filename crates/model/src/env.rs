@@ -20,7 +20,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use self::{
     jumps::Jumps,
-    witnessed::{Readings, Witnessed},
+    witnessed::{Peers, Witnessed},
 };
 
 /// What a jump of a clock adds to [`Env::lease_now`]. It is longer than any lease.
@@ -129,6 +129,15 @@ impl Env {
         Self { witnessed: Some(witnessed), ..self.clone() }
     }
 
+    /// Checks a clock that has a witness against other machines' too, whose answers `peers` gives.
+    pub fn compare_with_peers<F>(&self, peers: impl Fn() -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Vec<BoxFuture<'static, Option<u64>>>> + Send + 'static,
+    {
+        let peers: Peers = Box::new(move || peers().boxed());
+        self.spawn(self.witnessed.clone().expect("the clock has a witness").compare_with(peers));
+    }
+
     /// Waits for the witness's first answer, if there is a witness. Before that, the machine's clock is unchecked.
     pub async fn until_witnessed(&self) {
         if let Some(clock) = &self.witnessed {
@@ -153,24 +162,17 @@ impl Env {
     }
 
     pub fn wall_ms(&self) -> u64 {
-        match self.witnessed.as_ref().map(Witnessed::read) {
-            Some(Readings { own_ms, witness_ms, .. }) => own_ms.min(witness_ms),
-            None => self.machine.wall_ms(),
-        }
+        self.witnessed.as_ref().map_or_else(|| self.machine.wall_ms(), |clock| clock.read().now_ms)
     }
 
     /// The earliest that it may be, given a reading of [`Self::wall_ms`]. Delete by this.
     pub fn at_earliest_ms(&self, now_ms: u64) -> u64 {
-        self.possible_ms().fold(now_ms, u64::min)
+        self.witnessed.as_ref().map_or(now_ms, |clock| clock.read().earliest_ms.min(now_ms))
     }
 
     /// The latest that it may be. Count a lifetime from this.
     pub fn at_latest_ms(&self, now_ms: u64) -> u64 {
-        self.possible_ms().fold(now_ms, u64::max)
-    }
-
-    fn possible_ms(&self) -> impl Iterator<Item = u64> {
-        self.witnessed.iter().map(Witnessed::read).flat_map(|it| [it.own_ms, it.witness_ms, it.former_ms])
+        self.witnessed.as_ref().map_or(now_ms, |clock| clock.read().latest_ms.max(now_ms))
     }
 
     pub fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {

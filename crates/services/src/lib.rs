@@ -5,6 +5,7 @@
 
 mod cache;
 mod capacity;
+mod clock;
 mod cron;
 mod d1;
 #[doc(hidden)]
@@ -98,6 +99,7 @@ impl Services {
         std::fs::create_dir_all(&dir)?;
         let env = buckets.control().as_witness_of(&Env::system());
         let node = NativeNode { env, member, peers, dir: dir.into() };
+        clock::compare_with_other_nodes(&node);
         let tables = Tables::start(&node, buckets.control().clone());
         Ok(Self(Arc::new(Parts {
             kv: Kv::new(&node.env, tables.clone()),

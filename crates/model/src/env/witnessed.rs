@@ -4,12 +4,17 @@
 //! after a jump this clock runs on by the steady one, until the jump is taken back or shown to be a correction.
 //! Where the two still differ, nothing says which is right, and each use takes the safer of the [`Readings`].
 
+mod peers;
+#[cfg(test)]
+mod tests;
+
 use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
+pub(super) use self::peers::Peers;
 use super::{Env, Tick};
 
 /// A witness gives whole seconds, so it can't judge less.
@@ -27,14 +32,16 @@ pub(super) struct Witnessed {
     witness: Witness,
     state: Mutex<State>,
     has_heard: watch::Sender<bool>,
+    witness_jumped: Notify,
 }
 
 /// What the time may be.
 pub(super) struct Readings {
-    pub own_ms: u64,
-    pub witness_ms: u64,
-    /// What the witness would say, had its clock not jumped lately.
-    pub former_ms: u64,
+    /// The earliest that any clock says.
+    pub now_ms: u64,
+    /// These two also count what the witness would say, had its clock not jumped lately.
+    pub earliest_ms: u64,
+    pub latest_ms: u64,
 }
 
 /// A wall clock's reading, and the steady clock's at that moment.
@@ -50,18 +57,49 @@ impl Dated {
 struct State {
     /// The machine's clock, when it was last believed.
     own: Dated,
-    /// The witness's, if it differs.
-    witness: Option<Dated>,
+    /// The least and the most that the witness's can be, if it differs.
+    witness: Option<[Dated; 2]>,
     /// The witness's just before it jumped.
     former: Option<Dated>,
     is_asking: bool,
+    /// That of most peers, if it differs.
+    peers: Option<Dated>,
+    /// The time before the witness jumped, until the peers have been asked about that.
+    held: Option<Dated>,
+    has_peers: bool,
+}
+
+impl State {
+    fn readings(&mut self, now: Tick) -> Readings {
+        for dated in [&mut self.former, &mut self.peers] {
+            dated.take_if(|dated| now - dated.0 >= PROBATION);
+        }
+        let clocks = self.witness.into_iter().flatten().chain(self.peers).map(|dated| dated.at(now));
+        let own_ms = self.own.at(now);
+        let now_ms = clocks.clone().chain(self.held.map(|held| held.at(now))).fold(own_ms, u64::min);
+        let former_ms = self.former.map_or(own_ms, |former| former.at(now));
+        Readings {
+            now_ms,
+            earliest_ms: now_ms.min(former_ms),
+            latest_ms: clocks.fold(own_ms.max(former_ms), u64::max),
+        }
+    }
 }
 
 impl Witnessed {
     pub fn start(machine: Env, witness: Witness) -> Arc<Self> {
         let own = Dated(machine.now(), machine.wall_ms());
-        let state = Mutex::new(State { own, witness: None, former: None, is_asking: true });
-        let clock = Arc::new(Self { machine, witness, state, has_heard: watch::Sender::new(false) });
+        let state = State {
+            own,
+            witness: None,
+            former: None,
+            is_asking: true,
+            peers: None,
+            held: None,
+            has_peers: false,
+        };
+        let (state, has_heard) = (Mutex::new(state), watch::Sender::new(false));
+        let clock = Arc::new(Self { machine, witness, state, has_heard, witness_jumped: Notify::new() });
         clock.machine.spawn(clock.clone().ask());
         clock
     }
@@ -75,10 +113,7 @@ impl Witnessed {
         if !self.follow_machine(&mut state, now, None) && !std::mem::replace(&mut state.is_asking, true) {
             self.machine.spawn(self.clone().ask());
         }
-        let own_ms = state.own.at(now);
-        let witness_ms = state.witness.map_or(own_ms, |witness| witness.at(now));
-        state.former.take_if(|former| now - former.0 >= PROBATION);
-        Readings { own_ms, witness_ms, former_ms: state.former.map_or(witness_ms, |former| former.at(now)) }
+        state.readings(now)
     }
 
     /// Believes the machine's clock unless it has jumped away from the witness's, and says whether it did.
@@ -110,9 +145,13 @@ impl Witnessed {
         let (mut state, now) = (self.state.lock(), self.machine.now());
         // The answer is rounded down, and may be as old as the question. The nearest time that fits it is taken.
         let most_ms = said_ms + 1000 + (now - asked).as_millis() as u64;
-        let expected_ms = state.witness.unwrap_or(state.own).at(now);
+        let expected_ms = state.witness.map_or(state.own, |[least, _]| least).at(now);
         let witness_ms = expected_ms.clamp(said_ms, most_ms);
         if self.has_heard.send_replace(true) && witness_ms.abs_diff(expected_ms) >= SMALLEST_JUMP_MS {
+            if state.has_peers {
+                state.held = Some(Dated(now, state.readings(now).now_ms));
+                self.witness_jumped.notify_one();
+            }
             state.former.get_or_insert(Dated(now, expected_ms));
         }
         let is_believed = self.follow_machine(&mut state, now, Some(witness_ms));
@@ -124,100 +163,15 @@ impl Witnessed {
                 "this machine's clock differs from the store's, so expiry and crons may be late"
             );
         }
-        state.witness = (apart_ms >= SMALLEST_JUMP_MS).then_some(Dated(now, witness_ms));
+        // What earlier answers showed still holds, if it fits this one.
+        let narrowed = |end: usize, bound_ms| {
+            let known_ms = state.witness.map(|bounds| bounds[end].at(now));
+            Dated(now, known_ms.filter(|ms| (said_ms..=most_ms).contains(ms)).unwrap_or(bound_ms))
+        };
+        state.witness =
+            (apart_ms >= SMALLEST_JUMP_MS).then_some([narrowed(0, said_ms), narrowed(1, most_ms)]);
         // A slow answer fits many times, and so shows little.
         state.is_asking = !is_believed || state.witness.is_some() || now - asked > ASK_EVERY;
         !state.is_asking
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
-    use futures::FutureExt;
-    use tokio::time::{Instant, sleep};
-
-    use super::*;
-    use crate::Machine;
-
-    const HOUR_MS: u64 = 3_600_000;
-
-    /// Its wall clock began at `began_ms`.
-    struct Settable {
-        start: Instant,
-        began_ms: AtomicU64,
-    }
-
-    impl Machine for Settable {
-        fn now(&self) -> Tick {
-            Tick(self.start.elapsed())
-        }
-        fn wall_ms(&self) -> u64 {
-            self.began_ms.load(Relaxed) + self.start.elapsed().as_millis() as u64
-        }
-        fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {
-            sleep(time).boxed()
-        }
-        fn spawn(&self, task: BoxFuture<'static, ()>) {
-            tokio::spawn(task);
-        }
-        fn offload(&self, _: Box<dyn FnOnce() + Send>) {}
-        fn random(&self) -> u64 {
-            0
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_jump_is_followed_only_toward_the_witness() {
-        let [own, other] = [5, 7]
-            .map(|hours| Arc::new(Settable { start: Instant::now(), began_ms: (hours * HOUR_MS).into() }));
-        let env = Env::new(own.clone()).witnessed_by(move || std::future::ready(Some(other.wall_ms())));
-        for (set_to, believed) in [(3, 5), (5, 5), (7, 7), (8, 7), (6, 7), (7, 7)] {
-            own.began_ms.store(set_to * HOUR_MS, Relaxed);
-            env.wall_ms();
-            sleep(2 * ASK_EVERY).await;
-            assert_eq!(env.wall_ms() / HOUR_MS, believed, "set to {set_to}");
-        }
-    }
-
-    /// The earliest, usual and latest time, in hours.
-    fn hours(env: &Env) -> [u64; 3] {
-        let now_ms = env.wall_ms();
-        [env.at_earliest_ms(now_ms), now_ms, env.at_latest_ms(now_ms)].map(|ms| (ms + HOUR_MS / 2) / HOUR_MS)
-    }
-
-    fn clock(hours: u64) -> Arc<Settable> {
-        Arc::new(Settable { start: Instant::now(), began_ms: (hours * HOUR_MS).into() })
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_clock_is_in_doubt_from_the_start_until_the_witness_agrees() {
-        for (own, doubted) in [(3, [3, 3, 5]), (7, [5, 5, 7])] {
-            let (own, other) = (clock(own), clock(5));
-            let env = Env::new(own.clone()).witnessed_by(move || std::future::ready(Some(other.wall_ms())));
-            env.until_witnessed().await;
-            assert_eq!(hours(&env), doubted);
-            own.began_ms.store(5 * HOUR_MS, Relaxed);
-            sleep(2 * ASK_EVERY).await;
-            assert_eq!(hours(&env), [5; 3]);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_jump_that_the_witness_shares_is_in_doubt_until_it_has_lasted() {
-        for (set_to, doubted) in [(3, [3, 3, 5]), (7, [5, 7, 7])] {
-            let shared = clock(5);
-            let witness = shared.clone();
-            let env =
-                Env::new(shared.clone()).witnessed_by(move || std::future::ready(Some(witness.wall_ms())));
-            env.until_witnessed().await;
-            shared.began_ms.store(set_to * HOUR_MS, Relaxed);
-            env.wall_ms();
-            sleep(2 * ASK_EVERY).await;
-            assert_eq!(hours(&env), doubted);
-            sleep(PROBATION).await;
-            assert_eq!(hours(&env), [set_to; 3]);
-        }
     }
 }

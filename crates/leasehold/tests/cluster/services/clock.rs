@@ -1,6 +1,6 @@
 //! A node's wall clock is wrong, and nothing that lasts comes of it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use leasehold_testbed::{Fleet, Launch, Treatment, eventually, expected_failure_at_times, reqwest::Method};
 use serde_json::json;
@@ -60,6 +60,8 @@ async fn outlive_a_change_of_clock(first: Launch, heir: Launch, store: Treatment
 
 /// The store would refuse a node that is 15 minutes out.
 const TEN_MINUTES: u32 = 600;
+/// A clock that is in doubt is checked again within this.
+const ANOTHER_CHECK: Duration = Duration::from_secs(6);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_starts_ahead_expires_nothing_early() {
@@ -82,9 +84,9 @@ async fn a_store_whose_clock_has_gone_ahead_makes_nothing_early() {
 }
 
 /// The store is on the first node's machine.
-async fn share_a_wrong_clock_with_the_store() {
+async fn share_a_wrong_clock_with_the_store(other_nodes: usize) {
     let (folder, shifted) = with_clock_shifted_in_steps(TEN_MINUTES);
-    let nodes = vec![shifted, Launch::default(), Launch::default()];
+    let nodes = [vec![shifted], vec![Launch::default(); other_nodes]].concat();
     let shop = Shop::on(Fleet::start_with(1, nodes).await).await;
     for key in 0..48 {
         shop.run(1, "call", json!(["KV", "put", format!("session/{key}"), "", {"expirationTtl": 300}])).await;
@@ -99,19 +101,95 @@ async fn share_a_wrong_clock_with_the_store() {
     });
     folder.write("hours", [0; 2]);
 
-    let app = shop.app(1);
+    let (app, mut heard) = (shop.app(1), None);
     let is_in_doubt = async || {
-        let has_asked_again = *checked.borrow() >= 2;
+        let has_lasted = heard.is_some_and(|heard: Instant| heard.elapsed() > ANOTHER_CHECK);
+        heard = heard.or((*checked.borrow() > 0).then(Instant::now));
         let listed = attempt(&app, "call", json!(["KV", "list", {"prefix": "session/"}])).await.ok()?;
         assert_eq!(listed["keys"].as_array().unwrap().len(), 48, "keys have expired early");
-        has_asked_again.then_some(())
+        has_lasted.then_some(())
     };
     eventually("the node has heard the store's time, and still doubts it", is_in_doubt).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wrong_clock_that_a_node_shares_with_its_store_expires_no_key() {
-    expected_failure_at_times("keys have expired early", share_a_wrong_clock_with_the_store()).await;
+    share_a_wrong_clock_with_the_store(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_two_nodes_that_shares_a_wrong_clock_with_its_store_expires_no_key() {
+    expected_failure_at_times("keys have expired early", share_a_wrong_clock_with_the_store(1)).await;
+}
+
+/// The right node has the store on its side, and both other nodes against it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_right_node_among_nodes_that_are_ahead_expires_no_key() {
+    let (folder, ahead) = with_clock_shifted_in_steps(TEN_MINUTES);
+    folder.write("hours", [0; 2]);
+    let (own_folder, own) = with_clock_shifted_in_steps(TEN_MINUTES);
+    own_folder.write("hours", [0; 2]);
+    let mut shop = Shop::on(Fleet::start_with(1, vec![own, ahead.clone(), ahead]).await).await;
+    let expiration = jiff::Timestamp::now().as_second() + 300;
+    for key in 0..8 {
+        shop.run(1, "call", json!(["KV", "put", format!("session/{key}"), "", {"expiration": expiration}]))
+            .await;
+    }
+
+    own_folder.write("hours", [0; 1]);
+    for is_restarted in [false, true] {
+        if is_restarted {
+            shop.fleet.nodes[0].process.kill();
+            shop.fleet.nodes[0].process.ended().await;
+            shop.fleet.nodes[0].restart();
+            shop.fleet.ready().await;
+        }
+        let (app, began) = (shop.app(0), Instant::now());
+        let has_lasted = async || {
+            for key in 0..8 {
+                let value =
+                    attempt(&app, "call", json!(["KV", "get", format!("session/{key}")])).await.ok()?;
+                assert_eq!(value, "", "a key has expired early");
+            }
+            (began.elapsed() > ANOTHER_CHECK).then_some(())
+        };
+        eventually("the keys are read", has_lasted).await;
+    }
+}
+
+/// The store's time is then known only to within some seconds.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delay_is_not_cut_short_when_a_node_that_heard_a_slow_store_is_set_right() {
+    const DELAY: Duration = Duration::from_secs(12);
+    let (folder, behind) = with_clock_shifted_in_steps(TEN_MINUTES);
+    folder.write("hours", [0; 0]);
+    let mut shop = Shop::start(1).await;
+    shop.add_consumer(json!({"max_wait_time_ms": 0})).await;
+    shop.fleet.nodes[0].destroy();
+    let checks = parking_lot::Mutex::new(std::collections::HashSet::new());
+    shop.fleet.store.treat(move |request| {
+        let mut checks = checks.lock();
+        if request.method == Method::PUT && !request.conditional && request.path.contains("/probes/") {
+            checks.insert(request.path.to_owned());
+        }
+        let is_slow = request.method == Method::GET && checks.contains(request.path);
+        if is_slow { Treatment::DelayAnswer(Duration::from_secs(2)) } else { Treatment::Pass }
+    });
+    shop.fleet.add_node(behind).await;
+    shop.fleet.ready().await;
+    let has_arrived = async |id: u32| {
+        let arrived = attempt(&shop.app(0), "queueAudit", json!([])).await.ok()?;
+        arrived.as_array().unwrap().contains(&json!(id)).then_some(())
+    };
+    shop.run(0, "queueWrite", json!([1])).await;
+    eventually("the queue is open", async || has_arrived(1).await).await;
+
+    let sent = Instant::now();
+    shop.run(0, "call", json!(["QUEUE", "send", {"id": 2}, {"delaySeconds": DELAY.as_secs()}])).await;
+    shop.fleet.store.treat(|_| Treatment::Pass);
+    folder.write("hours", [0; 1]);
+    eventually("the delayed message arrives", async || has_arrived(2).await).await;
+    assert!(sent.elapsed() >= DELAY, "it came after {:?}", sent.elapsed());
 }
 
 #[tokio::test(flavor = "multi_thread")]

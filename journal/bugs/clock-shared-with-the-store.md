@@ -1,0 +1,33 @@
+# A wrong clock that a node shared with its store expired keys early
+
+**Found by** the model that fixed [a wrong clock at the start](wrong-clock-at-start.md), as what its fix left.
+
+**How it showed.** One node of three and the store jumped ten minutes ahead together. Keys with five minutes to live were missing from a list.
+
+**Cause.** The store was the only witness of a node's clock, and a store on the same machine has the same clock.
+
+**What failed** (73b98bc). The other nodes' median took the place of the store's time where it was further off. A model tester ran three nodes ten minutes ahead, with a right store,
+and set one right. That node believed the other two, hid 48 live keys of 48, and ran a cron up to 573 s early.
+
+**Fix.** The other nodes' time is a third reading (`model/src/env/witnessed/peers.rs`). Things fall due by the earliest of the three, and lifetimes count from the latest.
+Up to five nodes are asked once a node has joined, and when the store's clock jumps. The old time holds until they have answered, or 3 s have passed.
+
+| Case | What happens |
+| --- | --- |
+| One peer is far behind | Nothing. It takes two answers, and a majority of those that answer |
+| Most peers are wrong together | This node is late by as much. Answers over 15 minutes from its clock and the store's are ignored, as S3 refuses such a node |
+| A node is set right among wrong peers | The store's clock hasn't jumped, so they aren't asked |
+| Peers are dead or slow | Their last reading stands for 15 minutes. With none, the store alone decides |
+| Peers run 0.2.1 | The question is the check-up's `/console/clock`, which that release has. This was read in its source, and not run |
+| A node starts | Nothing waits for peers |
+
+**Tests.** `services::clock::a_wrong_clock_that_a_node_shares_with_its_store_expires_no_key` failed 3 runs of 3 before the fix. It used to wait for a second check against the store,
+which a node that agrees with the store never makes. It now lists the keys for 6 s after the first, which is longer than the pause between checks.
+`a_right_node_among_nodes_that_are_ahead_expires_no_key` has the case that broke the first fix, and `witnessed::tests` has the table's other cases, but for 0.2.1.
+
+**Cost.** Up to five messages at a node's start, and as many every 5 s while most peers differ or too few answer. A right node that starts among wrong ones is now late too.
+If they are behind, so are the times that it gives to R2 objects and messages.
+
+**What is left.** With fewer than two answers there is no third reading. That is so in a cluster of two nodes, and for a node that starts with a wrong clock, until two others have answered.
+Believing one peer would let one wrong clock make every node late, and waiting would let a dead peer hold up a start.
+`one_of_two_nodes_that_shares_a_wrong_clock_with_its_store_expires_no_key` is expected to fail.
