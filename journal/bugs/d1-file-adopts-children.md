@@ -10,6 +10,7 @@
 
 **What is left.** 80 of 12,000 files are still accepted that SQLite refuses. In the twelve shortest that we read, a part wrote a child just before its parent, wrote again a row that was already an orphan, or rebuilt the parent of
 a deferred key. None of those makes an orphan that lasts. To refuse the first kind would take a scan for each row of a dump that alternates parents and children.
+`a_file_that_turns_keys_back_on_writes_no_child_before_its_parent` is expected to fail.
 
 **Test.** `services::d1_files::a_file_that_turns_keys_back_on_gives_no_children_to_another_parent`. It also caught our first version, which still checked after a later `PRAGMA defer_foreign_keys=ON`.
 

@@ -60,7 +60,7 @@ impl Ring {
     pub fn take_room(&self, bytes: u64) -> bool {
         let is_taken = self.header.room.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(bytes)).is_ok();
         if !is_taken {
-            self.header.lacked_room.store(1, SeqCst);
+            self.header.refusals.fetch_add(1, SeqCst);
         }
         is_taken
     }

@@ -140,10 +140,14 @@ impl Ring {
         move || mapping.header().polls.load(Acquire)
     }
 
-    /// Sets how much commits may add to files from now on, and says whether the last limit refused any.
-    pub fn limit_growth(&self, bytes: u64) -> bool {
+    /// Sets how much commits may add to files from now on.
+    pub fn limit_growth(&self, bytes: u64) {
         self.mapping.header().room.store(bytes, SeqCst);
-        self.mapping.header().lacked_room.swap(0, SeqCst) != 0
+    }
+
+    /// How many commits those limits have refused.
+    pub fn refusals(&self) -> u32 {
+        self.mapping.header().refusals.load(SeqCst)
     }
 
     pub fn answerer(&self) -> Answerer {

@@ -3,40 +3,113 @@
 //! As with the node's other limits, a tenant may hold three times what is still free, unless the cluster has no other.
 //! The capture library refuses a commit that would lengthen a file past that, just as a full disk would. So such a
 //! write changes nothing, and the tenant can still read, overwrite and delete.
+//!
+//! An object counts wherever its files are: in a process, in one that a deploy has retired, or between two.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    time::{Duration, Instant},
+};
 
 use leasehold_model::{TenantId, room_in_share};
+use leasehold_storage::OpenObject;
 use rustix::fs::statvfs;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{sync::Mutex, task::spawn_blocking, time::sleep};
 
-use crate::objects::ObjectsNode;
+use crate::{grant::Size, host::Host, objects::ObjectsNode};
 
 /// Each look may walk every open object, so they are rarer while the disk has much room.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const FASTEST_BYTES_PER_SECOND: u64 = 4 << 30;
 
+#[derive(Default)]
+pub struct DiskShares {
+    /// It is held until processes have been told, so that no count replaces a later one.
+    latest: Mutex<Option<Count>>,
+    /// Whether a large file may be on its way, so that the disk looks emptier than it is.
+    may_be_arriving: AtomicBool,
+}
+
+struct Count {
+    began: Instant,
+    free: u64,
+    /// `None` if no tenant can be near its share.
+    usages: Option<HashMap<TenantId, Usage>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    held: u64,
+    /// The part of that which has yet to arrive.
+    missing: u64,
+}
+
 pub async fn keep(node: &ObjectsNode) {
     loop {
-        let dir = node.hosts.dir.clone();
-        let disk = spawn_blocking(move || statvfs(&dir)).await.ok().and_then(Result::ok);
-        let free = disk.as_ref().map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
-        // A file system with no fixed size reports no blocks.
-        let is_half_full = disk.is_some_and(|disk| disk.f_bavail < disk.f_blocks / 2);
-        let is_shared = is_half_full && node.member.catalog().tenants().nth(1).is_some();
-        let (hosts, mut held) = (node.hosts.all(), HashMap::<TenantId, u64>::new());
-        for host in hosts.iter().filter(|_| is_shared) {
-            *held.entry(host.version.tenant).or_default() += host.intake().stored_bytes();
-        }
-        for host in hosts {
-            let room = held.get(&host.version.tenant).map_or(u64::MAX, |held| room_in_share(*held, free));
-            if host.intake().limit_growth(room) {
-                let function = &host.version.function_name;
-                tracing::warn!(function, "refusing writes, since their tenant has its share of the disk");
-            }
-        }
+        let free = {
+            let mut latest = node.disk_shares.latest.lock().await;
+            let count = latest.insert(Count::take(node).await);
+            node.hosts.all().iter().for_each(|host| count.limit(host));
+            count.free
+        };
         sleep(Duration::from_secs(free / FASTEST_BYTES_PER_SECOND).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
             .await;
     }
+}
+
+/// Comes before an object's grant. A new process has no limit yet, and an older one's may be from before a large object came.
+pub async fn admit(node: &ObjectsNode, host: &Host, object: &OpenObject) {
+    if host.intake().is_limited() && Size::of(object.size()) < Size::Large {
+        return;
+    }
+    node.disk_shares.may_be_arriving.fetch_or(object.missing_bytes() > 0, SeqCst);
+    let asked = Instant::now();
+    let mut latest = node.disk_shares.latest.lock().await;
+    // Those that have waited together share a count.
+    let count = match &mut *latest {
+        Some(count) if count.began > asked => count,
+        stale => stale.insert(Count::take(node).await),
+    };
+    count.limit(host);
+}
+
+impl Count {
+    async fn take(node: &ObjectsNode) -> Self {
+        let (began, may_be_arriving) = (Instant::now(), &node.disk_shares.may_be_arriving);
+        let dir = node.hosts.dir.clone();
+        let disk = spawn_blocking(move || statvfs(&dir)).await.ok().and_then(Result::ok);
+        // A file system with no fixed size reports no blocks.
+        let disk = disk.filter(|disk| disk.f_blocks > 0);
+        let free = disk.as_ref().map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        let was_arriving = may_be_arriving.swap(false, SeqCst);
+        let is_tight = disk.is_some_and(|disk| was_arriving || disk.f_bavail < disk.f_blocks / 2);
+        let usages = (is_tight && node.member.catalog().tenants().nth(1).is_some()).then(|| usages(node));
+        let is_arriving = usages.iter().flatten().any(|(_, usage)| usage.missing > 0);
+        may_be_arriving.fetch_or(is_arriving, SeqCst);
+        Self { began, free, usages }
+    }
+
+    fn limit(&self, host: &Host) {
+        let room = self.usages.as_ref().map_or(u64::MAX, |usages| {
+            let Usage { held, missing } = usages.get(&host.version.tenant).copied().unwrap_or_default();
+            room_in_share(held, self.free.saturating_sub(missing))
+        });
+        if host.intake().limit_growth(room) {
+            let function = &host.version.function_name;
+            tracing::warn!(function, "refusing writes, since their tenant has its share of the disk");
+        }
+    }
+}
+
+fn usages(node: &ObjectsNode) -> HashMap<TenantId, Usage> {
+    let grants = Vec::from_iter(node.grants.lock().values().cloned());
+    let mut usages = HashMap::<TenantId, Usage>::new();
+    for (tenant, object) in grants.iter().filter_map(|grant| grant.counted_files()) {
+        let usage = usages.entry(tenant).or_default();
+        usage.held += object.size();
+        usage.missing += object.missing_bytes();
+    }
+    usages
 }

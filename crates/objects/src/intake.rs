@@ -51,6 +51,8 @@ pub struct Intake {
     ring: Option<Ring>,
     /// Whether it was closed by a breach, and not after the process's last record.
     is_breached: bool,
+    /// `None` until its growth has been limited.
+    refusals_at_limit: Option<u32>,
     residents: Residents,
 }
 
@@ -126,7 +128,7 @@ impl Intake {
             bare_removals: watch::Sender::new(0),
             undone_at_ms: None,
         };
-        Self { ring: Some(ring), is_breached: false, residents }
+        Self { ring: Some(ring), is_breached: false, refusals_at_limit: None, residents }
     }
 
     /// Takes in all that the process has published.
@@ -169,14 +171,20 @@ impl Intake {
         self.ring.as_ref().is_some_and(Ring::is_attached)
     }
 
-    /// The size of all the objects that the process holds.
-    pub fn stored_bytes(&self) -> u64 {
-        self.residents.by_key.values().filter_map(|it| Some(it.holding.as_ref()?.object.size())).sum()
+    /// See [`Ring::limit_growth`]. Says whether the last limit refused any commit.
+    pub fn limit_growth(&mut self, bytes: u64) -> bool {
+        self.ring.as_ref().inspect(|ring| ring.limit_growth(bytes));
+        let refusals = self.refusals();
+        self.refusals_at_limit.replace(refusals).unwrap_or(0) != refusals
     }
 
-    /// See [`Ring::limit_growth`].
-    pub fn limit_growth(&self, bytes: u64) -> bool {
-        self.ring.as_ref().is_some_and(|ring| ring.limit_growth(bytes))
+    pub fn is_limited(&self) -> bool {
+        self.refusals_at_limit.is_some()
+    }
+
+    /// See [`Ring::refusals`]. Once the ring has gone, it is the count at the last limit.
+    pub fn refusals(&self) -> u32 {
+        self.ring.as_ref().map(Ring::refusals).or(self.refusals_at_limit).unwrap_or(0)
     }
 
     pub fn is_closed(&self) -> bool {

@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Caller, Refusal, Visit,
+    disk_shares::DiskShares,
     doors::Doors,
     follow, gate,
     grant::{self, Busy, Grant},
@@ -78,6 +79,7 @@ pub(crate) struct ObjectsNode {
     pub grants: Mutex<HashMap<ObjectKey, Arc<Grant>>>,
     pub suspects: Suspects,
     pub openings: Openings,
+    pub disk_shares: DiskShares,
     grant_shares: Shares,
     runtimes: Runtimes,
     database_code: fn(&Namespace) -> Version,
@@ -97,6 +99,7 @@ impl Objects {
             grants: Mutex::default(),
             suspects: Suspects::default(),
             openings: Openings::default(),
+            disk_shares: DiskShares::default(),
             grant_shares: Shares::new(options.max_objects as u64),
             runtimes,
             database_code: options.database_code,

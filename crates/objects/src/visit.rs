@@ -113,6 +113,11 @@ impl Visit {
         &self.placement.process
     }
 
+    /// How many of its process's commits were refused, and so undone, because their tenant had its share of the disk.
+    pub fn disk_refusals(&self) -> u32 {
+        self.placement.host().intake().refusals()
+    }
+
     /// The name under which the process exports the object's class.
     pub fn class(&self) -> &str {
         &self.placement.class

@@ -5,7 +5,7 @@
 
 import { dump } from "./dump.js";
 import { SqlFile } from "./files.js";
-import { KeysCheckedLast, UnenforcedKeys, checkDeferredKeys, hasDeferredKeys, switched } from "./keys.js";
+import { KeysCheckedLast, UnenforcedKeys, checkDeferredKeys, hasDeferredKeys, switched, totalChanges } from "./keys.js";
 import { beginRewrite, removeRollbacks, rollbacksLeft, withAbort } from "./rollbacks.js";
 import { rowsOf, split, withParameters, withoutRollback } from "./statements.js";
 
@@ -118,10 +118,11 @@ export class Database {
         this.#hasWritten = false;
         this.#rollbacks = this.#mayRollBack ? rollbacksLeft(this.#sql) : undefined;
         this.#mayRollBack = this.#rollbacks !== undefined;
+        const changesBefore = totalChanges(this.#sql);
         try {
           const result = work();
           keys?.endPart();
-          if (this.#mayDefer && this.#hasWritten) checkDeferredKeys(this.#storage);
+          if (this.#mayDefer && this.#hasWritten) checkDeferredKeys(this.#storage, changesBefore);
           return result;
         } catch (error) {
           failure = { name, error };

@@ -29,7 +29,7 @@ export function switched(statement) {
 }
 
 /** @param {SqlStorage} sql */
-const totalChanges = (sql) => Number(sql.exec("SELECT total_changes() AS count").one().count);
+export const totalChanges = (sql) => Number(sql.exec("SELECT total_changes() AS count").one().count);
 
 /** @param {SqlStorage} sql */
 export const hasDeferredKeys = (sql) => sql.exec("SELECT 1 FROM sqlite_schema WHERE sql LIKE '%initially%deferred%' LIMIT 1").toArray().length > 0;
@@ -41,8 +41,12 @@ export const hasDeferredKeys = (sql) => sql.exec("SELECT 1 FROM sqlite_schema WH
  * `foreign_key_check` would read the whole database. But SQLite counts the violations as they come,
  * and shows the count in one place: dropping a child table deletes its rows first only if there are any.
  * @param {DurableObjectStorage} storage
+ * @param {number} changesBefore `total_changes()` when the transaction began.
  */
-export function checkDeferredKeys(storage) {
+export function checkDeferredKeys(storage, changesBefore) {
+  const count = Number(storage.sql.exec("SELECT changes() AS count").one().count);
+  // Each statement that may write a row sets this count and adds it to the total. So none has run, and the count is an earlier request's.
+  if (count > totalChanges(storage.sql) - changesBefore) return;
   let isViolated = false;
   try {
     storage.transactionSync(() => {
@@ -52,6 +56,9 @@ export function checkDeferredKeys(storage) {
       const before = totalChanges(storage.sql);
       storage.sql.exec(`DROP TABLE "leasehold child"`);
       isViolated = totalChanges(storage.sql) > before;
+      // The next request may ask for `changes()`, which no rollback sets back. Replacing one row so many times takes no room.
+      const repeats = "WITH n(_) AS (SELECT 1 UNION ALL SELECT 1 FROM n LIMIT ?)";
+      storage.sql.exec(`${repeats} REPLACE INTO "leasehold parent" SELECT 1 FROM n`, count);
       throw UNDO;
     });
   } catch (error) {
@@ -115,7 +122,7 @@ export class UnenforcedKeys {
     if (this.#bereft.size === 0) return;
     if (this.#checkedBytes > CHECKED_BYTES) throw new Error(`Too many statements may replace rows that others refer to. ${MIXED}`);
     this.#checkedBytes += this.#sql.databaseSize;
-    this.#checkOrphans((child, parent) => this.#bereft.has(folded(parent)) && !mayDefer(this.#sql, child));
+    this.#checkOrphans((child, parent, id) => this.#bereft.has(folded(parent)) && !isDeferred(this.#sql, child, id));
     this.#bereft.clear();
   }
 
@@ -152,14 +159,25 @@ export class UnenforcedKeys {
   }
 }
 
-/** @typedef {(child: string, parent: string) => boolean} KeyFilter */
+/** @typedef {(child: string, parent: string, id: number) => boolean} KeyFilter */
 
 /**
- * SQLite doesn't say which of a table's keys are deferred.
+ * SQLite doesn't say which of a table's keys are deferred, so this reads its definition. `DEFERRABLE` is about the latest key.
  * @param {SqlStorage} sql
  * @param {string} table
+ * @param {number} id Keys are numbered from the last.
  */
-const mayDefer = (sql, table) => sql.exec("SELECT 1 FROM sqlite_schema WHERE name = ? AND sql LIKE '%initially%deferred%'", table).toArray().length > 0;
+function isDeferred(sql, table, id) {
+  const definition = sql.exec("SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?", table).one().sql;
+  const words = tokensOf(`${definition}`).map(({ text }) => folded(text));
+  /** @type {boolean[]} */
+  const keys = [];
+  for (const [at, word] of words.entries()) {
+    if (word === "references") keys.unshift(false);
+    if (word === "deferrable" && keys.length > 0) keys[0] = words[at - 1] !== "not" && words[at + 1] === "initially" && words[at + 2] === "deferred";
+  }
+  return keys[id];
+}
 
 /**
  * How many rows refer to each parent that is missing. A total would let an old orphan that was mended hide a new one.
@@ -173,7 +191,7 @@ function orphansOf(sql, isWanted = () => true) {
   /** @type {Map<string, number>} */
   const counts = new Map();
   for (const [table, parent, id] of broken.values()) {
-    if (!isWanted(`${table}`, `${parent}`)) continue;
+    if (!isWanted(`${table}`, `${parent}`, Number(id))) continue;
     const parts = sql.exec(`SELECT key."from", part.name FROM pragma_foreign_key_list(?) AS key
       LEFT JOIN pragma_table_xinfo(key."table") AS part ON coalesce(part.name = key."to" COLLATE NOCASE, part.pk = key.seq + 1)
       WHERE key.id = ? ORDER BY key.seq`, table, id).toArray();

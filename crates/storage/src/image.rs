@@ -138,6 +138,11 @@ impl Image {
         file.awaited.take_if(|awaited| awaited.count == 0).is_none_or(|awaited| awaited.sum == 0)
     }
 
+    pub fn missing_bytes(&self) -> u64 {
+        let chunks = self.files.values().filter_map(|file| Some(file.awaited.as_ref()?.count as u64));
+        chunks.sum::<u64>() * offset(CHUNK_PAGES)
+    }
+
     pub fn is_whole(&self) -> bool {
         self.files.values().all(|file| file.awaited.is_none())
     }

@@ -78,6 +78,7 @@ impl Kept {
                 () = self.object.wanted_back() => return None,
                 () = grant.attention.notified() => {}
                 () = sleep_until(next_check) => {
+                    grant.state.lock().files = None;
                     (checks_left, next_check) = (checks_left - 1, next_check + IDLE_CHECK);
                     if checks_left == 0 || !self.may_stay(node) {
                         return None;

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Grant, Phase, Placement, Size, kept::Kept, leave::Outcome};
 use crate::{
-    Refusal,
+    Refusal, disk_shares,
     gate::ObjectGate,
     handover::{MOST_ABORTS, pause_after},
     host::Host,
@@ -113,6 +113,7 @@ impl<'a> Stay<'a> {
         if object.is_new() && grant.is_for_alarm && grant.state.lock().name.is_none() {
             return Err(Some(Refusal::Unavailable("it has just been removed".into())));
         }
+        grant.state.lock().files = Some((tenant, Arc::downgrade(&object)));
         let catalog = node.member.catalog();
         let target = Target::of(&catalog, grant.key.namespace)?;
         let version = unless_wanted_back(Some(&object), node.version(target)).await?;
@@ -247,6 +248,7 @@ impl<'a> Stay<'a> {
             self.object.restore_on_demand(&host.folder.of(key.namespace)).await?;
         }
         let process = host.process().await?.clone();
+        disk_shares::admit(self.node, host, &self.object).await;
         let name = self.object.name().or_else(|| self.grant.state.lock().name.take());
         self.grant.state.lock().name.clone_from(&name);
         // An inert instance may have opened the database before its file was there...

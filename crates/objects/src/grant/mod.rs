@@ -18,14 +18,15 @@ mod size;
 
 use std::{
     sync::{
-        Arc, OnceLock,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
-use leasehold_model::{ObjectKey, ShardId, Share, VersionId};
+use leasehold_model::{ObjectKey, ShardId, Share, TenantId, VersionId};
 use leasehold_runtime::{Order, Process, ProcessId};
+use leasehold_storage::OpenObject;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -73,6 +74,8 @@ struct State {
     /// When the last one ended.
     visited: Instant,
     name: Option<Arc<str>>,
+    /// Whose share of the disk its files count against. They do so between processes too, until they have lain idle.
+    files: Option<(TenantId, Weak<OpenObject>)>,
 }
 
 impl State {
@@ -139,6 +142,7 @@ impl Grant {
             sockets: 0,
             visited: Instant::now(),
             name: name.map(Arc::from),
+            files: None,
         };
         Arc::new(Self {
             shard,
@@ -232,6 +236,11 @@ impl Grant {
     pub fn visited_version(&self) -> Option<VersionId> {
         let state = self.state.lock();
         state.version.filter(|_| state.visits > 0)
+    }
+
+    pub fn counted_files(&self) -> Option<(TenantId, Arc<OpenObject>)> {
+        let state = self.state.lock();
+        state.files.as_ref().and_then(|(tenant, object)| Some((*tenant, object.upgrade()?)))
     }
 
     pub fn is_leaving(&self) -> bool {

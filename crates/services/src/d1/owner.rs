@@ -23,6 +23,8 @@ const RESET_TIME: Duration = Duration::from_secs(10);
 const BUSY: &str = "The database is being imported into or exported. This query did not run; try again.";
 const RESET: &str = "D1 DB reset because a query exceeded its time or memory limit, or the database moved. \
                      This query may or may not have been committed.";
+const NO_ROOM: &str = "A write was undone, since this account has its share of the node's disk. Reads and deletes \
+                       go on. A query that was sent during an import may or may not have been committed.";
 
 impl D1 {
     /// The call goes on if its caller leaves, since this is what ends a query that overruns.
@@ -65,17 +67,30 @@ impl D1 {
     }
 
     async fn transfer_file(&self, visit: &Visit, place: Place, call: Call) -> Result<Answer, Failure> {
+        let refusals = visit.disk_refusals();
         match (self.exchange(visit, place, call.clone()).await, call) {
             // workerd resets the object after a long import, whether or not that committed.
-            (Err(Failure::OutcomeUnknown), Call::Import { file }) => self.outcome(visit, place, &file).await,
+            (Err(Failure::OutcomeUnknown), Call::Import { file }) => {
+                self.outcome(visit, place, &file, refusals).await
+            }
             (answer, _) => answer,
         }
     }
 
-    /// The answer that was lost in a reset of the object, if its process knows it.
-    async fn outcome(&self, visit: &Visit, place: Place, name: &str) -> Result<Answer, Failure> {
+    /// The answer that was lost in a reset of the object, if its process knows it. A commit that the disk's share
+    /// refuses causes one too, so this takes the count of those from before the call.
+    async fn outcome(
+        &self,
+        visit: &Visit,
+        place: Place,
+        name: &str,
+        refusals: u32,
+    ) -> Result<Answer, Failure> {
         let ask = Call::Query { path: format!("/outcome?name={name}"), body: "null".into() };
-        self.exchange(visit, place, ask).await.map_err(|_| Failure::OutcomeUnknown)
+        match self.exchange(visit, place, ask).await {
+            Err(_) if visit.disk_refusals() > refusals => Ok(Answer::Refused(NO_ROOM.into())),
+            answer => answer.map_err(|_| Failure::OutcomeUnknown),
+        }
     }
 
     /// A conflict in a table that still has 0.2.1's `ROLLBACK` resets the object, which takes the error with it.
@@ -88,9 +103,12 @@ impl D1 {
     ) -> Result<Answer, Failure> {
         let name = self.node.env.random().to_string();
         let path = format!("{path}{}name={name}", if path.contains('?') { '&' } else { '?' });
+        let refusals = visit.disk_refusals();
         match self.exchange(visit, place, Call::Query { path, body }).await {
-            Err(Failure::OutcomeUnknown) => match self.outcome(visit, place, &name).await? {
-                Answer::Refused(why) if why.contains("SQLITE_CONSTRAINT") => Ok(Answer::Refused(why)),
+            Err(Failure::OutcomeUnknown) => match self.outcome(visit, place, &name, refusals).await? {
+                Answer::Refused(why) if why.contains("SQLITE_CONSTRAINT") || why == NO_ROOM => {
+                    Ok(Answer::Refused(why))
+                }
                 _ => Err(Failure::OutcomeUnknown),
             },
             answer => answer,

@@ -148,6 +148,11 @@ impl OpenObject {
         self.state.lock().image.as_ref().is_some_and(Image::is_whole)
     }
 
+    /// How much of a file that is arriving has yet to take its room on the disk.
+    pub fn missing_bytes(&self) -> u64 {
+        self.state.lock().image.as_ref().map_or(0, Image::missing_bytes)
+    }
+
     /// The first of these pages that has yet to arrive.
     pub fn first_missing(&self, suffix: &str, pages: Range<u32>) -> Option<u32> {
         self.state.lock().image.as_ref()?.first_missing(suffix, pages)

@@ -178,12 +178,41 @@ async fn the_check_of_deferred_keys_leaves_the_count_of_changes() {
     let db = Database::new(&shop, "db").await;
     db.rows(&format!("{FAMILY} CREATE TABLE late (show REFERENCES shows DEFERRABLE INITIALLY DEFERRED)"))
         .await;
-    db.rows("INSERT INTO late VALUES (1), (2)").await;
-    assert_eq!(db.rows("SELECT last_insert_rowid()").await, json!([[2]]));
-    let count = db.rows("SELECT changes()").await;
-    assert!([json!([[0]]), json!([[2]])].contains(&count), "{count}");
-    expected_failure("the count was lost", async { assert_eq!(count, json!([[2]]), "the count was lost") })
-        .await;
+    for (write, count) in [("INSERT INTO late VALUES (1), (2)", 2), ("DELETE FROM late WHERE show = 9", 0)] {
+        db.rows(write).await;
+        assert_eq!(db.rows("SELECT changes(), last_insert_rowid()").await, json!([[count, 2]]));
+    }
+
+    let large = 1_000_001;
+    let rows = format!("WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {large})");
+    db.rows(&format!("{rows} INSERT INTO late SELECT 1 FROM n")).await;
+    // The total takes in the rows that the check writes, so it shows what later requests pay.
+    let counts = async || db.rows("SELECT changes(), total_changes()").await[0].clone();
+    let before = counts().await;
+    assert_eq!(before[0], large);
+    for sql in ["WITH x AS (SELECT 1) SELECT * FROM x", "PRAGMA table_list", "CREATE TABLE spare (n)"] {
+        db.rows(sql).await;
+        assert_eq!(counts().await, before, "{sql}");
+    }
+    db.rows("INSERT INTO spare VALUES (1)").await;
+    let after = counts().await;
+    assert!(after[0] == 1 && after[1].as_u64().unwrap() < before[1].as_u64().unwrap() + 10, "{after}");
+
+    db.rows(
+        "CREATE VIEW latest AS SELECT 1 AS n;
+        CREATE TRIGGER add_late INSTEAD OF INSERT ON latest BEGIN INSERT INTO late VALUES (new.n); END",
+    )
+    .await;
+    for sql in [
+        "DROP TABLE shows",
+        "INSERT INTO latest VALUES (9)",
+        "INSERT INTO late VALUES (9); CREATE TABLE other (n)",
+        "INSERT INTO late VALUES (9); DELETE FROM spare WHERE n = 9",
+    ] {
+        db.rows(&format!("INSERT INTO spare VALUES {}", ["(1)"; 50].join(","))).await;
+        let error = db.script(sql).await.unwrap_err();
+        assert!(error.contains("FOREIGN KEY constraint failed"), "{sql}: {error}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -401,6 +430,46 @@ async fn a_file_that_turns_keys_back_on_gives_no_children_to_another_parent() {
         db.rows("SELECT title FROM shows ORDER BY id").await,
         json!([["new 1"], ["new 2"], ["new 3"]])
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_turns_keys_back_on_defers_only_the_keys_that_say_so() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows(
+        "CREATE TABLE shows (id INTEGER PRIMARY KEY);
+        CREATE TABLE tickets (a REFERENCES shows, b REFERENCES shows DEFERRABLE INITIALLY DEFERRED,
+            c DEFAULT 'references' REFERENCES shows NOT DEFERRABLE INITIALLY DEFERRED, d,
+            FOREIGN KEY (d) REFERENCES shows /* DEFERRABLE INITIALLY DEFERRED */);
+        ALTER TABLE tickets ADD e REFERENCES shows deferrable initially deferred;
+        INSERT INTO shows VALUES (1), (2), (3), (4), (5); INSERT INTO tickets VALUES (1, 2, 3, 4, 5)",
+    )
+    .await;
+    for (id, is_deferred) in [(1, false), (2, true), (3, false), (4, false), (5, true)] {
+        let reuse = format!("DELETE FROM shows WHERE id = {id}; INSERT INTO shows VALUES ({id});");
+        // Without the switches, it is SQLite that decides.
+        for file in [format!("PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; {reuse}"), reuse] {
+            match db.import(&file).await {
+                Ok(_) => assert!(is_deferred, "{file} was accepted"),
+                Err(error) => assert!(!is_deferred && error.contains("FOREIGN KEY constraint"), "{error}"),
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_turns_keys_back_on_writes_no_child_before_its_parent() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows(FAMILY).await;
+    let early = "INSERT INTO tickets VALUES (3); INSERT INTO shows VALUES (3);";
+    assert!(db.import(early).await.unwrap_err().contains("FOREIGN KEY constraint failed"));
+    let done = db.import(&format!("PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; {early}")).await;
+    assert_eq!(db.rows("PRAGMA foreign_key_check").await, json!([]));
+    expected_failure("the file was accepted", async {
+        assert!(done.expect_err("the file was accepted").contains("FOREIGN KEY constraint failed"));
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

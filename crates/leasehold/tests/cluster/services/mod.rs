@@ -6,6 +6,7 @@ mod cron;
 mod cron_fence;
 mod d1;
 mod d1_files;
+mod disk_shares;
 mod kv;
 mod odd_values;
 mod queue_backlog;
