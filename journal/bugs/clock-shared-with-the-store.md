@@ -22,7 +22,7 @@ Up to five nodes are asked once a node has joined, and when the store's clock ju
 | A node starts | Nothing waits for peers |
 
 **Tests.** `services::clock::a_wrong_clock_that_a_node_shares_with_its_store_expires_no_key` failed 3 runs of 3 before the fix. It used to wait for a second check against the store,
-which a node that agrees with the store never makes. It now lists the keys for 6 s after the first, which is longer than the pause between checks.
+which a node that agrees with the store never makes. It now lists the keys for 6 s after the first, which is longer than the pause between checks. A second reader called that slightly weaker.
 `a_right_node_among_nodes_that_are_ahead_expires_no_key` has the case that broke the first fix, and `witnessed::tests` has the table's other cases, but for 0.2.1.
 
 **Cost.** Up to five messages at a node's start, and as many every 5 s while most peers differ or too few answer. A right node that starts among wrong ones is now late too.

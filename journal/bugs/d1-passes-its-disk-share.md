@@ -13,7 +13,7 @@ that have yet to arrive off what is free. D1's owner sees from the ring that a c
 
 **Tests.** In `services::disk_shares`: `a_d1_database_that_goes_on_writing_stays_in_its_share_of_a_disk` and `an_object_stays_in_its_share_of_a_disk_through_deploys_and_a_restore`. Both also read and delete at the share.
 
-**Cost.** Those openings wait for a `statvfs`, and for a walk of the open objects if the disk is half full or a file is arriving. Kept files count for their first 12 s.
+**Cost.** Those openings wait for a `statvfs`, and for a walk of the open objects if the disk is half full or a file is arriving. Kept files count for their first 12 s. A model tester of the core had found them uncounted: after a deploy, a tenant left 8 MB of 120, and another's writes failed.
 
 **What is left.** Restores are still not refused. After a process is killed, its object can be restored before the old file has gone, which can fill the disk for a moment. The rest is from reading: each of a tenant's processes
 is given all of its room until the next count, and nothing is limited until a count finds the disk half full.

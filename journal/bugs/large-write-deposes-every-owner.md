@@ -25,6 +25,8 @@ last moved is saved. The lull was also 5 s, and counted as lag once it was over,
 
 **Tests.** `narrow_tests::*` in the log's tests.
 
+That version also shortened the queue in the log's own tests from 3 s to 2.5 s, which a second reader called a loosening. It is 3 s again. We expected that to fail, and it passed 200 runs of 200.
+
 **Cost.** A node that is cut off while it crawls is replaced 2.5 s later. If it loses only the answers, its queued uploads are sent first.
 
 **Still open.** The second version sends more copies on a full link. With it the write was saved in 55 s behind a queue of 200 ms, and behind those of 50 ms and 2 s its object was reset by workerd's timeout, twice each. We had no time to find out why.

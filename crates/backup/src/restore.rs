@@ -3,7 +3,7 @@
 //! The bucket names no node, coordinator or log bucket of the original, and has no identity until
 //! its first process starts. So the two clusters can run side by side, and neither can prune the other's backups.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::{Bucket, BucketError, Buckets, identity::first_writer_wins};
@@ -38,6 +38,9 @@ impl Source {
     }
 }
 
+/// Begins the mark that a target holds in place of its identity.
+const UNFINISHED: &str = "The restore of backup";
+
 /// The target must be empty, or hold an unfinished restore of the same backup. Returns the files that
 /// are damaged in the backup. If there are any, it stays unfinished unless `accept_damage` is set.
 pub async fn restore(
@@ -49,8 +52,7 @@ pub async fn restore(
 ) -> Result<Vec<Problem>> {
     let Backup { number, started_ms, seed, files, .. } = backup;
     let url = target.url();
-    let mark =
-        Bytes::from(format!("The restore of backup {number}, taken at {started_ms}, is unfinished.\n"));
+    let mark = Bytes::from(format!("{UNFINISHED} {number}, taken at {started_ms}, is unfinished.\n"));
     let present = target.list("").await.with_context(|| format!("cannot list {url}"))?;
     if present.is_empty() {
         // A listing may be wrongly blank, but a cluster's own file refuses this.
@@ -60,6 +62,10 @@ pub async fn restore(
         }
     }
     let found = patiently(|| target.get(SECRET_CHECK)).await;
+    if let Some(other) = found.iter().find(|it| **it != mark && it.starts_with(UNFINISHED.as_bytes())) {
+        let other = String::from_utf8_lossy(other);
+        bail!("{url} holds another restore. {} Finish it with that --number", other.trim_end());
+    }
     ensure!(found.as_ref() == Ok(&mark), "{url} is not empty; a restore needs a folder or prefix of its own");
 
     let is_there = |key: &String, size| {

@@ -52,7 +52,7 @@ impl Store for Narrow {
         }
         drop(turn);
         // Its last bytes are in the queue.
-        sleep(Duration::from_millis(2500)).await;
+        sleep(Duration::from_secs(3)).await;
         self.files.create(key, content).await
     }
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {

@@ -3,6 +3,7 @@
 pub mod backups;
 mod damaged;
 mod files;
+mod in_place;
 mod late;
 mod lost_bucket;
 mod names;

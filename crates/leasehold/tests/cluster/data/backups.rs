@@ -207,6 +207,7 @@ async fn damage_to_any_kind_of_file_is_found() {
     fails(offline(minio, &verify).await, "the backup's copy is damaged");
     let restore = ["restore", text(&place), text(&unfinished), "--number=1"];
     fails(offline(minio, &restore).await, "unfinished");
+    fails(offline(minio, &restore[..3]).await, "holds another restore. The restore of backup 1,");
     let mut early = cluster_on(minio, &format!("file://{}", unfinished.display())).await;
     early.coordinators.remove(0).ended().await;
     drop(early);

@@ -1,6 +1,11 @@
-//! Outages during which a coordinator answers.
+//! Outages, as the operator sees them.
 
-use leasehold_testbed::{Cut, Fleet, Launch, Minio, Script, Treatment, client, eventually, fails, printed};
+use std::time::Duration;
+
+use leasehold_testbed::{
+    Cut, Fleet, Launch, Minio, Script, Treatment, client, eventually, expected_failure, fails, printed,
+};
+use tokio::{net::TcpStream, time::timeout};
 
 use super::{ROOMS, chat};
 
@@ -122,4 +127,21 @@ async fn changes_that_wait_for_a_lost_coordinator_and_node_show_as_an_outage_unt
     eventually("all is well again", async || fleet.run(&["status"]).await.status.success().then_some(()))
         .await;
     fleet.deploy(chat().var("ROUND", "last")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_not_joined_says_that_it_is_not_ready() {
+    let mut fleet = Fleet::start(1, 1).await;
+    for member in fleet.coordinators.iter().chain(&fleet.nodes) {
+        member.process.kill();
+        member.process.ended().await;
+    }
+    fleet.nodes[0].restart();
+    let admin = fleet.nodes[0].admin;
+    eventually("it listens", async || TcpStream::connect(admin).await.ok()).await;
+    expected_failure("/ready gave no answer", async {
+        let answer = timeout(Duration::from_secs(5), client().get(format!("http://{admin}/ready")).send());
+        assert_eq!(answer.await.expect("/ready gave no answer").unwrap().status(), 503);
+    })
+    .await;
 }
