@@ -33,6 +33,11 @@ pub fn node24() -> PathBuf {
     conda_forge("nodejs=24", "node")
 }
 
+/// Cap'n Proto's compiler.
+pub fn capnp() -> PathBuf {
+    conda_forge("capnproto", "capnp")
+}
+
 /// `CHROMIUM`, or else the browser on PATH.
 pub fn chromium() -> Option<PathBuf> {
     let on_path = || ["chromium", "chromium-browser", "google-chrome"].into_iter().find_map(on_path);

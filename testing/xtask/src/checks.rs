@@ -96,7 +96,7 @@ fn find(folder: &Path, names: &[&str]) -> Result<Vec<PathBuf>> {
     Ok(found)
 }
 
-fn with_node24(program: &str) -> Result<Command> {
+pub fn with_node24(program: &str) -> Result<Command> {
     let path = env::var_os("PATH").unwrap_or_default();
     let node = tools::node24().with_file_name("");
     let mut command = Command::new(program);

@@ -5,6 +5,7 @@ mod bench;
 mod checks;
 mod fuzz;
 mod release;
+mod schema;
 mod soak;
 
 use clap::Parser;
@@ -22,6 +23,8 @@ enum Task {
     Lint,
     /// Build dist/leasehold-VERSION-linux-ARCH.tar.gz, with workerd inside
     Release,
+    /// Generate crates/workerd-schema from the pinned workerd
+    Schema,
     /// Measure Leasehold beside workerd's cluster mode, checking every answer
     Bench(bench::Bench),
     /// Run a cluster under load and random faults, and check that nothing grows
@@ -44,6 +47,7 @@ fn main() -> anyhow::Result<()> {
         Task::Test { nextest } => checks::test(&nextest),
         Task::Lint => checks::lint(),
         Task::Release => release::build(),
+        Task::Schema => schema::generate(),
         Task::Bench(bench) => bench.run(),
         Task::Soak(soak) => soak.run(),
         Task::Audit(audit) => audit.run(),

@@ -1,141 +1,178 @@
-//! Lays a [`Config`] out as `workerd.capnp` says.
+//! Writes a [`Config`] as the Cap'n Proto message that workerd reads.
 //!
-//! `capnp compile -ocapnp workerd.capnp` prints the positions and union tags used here. Cap'n Proto
-//! never moves a field, so they hold for every later workerd.
+//! Every string is stored with its length, so nothing that a tenant writes can be read as structure.
 
 use leasehold_model::version::{Module, ModuleKind};
+use leasehold_workerd_schema::{
+    capnp::{self, struct_list, text, traits::OwnedStruct},
+    workerd_capnp::{self as schema, http_options::Style},
+};
 
 use super::{
     CF_HEADER,
-    tree::{Config, Extension, External, Namespace, Service, Source, Storage, Target, Value, Worker},
-    wire::Pointee,
+    tree::{Config, External, Service, Source, Storage, Target, Value, Worker},
 };
-
-/// `HttpOptions.style`: the request line carries the whole URL.
-const PROXY_STYLE: u64 = 1;
 
 impl Config {
     /// The bytes that `workerd serve --binary` reads.
     pub fn encode(&self) -> Vec<u8> {
-        let addresses: Vec<_> = self.sockets.iter().map(|(name, _)| format!("unix:{name}")).collect();
-        let sockets = self.sockets.iter().zip(&addresses).map(|((name, to), address)| {
-            let http = Pointee::of(PROXY_STYLE, [(1, Pointee::text(CF_HEADER))]);
-            Pointee::of(
-                0,
-                [(0, Pointee::text(name)), (1, Pointee::text(address)), (2, http), (4, target(to))],
-            )
-        });
-        let extensions = vec![Pointee::of(0, [(0, Pointee::list(&self.extensions, extension))])];
-        let structured_logging = Pointee::of(1, []);
-        let fields = [
-            (0, Pointee::list(&self.services, service)),
-            (1, Pointee::Structs(sockets.collect())),
-            (3, Pointee::Structs(extensions)),
-            (5, structured_logging),
-        ];
-        Pointee::of(0, fields).message()
+        let mut message = capnp::message::Builder::new_default();
+        let mut config: schema::config::Builder = message.init_root();
+        list(&self.services, |n| config.reborrow().init_services(n), service);
+        list(&self.sockets, |n| config.reborrow().init_sockets(n), socket);
+        let extension = config.reborrow().init_extensions(1).get(0);
+        list(
+            &self.extensions,
+            |n| extension.init_modules(n),
+            |mut to, module| {
+                to.set_name(&module.name);
+                to.set_internal(module.internal);
+                to.set_es_module(text::Reader(&module.source));
+            },
+        );
+        config.init_logging().set_structured_logging(true);
+        capnp::serialize::write_message_to_words(&message)
     }
 }
 
-/// The many structs that are a name and then a union.
-fn named<'a>(name: &'a str, (tag, value): (u64, Pointee<'a>)) -> Pointee<'a> {
-    Pointee::of(tag, [(0, Pointee::text(name)), (1, value)])
+fn list<'a, T, S: OwnedStruct>(
+    items: &[T],
+    init: impl FnOnce(u32) -> struct_list::Builder<'a, S>,
+    write: impl Fn(S::Builder<'_>, &T),
+) {
+    let mut list = init(items.len() as u32);
+    for (index, item) in (0..).zip(items) {
+        write(list.reborrow().get(index), item);
+    }
 }
 
-fn optional_text(text: &Option<String>) -> Pointee<'_> {
-    Pointee::optional(text, |text| Pointee::text(text))
+fn socket(mut to: schema::socket::Builder, (name, service): &(String, Target)) {
+    to.set_name(name);
+    to.set_address(format!("unix:{name}"));
+    target(to.reborrow().init_service(), service);
+    let mut http = to.init_http();
+    http.set_style(Style::Proxy);
+    http.set_cf_blob_header(CF_HEADER);
 }
 
-fn extension(extension: &Extension) -> Pointee<'_> {
-    named(&extension.name, (extension.internal.into(), Pointee::Text(&extension.source)))
-}
-
-fn service((name, service): &(String, Service)) -> Pointee<'_> {
-    let writable = 1;
-    let kind = match service {
-        Service::Worker(it) => (1, worker(it)),
-        Service::NoNetwork => (2, Pointee::of(0, [(0, Pointee::Texts(&[]))])),
-        Service::External(it) => (3, external(it)),
-        Service::Disk(path) => (4, Pointee::of(writable, [(0, Pointee::text(path))])),
-    };
-    named(name, kind)
-}
-
-fn external(external: &External) -> Pointee<'_> {
-    let headers = Pointee::list(&external.headers, |(name, value)| named(name, (0, Pointee::text(value))));
-    // The node reads the options of an outbound `fetch`, to say which it can't honour, and a cache's key.
-    let has_cf =
-        external.headers.iter().any(|(_, channel)| [super::OUTBOUND, super::CACHE].contains(&&**channel));
-    let cf = Pointee::optional(if has_cf { &Some(CF_HEADER) } else { &None }, |name| Pointee::text(name));
-    let http =
-        Pointee::of(PROXY_STYLE, [(1, cf), (2, headers), (4, optional_text(&external.capnp_connect_host))]);
-    named(&external.address, (0, http))
-}
-
-fn target(target: &Target) -> Pointee<'_> {
-    let Target { service, entrypoint, props } = target;
-    let fields = [(0, Pointee::text(service)), (1, optional_text(entrypoint)), (2, optional_text(props))];
-    Pointee::of(props.is_some().into(), fields)
-}
-
-fn worker(worker: &Worker) -> Pointee<'_> {
-    let (source_tag, source) = match &worker.source {
-        Source::Modules(modules) => (0, Pointee::list(modules, module)),
-        Source::ServiceWorker(script) => (1, Pointee::text(script)),
-    };
-    let (storage_tag, disk) = match &worker.storage {
-        Storage::None => (0, Pointee::Null),
-        Storage::Memory => (1, Pointee::Null),
-        Storage::Disk(service) => (2, Pointee::text(service)),
-    };
-    let fields = [
-        (0, source),
-        (1, Pointee::text(&worker.compatibility_date)),
-        (2, Pointee::Texts(&worker.flags)),
-        (3, Pointee::list(&worker.bindings, binding)),
-        (4, Pointee::optional(&worker.outbound, target)),
-        (5, Pointee::list(&worker.namespaces, namespace)),
-        (7, Pointee::optional(&worker.cache, target)),
-        (8, disk),
-        (10, Pointee::list(&worker.tails, target)),
-        (16, Pointee::of(worker.memory_mb.into(), [])),
-    ];
-    Pointee::of(source_tag | storage_tag << 16, fields)
-}
-
-fn module(module: &Module) -> Pointee<'_> {
-    let (text, data) = (Pointee::Text(&module.content), Pointee::Data(&module.content));
-    let kind = match module.kind {
-        ModuleKind::EsModule => (0, text),
-        ModuleKind::CommonJs => (1, text),
-        ModuleKind::Text => (2, text),
-        ModuleKind::Data => (3, data),
-        ModuleKind::Wasm => (4, data),
-        ModuleKind::Json => (5, text),
-    };
-    named(&module.name, kind)
-}
-
-fn namespace(namespace: &Namespace) -> Pointee<'_> {
-    named(&namespace.class, (u64::from(namespace.sql) << 17, Pointee::text(&namespace.unique_key)))
-}
-
-fn binding((name, value): &(String, Value)) -> Pointee<'_> {
-    let kind = match value {
-        Value::Text(text) => (2, Pointee::text(text)),
-        Value::Data(bytes) => (3, Pointee::Data(bytes)),
-        Value::Json(text) => (4, Pointee::text(text)),
-        Value::Wasm(bytes) => (5, Pointee::Data(bytes)),
-        Value::Service(to) => (7, target(to)),
-        Value::Namespace { class, service } => (8, named(class, (0, optional_text(service)))),
-        Value::Kv(to) => (9, target(to)),
-        Value::R2(to) => (10, target(to)),
-        Value::Wrapped { module, entrypoint, inner } => {
-            let inner = Pointee::list(inner, binding);
-            (12, Pointee::of(0, [(0, Pointee::text(module)), (1, optional_text(entrypoint)), (2, inner)]))
+fn service(mut to: schema::service::Builder, (name, service): &(String, Service)) {
+    to.set_name(name);
+    match service {
+        Service::Worker(it) => worker(to.init_worker(), it),
+        Service::NoNetwork => _ = to.init_network().init_allow(0),
+        Service::External(it) => external(to.init_external(), it),
+        Service::Disk(path) => {
+            let mut disk = to.init_disk();
+            disk.set_path(path);
+            disk.set_writable(true);
         }
-        Value::Queue(to) => (13, target(to)),
-        Value::DebugPort => (21, Pointee::Null),
-    };
-    named(name, kind)
+    }
+}
+
+fn external(mut to: schema::external_server::Builder, external: &External) {
+    to.set_address(&external.address);
+    let mut http = to.init_http();
+    http.set_style(Style::Proxy);
+    // The node reads the options of an outbound `fetch`, to say which it can't honour, and a cache's key.
+    if external.headers.iter().any(|(_, channel)| [super::OUTBOUND, super::CACHE].contains(&&**channel)) {
+        http.set_cf_blob_header(CF_HEADER);
+    }
+    if let Some(host) = &external.capnp_connect_host {
+        http.set_capnp_connect_host(host);
+    }
+    list(
+        &external.headers,
+        |n| http.init_inject_request_headers(n),
+        |mut to, (name, value)| {
+            to.set_name(name);
+            to.set_value(value);
+        },
+    );
+}
+
+fn target(mut to: schema::service_designator::Builder, target: &Target) {
+    to.set_name(&target.service);
+    if let Some(entrypoint) = &target.entrypoint {
+        to.set_entrypoint(entrypoint);
+    }
+    if let Some(props) = &target.props {
+        to.init_props().set_json(props);
+    }
+}
+
+fn worker(mut to: schema::worker::Builder, worker: &Worker) {
+    match &worker.source {
+        Source::Modules(modules) => list(modules, |n| to.reborrow().init_modules(n), module),
+        Source::ServiceWorker(script) => to.set_service_worker_script(script),
+    }
+    let mut storage = to.reborrow().init_durable_object_storage();
+    match &worker.storage {
+        Storage::None => storage.set_none(()),
+        Storage::Memory => storage.set_in_memory(()),
+        Storage::Disk(service) => storage.set_local_disk(service),
+    }
+    to.set_compatibility_date(&worker.compatibility_date);
+    let mut flags = to.reborrow().init_compatibility_flags(worker.flags.len() as u32);
+    (0..).zip(&worker.flags).for_each(|(index, flag)| flags.set(index, flag));
+    list(&worker.bindings, |n| to.reborrow().init_bindings(n), binding);
+    list(
+        &worker.namespaces,
+        |n| to.reborrow().init_durable_object_namespaces(n),
+        |mut to, namespace| {
+            to.set_class_name(&namespace.class);
+            to.set_unique_key(&namespace.unique_key);
+            to.set_enable_sql(namespace.sql);
+        },
+    );
+    if let Some(outbound) = &worker.outbound {
+        target(to.reborrow().init_global_outbound(), outbound);
+    }
+    if let Some(cache) = &worker.cache {
+        target(to.reborrow().init_cache_api_outbound(), cache);
+    }
+    list(&worker.tails, |n| to.reborrow().init_tails(n), target);
+    to.init_limits().set_memory_mb(worker.memory_mb);
+}
+
+fn module(mut to: schema::worker::module::Builder, module: &Module) {
+    to.set_name(&module.name);
+    let text = text::Reader(&module.content);
+    match module.kind {
+        ModuleKind::EsModule => to.set_es_module(text),
+        ModuleKind::CommonJs => to.set_common_js_module(text),
+        ModuleKind::Text => to.set_text(text),
+        ModuleKind::Json => to.set_json(text),
+        ModuleKind::Data => to.set_data(&module.content),
+        ModuleKind::Wasm => to.set_wasm(&module.content),
+    }
+}
+
+fn binding(mut to: schema::worker::binding::Builder, (name, value): &(String, Value)) {
+    to.set_name(name);
+    match value {
+        Value::Text(text) => to.set_text(text),
+        Value::Data(bytes) => to.set_data(bytes),
+        Value::Json(text) => to.set_json(text),
+        Value::Wasm(bytes) => to.set_wasm_module(bytes),
+        Value::Service(it) => target(to.init_service(), it),
+        Value::Kv(it) => target(to.init_kv_namespace(), it),
+        Value::R2(it) => target(to.init_r2_bucket(), it),
+        Value::Queue(it) => target(to.init_queue(), it),
+        Value::Namespace { class, service } => {
+            let mut namespace = to.init_durable_object_namespace();
+            namespace.set_class_name(class);
+            if let Some(service) = service {
+                namespace.set_service_name(service);
+            }
+        }
+        Value::Wrapped { module, entrypoint, inner } => {
+            let mut wrapped = to.init_wrapped();
+            wrapped.set_module_name(module);
+            if let Some(entrypoint) = entrypoint {
+                wrapped.set_entrypoint(entrypoint);
+            }
+            list(inner, |n| wrapped.init_inner_bindings(n), binding);
+        }
+        Value::DebugPort => to.set_workerd_debug_port(()),
+    }
 }

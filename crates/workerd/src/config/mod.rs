@@ -7,7 +7,6 @@ mod exports;
 mod extras;
 mod script;
 mod tree;
-mod wire;
 
 use std::path::Path;
 
