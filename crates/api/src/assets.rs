@@ -27,16 +27,13 @@ const MAX_BODY_BYTES: usize = 48 << 20;
 pub struct Uploading {
     #[serde(flatten)]
     upload: Upload,
-    /// Release 0.2.1 names none.
-    caller: Option<Caller>,
+    caller: Caller,
 }
 
 impl Api {
     pub(crate) fn asset_upload(&self, ticket: &str) -> Result<Upload> {
         let (Uploading { upload, caller }, _) = self.redeem(ticket)?;
-        caller
-            .unwrap_or(Caller::Grant(upload.tenant))
-            .check_still_acts_for(&self.member.catalog(), upload.tenant)?;
+        caller.check_still_acts_for(&self.member.catalog(), upload.tenant)?;
         Ok(upload)
     }
 }
@@ -73,7 +70,7 @@ async fn begin(call: Call, Json(session): Json<Session>) -> Reply {
     let started_ms = stamp(&call.tenant, call.env.wall_ms());
     let (upload, batches) =
         call.assets.begin(call.tenant.id, name, started_ms, base, session.manifest).await?;
-    ok(json!({ "jwt": call.hand_out(&Uploading { upload, caller: Some(call.caller) }), "buckets": batches }))
+    ok(json!({ "jwt": call.hand_out(&Uploading { upload, caller: call.caller }), "buckets": batches }))
 }
 
 /// The upload's ticket is the only credential that comes with the files.

@@ -77,7 +77,7 @@ mod tests {
     fn a_restored_cluster_shuts_the_last_release_out_only_if_it_has_later_groups() {
         for (group, format) in [(GroupId::FIRST - 1, 1), (GroupId::FIRST, 2)] {
             let seed = Seed { homes: [(GroupId(group), String::new())].into(), ..Seed::default() };
-            assert_eq!(seed.state().format(), format);
+            assert_eq!(seed.state().format().0, format);
         }
     }
 }

@@ -22,11 +22,9 @@ pub(crate) struct Envelope {
     pub version: VersionId,
     pub url: String,
     pub cf: String,
-    /// Missing from a node that wouldn't take news out of the answer either.
-    pub kv_news: Option<KvNews>,
-    /// The sender. Missing from a node of 0.2.1, which takes no [late news](crate::late_news), and wouldn't take
-    /// this release's headers out of the answer.
-    pub entry: Option<Address>,
+    pub kv_news: KvNews,
+    /// The sender, which takes any [late news](crate::late_news).
+    pub entry: Address,
     /// HTTP/2 drops the header that says so, and without it a GET would reach its function with no body.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_chunked: bool,
@@ -82,8 +80,8 @@ mod tests {
         let mut request = Request::get("/").header(SHORT_CF, "{\"forged\":1").body(Body::empty()).unwrap();
         let (function, version) = (FunctionId([1; 16]), VersionId([2; 16]));
         let url = "https://shop.example/a?b".into();
-        let envelope =
-            Envelope { function, version, url, cf: cf.into(), kv_news: None, entry: None, is_chunked: false };
+        let (kv_news, entry) = (KvNews::default(), "entry".into());
+        let envelope = Envelope { function, version, url, cf: cf.into(), kv_news, entry, is_chunked: false };
         envelope.put(release, &mut request).unwrap();
         request
     }
@@ -91,7 +89,7 @@ mod tests {
     #[test]
     fn cf_and_the_url_arrive_as_they_were_and_no_header_is_left() {
         let usual = format!("{{\"city\":\"Zürich\"{PLACEHOLDERS}");
-        for release in ["0.2.1", env!("CARGO_PKG_VERSION")] {
+        for release in ["another", env!("CARGO_PKG_VERSION")] {
             for cf in [&usual, "{\"own\":1}", ""] {
                 let mut request = sent(release, cf);
                 Envelope::take(&mut request).unwrap();
@@ -108,6 +106,6 @@ mod tests {
             let request = sent(release, &format!("{{\"asn\":0{PLACEHOLDERS}"));
             request.headers().values().any(|value| value.to_str().unwrap().contains("botManagement"))
         };
-        assert!(has_them("0.2.1") && !has_them(env!("CARGO_PKG_VERSION")));
+        assert!(has_them("another") && !has_them(env!("CARGO_PKG_VERSION")));
     }
 }

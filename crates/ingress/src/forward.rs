@@ -68,8 +68,8 @@ impl Forwarder {
     ) -> Result<Response<Body>, Refusal> {
         let (kv_news, told) = self.kv_writes.news_for(target.tenant.id, node);
         let envelope = Envelope {
-            kv_news: Some(kv_news),
-            entry: Some(member.address().clone()),
+            kv_news,
+            entry: member.address().clone(),
             is_chunked: request.headers().contains_key(TRANSFER_ENCODING),
             function: target.function,
             version: target.version,
@@ -135,13 +135,11 @@ async fn run(
     let target = ingress.target_of(function, version).ok_or(Refusal::CodeUnavailable)?;
     let is_head = request.method() == Method::HEAD;
     let working = ingress.forwarded.token();
-    let running = kv_news.map(|news| ingress.forwarder.kv_writes.hear(target.tenant.id, &news));
-    let entered = entry.as_ref().zip(running.as_ref());
-    let entered =
-        entered.map(|(node, running)| ingress.forwarder.entries.enter(target.tenant.id, node, running));
+    let mut running = ingress.forwarder.kv_writes.hear(target.tenant.id, &kv_news);
+    let entered = ingress.forwarder.entries.enter(target.tenant.id, &entry, &running);
     let mut response = match ingress.run_here(&target, request).await {
         // With no body, the sender has nothing to cancel.
-        Err(Refusal::Overloaded { retry_seconds }) if entry.is_some() => {
+        Err(Refusal::Overloaded { retry_seconds }) => {
             (StatusCode::SERVICE_UNAVAILABLE, [(SHED, HeaderValue::from(retry_seconds))]).into_response()
         }
         answer => {
@@ -150,17 +148,12 @@ async fn run(
             response
         }
     };
-    if let Some(mut running) = running {
-        response.headers_mut().insert(KV_NEWS, to_header(&running.news())?);
-        if let Some(entry) = entry {
-            let more_news = Box::new(move || {
-                let _until_the_body_ends = &entered;
-                running.more_news()
-            });
-            response = response
-                .map(|body| LateNews::follow(body, more_news, ingress.forwarder.peers.clone(), entry));
-        }
-    }
+    response.headers_mut().insert(KV_NEWS, to_header(&running.news())?);
+    let more_news = Box::new(move || {
+        let _until_the_body_ends = &entered;
+        running.more_news()
+    });
+    response = response.map(|body| LateNews::follow(body, more_news, ingress.forwarder.peers.clone(), entry));
     if is_head {
         // The router would state the length of an empty body, as if it were the resource's.
         *response.body_mut() = Body::from_stream(futures::stream::empty::<std::io::Result<Vec<u8>>>());

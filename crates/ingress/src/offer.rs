@@ -33,7 +33,6 @@ struct Offer {
 
 impl Forwarder {
     /// Whether the node takes the request. One that is starting the function is asked again, for about two seconds.
-    /// A node of 0.2.1 ignores an offer, and says only whether it is ready.
     pub async fn offer(
         &self,
         member: &Member,

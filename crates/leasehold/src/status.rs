@@ -27,8 +27,7 @@ pub async fn run(Arguments { cluster, json }: Arguments) -> Result<()> {
     status
         .nodes
         .sort_by_key(|NodeStatus { node, .. }| (node.region.clone(), node.name.len(), node.name.clone()));
-    // A node of 0.2.1 has no roster.
-    let roster: Option<Roster> = api.get(&["roster"]).await.ok();
+    let roster: Roster = api.get(&["roster"]).await?;
     if json {
         let mut all = json!(status);
         for (index, NodeStatus { node, .. }) in status.nodes.iter().enumerate() {
@@ -39,7 +38,7 @@ pub async fn run(Arguments { cluster, json }: Arguments) -> Result<()> {
         println!("{all:#}");
     } else {
         print(&status, &figures);
-        roster.inspect(|roster| print_others(&status, roster));
+        print_others(&status, &roster);
     }
     let describe =
         |Finding { node, detail, .. }| if node.is_empty() { detail } else { format!("{node}: {detail}") };

@@ -252,9 +252,9 @@ impl Member {
         self.shared.inheriting.subscribe()
     }
 
-    /// Whether a node of release 0.2 is still live.
-    pub fn has_older_nodes(&self) -> bool {
-        self.shared.view.borrow().map.live_nodes().any(|node| node.is_of_older_release())
+    /// What every process of the cluster reads, and so what may be written and sent. It never falls.
+    pub fn format(&self) -> leasehold_model::Format {
+        self.shared.view.borrow().map.format()
     }
 
     /// Every node that has not been expired, this one included.

@@ -187,8 +187,6 @@ impl Link {
         let address = self.leader.borrow().as_ref()?.address.clone();
         match Reply::decode(&self.transport.call(&address, Request::LastChange(me).encode()).await.ok()?) {
             Ok(Reply::LastChange(version)) => Some(version),
-            // A leader of 0.2.1 can't show it, and functions must serve through an outage during an upgrade too.
-            Ok(Reply::Unreadable(_)) => Some(StateVersion::default()),
             _ => None,
         }
     }

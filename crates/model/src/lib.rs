@@ -6,6 +6,7 @@ mod cache;
 pub mod catalog;
 mod env;
 mod flaws;
+mod format;
 mod ids;
 mod names;
 mod paused;
@@ -19,6 +20,7 @@ pub mod version;
 pub use cache::{LoadingLru, Lru};
 pub use env::{Env, Machine, Task, Tick, TimedOut};
 pub use flaws::*;
+pub use format::{Format, FormatTooLow};
 pub use ids::{
     BadId, Digest, Epoch, FunctionId, Incarnation, NamespaceId, ObjectId, Slot, TenantId, VersionId,
 };

@@ -3,13 +3,13 @@
 //! | Bytes | Field |
 //! | --- | --- |
 //! | 4 | Magic, one for each kind of record |
-//! | 2 | Format version, little-endian |
+//! | 2 | [`Format`], little-endian |
 //! | 8 | XXH3-64 of the rest, little-endian |
 //! | 4 | Length of the body before compression, little-endian |
 //! | rest | The body: CBOR, as one LZ4 block |
 //!
 //! Fields go by name and unknown ones are skipped, so a release may add a field that has a default
-//! and still share a cluster with the release before. Any other change raises the version, which
+//! and still share a cluster with the release before. Any other change raises the format, which
 //! older releases refuse rather than misread.
 
 use bytes::{Buf, BufMut, Bytes};
@@ -19,8 +19,8 @@ use serde::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The newest format that this release reads.
-pub const FORMAT: u16 = 2;
+use crate::Format;
+
 const HEADER_BYTES: usize = 18;
 /// LZ4 can't shrink anything more than this, so a longer claim is damage.
 const MAX_RATIO: usize = 256;
@@ -37,8 +37,8 @@ pub trait Record: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];
 
     /// The oldest format whose readers would all understand this record.
-    fn format(&self) -> u16 {
-        1
+    fn format(&self) -> Format {
+        Format::FIRST
     }
 
     fn encode(&self) -> Bytes {
@@ -59,7 +59,7 @@ pub trait Record: Serialize + DeserializeOwned {
             return Err(damaged(&"wrong header"));
         }
         let format = bytes.get_u16_le();
-        if format > FORMAT {
+        if Format(format) > Format::NEWEST {
             return Err(Unreadable::TooNew(format));
         }
         if bytes.get_u64_le() != xxh3_64(bytes) {
@@ -77,14 +77,14 @@ pub trait Record: Serialize + DeserializeOwned {
 }
 
 pub fn wrap(magic: [u8; 4], body: &[u8]) -> Bytes {
-    wrap_as(magic, 1, body)
+    wrap_as(magic, Format::FIRST, body)
 }
 
-fn wrap_as(magic: [u8; 4], format: u16, body: &[u8]) -> Bytes {
+fn wrap_as(magic: [u8; 4], format: Format, body: &[u8]) -> Bytes {
     let rest = lz4_flex::block::compress_prepend_size(body);
     let mut bytes = Vec::with_capacity(HEADER_BYTES + rest.len());
     bytes.put_slice(&magic);
-    bytes.put_u16_le(format);
+    bytes.put_u16_le(format.0);
     bytes.put_u64_le(xxh3_64(&rest));
     bytes.put_slice(&rest);
     bytes.into()

@@ -13,7 +13,7 @@ use crate::Secret;
 #[async_trait::async_trait]
 pub trait Admission: Send + Sync + 'static {
     fn greeting(&self) -> Vec<u8>;
-    /// A peer of 0.2.1 sends no greeting.
+    /// `None` is a peer that sends no greeting.
     async fn judge(&self, greeting: Option<&[u8]>) -> Result<(), String>;
     /// This process accepted the greeting, and the peer has said whether it accepts this one's.
     fn answered(&self, greeting: &[u8], is_accepted: bool);

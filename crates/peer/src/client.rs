@@ -156,12 +156,6 @@ impl Peers {
         }
     }
 
-    /// Whether the process at that address would greet this one, as those of 0.2.1 don't. Neither judges the other.
-    pub async fn greets(&self, to: &Address) -> io::Result<bool> {
-        let stream = tokio::time::timeout(CONNECT_TIMEOUT, self.shake_hands(to, None)).await??;
-        Ok(tls::peer_greets(stream.get_ref().1))
-    }
-
     async fn dial(&self, to: &Address, protocol: Option<&[u8]>) -> io::Result<TlsStream<TcpStream>> {
         let dial = async {
             let mut stream = self.shake_hands(to, protocol).await?;

@@ -16,8 +16,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::Credentials;
 
 const NAME: &str = "peer.leasehold.invalid";
-/// A second name in the certificate of a process that sends a greeting. 0.2.1 ignores it, whereas it
-/// would refuse an application protocol that it doesn't know.
+/// A second name in the certificate of a process that sends a greeting, so that one which doesn't is
+/// refused with a reason, and not waited for.
 const GREETS: &str = "greets.leasehold.invalid";
 /// The PKCS #8 wrapping of an Ed25519 seed (RFC 8410).
 const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];

@@ -46,9 +46,7 @@ impl Default for Nesting {
 impl Runtimes {
     /// Notes one function's call on another, and says how deep in a possible loop it is. Most get 0.
     pub fn depth_of(&self, caller: &Requester, callee: FunctionId, hop: Hop) -> u8 {
-        let launcher = &self.pool.launcher;
-        let depth = launcher.nesting.depth_of(caller.version.function, caller.depth, callee, hop);
-        if depth > 0 && (launcher.node.has_older_nodes)() { 0 } else { depth }
+        self.pool.launcher.nesting.depth_of(caller.version.function, caller.depth, callee, hop)
     }
 }
 

@@ -12,16 +12,10 @@ pub struct Surroundings {
     /// asked for up to once a second, while code dials out.
     pub hosts: ClusterHosts,
     pub collector: Option<Arc<dyn Collector>>,
-    /// Whether some objects may be on nodes of release 0.2.1, which refuse a call with a depth.
-    pub has_older_nodes: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Default for Surroundings {
     fn default() -> Self {
-        Self {
-            hosts: Box::new(|| async { Vec::new() }.boxed()),
-            collector: None,
-            has_older_nodes: Arc::new(|| false),
-        }
+        Self { hosts: Box::new(|| async { Vec::new() }.boxed()), collector: None }
     }
 }

@@ -45,10 +45,6 @@ pub fn add_ticket(call: &Call, database: NamespaceId, uri: &mut Uri) -> Result<(
 /// For `/transfer/<database>/<file>`.
 pub async fn require_ticket(State(api): State<Api>, request: Request, next: Next) -> Result<Response> {
     let ticket = request.uri().query().and_then(|query| query.strip_prefix(PARAMETER));
-    // A node of 0.2.1 hands out URLs with no ticket, and would take this one anyway.
-    if ticket.is_none() && api.member.has_older_nodes() {
-        return Ok(next.run(request).await);
-    }
     let (Transfer { caller, tenant, database }, _) = api.redeem(ticket.unwrap_or_default())?;
     ensure(request.uri().path().starts_with(&format!("/transfer/{database}/")), || {
         ApiError::forbidden("this ticket is for another database")

@@ -16,11 +16,7 @@ pub struct Mark {
 
 impl Mark {
     pub fn new(env: &Env, address: &Address) -> Self {
-        Self { number: env.random(), ..Self::at(address) }
-    }
-
-    fn at(address: &Address) -> Self {
-        Self { file: xxh3_64(address.0.as_bytes()), number: 0 }
+        Self { file: xxh3_64(address.0.as_bytes()), number: env.random() }
     }
 
     fn key(self) -> String {
@@ -37,10 +33,5 @@ impl Mark {
 
     pub async fn is_in(self, bucket: &Bucket) -> Result<bool, BucketError> {
         Ok(find(bucket, &self.key()).await?.is_some_and(|content| content == self.content()))
-    }
-
-    /// Whether any process at that address has left a mark. Those of 0.2.1 leave none.
-    pub async fn any_from(address: &Address, bucket: &Bucket) -> Result<bool, BucketError> {
-        Ok(find(bucket, &Self::at(address).key()).await?.is_some())
     }
 }

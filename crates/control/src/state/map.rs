@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use leasehold_bucket::BucketUrl;
-use leasehold_model::{Address, Epoch, GroupId, Incarnation, Jurisdiction, flaw};
+use leasehold_model::{Address, Epoch, Format, GroupId, Incarnation, Jurisdiction, flaw};
 use leasehold_storage::EstateId;
 use serde::{Deserialize, Serialize};
 
@@ -38,10 +38,6 @@ impl Node {
     /// What the leader calls a node that has joined under another's name.
     pub fn namesake(name: &str, address: &Address) -> String {
         format!("{name}@{address}")
-    }
-
-    pub fn is_of_older_release(&self) -> bool {
-        self.release.starts_with("0.2.")
     }
 
     /// The region whose tenants it goes on serving if it is cut off from the control bucket.
@@ -92,6 +88,11 @@ pub struct Map {
 }
 
 impl Map {
+    /// What the cluster's processes may write and send.
+    pub fn format(&self) -> Format {
+        if self.allows_scribes { Format::V0_3 } else { Format::FIRST }
+    }
+
     pub(super) fn apply(&mut self, change: &Change) {
         match *change {
             Change::Join(ref node) => {

@@ -9,7 +9,7 @@ mod ranges;
 
 use imbl::OrdMap;
 use leasehold_model::{
-    Epoch, GroupId, Incarnation, TenantId,
+    Epoch, Format, GroupId, Incarnation, TenantId,
     catalog::{Catalog, Conflict, Transaction},
 };
 use leasehold_storage::EstateId;
@@ -57,8 +57,8 @@ pub struct Batch {
 impl Record for Batch {
     const MAGIC: [u8; 4] = *b"LHcb";
 
-    fn format(&self) -> u16 {
-        if self.changes.contains(&Change::AllowScribes) { 2 } else { 1 }
+    fn format(&self) -> Format {
+        if self.changes.contains(&Change::AllowScribes) { Format::V0_3 } else { Format::FIRST }
     }
 }
 
@@ -76,9 +76,8 @@ pub struct State {
 impl Record for State {
     const MAGIC: [u8; 4] = *b"LHcs";
 
-    /// Release 0.2.1 would skip the field, and then take shared logs for damage. This makes it refuse.
-    fn format(&self) -> u16 {
-        if self.map.allows_scribes { 2 } else { 1 }
+    fn format(&self) -> Format {
+        self.map.format()
     }
 }
 

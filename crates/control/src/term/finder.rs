@@ -20,9 +20,4 @@ impl LeaderFinder {
         }
         Ok(self.leader.clone())
     }
-
-    /// The last key in that leader's log. It changes several times a second while the leader lives.
-    pub async fn end_of_log(&self, bucket: &Bucket) -> Result<Option<String>, BucketError> {
-        Ok(bucket.list(&format!("control/logs/{}/", self.term)).await?.pop().map(|file| file.key))
-    }
 }

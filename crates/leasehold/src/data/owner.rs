@@ -46,7 +46,7 @@ pub struct Upload {
     /// Without `replace`: overwrite it all the same if its owner can't read it.
     #[serde(default)]
     pub replace_if_lost: bool,
-    /// For `replace`, from the owner's [`Tickets`]. The command of 0.2.1 sends none.
+    /// For `replace`, from the owner's [`Tickets`].
     pub ticket: Option<u64>,
     pub index_bytes: u32,
 }
@@ -228,7 +228,8 @@ async fn write(node: &Imports, storage: &Storage, shard: ShardId, upload: &Uploa
         };
         return Err(ApiError::new(StatusCode::CONFLICT, 10000, why));
     };
-    if upload.ticket.is_some_and(|ticket| !node.tickets.redeem(upload.key, object.epoch(), ticket)) {
+    let is_newest = |ticket| node.tickets.redeem(upload.key, object.epoch(), ticket);
+    if upload.replace && !upload.ticket.is_some_and(is_newest) {
         return Err(ApiError::unavailable(
             "the object moved, or another command came for it meanwhile; try again",
         ));

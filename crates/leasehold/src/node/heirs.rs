@@ -22,7 +22,7 @@ const PATH: &str = "/heir/warm";
 /// The leader expects a release within 4 s of its recall.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// Any answer will do. A node of 0.2.1 doesn't know the question.
+/// An heir that can't be asked only starts cold.
 pub async fn until_warm(heirs: Heirs, peers: &Peers) {
     let ask = async |(heir, groups)| {
         let groups = serde_json::to_vec(&groups).expect("it is plain data");

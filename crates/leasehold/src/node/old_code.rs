@@ -29,9 +29,10 @@ pub async fn until_closed(member: Member, peers: Peers, tenant: TenantId, groups
     let ask = async |owner: Address| {
         loop {
             let question = Request::post(format!("{PATH}/{tenant}")).body(Body::empty());
-            // Any answer will do. A node of 0.2.1 doesn't know the question.
             let has_answered = tokio::select! {
-                answer = peers.request(&owner, question.expect("the path is valid")) => answer.is_ok(),
+                answer = peers.request(&owner, question.expect("the path is valid")) => {
+                    answer.is_ok_and(|answer| answer.status().is_success())
+                }
                 () = member.until_silent(&owner) => false,
             };
             if has_answered || !owners().contains(&owner) {

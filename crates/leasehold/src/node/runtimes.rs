@@ -1,6 +1,6 @@
 //! Starts the node's runtime processes as the operator has set them, and stops those that may not run.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use anyhow::Context;
 use leasehold_member::Member;
@@ -31,13 +31,12 @@ pub async fn start(
     if let Some(megabytes) = settings.memory_budget_mb {
         options.memory_budget_bytes = megabytes.saturating_mul(1 << 20);
     }
-    let (bucket, watched) = (process.buckets.control(), member.clone());
+    let bucket = process.buckets.control();
     let neighbours = CodePeers::new(member.clone(), process.peers.clone());
     let versions = Versions::new(bucket.clone(), &process.secret).with_neighbours(neighbours);
     let surroundings = Surroundings {
         hosts: machines::source(member.clone(), bucket.clone()).await,
         collector: collector::start(&settings.collector, member)?,
-        has_older_nodes: Arc::new(move || watched.has_older_nodes()),
     };
     Runtimes::start(options, versions, surroundings).await.context("cannot start runtime processes")
 }

@@ -6,9 +6,6 @@
 //!
 //! Two processes that have each agreed with a third need not look. Every node agrees with the
 //! leader, so nodes meet each other without the store.
-//!
-//! A process of 0.2.1 can prove nothing. It is admitted for a day after a leader of 0.2.1 was seen
-//! to write to this bucket, which it does during an upgrade and never does to a copy.
 
 #[cfg(test)]
 mod tests;
@@ -16,7 +13,7 @@ mod tests;
 use std::{
     collections::{HashSet, VecDeque},
     net::IpAddr,
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -29,10 +26,6 @@ use serde::{Deserialize, Serialize};
 
 /// How many coordinators a greeting names.
 const WITNESSES: usize = 8;
-const UPGRADE_TIME: Duration = Duration::from_secs(24 * 3600);
-/// Together, several of a leader's heartbeats.
-const LOOKS: u32 = 10;
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 const GREET_LEADER_EVERY: Duration = Duration::from_secs(1);
 /// Refused peers call again many times a second.
 const QUIET_TIME: Duration = Duration::from_secs(10);
@@ -43,7 +36,7 @@ struct Greeting {
     is_coordinator: bool,
     /// The last coordinators that the sender has agreed with.
     witnesses: VecDeque<Mark>,
-    /// For how much longer it admits processes of 0.2.1.
+    /// Always zero. Release 0.3.0 can't read a greeting without it.
     upgrade_left: Duration,
 }
 
@@ -57,7 +50,6 @@ struct Known {
     found: HashSet<Mark>,
     agreed: HashSet<Mark>,
     witnesses: VecDeque<Mark>,
-    upgrade_until: Tick,
     next_complaint: Tick,
     next_repair: Tick,
 }
@@ -69,29 +61,23 @@ pub struct SameBucket {
     mark: Mark,
     is_coordinator: bool,
     known: Arc<Mutex<Known>>,
-    /// Held while watching for a leader of 0.2.1.
-    watching: Arc<tokio::sync::Mutex<()>>,
-    peers: Arc<OnceLock<Peers>>,
 }
 
 impl SameBucket {
     /// The mark must be in the bucket already.
     pub fn new(env: Env, bucket: Bucket, mark: Mark, is_coordinator: bool) -> Self {
         let known = Known { agreed: [mark].into(), ..Known::default() };
-        let (watching, peers) = Default::default();
-        Self { env, bucket, mark, is_coordinator, known: Arc::new(known.into()), watching, peers }
+        Self { env, bucket, mark, is_coordinator, known: Arc::new(known.into()) }
     }
 
     /// What the process shows to its peers, and its way to them.
     pub fn guard(&self, secret: Secret, listening_on: Option<IpAddr>) -> (Credentials, Peers) {
         let credentials = Credentials { secret, admission: Some(Arc::new(self.clone())) };
-        let peers = self.peers.get_or_init(|| Peers::new(credentials.clone(), listening_on));
-        (credentials, peers.clone())
+        (credentials.clone(), Peers::new(credentials, listening_on))
     }
 
     /// Has a standby agree with each leader, so that its own takeover needs no look at any mark.
     pub async fn greet_leaders(self, peers: Peers) {
-        self.is_upgrading().await;
         let (mut finder, mut greeted) = (LeaderFinder::default(), None);
         loop {
             if let Ok(Some(leader)) = finder.leader(&self.bucket).await
@@ -115,51 +101,10 @@ impl SameBucket {
         look.await.unwrap_or_else(|ended| Err(BucketError::Unavailable(ended.to_string())))
     }
 
-    async fn is_upgrading(&self) -> bool {
-        let is_known = || self.env.now() < self.known.lock().upgrade_until;
-        if !is_known() {
-            if let Ok(watching) = self.watching.clone().try_lock_owned() {
-                let this = self.clone();
-                tokio::spawn(async move {
-                    if this.sees_old_leader_write().await == Ok(true) {
-                        this.known.lock().upgrade_until = this.env.now() + UPGRADE_TIME;
-                    }
-                    drop(watching);
-                });
-            }
-            drop(self.watching.lock().await);
-        }
-        is_known()
-    }
-
-    async fn sees_old_leader_write(&self) -> Result<bool, BucketError> {
-        let mut finder = LeaderFinder::default();
-        let Some(leader) = finder.leader(&self.bucket).await? else { return Ok(false) };
-        // After a roll back, a mark stays at an address that 0.2.1 has taken again.
-        if Mark::any_from(&leader, &self.bucket).await?
-            && let Some(peers) = self.peers.get()
-            && peers.greets(&leader).await.unwrap_or(true)
-        {
-            return Ok(false);
-        }
-        let first = finder.end_of_log(&self.bucket).await?;
-        for _ in 0..LOOKS {
-            self.env.sleep(LOOK_EVERY).await;
-            if first.is_some() && finder.end_of_log(&self.bucket).await? > first {
-                // A successor's seal makes a log longer too, but its claim comes first.
-                return Ok(finder.leader(&self.bucket).await? == Some(leader));
-            }
-        }
-        Ok(false)
-    }
-
     async fn examine(&self, greeting: Option<&[u8]>) -> Result<(), String> {
         let url = self.bucket.url();
-        let Some(greeting) = greeting else {
-            return self.is_upgrading().await.then_some(()).ok_or_else(|| {
-                format!("it is of 0.2.1, and no leader of 0.2.1 writes to the bucket {url}; upgrade it")
-            });
-        };
+        let greeting =
+            greeting.ok_or("it is of a release before 0.3.0, and only 0.3.0 can run beside this one")?;
         let Greeting { mark, witnesses, .. } =
             Greeting::decode(greeting).map_err(|cause| format!("its greeting can't be read: {cause}"))?;
         let is_known = {
@@ -186,8 +131,7 @@ impl SameBucket {
 #[async_trait::async_trait]
 impl Admission for SameBucket {
     fn greeting(&self) -> Vec<u8> {
-        let known = self.known.lock();
-        let (witnesses, upgrade_left) = (known.witnesses.clone(), known.upgrade_until - self.env.now());
+        let (witnesses, upgrade_left) = (self.known.lock().witnesses.clone(), Duration::ZERO);
         Greeting { mark: self.mark, is_coordinator: self.is_coordinator, witnesses, upgrade_left }
             .encode()
             .into()
@@ -202,7 +146,7 @@ impl Admission for SameBucket {
     }
 
     fn answered(&self, greeting: &[u8], is_accepted: bool) {
-        let Ok(Greeting { mark, is_coordinator, upgrade_left, .. }) = Greeting::decode(greeting) else {
+        let Ok(Greeting { mark, is_coordinator, .. }) = Greeting::decode(greeting) else {
             return;
         };
         let mut known = self.known.lock();
@@ -210,11 +154,6 @@ impl Admission for SameBucket {
             if known.agreed.insert(mark) && is_coordinator {
                 known.witnesses.push_front(mark);
                 known.witnesses.truncate(WITNESSES);
-            }
-            // Only a process that knows of no upgrade takes the peer's word, or the two would keep
-            // adding their messages' delays to it.
-            if known.upgrade_until == Tick::default() && !upgrade_left.is_zero() {
-                known.upgrade_until = self.env.now() + upgrade_left;
             }
         } else if self.is_due(&mut known.next_repair) {
             tracing::warn!("a peer can't find this process's mark in its bucket; is this bucket a copy?");

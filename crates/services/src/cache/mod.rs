@@ -102,7 +102,7 @@ impl Cache {
             .owner(ShardId(shard))
         {
             Some(Owner::Local(storage)) => {
-                // Nodes of 0.2.1 don't name the tenant, so their puts have one share between them.
+                // A request for a ticket names no tenant, and takes nothing from a share.
                 let tenant = wire::header(request.headers(), TENANT).and_then(|id| id.parse().ok());
                 cache.serve(&storage, tenant.unwrap_or(TenantId([0; 16])), ShardId(shard), id, request).await
             }
@@ -163,17 +163,14 @@ impl Cache {
         }
     }
 
-    /// A put goes with a ticket, unless its owner is of 0.2.1, which has none.
+    /// A put goes with a ticket.
     async fn send(&self, owner: &Address, mut request: Request) -> Result<Response, CallError> {
         if request.method() == Method::PUT {
             let mut asking = bodiless("RESERVE");
             *asking.uri_mut() = request.uri().clone();
             let answer = self.node.peers.request(owner, asking).await?;
-            if let Some(ticket) = answer.headers().get(TICKET) {
-                request.headers_mut().insert(TICKET, ticket.clone());
-            } else if answer.status() != StatusCode::NOT_FOUND {
-                return Err(CallError::NotSent(format!("{owner} gave no ticket")));
-            }
+            let refused = || CallError::NotSent(format!("{owner} gave no ticket"));
+            request.headers_mut().insert(TICKET, answer.headers().get(TICKET).ok_or_else(refused)?.clone());
         }
         self.node.peers.request(owner, request).await
     }

@@ -85,7 +85,7 @@ impl Deadlines {
     }
 }
 
-/// The second field is empty, but nodes of 0.2.1 send and expect it.
+/// The second field is empty, but nodes of 0.3.0 send and expect it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Renew(pub LeaseId, pub ());
 

@@ -41,8 +41,6 @@ impl Leader {
         (SUSPICION..LONGEST_IN_OVERLOAD).contains(&(now - lease.heard))
             && !lease.dismissed
             && map.standing(node) == Some(Standing::Serving)
-            // It would say that it is well whatever its state.
-            && !map.nodes[&node].is_of_older_release()
             && reports().any(|peer| peer.reached.iter().flatten().any(|it| *it == node))
             && !reports().any(|peer| peer.cannot_reach.contains_key(&node))
             && !map.runs_of(node).any(|(_, holding)| holding.leaving)

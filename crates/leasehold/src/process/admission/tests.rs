@@ -1,5 +1,4 @@
 use leasehold_bucket::BucketUrl;
-use leasehold_coordinator::{Coordinator, CoordinatorConfig};
 use leasehold_model::{Address, Transport};
 use leasehold_peer::{control_router, serve};
 use tokio::net::TcpListener;
@@ -11,7 +10,7 @@ struct Process {
     peers: Peers,
 }
 
-/// With no bucket, it is a process of 0.2.1.
+/// With no bucket, it sends no greeting.
 async fn start(bucket: Option<&Bucket>, is_coordinator: bool) -> Process {
     let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let address = Address::from(listener.local_addr().unwrap().to_string().as_str());
@@ -26,16 +25,6 @@ async fn start(bucket: Option<&Bucket>, is_coordinator: bool) -> Process {
     };
     tokio::spawn(serve(listener, credentials, control_router(async |message| message), drop));
     Process { address, peers }
-}
-
-async fn lead(bucket: &Bucket, process: &Process) -> Coordinator {
-    let (buckets, config) =
-        (leasehold_bucket::Buckets::new(bucket.clone()), CoordinatorConfig::new(process.address.clone()));
-    let leader = Coordinator::start(Env::system(), buckets, Arc::new(process.peers.clone()), config);
-    while bucket.list("control/logs/").await.unwrap().is_empty() {
-        tokio::time::sleep(LOOK_EVERY).await;
-    }
-    leader
 }
 
 async fn talks(from: &Process, to: &Process) -> bool {
@@ -86,27 +75,9 @@ async fn a_mark_that_was_deleted_is_left_again() {
 }
 
 #[tokio::test]
-async fn a_process_of_the_last_release_is_admitted_only_where_its_leader_writes() {
-    let (bucket, old) = (Bucket::in_memory(), start(None, true).await);
-    let leader = lead(&bucket, &old).await;
-    let (upgraded, drill) =
-        (start(Some(&bucket), false).await, start(Some(&copy_of(&bucket).await), false).await);
-    assert!(talks(&upgraded, &old).await && talks(&old, &upgraded).await);
-    assert!(!talks(&drill, &old).await && !talks(&old, &drill).await);
-
-    leader.stop().await;
-    let later = start(Some(&bucket), false).await;
-    assert!(talks(&later, &upgraded).await && talks(&later, &old).await);
-}
-
-#[tokio::test]
-async fn a_mark_at_the_leaders_address_counts_only_while_the_leader_is_new() {
-    let (bucket, old) = (Bucket::in_memory(), start(None, true).await);
-    Mark::new(&Env::system(), &old.address).leave_in(&bucket).await.unwrap();
-    let _rolled_back = lead(&bucket, &old).await;
-    assert!(talks(&start(Some(&bucket), false).await, &old).await);
-
-    let bucket = Bucket::in_memory();
-    let _new = lead(&bucket, &start(Some(&bucket), true).await).await;
-    assert!(!talks(&start(Some(&bucket), false).await, &old).await);
+async fn a_process_that_sends_no_greeting_is_refused_as_too_old() {
+    let (new, old) = (start(Some(&Bucket::in_memory()), false).await, start(None, true).await);
+    let refusal = new.peers.call(&old.address, "hello".into()).await.unwrap_err();
+    assert!(refusal.to_string().contains("a release before 0.3.0"), "{refusal}");
+    assert!(!talks(&old, &new).await);
 }
