@@ -8,6 +8,7 @@ mod env;
 mod flaws;
 mod format;
 mod ids;
+pub mod json;
 mod names;
 mod paused;
 mod placement;
