@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_model::look_up;
 use object_store::{
     BackoffConfig, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder},
+    aws::{AmazonS3, AmazonS3Builder, Checksum},
     client::{HttpClient, HttpConnector},
     path::Path,
     prefix::PrefixStore,
@@ -94,7 +94,11 @@ impl S3Store {
         if address.is_express {
             http = HttpClient::new(Sessions::new(http, keys, &address.base, service.region));
         }
-        let builder = builder.with_http_connector(Through(http));
+        let mut builder = builder.with_http_connector(Through(http));
+        if !address.is_express {
+            // Under Object Lock, Amazon refuses a put without one. The signature needs this hash anyway.
+            builder = builder.with_checksum_algorithm(Checksum::SHA256);
+        }
         let prefix = Path::from_url_path(url.path()).map_err(|error| unusable(&error))?;
         let build = |builder: AmazonS3Builder| {
             builder
@@ -127,6 +131,12 @@ impl S3Store {
     }
 }
 
+/// Callers act on a file's absence, so only the store's word on that file counts. A 404 may also be about the whole
+/// bucket, or come from a gateway whose store is restarting.
+fn is_absent(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::NotFound { .. }) && error.to_string().contains("NoSuchKey")
+}
+
 fn unavailable(error: &object_store::Error) -> BucketError {
     let text = error.to_string();
     if text.contains("NoSuchBucket") {
@@ -145,12 +155,7 @@ impl Store for S3Store {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         match async { self.files().await.get_opts(&key.into(), options).await?.bytes().await }.await {
             Ok(content) => Ok(content),
-            // Callers act on a file's absence, so a 404 about the whole bucket must not pass for one.
-            Err(error @ object_store::Error::NotFound { .. })
-                if !error.to_string().contains("NoSuchBucket") =>
-            {
-                Err(BucketError::NotFound)
-            }
+            Err(error) if is_absent(&error) => Err(BucketError::NotFound),
             Err(error) if error.to_string().contains("InvalidRange") => Ok(Bytes::new()),
             Err(error) => Err(unavailable(&error)),
         }
@@ -191,8 +196,8 @@ impl Store for S3Store {
             self.files().await.delete_stream(stream::iter(keys).map(|key| Ok(key.into())).boxed());
         while let Some(result) = results.next().await {
             match result {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(unavailable(&error)),
+                Err(error) if !is_absent(&error) => return Err(unavailable(&error)),
+                _ => {}
             }
         }
         Ok(())

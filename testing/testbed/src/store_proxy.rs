@@ -207,7 +207,7 @@ impl StoreProxy {
                     "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>".into(),
                 ));
             }
-            Treatment::Forget => return Ok(Response::builder().status(404).body(Full::default())?),
+            Treatment::Forget => return Ok(rejection(StatusCode::NOT_FOUND)),
             Treatment::DelayRequest(delay) => tokio::time::sleep(delay).await,
             _ => {}
         }
@@ -256,6 +256,7 @@ fn is_listing(uri: &Uri) -> bool {
 
 fn rejection(status: StatusCode) -> Response<Full<Bytes>> {
     let code = match status {
+        StatusCode::NOT_FOUND => "NoSuchKey",
         StatusCode::CONFLICT => "ConditionalRequestConflict",
         StatusCode::SERVICE_UNAVAILABLE => "SlowDown",
         _ => "InternalError",

@@ -66,7 +66,11 @@ impl HttpService for Mock {
     }
 }
 
-fn open(mock: &Mock, query: &str, variables: &[(&str, &str)]) -> Result<S3Store, OpenError> {
+fn open(
+    mock: &(impl HttpService + Clone),
+    query: &str,
+    variables: &[(&str, &str)],
+) -> Result<S3Store, OpenError> {
     let services = [
         ("AWS_ENDPOINT_URL", "http://127.0.0.1:9000"),
         ("AWS_ENDPOINT_URL_STS", "https://127.0.0.1:9001"),
@@ -169,4 +173,50 @@ fn a_log_bucket_on_another_store_than_the_control_bucket_says_so() {
     assert!(log.on_store_of(&control).shares_store_with(&control));
     assert!(log.apart_from(&control).on_store_of(&control).is_same_as(&log));
     assert_eq!(log.apart_from(&"s3://control/p".parse().unwrap()), log);
+}
+
+/// Answers everything with a 404 that has this body.
+#[derive(Clone, Debug)]
+struct Absent(&'static str);
+
+#[async_trait::async_trait]
+impl HttpService for Absent {
+    async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+        Ok(http::Response::builder().status(404).body(self.0.to_owned().into()).unwrap())
+    }
+}
+
+#[tokio::test]
+async fn only_the_stores_own_word_says_that_a_file_is_absent_or_deleted() {
+    let store = |body| open(&Absent(body), "", &FIXED_KEYS).unwrap();
+    let absent = store("<Error><Code>NoSuchKey</Code></Error>");
+    assert_eq!(absent.get("a", None).await, Err(BucketError::NotFound));
+    for body in ["404 page not found\n", "", "<Error><Code>NoSuchBucket</Code></Error>"] {
+        let store = store(body);
+        for answer in [store.get("a", None).await.map(drop), store.delete(vec!["a".into()]).await] {
+            assert!(matches!(answer, Err(BucketError::Unavailable(_))), "{body}: {answer:?}");
+        }
+    }
+}
+
+/// Refuses a put without a checksum, as Amazon does in a bucket with a default retention.
+#[derive(Clone, Debug)]
+struct Locked;
+
+#[async_trait::async_trait]
+impl HttpService for Locked {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        // Of "abc", from FIPS 180.
+        let is_right = |sum| sum == "ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=";
+        let status =
+            if request.headers().get("x-amz-checksum-sha256").is_some_and(is_right) { 200 } else { 400 };
+        Ok(http::Response::builder().status(status).header("etag", "0").body(String::new().into()).unwrap())
+    }
+}
+
+#[tokio::test]
+async fn a_bucket_with_object_lock_takes_puts() {
+    let store = open(&Locked, "", &FIXED_KEYS).unwrap();
+    assert_eq!(store.put("a", "abc".into()).await, Ok(()));
+    assert_eq!(store.create("b", "abc".into()).await, Ok(()));
 }
