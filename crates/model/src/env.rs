@@ -135,10 +135,10 @@ impl Env {
         F: Future<Output = Vec<BoxFuture<'static, Option<u64>>>> + Send + 'static,
     {
         let peers: Peers = Box::new(move || peers().boxed());
-        self.spawn(self.witnessed.clone().expect("the clock has a witness").compare_with(peers));
+        self.witnessed.clone().expect("the clock has a witness").compare_with(peers);
     }
 
-    /// Waits for the witness's first answer, if there is a witness. Before that, the machine's clock is unchecked.
+    /// Waits for the witness's first answer and the peers', if there are any. Before that, the machine's clock is unchecked.
     pub async fn until_witnessed(&self) {
         if let Some(clock) = &self.witnessed {
             clock.until_heard().await;

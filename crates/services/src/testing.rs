@@ -18,6 +18,7 @@ pub const START_MS: u64 = 1_798_761_600_000;
 pub struct Driven<O: Object> {
     pub now_ms: u64,
     pub wake_ms: Option<u64>,
+    pub env: Env,
     catalog: Catalog,
     jobs: Vec<O::Job>,
     copy: File,
@@ -36,8 +37,9 @@ fn open<O: Object>(copy: &File) -> Database<O> {
 impl<O: Object> Driven<O> {
     pub fn new() -> Self {
         let copy = tempfile::tempfile().unwrap();
-        let (catalog, database) = (Catalog::default(), open(&copy));
-        let mut driven = Self { now_ms: START_MS, wake_ms: None, catalog, jobs: Vec::new(), copy, database };
+        let (env, catalog, database) = (Env::system(), Catalog::default(), open(&copy));
+        let mut driven =
+            Self { now_ms: START_MS, wake_ms: None, env, catalog, jobs: Vec::new(), copy, database };
         driven.edit(Edit::PutTenant(Tenant::new(TENANT, "acme", GroupId(0))));
         driven.edit(Edit::PutFunction(function()));
         driven
@@ -51,7 +53,7 @@ impl<O: Object> Driven<O> {
     }
 
     pub fn turn<T>(&mut self, calls: impl FnOnce(&mut O, &Turn) -> Result<T>) -> T {
-        let moment = Moment { now_ms: self.now_ms, catalog: &self.catalog, env: &Env::system() };
+        let moment = Moment { now_ms: self.now_ms, catalog: &self.catalog, env: &self.env };
         let (value, effects) = self.database.turn(moment, calls).unwrap();
         self.wake_ms = effects.wake_ms;
         self.jobs.extend(effects.jobs);

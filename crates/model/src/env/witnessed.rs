@@ -32,6 +32,7 @@ pub(super) struct Witnessed {
     witness: Witness,
     state: Mutex<State>,
     has_heard: watch::Sender<bool>,
+    awaits_peers: watch::Sender<bool>,
     witness_jumped: Notify,
 }
 
@@ -98,14 +99,15 @@ impl Witnessed {
             held: None,
             has_peers: false,
         };
-        let (state, has_heard) = (Mutex::new(state), watch::Sender::new(false));
-        let clock = Arc::new(Self { machine, witness, state, has_heard, witness_jumped: Notify::new() });
+        let (state, (has_heard, awaits_peers, witness_jumped)) = (Mutex::new(state), Default::default());
+        let clock = Arc::new(Self { machine, witness, state, has_heard, awaits_peers, witness_jumped });
         clock.machine.spawn(clock.clone().ask());
         clock
     }
 
     pub async fn until_heard(&self) {
         _ = self.has_heard.subscribe().wait_for(|has_heard| *has_heard).await;
+        _ = self.awaits_peers.subscribe().wait_for(|awaits| !*awaits).await;
     }
 
     pub fn read(self: &Arc<Self>) -> Readings {

@@ -13,6 +13,8 @@ use super::expression::Expression;
 
 /// After a long outage, an expression owes its first missed occurrence and those of this window.
 const CATCH_UP_MS: u64 = 5 * 60_000;
+/// A new expression waits no longer than this for a clock that is ahead. Cloudflare takes as long to apply one.
+const LATEST_START_MS: u64 = 15 * 60_000;
 const RETRIES: u32 = 6;
 const FIRST_RETRY_MS: u64 = 2000;
 /// Occurrences are skipped while this many runs of a function are unfinished.
@@ -89,7 +91,9 @@ fn follow(turn: &Turn, crons: &[String]) -> Result<()> {
     let stored =
         turn.rows("SELECT cron, next_ms FROM crons", [], |row| <(String, Option<u64>)>::try_from(row))?;
     for cron in crons.iter().filter(|cron| stored.iter().all(|(stored, _)| stored != *cron)) {
-        turn.execute("REPLACE INTO crons VALUES (?, ?)", params![cron, next_after(cron, turn.now_ms)])?;
+        // By a clock that is behind, occurrences from before the expression existed are still to come.
+        let start_ms = turn.latest_ms().min(turn.now_ms + LATEST_START_MS);
+        turn.execute("REPLACE INTO crons VALUES (?, ?)", params![cron, next_after(cron, start_ms)])?;
     }
     for (cron, mut next_ms) in stored {
         if !crons.contains(&cron) {

@@ -1,5 +1,5 @@
 use leasehold_model::{
-    Incarnation,
+    Env, Incarnation,
     catalog::{Edit, Function},
 };
 use proptest::prelude::*;
@@ -70,6 +70,20 @@ fn every_minute() -> Driven<Schedule> {
     let mut schedule = Driven::new();
     schedule.edit(Edit::PutFunction(Function { crons: vec!["* * * * *".into()], ..function() }));
     schedule
+}
+
+#[tokio::test]
+async fn a_node_that_is_behind_runs_no_occurrence_from_before_the_schedule_existed() {
+    for (behind_minutes, skipped_minutes) in [(10, 10), (600, 15)] {
+        let (mut schedule, right) = (Driven::<Schedule>::new(), Env::system());
+        schedule.env = right.witnessed_by(|| async { Some(Env::system().wall_ms()) });
+        schedule.now_ms = (right.wall_ms() - behind_minutes * MINUTE) / MINUTE * MINUTE;
+        let start_ms = schedule.now_ms + skipped_minutes * MINUTE;
+        schedule.edit(Edit::PutFunction(Function { crons: vec!["* * * * *".into()], ..function() }));
+        schedule.pass(20 * MINUTE);
+        let first_ms = schedule.jobs()[0].run.time_ms;
+        assert!((start_ms + MINUTE..=start_ms + 2 * MINUTE).contains(&first_ms), "{behind_minutes}");
+    }
 }
 
 const FIRST: Incarnation = Incarnation([1; 8]);

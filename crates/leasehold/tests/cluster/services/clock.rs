@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use leasehold_testbed::{Fleet, Launch, Treatment, eventually, expected_failure_at_times, reqwest::Method};
+use leasehold_testbed::{Fleet, Launch, Treatment, eventually, reqwest::Method};
 use serde_json::json;
 
 use super::{Shop, attempt};
@@ -119,7 +119,7 @@ async fn a_wrong_clock_that_a_node_shares_with_its_store_expires_no_key() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_of_two_nodes_that_shares_a_wrong_clock_with_its_store_expires_no_key() {
-    expected_failure_at_times("keys have expired early", share_a_wrong_clock_with_the_store(1)).await;
+    share_a_wrong_clock_with_the_store(1).await;
 }
 
 /// The right node has the store on its side, and both other nodes against it.

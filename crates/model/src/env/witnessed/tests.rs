@@ -130,7 +130,7 @@ impl Cluster {
         env.compare_with_peers(move || ready(listed.lock().iter().map(&answer).collect()));
         let start = Instant::now();
         env.until_witnessed().await;
-        assert_eq!(start.elapsed(), Duration::ZERO, "a start waited for peers");
+        assert!(start.elapsed() <= Duration::from_secs(1), "a start waited for a dead peer");
         Self { env, ..cluster }
     }
 
@@ -167,15 +167,16 @@ async fn peers_can_only_make_things_late() {
         (10, 0, &[Some(10), Some(10)], [0, 0, 10]),
         (5, 0, &[Some(14), Some(14)], [0, 0, 14]),
         (0, 0, &[Some(-10), Some(-10)], [-10, -10, 0]),
-        // One peer counts for nothing, and nor do any that the store would refuse.
-        (0, 0, &[Some(-10)], [0; 3]),
-        (0, 0, &[Some(-10), None], [0; 3]),
+        (10, 10, &[Some(0)], [0, 0, 10]),
+        (0, 0, &[Some(-10), None], [-10, -10, 0]),
+        // A minority counts for nothing, and nor do any that the store would refuse.
         (0, 0, &[Some(-10), Some(0)], [0; 3]),
         (0, 0, &[Some(-10), Some(10)], [0; 3]),
         (0, 0, &[Some(-200), Some(-200)], [0; 3]),
         (0, 0, &[Some(200), Some(200)], [0; 3]),
     ] {
         let cluster = Cluster::start(own, witness, peers).await;
+        assert_eq!(cluster.ahead(), ahead, "at the start: {own} {witness} {peers:?}");
         assert_eq!(cluster.settled().await, ahead, "{own} {witness} {peers:?}");
     }
 }
