@@ -59,8 +59,11 @@ pub async fn call(
     is_fetch: bool,
 ) -> Result<Failure, Failure> {
     let first = line.receive().await;
+    // Before its turn, so that a stub's calls share one look for a witness.
+    let checked = check_up_to_date(node, requester).await;
     turn.wait().await?;
     let first = first?;
+    checked?;
     let headers =
         || is_fetch.then(|| request_head(&first.frames)).flatten().map(|head| head.into_parts().0.headers);
     let (tenant, target) = target(node, requester, &function, headers).await?;
@@ -109,7 +112,11 @@ pub async fn fetch_with_assets(
     request: Request,
 ) -> Response {
     let headers = request.headers().clone();
-    let (tenant, version) = match target(node, requester, function, || Some(headers)).await {
+    let found = async {
+        check_up_to_date(node, requester).await?;
+        target(node, requester, function, || Some(headers)).await
+    };
+    let (tenant, version) = match found.await {
         Ok(target) => target,
         Err(failure) => return (StatusCode::SERVICE_UNAVAILABLE, failure.message).into_response(),
     };
@@ -120,6 +127,11 @@ pub async fn fetch_with_assets(
             async { booking.await?.fetch(request).await }.await.into_response()
         }
     }
+}
+
+/// The caller may have been running since before a deploy that this node has missed.
+async fn check_up_to_date(node: &CallsNode, requester: &Requester) -> Result<(), Failure> {
+    node.member.check_up_to_date(|| Some(requester.tenant)).await.map_err(unavailable)
 }
 
 /// `headers` are read only if there is a choice of versions.

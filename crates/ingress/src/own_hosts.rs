@@ -17,9 +17,18 @@ use crate::{
 impl Ingress {
     /// Where a function's outbound request goes.
     pub async fn way(&self, sender: &Requester, mut request: Request) -> Way {
-        let catalog = self.member.catalog();
+        let mut catalog = self.member.catalog();
+        let mut found = behind_routes(&catalog, &sender.version, &request);
+        // It passes no front door, and its sender may have been running since before a deploy that this node has missed.
+        if found.is_some() {
+            if self.member.check_up_to_date(|| Some(sender.tenant)).await.is_err() {
+                return Way::Answered(Refusal::OutOfDate.into_response());
+            }
+            catalog = self.member.catalog();
+            found = behind_routes(&catalog, &sender.version, &request);
+        }
         let depth = |target: &Target| self.runtimes.depth_of(sender, target.function, Hop::Fetch);
-        let mut target = match behind_routes(&catalog, &sender.version, &request) {
+        let mut target = match found {
             None => {
                 // Only DNS can tell whether it comes back, so it goes out with its depth.
                 let found =

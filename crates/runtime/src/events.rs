@@ -111,19 +111,19 @@ struct RetryBatch {
 impl Runtimes {
     /// The run has a process to itself, which ends with this future. Its output waits for `gate`.
     /// `is_current` is asked once that process is ready.
-    pub async fn scheduled(
+    pub async fn scheduled<F: Future<Output = bool>>(
         &self,
         tenant: &Arc<Tenant>,
         version: VersionId,
         cron: &str,
         time_ms: u64,
         gate: Option<Arc<dyn Gate>>,
-        is_current: impl Fn() -> bool,
+        is_current: impl Fn() -> F,
     ) -> Result<ScheduledOutcome, RunError> {
         let role = Role::Events { traced: self.pool.is_traced(version).await, alone: true };
         let version = self.pool.versions.get(version).await.map_err(RunError::not_started)?;
         let (process, reserved) = self.pool.start_for_cron(tenant, version, role, gate).await?;
-        go_on_if(is_current())?;
+        go_on_if(is_current().await)?;
         // The watchdog judges a process by the requests that it has.
         process.life().in_flight.fetch_add(1, Relaxed);
         process.life().requests.fetch_add(1, Relaxed);

@@ -169,7 +169,8 @@ async fn events_report_their_outcome() {
         } }";
     let version = bench.deploy(bench.script(script)).await;
     for (cron, ok) in [("* * * * *", true), ("other", false)] {
-        let outcome = bench.runtimes.scheduled(&bench.tenant, version, cron, 5, None, || true).await.unwrap();
+        let outcome =
+            bench.runtimes.scheduled(&bench.tenant, version, cron, 5, None, || async { true }).await.unwrap();
         assert_eq!((outcome.ok, outcome.no_retry), (ok, true));
     }
 

@@ -158,9 +158,10 @@ async fn cron_runs_that_begin_together_leave_room_for_requests() {
     let bench = Bench::with(|options| options.memory_budget_bytes = 500 << 20).await;
     let hoard = "let rows; export default { async scheduled() { rows = new Uint8Array(60e6).fill(1); await scheduler.wait(6000) } }";
     let (version, page) = (bench.deploy(bench.script(hoard)).await, unruly(&bench, 100).await);
-    let runs = join_all(
-        (0..16).map(|_| bench.runtimes.scheduled(&bench.tenant, version, "* * * * *", 0, None, || true)),
-    );
+    let runs =
+        join_all((0..16).map(|_| {
+            bench.runtimes.scheduled(&bench.tenant, version, "* * * * *", 0, None, || async { true })
+        }));
     let request = async {
         sleep(Duration::from_secs(4)).await;
         bench.try_get(page, "/").await.unwrap().status()

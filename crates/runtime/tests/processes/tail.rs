@@ -42,7 +42,7 @@ async fn a_listener_hears_requests_logs_and_exceptions() {
         (&json!("exception"), &json!("sold out"))
     );
 
-    bench.runtimes.scheduled(&bench.tenant, version, "0 0 * * *", 0, None, || true).await.unwrap();
+    bench.runtimes.scheduled(&bench.tenant, version, "0 0 * * *", 0, None, || async { true }).await.unwrap();
     assert_eq!(next().await["event"]["cron"], "0 0 * * *");
 
     drop(tail);

@@ -132,7 +132,10 @@ impl Crons {
         };
         let retry = loop {
             let Some((tenant, version)) = wanted() else { break false };
-            let is_current = || wanted().is_some_and(|(_, now)| now == version);
+            let is_current = || async {
+                let is_up_to_date = node.member.check_up_to_date(|| Some(tenant.id)).await.is_ok();
+                is_up_to_date && wanted().is_some_and(|(_, now)| now == version)
+            };
             let (retired, pace) = (self.retired.clone(), self.pace.clone());
             let gate = Arc::new(Fence::new(node.env.clone(), me, storage.clone(), retired, pace));
             let ran = tokio::select! {

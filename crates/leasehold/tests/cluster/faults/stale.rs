@@ -1,13 +1,21 @@
 //! A node that is cut off from the cluster still hears clients, and has an old map and an old catalog.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use futures::{StreamExt, join};
+use axum::{Router, http::Uri};
+use futures::{SinkExt, StreamExt, join};
 use leasehold_testbed::{
     Account, App, Cut, Fleet, Launch, Minio, PATIENCE, Reply, STORE, Script, Treatment, api_result, client,
     eventually, exchange, reqwest::Method, succeeds,
 };
+use parking_lot::Mutex;
 use serde_json::json;
+use tokio::net::TcpListener;
 
 const SCHEDULES: &str = "/workers/scripts/app/schedules";
 
@@ -134,6 +142,87 @@ async fn nodes_that_are_cut_off_together_run_no_old_code() {
     fleet.deploy(saying("new")).await;
     let answer = app.get("/").await.text();
     assert_ne!(answer, "old", "old code ran after the deploy");
+}
+
+/// Tells a server of each event that reaches it, and on which code.
+fn teller(server: SocketAddr, text: &str) -> Script {
+    let code = "import { DurableObject, WorkerEntrypoint, env } from 'cloudflare:workers';
+    const tell = (event) => fetch(`http://${env.SERVER}/${env.TEXT}/${event}`);
+    export default class extends WorkerEntrypoint {
+        fetch({ url, headers }) {
+            return headers.has('upgrade') ? env.THING.getByName('a').fetch(url, { headers }) : tell(url.split('/')[3]);
+        }
+        async tell(event) { await tell(event) }
+    }
+    export class Thing extends DurableObject {
+        async fetch() {
+            const [client, server] = Object.values(new WebSocketPair());
+            this.ctx.acceptWebSocket(server);
+            await this.ctx.storage.setAlarm(Date.now());
+            return new Response(null, { status: 101, webSocket: client });
+        }
+        async alarm() { await tell('alarm'); await this.ctx.storage.setAlarm(Date.now() + 100) }
+        async webSocketMessage() { await tell('message') }
+        async tell(event) { await tell(event) }
+    }";
+    Script::new("teller", code).object("THING", "Thing").var("SERVER", server).var("TEXT", text)
+}
+
+/// Goes on calling the teller in every way, for as long as its socket is open.
+const PESTERER: &str = "export default { fetch(_, { TELLER, THING }) {
+    const [client, server] = Object.values(new WebSocketPair());
+    server.accept();
+    setInterval(() => Promise.allSettled([
+        TELLER.fetch('http://teller/binding'), TELLER.tell('rpc'), fetch('http://www.example.com/zone'),
+        THING.getByName('a').tell('call'),
+    ]), 100);
+    return new Response(null, { status: 101, webSocket: client });
+} }";
+
+async fn old_code_is_reached_in_no_way(also_cut_from: &[IpAddr]) {
+    let mut fleet = Fleet::start(1, 1).await;
+    let (listener, heard) =
+        (TcpListener::bind((fleet.outside, 0)).await.unwrap(), Arc::new(Mutex::new(BTreeSet::new())));
+    let (server, noted) = (listener.local_addr().unwrap(), heard.clone());
+    let note = async move |uri: Uri| _ = noted.lock().insert(uri.path().to_owned());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(note)).into_future());
+    let app = fleet.deploy(teller(server, "old")).await;
+    let thing = json!({"type": "durable_object_namespace", "name": "THING", "class_name": "Thing", "script_name": "teller"});
+    let service = json!({"type": "service", "name": "TELLER", "service": "teller"});
+    let pesterer = fleet.deploy(Script::new("pesterer", PESTERER).binding(thing).binding(service)).await;
+    succeeds(fleet.run(&["tenant", "domain", "grant", "dev", "*example.com"]).await, "");
+    let account = fleet.account().await;
+    for (path, body) in [
+        ("teller/domains/records", json!({"origins": [{"hostname": "www.example.com"}]})),
+        ("pesterer/routes", json!([{"pattern": "api.example.com/*"}])),
+    ] {
+        let request = account.request(&client(), Method::PUT, &format!("/workers/scripts/{path}"));
+        api_result(request.json(&body)).await.unwrap();
+    }
+    let (mut socket, _pestering) = join!(app.websocket("/"), pesterer.websocket("/"));
+    tokio::spawn(async move {
+        while socket.send("hello".into()).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    eventually("it is reached in six ways", async || (heard.lock().len() == 6).then_some(())).await;
+
+    fleet.add_node(Launch::default()).await;
+    fleet.ready().await;
+    cut_off_the_first(&fleet);
+    fleet.network.cut(fleet.nodes[0].ip, Cut::Both, also_cut_from);
+    fleet.deploy(teller(server, "new").again()).await;
+    // Calls that had begun may end on the old code.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    heard.lock().clear();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    heard.lock().retain(|event| event.starts_with("/old/"));
+    assert_eq!(*heard.lock(), BTreeSet::new());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn work_that_was_running_on_it_reaches_no_old_code() {
+    join!(old_code_is_reached_in_no_way(&[]), old_code_is_reached_in_no_way(&[STORE]));
 }
 
 /// Does one thing to each of many entries, and answers with how many were found. A WebSocket does so for each message.
