@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use leasehold_model::{Address, Epoch, GroupId, Incarnation};
+use leasehold_model::{Address, Epoch, Format, GroupId, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, Span, StateVersion};
@@ -23,6 +23,21 @@ pub struct Status {
     pub shards_failed_over: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub awaited: Option<Awaited>,
+    /// `None` from a leader of 0.3.0.
+    #[serde(default)]
+    pub format: Option<FormatStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FormatStatus {
+    pub current: Format,
+    /// The highest that the leader reads.
+    pub highest: Format,
+    /// The nodes, by name, and the standbys, by address, that read less than the leader. They keep the
+    /// format from rising. If it has risen, they are standbys that can't take over.
+    pub older: BTreeSet<String>,
+    /// How soon it rises if no older process is heard.
+    pub wait_ms: u64,
 }
 
 /// An earlier leader's processes, which may be cut off and still serving. No change is confirmed meanwhile.

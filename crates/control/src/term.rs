@@ -9,7 +9,7 @@ mod finder;
 use std::fmt;
 
 use leasehold_bucket::{Bucket, BucketError};
-use leasehold_model::Address;
+use leasehold_model::{Address, Format};
 use serde::{Deserialize, Serialize};
 
 use leasehold_model::record::Record;
@@ -43,6 +43,9 @@ pub struct Claim {
     /// Random, so that a candidate whose put timed out can tell whether it won.
     pub id: u64,
     pub address: Address,
+    /// The highest format that the candidate reads.
+    #[serde(default = "Format::unsaid")]
+    pub reads: Format,
 }
 
 impl Record for Claim {

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use leasehold_model::{
-    Address, Epoch, GroupId, Incarnation, ShardId, Slot,
+    Address, Epoch, Format, GroupId, Incarnation, ShardId, Slot,
     catalog::{Conflict, Transaction},
 };
 use leasehold_storage::{Estate, EstateId};
@@ -23,7 +23,6 @@ use crate::{
 use leasehold_model::record::Record;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are renewals")]
 pub enum Request {
     /// Good only in the term that it names, whose leader remembers who has left. Otherwise a late
     /// copy could bring back an incarnation whose log is sealed.
@@ -56,7 +55,9 @@ pub enum Request {
     Probe,
     /// From a node that has no lease, and can't list the control bucket.
     LastChange(Option<Incarnation>),
-    /// From a standby to the leader.
+    /// From a standby to the leader, with the highest format that it reads.
+    Standby(Address, Format),
+    /// The same, to or from a coordinator of 0.3.0.
     StandsBy(Address),
     /// From the leader to a standby, which says `Done` if this is the last term that it has seen.
     IsLatest(Term),
@@ -73,7 +74,7 @@ pub enum Reply {
     NotYet,
     /// Every node with a lease has applied the version, but an owner of each of these groups may not have.
     DoneExcept(BTreeSet<GroupId>),
-    /// This release can't read the request.
+    /// This release can't read the request, or its sender can't read the cluster's format.
     Unreadable(String),
     Granted(Grant),
     /// End the lease, and say so.
@@ -106,7 +107,10 @@ pub struct Renewal {
     pub node: Incarnation,
     pub intent: Intent,
     pub applied: StateVersion,
-    /// The term in which this process first joined, as any incarnation. Release 0.2.1 doesn't say.
+    /// The highest format that the node reads.
+    #[serde(default = "Format::unsaid")]
+    pub reads: Format,
+    /// The term in which this process first joined, as any incarnation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_term: Option<Term>,
     /// The age of the oldest write that the node's log has yet to save.
@@ -116,18 +120,18 @@ pub struct Renewal {
     pub log_crawls: bool,
     /// Which of the peers that it watches don't answer.
     pub unreachable: Vec<Incarnation>,
-    /// Which of them have just answered that they are well. Release 0.2.1 doesn't say.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub reached: Option<Vec<Incarnation>>,
+    /// Which of them have just answered that they are well.
+    #[serde(default)]
+    pub reached: Vec<Incarnation>,
     /// By its own clock, if it has just woken from one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pauses: Option<Pauses>,
     /// Its disk is full or hung.
     #[serde(default)]
     pub bad_disk: bool,
-    /// How far its log holds saved records, and its last checkpoint. Release 0.2.1 says neither.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub needed_slots: Option<Slot>,
+    /// How far its log holds saved records, and its last checkpoint.
+    #[serde(default)]
+    pub needed_slots: Slot,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<u64>,
     /// From a scribe: how far its owners' logs and its own shared logs are saved.
@@ -195,7 +199,7 @@ pub struct Usage {
     pub memory: f32,
     /// The WebSockets and streams that a move would cut, for each shard that has any.
     pub sockets: Vec<(ShardId, u32)>,
-    /// Release 0.2.1 doesn't say.
+    /// `None` from a workload that measures nothing, such as the simulation's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub measured: Option<Measured>,
 }
@@ -267,7 +271,7 @@ pub enum ChooseError {
     Unavailable,
 }
 
-/// From the leader to a node. Release 0.2.1 can't read it, which is an answer too.
+/// From the leader to a node.
 #[derive(Serialize, Deserialize)]
 pub struct Inquiry;
 
@@ -280,7 +284,7 @@ pub struct ScribeReport {
     pub node: Incarnation,
     /// The version of the map that it goes by.
     pub version: StateVersion,
-    /// It has enough neighbours to gain from scribes.
+    /// It has enough neighbours to gain from scribes. Only a leader of 0.3.0 waits for that.
     pub wants_scribes: bool,
     pub in_use: Vec<Incarnation>,
 }

@@ -8,7 +8,7 @@ use leasehold_control::{
     watch::until,
     wire::{Renewal, Reply, Request},
 };
-use leasehold_model::{Tick, Transport, flaw};
+use leasehold_model::{Address, Format, Tick, Transport, flaw};
 
 use super::leadership::Leadership;
 use crate::leader::Leader;
@@ -31,12 +31,8 @@ impl Leadership {
             }
             Request::Hello => Reply::Done,
             Request::LastChange(node) => self.last_change(transport, node).await,
-            Request::StandsBy(standby) => {
-                let mut core = self.core.lock();
-                core.leader.note_coordinator(&standby);
-                core.standbys.hear(self.env.now(), standby);
-                Reply::Done
-            }
+            Request::Standby(standby, reads) => self.hear_standby(standby, reads),
+            Request::StandsBy(standby) => self.hear_standby(standby, Format::unsaid()),
             Request::IsLatest(_) => Reply::NotLeader,
             // This address was a node's once.
             Request::Leads(_) | Request::Settle(_) | Request::Probe => Reply::NotLeader,
@@ -82,6 +78,13 @@ impl Leadership {
             ),
             Request::Ping => self.promptly(|_, _| Reply::Done).await,
         }
+    }
+
+    fn hear_standby(&self, standby: Address, reads: Format) -> Reply {
+        let (mut core, now) = (self.core.lock(), self.env.now());
+        core.leader.note_coordinator(&standby);
+        core.standbys.hear(now, standby.clone());
+        core.leader.hear_standby(now, standby, reads)
     }
 
     /// Decides, and answers after a slot that is sent without waiting for the next heartbeat.

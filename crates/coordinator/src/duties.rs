@@ -14,7 +14,7 @@ use leasehold_control::{
     wire::{Reply, Request},
 };
 use leasehold_log::{Deposed, SealedLog};
-use leasehold_model::{Slot, Transport, record::Record};
+use leasehold_model::{Format, Slot, Transport, record::Record};
 use leasehold_storage::sweep;
 use tokio::sync::Semaphore;
 
@@ -25,6 +25,7 @@ use super::{
     reached,
     recover::roots,
     settling::settle_node,
+    stamp,
     stored::{Base, SNAPSHOTS, snapshot_keys},
 };
 use crate::leader::{Effect, LONGEST_KNOCK, STEADY};
@@ -55,8 +56,7 @@ pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: V
     let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, sealed));
     let _sweeper =
         leadership.env.task(sweep_forever(leadership.clone(), shared.transport.clone(), config.sweep_every));
-    let _allower =
-        leadership.env.task(scribes::allow_when_ready(leadership.clone(), shared.transport.clone()));
+    let _stamper = leadership.env.task(stamp_format(leadership.clone(), config.reads));
     let mut settlings = std::collections::BTreeMap::new();
     let mut running = FuturesUnordered::new();
     loop {
@@ -176,6 +176,18 @@ async fn mark_progress(leadership: Arc<Leadership>) {
         until(&leadership.feed, |feed| feed.version > marked).await;
         marked = leadership.feed.borrow().version;
         reached::write(&leadership.env, leadership.buckets.control(), marked).await;
+        leadership.env.sleep(HEARTBEAT).await;
+    }
+}
+
+async fn stamp_format(leadership: Arc<Leadership>, highest: Format) -> Result<(), Deposed> {
+    loop {
+        let (format, slot) = leadership.decide(|leader, _| leader.state().map.format());
+        if format >= highest {
+            leadership.saved(slot).await?;
+            stamp::write(&leadership.env, leadership.buckets.control(), format).await;
+            return Ok(());
+        }
         leadership.env.sleep(HEARTBEAT).await;
     }
 }

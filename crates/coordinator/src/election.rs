@@ -22,6 +22,7 @@ use leasehold_model::{Slot, Tick, flaw, record::Record};
 use super::{
     Shared,
     pinger::Pinger,
+    stamp::check_format,
     stored::{Entry, has_begun, log_of},
 };
 
@@ -64,6 +65,8 @@ pub(super) struct Standby<'a> {
     /// How many looks in a row may have stopped short of the last slot. Each is repeated at once.
     short_looks: u32,
     has_resigned: bool,
+    /// That term's winner can't read the cluster's format, and would only keep others waiting.
+    is_too_old: bool,
     /// Since when every look has shown the same.
     still_since: Option<Tick>,
     /// When this coordinator last found that the store takes its own puts.
@@ -88,6 +91,7 @@ impl<'a> Standby<'a> {
             sighting: None,
             short_looks: 0,
             has_resigned,
+            is_too_old: false,
             still_since,
             store_was_well: None,
             empty_terms,
@@ -129,15 +133,19 @@ impl<'a> Standby<'a> {
     }
 
     async fn look(&mut self) -> Result<(), BucketError> {
-        let Shared { env, transport, .. } = self.shared;
+        let Shared { env, transport, config, .. } = self.shared;
         let log = log_of(env, self.bucket, self.term);
         let (newer, next) = futures::join!(
             first_answer(env, 0, || term::newer_than(self.bucket, self.term)),
             self.next_entry(&log)
         );
         if let Some((term, claim)) = newer? {
+            let older = claim.as_ref().map(|claim| claim.reads).filter(|reads| *reads < config.reads);
             self.enter(term, false);
             self.shared.latest.lock().1 = claim.map(|claim| claim.address);
+            if let Some(reads) = older {
+                self.is_too_old = check_format(env, self.bucket, reads).await.is_err();
+            }
             return Box::pin(self.look()).await;
         }
         let LogProgress { last, may_be_behind, is_far } = next;
@@ -189,6 +197,7 @@ impl<'a> Standby<'a> {
             pinger.read().silence >= self.short_patience || self.store_was_well > self.still_since
         };
         self.term == Term::default()
+            || self.is_too_old
             || (still >= self.short_patience && self.pinger.as_ref().is_some_and(is_to_blame))
             || (self.has_resigned && !self.was_mine)
             || still >= PATIENCE * (1 << self.empty_terms.min(5)) + 2 * latency
@@ -196,7 +205,12 @@ impl<'a> Standby<'a> {
 
     async fn claim(&mut self) -> Option<Claim> {
         let Shared { env, config, .. } = self.shared;
-        let claim = Claim { term: self.term.next(), id: env.random(), address: config.address.clone() };
+        let claim = Claim {
+            term: self.term.next(),
+            id: env.random(),
+            address: config.address.clone(),
+            reads: config.reads,
+        };
         let (key, bytes) = (claim.term.claim_key(), claim.encode());
         // A term whose claim is lost must not be won again: two leaders would share its log.
         if has_begun(env, self.bucket, claim.term).await {
@@ -225,7 +239,7 @@ impl<'a> Standby<'a> {
     fn enter(&mut self, term: Term, is_mine: bool) {
         let was_empty = self.last_slot.is_none() && self.term != Term::default();
         self.empty_terms = if was_empty && !self.was_mine { self.empty_terms + 1 } else { self.empty_terms };
-        (self.term, self.was_mine, self.pinger) = (term, is_mine, None);
+        (self.term, self.was_mine, self.pinger, self.is_too_old) = (term, is_mine, None, false);
         *self.shared.latest.lock() = (term, None);
         (self.last_slot, self.sighting, self.has_resigned, self.still_since) = (None, None, false, None);
     }

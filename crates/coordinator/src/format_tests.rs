@@ -10,7 +10,7 @@ use leasehold_control::{
     wire::{Grant, Intent, Load, Renewal, Reply, Request},
 };
 use leasehold_model::{
-    Epoch, GroupId, Incarnation, Jurisdiction, ShardId, Slot, TenantId,
+    Epoch, Format, GroupId, Incarnation, Jurisdiction, ShardId, Slot, TenantId,
     catalog::{Edit, Tenant, Transaction},
     record::{Record, Unreadable, wrap},
 };
@@ -29,6 +29,7 @@ fn batch() -> Batch {
         jurisdictions: vec![Jurisdiction::Eu],
         log_bucket: Some("s3://logs/west".parse().unwrap()),
         release: "0.1.0".into(),
+        reads: Format::V0_3,
         knows_scribes: false,
         standing: Standing::Serving,
     };
@@ -67,7 +68,7 @@ fn entry() -> Entry {
 }
 
 fn claim() -> Claim {
-    Claim { term: Term(2), id: 9, address: "10.0.0.2:7000".into() }
+    Claim { term: Term(2), id: 9, address: "10.0.0.2:7000".into(), reads: Format::V0_3 }
 }
 
 fn request() -> Request {
@@ -75,14 +76,15 @@ fn request() -> Request {
         node: NODE,
         intent: Intent::Drain,
         applied: StateVersion(8),
+        reads: Format::V0_3,
         first_term: None,
         log_lag_ms: 600,
         log_crawls: false,
         unreachable: vec![NODE],
-        reached: None,
+        reached: Vec::new(),
         pauses: None,
         bad_disk: false,
-        needed_slots: None,
+        needed_slots: Slot(0),
         owners_lengths: Default::default(),
         shared_lengths: Default::default(),
         checkpoint: None,
@@ -130,13 +132,15 @@ fn a_later_release_may_add_a_field_but_not_change_the_format() {
 }
 
 #[test]
-fn only_a_state_that_allows_scribes_is_in_a_format_that_release_0_2_1_refuses() {
+fn a_state_is_stored_in_the_clusters_format_and_so_is_the_batch_that_raises_it() {
     let (mut state, mut batch) = (state(), batch());
     assert_eq!([state.encode()[4], batch.encode()[4]], [1, 1]);
-    batch.changes.push(Change::AllowScribes);
-    state.apply(&Change::AllowScribes).unwrap();
-    assert_eq!([state.encode()[4], batch.encode()[4]], [2, 2]);
-    assert_eq!(State::decode(&state.encode()), Ok(state));
+    for format in 2..=3 {
+        batch.changes.push(Change::raise(Format(format.into())));
+        state.apply(batch.changes.last().unwrap()).unwrap();
+        assert_eq!([state.encode()[4], batch.encode()[4]], [format; 2]);
+        assert_eq!(State::decode(&state.encode()).as_ref(), Ok(&state));
+    }
 }
 
 #[test]

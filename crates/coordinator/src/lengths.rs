@@ -19,7 +19,7 @@ pub(super) struct Lengths {
 
 impl Lengths {
     pub fn hear(&mut self, renewal: &Renewal) {
-        self.note(renewal.node, renewal.needed_slots.unwrap_or_default());
+        self.note(renewal.node, renewal.needed_slots);
         renewal.owners_lengths.iter().for_each(|(owner, length)| self.note(*owner, *length));
         if !renewal.shared_lengths.is_empty() {
             self.shared.insert(renewal.node, renewal.shared_lengths.clone());

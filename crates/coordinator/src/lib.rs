@@ -23,6 +23,7 @@ mod reached;
 mod recover;
 mod seed;
 mod settling;
+mod stamp;
 mod standbys;
 mod stored;
 
@@ -35,12 +36,13 @@ use leasehold_control::{
     watch::until,
     wire::{Reply, Request},
 };
-use leasehold_model::{Address, Env, Task, Transport, record::Record};
+use leasehold_model::{Address, Env, Format, Task, Transport, record::Record};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::recover::{Saved, Unread, Unrecoverable, read_saved};
 pub use self::seed::Seed;
+pub use self::stamp::{TooOld, check_format};
 use self::{election::Standby, leadership::Leadership};
 use crate::leader::LONGEST_MOVE;
 
@@ -54,11 +56,25 @@ pub struct CoordinatorConfig {
     pub sweep_every: Duration,
     /// The fewest nodes that each group is kept on. With 1, a group is whole until its load splits it.
     pub group_width: usize,
+    /// The highest format that it reads. Only tests lower it.
+    pub reads: Format,
+    /// For how long no older process must have been heard before the cluster's format is raised.
+    pub upgrade_wait: Duration,
 }
 
 impl CoordinatorConfig {
+    /// Longer than a pause or a restart of the last older process.
+    pub const UPGRADE_WAIT: Duration = Duration::from_secs(60);
+
     pub fn new(address: Address) -> Self {
-        Self { address, snapshot_slots: 128, sweep_every: Duration::from_secs(30), group_width: 1 }
+        Self {
+            address,
+            snapshot_slots: 128,
+            sweep_every: Duration::from_secs(30),
+            group_width: 1,
+            reads: Format::NEWEST,
+            upgrade_wait: Self::UPGRADE_WAIT,
+        }
     }
 }
 

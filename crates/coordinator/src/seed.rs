@@ -12,7 +12,7 @@ use leasehold_control::{
     term::{Claim, Term},
 };
 use leasehold_log::Deposed;
-use leasehold_model::{Env, GroupId, Slot, catalog::Catalog, record::Record};
+use leasehold_model::{Env, Format, GroupId, Slot, catalog::Catalog, record::Record};
 use leasehold_storage::EstateId;
 use serde::{Deserialize, Serialize};
 
@@ -40,12 +40,9 @@ impl Seed {
         let version = StateVersion(1);
         let mut state =
             State { version, catalog: self.catalog.clone(), catalog_version: version, ..State::default() };
-        // Only a cluster that has shut release 0.2.1 out has later groups, and its copy must do so too.
-        let scribes =
-            self.homes.keys().any(|group| group.0 >= GroupId::FIRST).then_some(Change::AllowScribes);
         let opens = self.homes.iter().map(|(group, home)| Change::Open(*group, home.clone()));
         let sources = self.sources.iter().map(|(span, source)| Change::Vacate(*span, Some(source.clone())));
-        for change in scribes.into_iter().chain(opens).chain(sources) {
+        for change in [Change::raise(Format::NEWEST)].into_iter().chain(opens).chain(sources) {
             state.apply(&change).expect("only a transaction can conflict");
         }
         state
@@ -64,7 +61,8 @@ impl Seed {
         for _ in 0..2 {
             writer.saved(writer.append(entry.encode())).await?;
         }
-        let (key, claim) = (term.claim_key(), Claim { term, id: 0, address: "".into() }.encode());
+        let (key, claim) =
+            (term.claim_key(), Claim { term, id: 0, address: "".into(), reads: Format::NEWEST }.encode());
         persist(env, || bucket.put(&key, claim.clone())).await.map_err(|_| Deposed)
     }
 }
@@ -74,10 +72,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_restored_cluster_shuts_the_last_release_out_only_if_it_has_later_groups() {
-        for (group, format) in [(GroupId::FIRST - 1, 1), (GroupId::FIRST, 2)] {
-            let seed = Seed { homes: [(GroupId(group), String::new())].into(), ..Seed::default() };
-            assert_eq!(seed.state().format().0, format);
-        }
+    fn a_restored_cluster_starts_in_the_highest_format() {
+        assert_eq!(Seed::default().state().format(), Format::NEWEST);
     }
 }

@@ -69,11 +69,22 @@ impl Standbys {
 /// Tells each leader, for as long as it leads, that this coordinator stands by.
 pub(super) async fn report(shared: &Shared) -> ! {
     let Shared { env, transport, config, latest, .. } = shared;
-    let message = Request::StandsBy(config.address.clone()).encode();
+    let refusal = async |leader: &Address, request: Request| {
+        let answer = env.timeout(LEASE, transport.call(leader, request.encode())).await.ok()?.ok()?;
+        let Ok(Reply::Unreadable(cause)) = Reply::decode(&answer) else { return None };
+        Some(cause)
+    };
+    let mut refused_by = None;
     loop {
         let leader = latest.lock().1.clone();
-        if let Some(leader) = leader {
-            _ = env.timeout(LEASE, transport.call(&leader, message.clone())).await;
+        // A leader of 0.3.0 knows only the second request.
+        if let Some(leader) = leader
+            && let Some(cause) =
+                refusal(&leader, Request::Standby(config.address.clone(), config.reads)).await
+            && refusal(&leader, Request::StandsBy(config.address.clone())).await.is_some()
+            && refused_by.replace(leader.clone()) != Some(leader)
+        {
+            tracing::error!(cause, "the leader refuses this standby");
         }
         env.sleep(RENEW_EVERY).await;
     }

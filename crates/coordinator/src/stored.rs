@@ -7,6 +7,7 @@
 //! | `control/snapshots/<term>-<version>` | `LHcs` | The whole [`State`](leasehold_control::state::State) |
 //! | `control/snapshots/<term>-<version>-copy` | `LHcs` | The same bytes |
 //! | `control/reached` | `LHcv` | A version that is [known to be saved](crate::reached) |
+//! | `control/format` | `LHcf` | The [cluster's format](crate::stamp) |
 //!
 //! No one file is needed. A snapshot is written twice, and so is a batch: the entry after it echoes
 //! it, and nothing is acted on until both are saved.
@@ -53,7 +54,7 @@ pub(crate) struct Entry {
     pub lengths: Vec<(Incarnation, Slot)>,
     #[serde(default, skip_serializing_if = "SharedLengths::is_empty")]
     pub shared_lengths: SharedLengths,
-    /// `None` if the leader has stopped, or is of release 0.2.1.
+    /// `None` if the leader has stopped, and in what releases before 0.3.0 stored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quorum: Option<Quorum>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -509,7 +509,7 @@ async fn scribes_keep_to_their_jurisdiction_and_the_leader_reads_nothing_that_th
     assert_eq!(segment_reads.load(Relaxed), 0);
 
     let mut old = NodeConfig::new("old", "old".into());
-    old.storage.scribes_from = None;
+    old.reads = leasehold_model::Format::V0_3;
     let old = Member::start(cluster.env.clone(), cluster.buckets.clone(), cluster.network.clone(), old);
     assert!(cluster.env.timeout(Duration::from_secs(10), old.ready()).await.is_err(), "an old node joined");
 }

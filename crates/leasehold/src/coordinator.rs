@@ -1,6 +1,6 @@
 //! `leasehold coordinator`: leads the cluster, or stands by to.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use leasehold_console::{Registration, RosterEntry};
 use leasehold_coordinator::{Coordinator, CoordinatorConfig};
@@ -21,6 +21,12 @@ pub struct Arguments {
     #[arg(long, env = "LEASEHOLD_GROUP_WIDTH", value_name = "NODES", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
     group_width: u16,
+    /// After an upgrade, raise the cluster's format once no process of the last release has been heard
+    /// for this long. Until then the cluster can be rolled back. Give every coordinator the same
+    #[arg(long, env = "LEASEHOLD_UPGRADE_WAIT", value_name = "SECONDS")]
+    #[arg(default_value_t = CoordinatorConfig::UPGRADE_WAIT.as_secs() as u32)]
+    #[arg(value_parser = clap::value_parser!(u32).range(3..))]
+    upgrade_wait: u32,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -39,8 +45,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let stop = stop_signal()?;
     tracing::info!(%address, "coordinator started");
-    let config =
-        CoordinatorConfig { group_width: arguments.group_width.into(), ..CoordinatorConfig::new(address) };
+    let config = CoordinatorConfig {
+        group_width: arguments.group_width.into(),
+        upgrade_wait: Duration::from_secs(arguments.upgrade_wait.into()),
+        ..CoordinatorConfig::new(address)
+    };
     let coordinator = Coordinator::start(env, buckets, Arc::new(peers), config);
 
     let hearing = coordinator.clone();

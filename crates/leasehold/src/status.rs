@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use leasehold_console::{Cluster, Figures, Finding, Role, Roster, Vitals, outages};
-use leasehold_control::{EXPIRY, NodeStatus, Standing, Status};
+use leasehold_control::{EXPIRY, FormatStatus, NodeStatus, Standing, Status};
 use serde_json::json;
 
 use crate::{cluster_file::Target, table};
@@ -68,6 +68,27 @@ fn print_others(status: &Status, roster: &Roster) {
     }
 }
 
+fn describe_format(FormatStatus { current, highest, older, wait_ms }: &FormatStatus) -> String {
+    const MOST_NAMED: usize = 8;
+    let more = if older.len() > MOST_NAMED {
+        format!(" and {} more", older.len() - MOST_NAMED)
+    } else {
+        String::new()
+    };
+    let names = Vec::from_iter(older.iter().take(MOST_NAMED).map(String::as_str)).join(", ") + &more;
+    match (current < highest, older.is_empty()) {
+        (false, true) => current.to_string(),
+        (false, false) => {
+            format!("{current}; these standbys can't take over until they are upgraded: {names}")
+        }
+        (true, false) => format!("{current}; it rises to {highest} once these are upgraded: {names}"),
+        (true, true) => format!(
+            "{current}; it rises to {highest} in {} s, and the cluster can't be rolled back after that",
+            wait_ms.div_ceil(1000)
+        ),
+    }
+}
+
 fn print(status: &Status, figures: &Figures) {
     let (mut all, mut vacant, mut moving) = (0, 0, 0);
     for run in &status.shards {
@@ -76,6 +97,10 @@ fn print(status: &Status, figures: &Figures) {
         moving += if run.moving { run.span.count() } else { 0 };
     }
     println!("Coordinator  {}, term {}", status.leader, status.term);
+    println!(
+        "Format       {}",
+        status.format.as_ref().map_or("not known, as the leader is of 0.3.0".into(), describe_format)
+    );
     println!("Shards       {all} in use, {moving} moving, {vacant} with no owner");
     println!("This term    {} moved, {} failed over\n", status.shards_moved, status.shards_failed_over);
 

@@ -38,7 +38,9 @@ use leasehold_control::{
     watch::{until, update},
     wire::{Intent, Reply, Request, ScribeReport},
 };
-use leasehold_model::{Address, Env, GroupId, Incarnation, Jurisdiction, Task, Transport, catalog::Catalog};
+use leasehold_model::{
+    Address, Env, Format, GroupId, Incarnation, Jurisdiction, Task, Transport, catalog::Catalog,
+};
 use leasehold_storage::Storage;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -67,6 +69,8 @@ pub struct NodeConfig {
     /// `None` is the control bucket.
     pub log_bucket: Option<BucketUrl>,
     pub storage: leasehold_storage::Options,
+    /// The highest format that it reads. Only tests lower it.
+    pub reads: Format,
 }
 
 impl NodeConfig {
@@ -80,6 +84,7 @@ impl NodeConfig {
             jurisdictions: Vec::new(),
             log_bucket: None,
             storage: leasehold_storage::Options::default(),
+            reads: Format::NEWEST,
         }
     }
 }
@@ -253,7 +258,7 @@ impl Member {
     }
 
     /// What every process of the cluster reads, and so what may be written and sent. It never falls.
-    pub fn format(&self) -> leasehold_model::Format {
+    pub fn format(&self) -> Format {
         self.shared.view.borrow().map.format()
     }
 

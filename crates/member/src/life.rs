@@ -128,7 +128,8 @@ async fn join(shared: &Shared, bucket: &Bucket) -> Option<Incarnation> {
         jurisdictions: config.jurisdictions.clone(),
         log_bucket: config.log_bucket.clone(),
         release: env!("CARGO_PKG_VERSION").to_owned(),
-        knows_scribes: config.storage.scribes_from.is_some(),
+        reads: config.reads,
+        knows_scribes: true,
         standing: Standing::Serving,
     };
     let term = link.term();

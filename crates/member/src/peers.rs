@@ -235,6 +235,7 @@ mod tests {
                 jurisdictions: Vec::new(),
                 log_bucket: None,
                 release: String::new(),
+                reads: leasehold_model::Format::NEWEST,
                 knows_scribes: true,
                 standing: Standing::Serving,
             };

@@ -9,7 +9,7 @@ use leasehold_control::{
     state::Map,
     wire::{Inquiry, ScribeReport},
 };
-use leasehold_model::{Address, Incarnation, Transport, record::Record};
+use leasehold_model::{Address, Format, Incarnation, Transport, record::Record};
 use leasehold_storage::Storage;
 
 use super::Shared;
@@ -51,7 +51,7 @@ pub(super) async fn run(shared: Arc<Shared>, transport: Arc<dyn Transport>) {
         let view = views.borrow_and_update().clone();
         let (map, Some((node, storage))) = (&view.map, view.local.clone()) else { continue };
         let me = &map.nodes[&node];
-        if map.allows_scribes {
+        if map.format() >= Format::V0_3 {
             let nodes = map.nodes.keys().copied().collect();
             storage.advise(transport.clone(), scribes_for(map, me, fewest_nodes), nodes);
         }

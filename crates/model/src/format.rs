@@ -21,6 +21,11 @@ impl Format {
     /// The highest that this build reads.
     pub const NEWEST: Self = Self::V0_4;
 
+    /// What a process reads that doesn't say, as those of 0.3.0 don't.
+    pub fn unsaid() -> Self {
+        Self::V0_3
+    }
+
     /// Refuses a feature that a cluster in this format can't have yet.
     pub fn require(self, needed: Self, feature: &str) -> Result<(), FormatTooLow> {
         let refusal = || FormatTooLow { feature: feature.into(), needed, current: self };

@@ -12,7 +12,8 @@ use leasehold_control::Status;
 use leasehold_coordinator::{Coordinator, CoordinatorConfig};
 use leasehold_member::{Member, Miss, NodeConfig, Owner, RouteError};
 use leasehold_model::{
-    Address, CallError, Env, GroupId, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, TenantId, Transport,
+    Address, CallError, Env, Format, GroupId, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, TenantId,
+    Transport,
     catalog::{Edit, Tenant, Transaction},
 };
 use leasehold_storage::Options;
@@ -28,6 +29,8 @@ use crate::{
 };
 
 const PACKET_BYTES: usize = 1400;
+/// Short, so that the format rises within a run.
+pub const UPGRADE_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -43,8 +46,8 @@ pub struct Shape {
     pub dawdling: u64,
     pub weather: Weather,
     pub storage: Options,
-    /// The first nodes to start know nothing of scribes.
-    pub old_nodes: usize,
+    /// The processes that it starts with read only the last release's format.
+    pub starts_old: bool,
     pub snapshot_slots: u64,
     pub sweep_every: Duration,
 }
@@ -63,7 +66,7 @@ impl Default for Shape {
             dawdling: 0,
             weather: Weather { latency_ms: 15..25, mishaps: 0 },
             storage: Options::default(),
-            old_nodes: 0,
+            starts_old: false,
             snapshot_slots,
             sweep_every,
         }
@@ -87,6 +90,8 @@ struct Running {
 pub struct Cluster {
     pub sim: Sim,
     pub shape: Shape,
+    /// The highest format that processes read if they start now.
+    pub reads: Mutex<Format>,
     pub(crate) network: Arc<Network>,
     pub(crate) stores: Vec<Arc<SimStore>>,
     pub(crate) history: Arc<History>,
@@ -114,16 +119,14 @@ impl Cluster {
             history: History::new(shape.objects).into(),
             objects: (0..shape.objects).map(object).collect(),
             processes: Mutex::default(),
+            reads: Mutex::new(if shape.starts_old { Format::V0_3 } else { Format::NEWEST }),
             network,
             shape,
             sim,
         });
-        // As in an upgrade, the old nodes were there first. One that came after the others would be refused.
-        for nodes in [cluster.shape.old_nodes, cluster.shape.nodes] {
-            cluster.fill_seats_up_to(nodes);
-            for node in cluster.nodes() {
-                cluster.on(node, async |member| member.ready().await).await;
-            }
+        cluster.fill_seats();
+        for node in cluster.nodes() {
+            cluster.on(node, async |member| member.ready().await).await;
         }
         while !cluster.add_tenant(0).await {}
         cluster
@@ -131,16 +134,12 @@ impl Cluster {
 
     /// Starts every node and coordinator that isn't running, each on a new address.
     pub fn fill_seats(self: &Arc<Self>) {
-        self.fill_seats_up_to(self.shape.nodes);
-    }
-
-    fn fill_seats_up_to(self: &Arc<Self>, node_seats: usize) {
         let taken = |ids: Vec<ProcessId>| Vec::from_iter(ids.iter().map(|id| self.processes.lock()[id].seat));
         let (nodes, coordinators) = (taken(self.nodes()), taken(self.coordinators()));
         (0..self.shape.coordinators)
             .filter(|seat| !coordinators.contains(seat))
             .for_each(|seat| self.start_coordinator(seat));
-        (0..node_seats).filter(|seat| !nodes.contains(seat)).for_each(|seat| self.start_node(seat));
+        (0..self.shape.nodes).filter(|seat| !nodes.contains(seat)).for_each(|seat| self.start_node(seat));
     }
 
     fn boot(&self, side: Side, seat: usize) -> (ProcessId, Arc<SimMachine>, Buckets) {
@@ -161,8 +160,14 @@ impl Cluster {
     pub fn start_coordinator(self: &Arc<Self>, seat: usize) {
         let (process, machine, buckets) = self.boot(Side::Coordinators, seat);
         let Shape { snapshot_slots, sweep_every, group_width, .. } = self.shape;
-        let config =
-            CoordinatorConfig { address: address(process), snapshot_slots, sweep_every, group_width };
+        let config = CoordinatorConfig {
+            address: address(process),
+            snapshot_slots,
+            sweep_every,
+            group_width,
+            reads: *self.reads.lock(),
+            upgrade_wait: UPGRADE_WAIT,
+        };
         let transport = Arc::new(Socket { cluster: Arc::downgrade(self), process });
         let role =
             Role::Coordinator(Coordinator::start(Env::new(machine.clone()), buckets, transport, config));
@@ -172,12 +177,11 @@ impl Cluster {
     pub fn start_node(self: &Arc<Self>, seat: usize) {
         let (process, machine, buckets) = self.boot(Side::Nodes, seat);
         let (env, region) = (Env::new(machine.clone()), seat % self.shape.regions);
-        let started = self.processes.lock().values().filter(|it| matches!(it.role, Role::Node(_))).count();
-        let scribes_from = self.shape.storage.scribes_from.filter(|_| started >= self.shape.old_nodes);
         let config = NodeConfig {
             region: format!("region{region}"),
             log_bucket: (region > 0).then(|| bucket_url(region)),
-            storage: Options { scribes_from, ..self.shape.storage.clone() },
+            storage: self.shape.storage.clone(),
+            reads: *self.reads.lock(),
             ..NodeConfig::new(&format!("node{seat}"), address(process))
         };
         let transport = Arc::new(Socket { cluster: Arc::downgrade(self), process });

@@ -26,6 +26,7 @@ mod network;
 mod scribes;
 mod seeded;
 mod store;
+mod upgrade;
 
 pub use clients::Clients;
 pub use cluster::{Cluster, Shape};
@@ -76,5 +77,5 @@ pub const FLAWS: [(&str, &str); 40] = [
     ("early-retirement", "a scribe empties a sealed log that an owner still needs"),
     ("sweep-asks-nobody", "the sweep deletes a dead scribe's log that a roster names"),
     ("fold-mid-segment", "a fold ends in the middle of a segment"),
-    ("early-scribes", "shared logs are written while a node can't read them"),
+    ("early-format", "the cluster's format rises while a node can't read it"),
 ];

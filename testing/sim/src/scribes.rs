@@ -49,18 +49,6 @@ impl Cluster {
     }
 }
 
-/// Nothing may be shared while a node can't read it. Then that node is replaced.
-pub async fn upgrade(cluster: &Arc<Cluster>) {
-    if cluster.shape.old_nodes > 0 {
-        cluster.sim.sleep(Duration::from_secs(4)).await;
-        let (old, files) = (cluster.nodes()[0], cluster.shared_files().await);
-        let has_joined = incarnation(&cluster.member(old)).is_some();
-        assert!(files.is_empty() || !has_joined, "a shared log was written beside an old node");
-        cluster.terminate(old).await;
-        cluster.fill_seats();
-    }
-}
-
 /// The windows that matter are a second wide and need several things to go wrong in turn, which
 /// faults that are drawn one by one would seldom do.
 pub async fn strike(cluster: &Cluster, owner: ProcessId, time: Duration) -> Option<()> {

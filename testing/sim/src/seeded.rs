@@ -15,7 +15,7 @@ use crate::{
     executor::WORLD,
     faults::{self, Fault},
     host::Call,
-    scribes,
+    scribes, upgrade,
 };
 
 const TORMENT: Duration = Duration::from_secs(30);
@@ -42,7 +42,7 @@ fn draw_shape(sim: &Sim) -> Shape {
     let has_scribes = dice.per_mille(400);
     Shape {
         nodes: if has_scribes { dice.pick(&[2, 3, 4, 5, 6]) } else { dice.pick(&[1, 2, 3, 3, 3, 4, 5]) },
-        old_nodes: usize::from(has_scribes && dice.per_mille(100)),
+        starts_old: has_scribes && dice.per_mille(100),
         coordinators: dice.pick(&[1, 2, 3, 3]),
         regions: dice.pick(&[1, 1, 1, 2]),
         objects: dice.pick(&[2, 6, 12]),
@@ -70,7 +70,7 @@ async fn run(sim: Sim) -> Report {
     let cluster =
         sim.timeout(MENDING, Cluster::start(sim.clone(), shape)).await.expect("the cluster never started");
     let clients = Clients::start(&cluster, dice.pick(&[8, 25]), dice.pick(&[100, 500, 900]));
-    scribes::upgrade(&cluster).await;
+    upgrade::roll(&cluster).await;
     let (end, tenants) = (sim.now() + TORMENT, Arc::new(Mutex::new(vec![0])));
     sim.spawn(WORLD, deploy(cluster.clone(), tenants.clone(), end));
     let faults = faults::torment(&cluster, &kinds, end).await;

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use common::with_each_seed;
 use leasehold_member::Member;
-use leasehold_model::{GroupId, Kind, NamespaceId, ObjectId, ObjectKey};
+use leasehold_model::{Format, GroupId, Kind, NamespaceId, ObjectId, ObjectKey};
 use leasehold_sim::{Clients, Cluster, ProcessId, Shape, Sim};
 use leasehold_storage::{Change, Options};
 
@@ -113,20 +113,18 @@ fn a_small_region_and_a_quiet_owner_write_no_shared_log() {
 }
 
 #[test]
-fn scribes_start_only_once_every_node_knows_of_them_and_standbys_have_had_time() {
+fn scribes_start_in_mid_roll_under_a_leader_that_has_just_taken_over() {
     let play = async |sim: Sim| {
-        let new = Options { scribes_from: Some(2), scribes_from_rate: 0, ..Options::default() };
-        let shape = Shape { storage: new, old_nodes: 1, objects: 2, ..Shape::default() };
+        let storage = Options { scribes_from: Some(4), scribes_from_rate: 0, ..Options::default() };
+        let shape = Shape { storage, starts_old: true, objects: 2, ..Shape::default() };
         let cluster = Cluster::start(sim.clone(), shape).await;
         Clients::start(&cluster, 2, 1000);
-        sim.sleep(seconds(30)).await;
+        *cluster.reads.lock() = Format::NEWEST;
         sim.kill(cluster.leaders()[0]);
         sim.sleep(seconds(5)).await;
-        cluster.terminate(cluster.nodes()[0]).await;
-        cluster.fill_seats();
-        sim.sleep(seconds(590)).await;
         assert_eq!(cluster.shared_files().await, []);
-        sim.sleep(seconds(20)).await;
+        cluster.start_node(3);
+        sim.sleep(seconds(5)).await;
         assert_ne!(cluster.shared_files().await, []);
     };
     Sim::run(0, play).unwrap();

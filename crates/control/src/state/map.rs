@@ -28,7 +28,10 @@ pub struct Node {
     pub log_bucket: Option<BucketUrl>,
     /// The release of Leasehold that it runs.
     pub release: String,
-    /// Release 0.2.1 doesn't. Its leaders drop this field, so it counts only in a request to join.
+    /// The highest format that it reads. A leader of 0.3.0 drops the field, so renewals say it again.
+    #[serde(default = "Format::unsaid")]
+    pub reads: Format,
+    /// Always true. A leader of 0.3.0 refuses a node that doesn't say so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub knows_scribes: bool,
     pub standing: Standing,
@@ -83,14 +86,17 @@ pub struct Map {
     pub holdings: RangeMap<Holding>,
     /// Where each shard's state was when its epoch began. `None` means that it was empty.
     pub sources: RangeMap<Option<EstateId>>,
+    /// These two hold the [format](Self::format).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub allows_scribes: bool,
+    allows_scribes: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    raised_to: Option<Format>,
 }
 
 impl Map {
     /// What the cluster's processes may write and send.
     pub fn format(&self) -> Format {
-        if self.allows_scribes { Format::V0_3 } else { Format::FIRST }
+        self.raised_to.unwrap_or(if self.allows_scribes { Format::V0_3 } else { Format::FIRST })
     }
 
     pub(super) fn apply(&mut self, change: &Change) {
@@ -118,6 +124,7 @@ impl Map {
                     .update(span, |old| estate.clone().or(old.filter(|_| !flaw("silent-heir-was-empty"))));
             }
             Change::AllowScribes => self.allows_scribes = true,
+            Change::Raise(format) => self.raised_to = Some(format),
             Change::Commit(..) => {}
         }
     }

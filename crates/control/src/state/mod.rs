@@ -43,8 +43,24 @@ pub enum Change {
     Vacate(Span, Option<EstateId>),
     /// The number lets the author recognise its own transaction after a lost answer.
     Commit(u64, Transaction),
-    /// Every node can read shared logs, so they may be written from now on. It is never taken back.
+    /// The raise to [`Format::V0_3`], as that release knows it.
     AllowScribes,
+    /// The cluster is in this higher format from now on.
+    Raise(Format),
+}
+
+impl Change {
+    pub fn raise(format: Format) -> Self {
+        if format == Format::V0_3 { Self::AllowScribes } else { Self::Raise(format) }
+    }
+
+    fn format(&self) -> Format {
+        match *self {
+            Self::AllowScribes => Format::V0_3,
+            Self::Raise(format) => format,
+            _ => Format::FIRST,
+        }
+    }
 }
 
 /// The changes in one slot of the leader's log.
@@ -58,7 +74,7 @@ impl Record for Batch {
     const MAGIC: [u8; 4] = *b"LHcb";
 
     fn format(&self) -> Format {
-        if self.changes.contains(&Change::AllowScribes) { Format::V0_3 } else { Format::FIRST }
+        self.changes.iter().map(Change::format).max().unwrap_or(Format::FIRST)
     }
 }
 

@@ -1,12 +1,11 @@
-//! The leader's part in shared logs: it allows them once every node can read them, and deletes those
-//! of scribes that are gone.
+//! Deletes the shared logs of scribes that are gone.
 
-use std::{error::Error, sync::Arc, time::Duration};
+use std::error::Error;
 
 use futures::future::join_all;
 use leasehold_control::{
     LEASE,
-    state::{Map, StateVersion},
+    state::Map,
     timing::RENEW_EVERY,
     wire::{Inquiry, ScribeReport},
 };
@@ -15,11 +14,6 @@ use leasehold_model::{Transport, flaw, record::Record};
 use leasehold_storage::Storage;
 
 use crate::leadership::Leadership;
-
-/// Standbys of 0.2.1 leave no trace, and can't lead once scribes are allowed. So a leader that takes
-/// over a cluster leaves this long for the rest of them to be upgraded.
-const UPGRADE_TIME: Duration = Duration::from_secs(600);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 /// `None` stands for a node that doesn't answer.
 async fn ask_every_node(
@@ -36,33 +30,6 @@ async fn ask_every_node(
     .await
 }
 
-/// Any answer shows that a node can read shared logs, whichever map it goes by. Among hundreds of busy
-/// nodes, one is always a change behind.
-pub(super) async fn allow_when_ready(leadership: Arc<Leadership>, transport: Arc<dyn Transport>) {
-    if leadership.core.lock().base.version != StateVersion::default() {
-        leadership.env.sleep(UPGRADE_TIME).await;
-    }
-    let (mut asked, mut pause) = (Vec::new(), RENEW_EVERY);
-    loop {
-        leadership.env.sleep(pause).await;
-        let map = leadership.core.lock().leader.state().map.clone();
-        let nodes = Vec::from_iter(map.nodes.keys().copied());
-        if map.allows_scribes {
-            return;
-        } else if nodes == asked {
-            continue;
-        }
-        let reports = ask_every_node(&leadership, &*transport, &map).await;
-        if reports.iter().any(Option::is_none) && !flaw("early-scribes") {
-            pause = (pause * 5 / 4).min(LONGEST_PAUSE);
-        } else if reports.iter().flatten().any(|report| report.wants_scribes) {
-            leadership.decide(|leader, _| leader.allow_scribes(&nodes));
-        } else if reports.iter().flatten().all(|report| report.version >= map.version) {
-            (asked, pause) = (nodes, RENEW_EVERY);
-        }
-    }
-}
-
 async fn saved_map(leadership: &Leadership) -> Result<Map, Deposed> {
     let (map, slot) = leadership.decide(|leader, _| leader.state().map.clone());
     leadership.saved(slot).await.map(|()| map)
@@ -75,9 +42,6 @@ pub(super) async fn sweep_shared(
     transport: &dyn Transport,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     let known = leadership.core.lock().leader.state().map.clone();
-    if !known.allows_scribes {
-        return Ok(());
-    }
     let mut listed = Vec::new();
     for url in known.log_buckets.iter().cloned().map(Some).chain([None]).collect::<Vec<_>>() {
         let bucket = leadership.buckets.named(url.as_ref())?;

@@ -8,7 +8,6 @@ use std::time::Duration;
 use leasehold_bucket::BucketUrl;
 use leasehold_control::{
     EXPIRY, Node,
-    state::Change,
     timing::{HEARTBEAT, RENEW_EVERY},
 };
 use leasehold_model::{Address, Incarnation, Tick};
@@ -62,18 +61,7 @@ impl Leader {
 
     fn sound_writers(&self, now: Tick, bucket: &Option<BucketUrl>) -> impl Iterator<Item = &Node> {
         let nodes = self.state.map.serving_nodes().map(|node| &**node);
-        // A node of 0.2.1 can't do the job.
-        nodes.filter(move |node| {
-            node.log_bucket == *bucket && node.knows_scribes && self.leases[&node.incarnation].is_sound(now)
-        })
-    }
-
-    /// Lets nodes write shared logs to their buckets, if `able` are all the nodes that there are.
-    pub fn allow_scribes(&mut self, able: &[Incarnation]) {
-        if !self.state.map.allows_scribes && self.state.map.nodes.keys().all(|node| able.contains(node)) {
-            tracing::info!("allowing scribes; release 0.2.1 can't use this bucket from now on");
-            self.record(Change::AllowScribes);
-        }
+        nodes.filter(move |node| node.log_bucket == *bucket && self.leases[&node.incarnation].is_sound(now))
     }
 
     pub fn probed(&mut self, now: Tick, bucket: &Option<BucketUrl>, took_the_write: bool) {

@@ -12,7 +12,7 @@ use leasehold_control::{
     timing::{RENEW_EVERY, SUSPICION},
     wire::{Grant, Intent, Renewal, Reply},
 };
-use leasehold_model::{Address, GroupId, Incarnation, Tick};
+use leasehold_model::{Address, Format, GroupId, Incarnation, Tick};
 
 use super::{
     Leader,
@@ -31,6 +31,8 @@ pub(super) struct Lease {
     /// with it, and never the wait for its lease.
     pub earlier_silence: Duration,
     pub applied: StateVersion,
+    /// The highest format that it reads, once it has said so in this term.
+    pub reads: Option<Format>,
     /// The term in which its process first joined, if it has said.
     pub first_term: Option<Term>,
     pub health: Health,
@@ -75,10 +77,8 @@ impl Leader {
         if term != self.term || self.expired.contains(&incarnation) {
             return Reply::Expired;
         }
-        if self.state.map.allows_scribes && !node.knows_scribes {
-            return Reply::Unreadable(
-                "this cluster uses scribes, so the node must be upgraded to join it".into(),
-            );
+        if let Some(refusal) = self.refuse_older(node.reads) {
+            return refusal;
         }
         let is_restart =
             !self.state.map.homes.is_empty() && !self.leases.values().any(|lease| lease.is_responsive(now));
@@ -86,7 +86,7 @@ impl Leader {
         self.resume_hold_off(now, &node.name);
         let is_unreached = self.has_watchers(now, &node.region);
         let lease = Lease { has_spoken: true, is_newcomer: true, is_unreached, ..Lease::inherited(now) };
-        self.leases.insert(incarnation, lease);
+        self.leases.insert(incarnation, Lease { reads: Some(node.reads), ..lease });
         self.record(Change::Join(Node { standing: Standing::Serving, ..node }));
         Reply::Done
     }
@@ -96,6 +96,7 @@ impl Leader {
             node,
             intent,
             applied,
+            reads,
             first_term,
             log_lag_ms,
             log_crawls,
@@ -120,7 +121,7 @@ impl Leader {
         // If a node finds a new leader at once, its silence was the last leader's fault.
         let earlier = std::mem::take(&mut lease.earlier_silence);
         let silence = if gap > SUSPICION { gap + earlier } else { gap };
-        (lease.has_spoken, lease.first_term) = (true, first_term);
+        (lease.has_spoken, lease.reads, lease.first_term) = (true, Some(reads), first_term);
         lease.health.note_silence(silence, pauses);
         lease.applied = lease.applied.max(applied);
         let is_excused = log_crawls && !self.crawlers.is_alone(now, &self.state.map.nodes[&node].name);

@@ -7,6 +7,7 @@
 
 mod buckets;
 mod faults;
+mod format;
 mod groups;
 mod health;
 mod leases;
@@ -37,12 +38,14 @@ use leasehold_model::{
 
 use self::{
     buckets::BucketWatch,
+    format::Upgrade,
     health::{Crawlers, Cuts, HoldOffs, Patience},
     leases::Lease,
     placement::{Balancer, Usages, Weights},
 };
 pub(crate) use self::{
     buckets::STEADY,
+    format::too_old,
     health::LONGEST_KNOCK,
     rivals::{Quorum, Rival},
 };
@@ -97,6 +100,7 @@ pub(crate) struct Leader {
     group_width: usize,
     /// How many tenants each group has once those that were sent to it are in the catalog.
     promised_tenants: BTreeMap<GroupId, usize>,
+    upgrade: Upgrade,
     schedule: shards::Schedule,
     moving_until: Tick,
     shards_moved: u64,
@@ -141,6 +145,7 @@ impl Leader {
             balancer: Balancer::default(),
             group_width: 1,
             promised_tenants: BTreeMap::new(),
+            upgrade: Upgrade::new(now),
             schedule: shards::Schedule::new(now),
             moving_until: now,
             shards_moved: 0,
@@ -217,6 +222,7 @@ impl Leader {
         self.excuse_own_pause(now);
         self.part_namesakes();
         self.outlast_rivals(now);
+        self.follow_upgrade(now);
         self.measure_patience(now);
         if self.hears_enough(now) {
             self.judge_health(now);

@@ -64,6 +64,7 @@ impl Leader {
             shards_moved: self.shards_moved,
             shards_failed_over: self.shards_failed_over,
             awaited: self.awaited(now),
+            format: Some(self.format_status(now)),
         }
     }
 }

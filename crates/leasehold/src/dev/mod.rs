@@ -87,7 +87,10 @@ async fn start(arguments: &Arguments, data: &Path, children: &mut Children) -> a
     let launch = |role, index| Launch::new(role, index, data, &bucket, &secret);
     let mut launches = Vec::new();
     for index in 0..arguments.coordinators {
-        launches.push(launch("coordinator", index)?);
+        let mut coordinator = launch("coordinator", index)?;
+        // Its processes are all of one release.
+        coordinator.command.arg("--upgrade-wait=3");
+        launches.push(coordinator);
     }
     for (index, address) in (0..).zip(&ports) {
         let mut node = launch("node", index)?;

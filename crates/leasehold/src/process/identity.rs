@@ -6,8 +6,8 @@ use leasehold_bucket::{
     identity::{IdentityError, SECRET_CHECK, claim, first_writer_wins, is_log_bucket},
     probe,
 };
-use leasehold_coordinator::read_saved;
-use leasehold_model::Env;
+use leasehold_coordinator::{check_format, read_saved};
+use leasehold_model::{Env, Format};
 use leasehold_peer::Secret;
 
 use super::Process;
@@ -20,7 +20,7 @@ pub async fn check(env: &Env, bucket: &Bucket, secret: &Secret) -> anyhow::Resul
         secret.open(SECRET_CHECK, &hedged(env, 0, offer).await?).is_ok(),
         "{url} belongs to a cluster with another secret (or its file `{SECRET_CHECK}` is damaged)"
     );
-    Ok(())
+    Ok(check_format(env, bucket, Format::NEWEST).await?)
 }
 
 impl Process {

@@ -77,8 +77,8 @@ pub(super) struct Health {
     pub bad_disk_since: Option<Tick>,
     /// The peers that it says it can't reach, and since when.
     pub cannot_reach: BTreeMap<Incarnation, Tick>,
-    /// The peers that it says are well, if its release says.
-    reached: Option<Vec<Incarnation>>,
+    /// The peers that it says are well.
+    reached: Vec<Incarnation>,
     /// Whether its machine takes connections for it, if that has been tried since it was last heard.
     is_listening: Option<bool>,
     /// By how much its recent silences exceed the time between them.

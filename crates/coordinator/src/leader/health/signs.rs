@@ -41,7 +41,7 @@ impl Leader {
         (SUSPICION..LONGEST_IN_OVERLOAD).contains(&(now - lease.heard))
             && !lease.dismissed
             && map.standing(node) == Some(Standing::Serving)
-            && reports().any(|peer| peer.reached.iter().flatten().any(|it| *it == node))
+            && reports().any(|peer| peer.reached.contains(&node))
             && !reports().any(|peer| peer.cannot_reach.contains_key(&node))
             && !map.runs_of(node).any(|(_, holding)| holding.leaving)
     }
@@ -76,13 +76,13 @@ impl Leader {
     pub(in crate::leader) fn has_watchers(&self, now: Tick, region: &str) -> bool {
         let near = self.state.map.serving_nodes().filter(|node| node.region == region);
         near.map(|node| &self.leases[&node.incarnation])
-            .any(|lease| !lease.is_newcomer && lease.is_responsive(now) && lease.health.reached.is_some())
+            .any(|lease| !lease.is_newcomer && lease.is_responsive(now))
     }
 
     /// Takes the peers that a renewal says have answered. Newcomers can't speak for each other.
-    pub(in crate::leader) fn note_reached(&mut self, node: Incarnation, peers: Option<Vec<Incarnation>>) {
+    pub(in crate::leader) fn note_reached(&mut self, node: Incarnation, peers: Vec<Incarnation>) {
         if !self.leases[&node].is_unreached {
-            for peer in peers.iter().flatten() {
+            for peer in &peers {
                 self.leases.entry(*peer).and_modify(|lease| lease.is_unreached = false);
             }
         }

@@ -60,7 +60,7 @@ impl Fleet<'_> {
     /// The megabytes that a node's share of a group needs.
     fn memory_of(&self, node: Incarnation, group: GroupId) -> f32 {
         let (tally, share) = (&self.tallies[&node], self.share(node, group));
-        // A node of 0.2.1 doesn't say which groups are large, so their calls stand for their memory.
+        // Until a node has measured its groups, their calls stand for their memory.
         let size = |cpu: f32, shards: u32| cpu + 1e-6 * shards as f32;
         let by_calls = || size(share.cpu, share.shards) / size(tally.cpu, tally.shards.max(1));
         let part = self.usages.part_of_memory(node, group).unwrap_or_else(by_calls);

@@ -12,7 +12,7 @@ use super::HOT;
 
 /// How much one report counts. They come every second, so a short burst is shrugged off.
 const SMOOTHING: f32 = 0.2;
-/// The CPU seconds that an output is taken to cost a node that measures none, as 0.2.1 doesn't.
+/// The CPU seconds that an output is taken to cost a node that measures none.
 const OUTPUT_SECONDS: f32 = 0.000_5;
 /// The most that one costs in the node's own process, where KV, R2 and queues run.
 const NATIVE_OUTPUT_SECONDS: f32 = 0.000_1;

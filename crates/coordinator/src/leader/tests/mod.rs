@@ -1,5 +1,6 @@
 //! The core against scripted nodes, with no I/O. The simulation tests it with the real ones.
 
+mod format;
 mod health;
 mod leases;
 mod names;
@@ -15,7 +16,7 @@ use leasehold_control::{
     wire::{Handover, Intent, Load, Renewal, Reply},
 };
 use leasehold_model::{
-    GroupId, Incarnation, ShardId, TenantId, Tick,
+    Format, GroupId, Incarnation, ShardId, Slot, TenantId, Tick,
     catalog::{Edit, Tenant, Transaction},
 };
 
@@ -26,6 +27,7 @@ const STEP: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 struct Actor {
     is_heard: bool,
+    reads: Format,
     intent: Intent,
     stalled_since: Option<Tick>,
     log_crawls: bool,
@@ -45,7 +47,7 @@ struct World {
     sockets: BTreeMap<ShardId, u32>,
     memory: BTreeMap<Incarnation, f32>,
     open: BTreeMap<GroupId, u32>,
-    /// Without it, nodes report as those of 0.2.1 do.
+    /// Without it, nodes measure nothing.
     traffic: Option<replay::Traffic>,
     bucket_is_up: bool,
     resignations: u32,
@@ -105,6 +107,7 @@ impl World {
             jurisdictions: Vec::new(),
             log_bucket: None,
             release: String::new(),
+            reads: Format::NEWEST,
             knows_scribes: true,
             standing: Standing::Serving,
         }
@@ -116,11 +119,12 @@ impl World {
     }
 
     fn admit(&mut self, node: Node) -> Incarnation {
-        let incarnation = node.incarnation;
+        let (incarnation, reads) = (node.incarnation, node.reads);
         assert!(matches!(self.leader.join(self.now, self.leader.term, node), Reply::Done));
         let (unreachable, inheriting) = Default::default();
         let actor = Actor {
             is_heard: true,
+            reads,
             intent: Intent::Serve,
             stalled_since: None,
             log_crawls: false,
@@ -207,10 +211,16 @@ impl World {
                 );
             }
         }
+        // One that has only just come out of a silence doesn't say that it is well.
+        let is_steady = |node| self.leader.leases.get(&node).is_some_and(|lease| !lease.is_suspect(self.now));
+        let well = Vec::from_iter(
+            self.actors.keys().copied().filter(|node| self.actors[node].is_heard && is_steady(*node)),
+        );
         for (node, actor) in self.actors.iter_mut().filter(|(_, actor)| actor.is_heard) {
             let renewal = Renewal {
                 first_term: None,
-                needed_slots: None,
+                reads: actor.reads,
+                needed_slots: Slot(0),
                 owners_lengths: Default::default(),
                 shared_lengths: Default::default(),
                 checkpoint: None,
@@ -220,7 +230,11 @@ impl World {
                 log_lag_ms: actor.stalled_since.map_or(0, |since| (self.now - since).as_millis() as u64),
                 log_crawls: actor.log_crawls,
                 unreachable: actor.unreachable.clone(),
-                reached: None,
+                reached: well
+                    .iter()
+                    .copied()
+                    .filter(|peer| peer != node && !actor.unreachable.contains(peer))
+                    .collect(),
                 pauses: None,
                 bad_disk: actor.has_bad_disk,
                 load: loads.remove(&Some(*node)),

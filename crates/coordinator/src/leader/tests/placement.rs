@@ -13,7 +13,7 @@ impl World {
         self.map().homes.keys().filter(|group| self.owners(**group).len() > 1).count()
     }
 
-    /// Spreads a group's outputs a second evenly. Nodes of 0.2.1 are taken to be full at 8,000.
+    /// Spreads a group's outputs a second evenly. Nodes that measure nothing are taken to be full at 8,000.
     fn load(&mut self, group: GroupId, outputs: f32) {
         self.loads.extend(group.shards().map(|shard| (shard, outputs / GroupId::SHARDS as f32)));
     }
@@ -35,7 +35,7 @@ impl World {
 
 #[test]
 fn new_groups_go_whole_to_the_nodes_in_turn_without_a_move() {
-    for (nodes, tenants, spread) in [(1, 1, (1, 1)), (3, 1, (0, 1)), (3, 18, (6, 6)), (300, 600, (1, 2))] {
+    for (nodes, tenants, spread) in [(1, 1, (1, 1)), (3, 1, (0, 1)), (3, 18, (6, 6)), (300, 480, (1, 2))] {
         let mut world = World::with_tenants(nodes, tenants);
         assert_eq!((world.settle(70.0), world.leader.shards_moved, world.split_groups()), (0, 0, 0));
         assert_eq!(world.spread(), (spread.0 * GroupId::SHARDS, spread.1 * GroupId::SHARDS));
@@ -65,7 +65,7 @@ fn tenants_that_are_created_together_get_different_groups() {
 
 #[test]
 fn new_nodes_take_their_share_in_whole_groups_and_no_more_moves() {
-    for (nodes, tenants, outputs) in [(5, 18, 0.0), (10, 160, 100.0), (300, 600, 0.0), (100, 500, 300.0)] {
+    for (nodes, tenants, outputs) in [(5, 18, 0.0), (10, 160, 100.0), (300, 480, 0.0), (100, 500, 300.0)] {
         let mut world = World::with_tenants(nodes, tenants);
         world.map().homes.clone().keys().for_each(|group| world.load(*group, outputs));
         world.settle(10.0);

@@ -199,7 +199,6 @@ fn a_busy_fleet_of_uneven_machines_comes_to_rest() {
     for (nodes, tenants) in [(15, 24), (30, 180), (100, 160), (100, 600)] {
         for seed in 1..=3 {
             let mut world = World::new(nodes);
-            world.leader.allow_scribes(&Vec::from_iter(world.actors.keys().copied()));
             (0..tenants).for_each(|_| _ = world.add_tenant(None));
             world.run(10.0);
             let traffic = Traffic::zipf(world.map(), 750.0, seed);
@@ -220,12 +219,11 @@ fn a_busy_fleet_of_uneven_machines_comes_to_rest() {
 }
 
 #[test]
-fn a_large_cluster_gives_each_tenant_a_group_once_older_releases_are_shut_out() {
+fn a_large_cluster_gives_each_tenant_a_group() {
     let mut world = World::new(100);
     let groups = |world: &mut World| BTreeSet::from_iter((0..600).map(|_| world.add_tenant(None)));
     let first = groups(&mut world);
-    assert!(first.len() == 480 && first.iter().all(|group| group.0 < GroupId::FIRST));
-    world.leader.allow_scribes(&Vec::from_iter(world.actors.keys().copied()));
+    assert_eq!(first.len(), 600);
     let later = groups(&mut world);
     assert_eq!(first.union(&later).count(), 800);
     assert!(later.iter().all(|group| group.jurisdiction().is_none()));
