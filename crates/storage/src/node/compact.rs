@@ -57,7 +57,9 @@ struct View {
     layers: Vec<Layer>,
     unavailable: BTreeSet<FileId>,
     forgotten: BTreeSet<NamespaceId>,
+    /// The node's log bucket, and the one in which a file lies if it names none.
     bucket: BucketUrl,
+    control: BucketUrl,
 }
 
 impl View {
@@ -68,7 +70,8 @@ impl View {
         damaged.lock().retain(|_, since| node.env.now() - *since < QUARANTINE);
         unavailable.extend(damaged.lock().keys().cloned());
         let layers = node.holdings.read().manifest.layers.clone();
-        Self { layers, unavailable, forgotten: forgotten.lock().clone(), bucket: node.bucket.url().clone() }
+        let [bucket, control] = [&node.bucket, node.files.buckets.control()].map(|it| it.url().clone());
+        Self { layers, unavailable, forgotten: forgotten.lock().clone(), bucket, control }
     }
 
     fn is_free(&self, layer: &Layer) -> bool {
@@ -100,11 +103,11 @@ impl View {
         })
     }
 
-    /// Whether this node would otherwise keep alive what it has no use for: a log bucket that may be retired, or
-    /// other owners' shards, whose deletions it can't see.
+    /// Whether this node would otherwise keep alive what it has no use for: a pack in any bucket but its own, which may
+    /// be retired, fail apart or lie outside a jurisdiction, or other owners' shards, whose deletions it can't see.
     fn is_borrowed(&self, layer: &Layer) -> bool {
         let Candidate { live, stored, .. } = self.candidate(layer);
-        live < stored || layer.pack.id.bucket.as_ref().is_some_and(|bucket| *bucket != self.bucket)
+        live < stored || *layer.pack.id.bucket.as_ref().unwrap_or(&self.control) != self.bucket
     }
 
     /// Finds a pack of at most `limit` live bytes that holds some of a deleted namespace, or else is borrowed. The newest

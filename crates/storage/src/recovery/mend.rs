@@ -13,6 +13,7 @@ use leasehold_model::ShardId;
 use super::{
     EstateId, Home,
     estate::{Faults, inherit, load_indexes},
+    settle::SETTLER_NUMBERS,
 };
 use crate::{
     Fault,
@@ -45,10 +46,12 @@ pub async fn inherit_or_mend(
     };
     let lost = epochs_where(&|shard| causes.contains_key(&shard) && !forgiven.contains(shard));
     let (mut mended, mut unadopted, mut barred) = (Manifest::default(), ShardSet::default(), lost.clone());
-    if !lost.is_empty() {
+    if id.number < SETTLER_NUMBERS {
+        // An owner or a backup passed the loss on, and no log can mend it. Only the estate's name may say so.
+        barred.clear();
+    } else if !lost.is_empty() {
         match replay_again(files, id, &lost).await {
-            Ok(None) => barred.clear(),
-            Ok(Some((found, absent))) => {
+            Ok((found, absent)) => {
                 (mended, faults) = load_indexes(files, found, faults, forgiven).await;
                 unadopted = absent;
             }
@@ -85,22 +88,13 @@ fn inherit_earlier<'a>(
 }
 
 /// Those of the `lost` shards that the log now accounts for, and apart those that it shows were never adopted.
-/// `None` if the estate is no settler's.
-async fn replay_again(
-    files: &Files,
-    id: &FileId,
-    lost: &Epochs,
-) -> Result<Option<(Manifest, ShardSet)>, Fault> {
-    let end = match files.read_copy(id, LogEnd::PART).await {
-        Ok(LogEnd(end)) => end,
-        Err(Fault::Damaged(_)) => return Ok(None),
-        Err(outage) => return Err(outage),
-    };
+async fn replay_again(files: &Files, id: &FileId, lost: &Epochs) -> Result<(Manifest, ShardSet), Fault> {
+    let LogEnd(end) = files.read_copy(id, LogEnd::PART).await?;
     let mut ended = files.read_manifest::<Manifest>(id).await?.epochs;
     // Only a node that is given some of a jurisdiction's shards is known to be in it.
     let is_inside = |shard: &ShardId| lost.keys().any(|own| own.group() == shard.group());
     if !ended.keys().filter(|shard| shard.group().jurisdiction().is_some()).all(is_inside) {
-        return Ok(Some(Default::default()));
+        return Ok(Default::default());
     }
     ended.retain(|shard, _| lost.contains_key(shard));
     let bucket = files.buckets.named(id.bucket.as_ref())?;
@@ -113,5 +107,5 @@ async fn replay_again(
     holdings.remove(&ended);
     let found = home.fold(&bucket, holdings).await;
     let epochs = lost.iter().filter(|(shard, _)| found.epochs.contains_key(shard));
-    Ok(Some((found.narrowed(epochs.map(|(shard, epoch)| (*shard, *epoch)).collect()), unadopted)))
+    Ok((found.narrowed(epochs.map(|(shard, epoch)| (*shard, *epoch)).collect()), unadopted))
 }

@@ -230,3 +230,23 @@ async fn all_readers_of_a_pack_that_stays_missing_hear_of_damage_after_one_wait(
     *world.store.hidden.lock() = None;
     assert_eq!(heir.try_read(objects[0].0).await.as_ref(), Ok(&objects[0].1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_can_still_be_mended_after_the_record_of_its_logs_end_was_not_found() {
+    let world = World::new();
+    let (node, objects) = populate(&world).await;
+    node.storage.stop();
+    let last = world.keys("logs/").await.pop().unwrap();
+    let sound = flip(&world, &last, |length| length - 1).await;
+    let shards = world.bury(&node).await;
+    let log_end = world.keys("state/").await.into_iter().find(|key| key.ends_with(".2")).unwrap();
+    *world.store.hidden.lock() = Some(log_end.leak());
+    let heir = world.join();
+    world.assign(&heir, &shards);
+    assert_damaged(&heir, objects[0].0, &last).await;
+
+    *world.store.hidden.lock() = None;
+    world.store.files.put(&last, sound).await.unwrap();
+    sleep(seconds(20)).await;
+    assert_whole(&heir, &objects).await;
+}

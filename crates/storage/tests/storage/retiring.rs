@@ -42,6 +42,18 @@ async fn quiet_objects_leave_a_former_log_bucket() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn quiet_objects_leave_the_control_bucket_for_their_owners_log_bucket() {
+    let mut world = World::new();
+    let (_elsewhere, bucket) = add_log_bucket(&mut world);
+    let (node, heir) = (world.owner_of(1), world.join_logging_to(bucket));
+    node.write(place(0, 0), b"quiet").await;
+    world.hand_over(&node, &heir, &shards(0..1)).await;
+    sleep(seconds(120)).await;
+    world.store.down.store(true, Relaxed);
+    assert_eq!(heir.read(place(0, 0)).await, b"quiet");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_names_a_log_bucket_that_is_down() {
     let mut world = World::new();
     let (elsewhere, bucket) = add_log_bucket(&mut world);
