@@ -10,9 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use axum::http::Method;
+use axum::http::{Method, StatusCode};
 use futures::{StreamExt, TryStreamExt, stream};
-use leasehold_api::{Client, PutBack};
+use leasehold_api::{Client, ClientError, PutBack};
 use leasehold_backup::Source;
 use leasehold_bucket::BucketUrl;
 use leasehold_model::{Jurisdiction, Kind, ObjectId, ObjectKey};
@@ -81,6 +81,9 @@ pub async fn run(Arguments { from, number, target, selection, which, key, bucket
     let live: Resolved =
         live.context("in the cluster, where a deleted namespace must first be made again")?;
     ensure!(old.kind == live.kind, "that name belongs to another kind of namespace in the backup");
+    if old.id != live.id {
+        ensure_made_again(&selection, (old, &backup), (live, &client)).await?;
+    }
     let (put_back, removed) = Default::default();
     let revert = Revert {
         backup,
@@ -108,6 +111,28 @@ pub async fn run(Arguments { from, number, target, selection, which, key, bucket
     let outcome = shown(work, done).await;
     println!("{}", done());
     outcome
+}
+
+/// A name may have passed from one namespace to another, and then the backup's would overwrite a stranger.
+async fn ensure_made_again(
+    selection: &Selection,
+    (old, backup): (Resolved, &Source),
+    (live, client): (Resolved, &Client),
+) -> Result<()> {
+    let by_id = Selection { namespace: old.id.to_string(), ..selection.clone() };
+    let old_lives = match client.call::<Resolved>(Method::POST, &["data", "resolve"], json!(by_id)).await {
+        Err(ClientError::Refused { status: StatusCode::BAD_REQUEST, .. }) => false,
+        found => found.map(|_| true)?,
+    };
+    ensure!(
+        !old_lives && backup.catalog().namespace(live.id).is_none(),
+        "{:?} was namespace {} when the backup was taken, and is now {}, after a renaming. Nothing was changed; \
+         give the id of the one that you mean as --namespace",
+        selection.namespace,
+        old.id,
+        live.id
+    );
+    Ok(())
 }
 
 type Objects = BTreeMap<ObjectId, (ObjectInfo, Vec<PathBuf>)>;

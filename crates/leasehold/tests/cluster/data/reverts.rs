@@ -147,3 +147,30 @@ async fn objects_whose_alarms_fall_due_as_they_are_removed_keep_their_names() {
 async fn objects_whose_alarms_wait_long_for_their_removal_keep_their_names() {
     remove_objects_as_their_alarms_fall_due(Duration::from_millis(400)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_that_has_passed_to_another_namespace_reverts_neither() {
+    let shop = Shop::start(1).await;
+    let all = "/storage/kv/namespaces";
+    let create = async |title| shop.api(Method::POST, all, json!({ "title": title })).await["id"].clone();
+    let rename = async |id: &serde_json::Value, title| {
+        shop.api(Method::PUT, &format!("{all}/{}", id.as_str().unwrap()), json!({ "title": title })).await
+    };
+    let (items, spare) =
+        (shop.api(Method::GET, all, json!({})).await[0]["id"].clone(), create("spare").await);
+    shop.run(0, "call", json!(["KV", "put", "a", "kept"])).await;
+    let scratch = Scratch::default();
+    let place = scratch.join("backups");
+    succeeds(offline(&shop.fleet.minio, &["backup", text(&place)]).await, "Backup 1");
+    let revert =
+        async |name| shop.fleet.run(&["revert", text(&place), "--number=1", "--namespace", name]).await;
+
+    rename(&spare, "former").await;
+    rename(&items, "spare").await;
+    create("items").await;
+    fails(revert("items").await, "after a renaming");
+    shop.api(Method::DELETE, &format!("{all}/{}", spare.as_str().unwrap()), json!({})).await;
+    fails(revert("spare").await, "after a renaming");
+    assert_eq!(shop.run(0, "call", json!(["KV", "list"])).await["keys"][0]["name"], "a");
+    succeeds(revert(items.as_str().unwrap()).await, "put back: 1.");
+}
