@@ -77,6 +77,9 @@ to writes only while a node has no lease. It hides the older broken variants of 
 and so does a second run of the sound seeds, which would otherwise pass with the first fence broken.
 A deposed leader has no such second look.
 
+A store that ignores the condition and also denies that mark, at the same moment, defeats both fences. A writer and a sealer that are cut from each other meet only in the store, through
+a refused put or a read, and such a store lies in both. Reading twice or listing would narrow that, and prove nothing. So it is an assumption in the promises.
+
 ## Jurisdictions
 
 The leader hands the folding of a log that holds a jurisdiction's objects to a node there, and sweeps such nodes by the checkpoint

@@ -12,6 +12,7 @@
 //! | `walk`, `code` | The walk over objects and their bodies, and over functions and their assets |
 //! | `repository`, `backup_files` | Where backups are kept, and one backup's files |
 //! | `take`, `restore` | The way there, and the way back |
+//! | `put_back` | The way back for only what a running cluster has lost |
 
 mod backup_files;
 mod code;
@@ -19,6 +20,7 @@ mod code;
 mod format_tests;
 #[doc(hidden)]
 pub mod fuzz;
+mod put_back;
 mod repository;
 mod restore;
 mod source;

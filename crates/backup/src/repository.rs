@@ -21,7 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError};
 use leasehold_coordinator::Seed;
-use leasehold_model::record::Record;
+use leasehold_model::{catalog::Edit, record::Record};
 use serde::{Deserialize, Serialize};
 
 use crate::{SECRET_CHECK, patiently};
@@ -56,7 +56,7 @@ pub struct Backup {
     pub number: u64,
     /// It has every write that was confirmed before this time.
     pub started_ms: u64,
-    /// What was already damaged in the cluster's buckets.
+    /// What was already damaged in the cluster's buckets, or out of reach.
     pub problems: Vec<String>,
     pub(crate) seed: Seed,
     pub(crate) files: Index,
@@ -67,6 +67,13 @@ impl Record for Backup {
 }
 
 impl Backup {
+    /// Leaves out the tenants' tokens, any of which may have been revoked since. Returns how many there were.
+    pub fn drop_tokens(&mut self) -> usize {
+        let hashes = Vec::from_iter(self.seed.catalog.tokens().map(|token| token.hash));
+        hashes.iter().for_each(|hash| self.seed.catalog.apply(Edit::DeleteToken(*hash)));
+        hashes.len()
+    }
+
     /// Counting the files that it shares with others.
     pub fn size(&self) -> u64 {
         self.files.values().fold(0, |sum, file| sum.saturating_add(file.size))

@@ -29,10 +29,11 @@ pub struct Taken {
     pub pruned: usize,
 }
 
-/// What is damaged in the cluster is listed in the backup, which has all the rest. Nothing is then pruned.
+/// What is damaged or out of reach is listed in the backup, which has all the rest. Nothing is then pruned.
 pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &Progress) -> Result<Taken> {
     let started_ms = Env::system().wall_ms();
-    let source = Source::cluster(control).await?;
+    let mut source = Source::cluster(control).await?;
+    source.archive = source.archive.leaving_out_unreachable();
     let secret_check = read_file(&source.control, SECRET_CHECK).await?;
     let is_right = options.secret.as_ref().is_none_or(|it| it.open(SECRET_CHECK, &secret_check).is_ok());
     ensure!(is_right, "{} belongs to a cluster with another secret", source.control.url());

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::Store;
-use leasehold_model::{Kind, ObjectKey, ShardId};
+use leasehold_model::{Kind, ObjectKey, ShardId, catalog::Catalog};
 use leasehold_peer::Secret;
 use leasehold_services::StoredPartition;
 use leasehold_storage::{EstateId, Fault, Finding, ObjectInfo, Portion};
@@ -94,6 +94,14 @@ pub async fn verify(
     Ok(problems)
 }
 
+/// The names of those who may have objects in these shards.
+fn tenants_in<'a>(catalog: &'a Catalog, shards: &[ShardId]) -> Vec<&'a str> {
+    let groups = BTreeSet::from_iter(shards.iter().map(|shard| shard.group()));
+    let hit =
+        catalog.tenants().filter(|it| catalog.groups_of(it.id).iter().any(|group| groups.contains(group)));
+    hit.map(|tenant| tenant.name.as_str()).collect()
+}
+
 impl<'a> Walk<'a> {
     pub fn new(
         source: &'a Source,
@@ -127,6 +135,9 @@ impl<'a> Walk<'a> {
             findings.clear();
         }
         problems.extend(findings.iter().map(|finding| {
+            if let Finding::LeftOut(shards, _) = finding {
+                return Problem(format!("{finding} (tenants {})", tenants_in(&catalog, shards).join(", ")));
+            }
             let namespace = match finding {
                 Finding::Object(damage) => catalog.namespace(damage.object.namespace),
                 _ => None,

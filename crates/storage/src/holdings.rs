@@ -4,14 +4,18 @@
 //! A checkpoint is taken after its fold, so it may already show adoptions and discards from the
 //! slots that it says to replay. Every record names its epoch, which makes that harmless.
 
-use std::{collections::BTreeSet, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use leasehold_model::{Epoch, ShardId, flaw};
 
 use crate::{
     Fault,
-    format::{Commit, Epochs, Fingerprint, Layer, Manifest, Place, Record, ShardSet},
-    packs::{Chain, Link, Table, Walk},
+    format::{Commit, Epochs, Fingerprint, Layer, Loss, Manifest, Place, Record, ShardSet},
+    packs::{Body, Chain, Link, Table, Walk},
 };
 
 /// A tail that takes no more commits and is being written as a pack.
@@ -120,6 +124,29 @@ impl Holdings {
             .take_while(|loss| loss.shard == *shard);
         let loss = in_shard.find(|loss| loss.object.is_none_or(|object| object == Fingerprint::of(key)));
         loss.map_or(Ok(()), |loss| Err(Fault::Damaged(loss.cause.clone())))
+    }
+
+    /// Puts what is left of a pack in its place, and bars the `lost` objects that need it. One checkpoint has both.
+    pub fn salvage(&mut self, layer: &Layer, left: Option<Layer>, lost: &BTreeMap<Place, Arc<str>>) {
+        let is_there =
+            |link: &Link| matches!(&link.body, Body::Stored(pack, _) if Arc::ptr_eq(pack, &layer.pack));
+        let needs_it = |place: &Place| {
+            self.manifest.epochs.contains_key(&place.0)
+                && self.chain(place).to_restore().map_or(true, |links| links.iter().any(is_there))
+        };
+        let bars =
+            Vec::from_iter(lost.iter().filter(|(place, _)| needs_it(place)).map(|((shard, key), cause)| {
+                Loss { shard: *shard, object: Some(Fingerprint::of(key)), cause: cause.clone() }
+            }));
+        self.manifest.losses.extend(bars);
+        self.manifest.losses.sort_by_key(|loss| loss.shard);
+        self.replace(std::slice::from_ref(layer), left);
+    }
+
+    /// Whether the object is barred, and no state of it is left, not even its deletion.
+    pub fn has_lost(&self, place: &Place) -> bool {
+        let chain = self.chain(place);
+        (self.check_loss(place).is_err() || chain.has_gap()) && chain.before_gap().finished().is_empty()
     }
 
     pub fn chain(&self, place: &Place) -> Chain {

@@ -24,7 +24,9 @@ mod restore;
 pub use change::{Change, Sighting};
 pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
 pub use format::{MAX_FILE_BYTES, PAGE_BYTES};
-pub use node::{DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage};
+pub use node::{
+    Barred, DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage,
+};
 pub use recovery::{
     Archive, Assignment, Estate, EstateId, Finding, Known, Portion, Problems, Roots, SweepError, Swept,
     erase_log, settle, sweep, unless_down,

@@ -1,8 +1,29 @@
-//! `leasehold accept-loss`: the way out when part of a log or an index is gone for good.
+//! `leasehold accept-loss`: the way out when part of a log, a pack or a whole log bucket is gone for good.
+//!
+//! Nothing that was hit serves until the last step, which names the epochs that the first one saw. So a run that
+//! is cut short, or that a failover overtakes, leaves objects barred and never empty, and the next run finishes it.
 
+use std::{cell::Cell, collections::BTreeSet};
+
+use anyhow::{Context, Result, ensure};
 use axum::http::Method;
-use serde_json::Value;
+use leasehold_api::Client;
+use leasehold_backup::{Repository, Source};
+use leasehold_bucket::BucketUrl;
+use leasehold_control::Span;
+use leasehold_model::ShardId;
+use leasehold_storage::{Fault, ObjectInfo};
+use serde_json::json;
 
+use super::{
+    by_suffix, cluster_in, ensure_own_backups,
+    import::upload,
+    losses::{Losses, Step, each_shard},
+    meter::shown,
+    owner::Upload,
+    place::Place,
+    time,
+};
 use crate::cluster_file::Target;
 
 #[derive(clap::Args)]
@@ -12,11 +33,122 @@ pub struct Arguments {
     /// Confirm that those objects may lack writes that clients were told had succeeded
     #[arg(long, required = true)]
     yes: bool,
+    /// First put back each object of which nothing is left, from the newest backup here that has it
+    #[arg(long, value_name = "PLACE", requires = "bucket")]
+    backup: Option<Place>,
+    /// Use no backup that is newer than this one
+    #[arg(long, requires = "backup")]
+    number: Option<u64>,
+    /// Say that there is no backup, so that lost shards may serve empty
+    #[arg(long, conflicts_with = "backup")]
+    no_backup: bool,
+    /// With --backup: the cluster's control bucket, where large KV values and R2 bodies are put back
+    #[arg(long, env = "LEASEHOLD_BUCKET", value_name = "URL")]
+    bucket: Option<BucketUrl>,
 }
 
-pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = arguments.target.read()?.client()?;
-    let shards: usize = client.call(Method::POST, &["data", "accept-loss"], Value::Null).await?;
-    println!("Shards whose objects now serve from their last readable state: {shards}.");
+const UNFINISHED: &str = "what was hit stays barred; run this again";
+
+pub async fn run(Arguments { target, backup, number, no_backup, bucket, .. }: Arguments) -> Result<()> {
+    let client = target.read()?.client()?;
+    let step = async |step: Step| {
+        let call = client.call::<Losses>(Method::POST, &["data", "losses"], json!(step));
+        shown(call, || "Waiting for the nodes".into()).await.context(UNFINISHED)
+    };
+    let backups = match backup.zip(bucket) {
+        Some((place, bucket)) => Some(Backups::open(&client, &place, number, &bucket).await?),
+        None => None,
+    };
+    let ensure_said = |Losses { whole, .. }: &Losses| {
+        ensure!(
+            *whole == 0 || no_backup || backups.is_some(),
+            "{whole} shards are lost whole, and their objects might serve empty. Name your backups with \
+             --backup PLACE, or say --no-backup"
+        );
+        Ok(())
+    };
+    ensure_said(&step(Step::Survey).await?)?;
+    let isolated = step(Step::Isolate).await?;
+    ensure_said(&isolated)?;
+
+    let mut shards = Vec::from_iter(each_shard(&isolated.shards));
+    let mut short = BTreeSet::new();
+    if let Some(backups) = &backups {
+        short = backups
+            .put_back(&client, shards.iter().map(|(shard, _)| *shard).collect())
+            .await
+            .context(UNFINISHED)?;
+    }
+    shards.retain(|(shard, _)| !short.contains(shard));
+    let left = step(Step::Accept(Span::gather_by(shards.iter().copied()))).await?;
+    let barred = BTreeSet::from_iter(each_shard(&left.shards).map(|(shard, _)| shard));
+    let served = shards.iter().filter(|(shard, _)| !barred.contains(shard)).count();
+    println!("Shards whose objects now serve from their last readable state: {served}.");
+
+    ensure!(
+        short.is_empty(),
+        "{} shards stay barred, since no backup has all of them. With --no-backup they serve what has been put back",
+        short.len()
+    );
+    ensure!(
+        barred.is_empty(),
+        "{} shards moved or were hit meanwhile, and stay barred; run this again",
+        barred.len()
+    );
+    ensure!(
+        !isolated.has_orphans && !left.has_orphans,
+        "some shards have no owner yet, and were left out; try again once they have"
+    );
     Ok(())
+}
+
+struct Backups {
+    repository: Repository,
+    /// Newest first.
+    numbers: Vec<u64>,
+    cluster: Source,
+}
+
+impl Backups {
+    async fn open(client: &Client, place: &Place, number: Option<u64>, bucket: &BucketUrl) -> Result<Self> {
+        let repository = place.repository().await?;
+        ensure_own_backups(client, &repository, &place.0).await?;
+        let newest = repository.backup(number).await?.number;
+        let older = repository.numbers().await?.into_iter().rev().filter(|number| *number < newest);
+        let numbers = [newest].into_iter().chain(older).collect();
+        Ok(Self { repository, numbers, cluster: cluster_in(client, bucket).await? })
+    }
+
+    /// Returns the shards that no backup has whole. One that was taken after the loss lacks just those that were hit.
+    async fn put_back(&self, client: &Client, mut shards: BTreeSet<ShardId>) -> Result<BTreeSet<ShardId>> {
+        let scratch = super::scratch_in(&std::env::temp_dir())?;
+        for number in &self.numbers {
+            if shards.is_empty() {
+                break;
+            }
+            let (backup, count) = (self.repository.backup(Some(*number)).await?, Cell::new(0));
+            let taken = time(backup.started_ms);
+            let done = || format!("Objects put back from backup {number}, of {taken}: {}.", count.get());
+            let lost = async |shard, keys| {
+                let answer = client.call(Method::POST, &["data", "lost"], json!((shard, keys))).await;
+                answer.map_err(|error| Fault::Unavailable(format!("shard {shard}: {error}")))
+            };
+            let send = async |ObjectInfo { shard, key, name, alarm_ms, .. }, paths| {
+                let name = name.as_deref().map(str::to_owned);
+                let object = Upload { lost_in: Some(shard), ..Upload::new(key, name, alarm_ms) };
+                let sent = upload(client, object, by_suffix(paths), Default::default()).await;
+                sent.map_err(|error| Fault::Unavailable(format!("object {key}: {error:#}")))?;
+                count.update(|count| count + 1);
+                Ok(())
+            };
+            let backup = Source::backup(&self.repository, backup);
+            let outcome =
+                shown(backup.put_back(&self.cluster, &shards, scratch.path(), lost, send), done).await;
+            println!("{}", done());
+            let findings;
+            (shards, findings) = outcome?;
+            findings.iter().for_each(|finding| println!("In backup {number}, {finding}"));
+        }
+        Ok(shards)
+    }
 }

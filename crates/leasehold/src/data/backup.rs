@@ -45,7 +45,7 @@ pub async fn take(Take { to, bucket, keep, full, secret }: Take) -> anyhow::Resu
     }
     anyhow::ensure!(
         backup.problems.is_empty(),
-        "the backup has all but what is damaged, which is listed above"
+        "the backup has all but what is damaged or out of reach, which is listed above"
     );
     Ok(())
 }
@@ -83,12 +83,18 @@ pub struct Restore {
     /// Finish even if files of the backup are damaged. What needs them then gives errors
     #[arg(long)]
     accept_damage: bool,
+    /// Keep the tenants' API tokens, those that have been revoked since the backup too
+    #[arg(long)]
+    keep_tokens: bool,
 }
 
-pub async fn restore(Restore { from, to, number, accept_damage }: Restore) -> anyhow::Result<()> {
-    let ((repository, backup), progress) = (from.backup(number).await?, Progress::default());
-    backup.problems.iter().for_each(|problem| println!("Damaged before this backup was taken: {problem}"));
-    let (number, size) = (backup.number, megabytes(backup.size()));
+pub async fn restore(
+    Restore { from, to, number, accept_damage, keep_tokens }: Restore,
+) -> anyhow::Result<()> {
+    let ((repository, mut backup), progress) = (from.backup(number).await?, Progress::default());
+    backup.problems.iter().for_each(|problem| println!("Missing from this backup: {problem}"));
+    let dropped = if keep_tokens { 0 } else { backup.drop_tokens() };
+    let (number, size, taken) = (backup.number, megabytes(backup.size()), time(backup.started_ms));
     let work = leasehold_backup::restore(&repository, backup, to.create()?, accept_damage, &progress);
     let problems =
         shown(work, || format!("{} of {size} copied", megabytes(progress.tally().copied_bytes))).await?;
@@ -97,6 +103,12 @@ pub async fn restore(Restore { from, to, number, accept_damage }: Restore) -> an
         problems.is_empty() || accept_damage,
         "the restore is unfinished. Put those files right and run it again, or add --accept-damage"
     );
+    if dropped > 0 {
+        println!(
+            "Tokens left out, since any may have been revoked: {dropped}. Make new ones with `leasehold tenant token create`."
+        );
+    }
+    println!("Tenants are as they were at {taken}. Delete or suspend again any that have been since.");
     println!("Restored backup {number}, {size}. Start a cluster on {} with the original's secret.", to.0);
     Ok(())
 }

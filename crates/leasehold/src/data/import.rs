@@ -193,15 +193,7 @@ async fn send(
     let Job { database, id, name } = job;
     let prepared = tokio::task::spawn_blocking(move || prepare(&database, &scratch)).await??;
     let key = ObjectKey { kind: namespace.kind, namespace: namespace.id, id };
-    let object = Upload {
-        key,
-        name,
-        alarm_ms: prepared.facts.alarm_ms,
-        replace,
-        replace_if_lost: false,
-        ticket: None,
-        index_bytes: 0,
-    };
+    let object = Upload { replace, ..Upload::new(key, name, prepared.facts.alarm_ms) };
     upload(client, object, prepared.files, sent).await
 }
 

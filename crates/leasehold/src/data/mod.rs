@@ -9,6 +9,7 @@ pub mod export;
 mod ids;
 pub mod import;
 pub mod locate;
+mod losses;
 mod meter;
 mod owner;
 mod place;
@@ -21,16 +22,20 @@ pub mod verify;
 use std::{
     fs::{self, File},
     io,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
-use anyhow::Context;
-use leasehold_backup::Wanted;
+use anyhow::{Context, ensure};
+use axum::http::Method;
+use leasehold_api::Client;
+use leasehold_backup::{Repository, Source, Wanted};
+use leasehold_bucket::BucketUrl;
 use leasehold_model::{
     GroupId, Kind, NamespaceId, ObjectId,
     catalog::{Catalog, Detail},
 };
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 pub use {owner::Imports, tickets::Tickets};
 
 use crate::process::stop_signal;
@@ -42,6 +47,30 @@ const NAMES_FILE: &str = "names.json";
 fn suffix_of(file: &Path) -> &str {
     let name = file.file_name().and_then(|name| name.to_str()).unwrap_or_default();
     name.find('.').map_or("", |dot| &name[dot..])
+}
+
+fn by_suffix(paths: Vec<PathBuf>) -> Vec<(String, PathBuf)> {
+    paths.into_iter().map(|path| (suffix_of(&path).to_owned(), path)).collect()
+}
+
+/// Opens the running cluster's own bucket, and no other.
+async fn cluster_in(client: &Client, bucket: &BucketUrl) -> anyhow::Result<Source> {
+    let ours: String = client.call(Method::POST, &["data", "fingerprint"], json!({})).await?;
+    ensure!(Source::fingerprint_of(&bucket.open()?).await? == ours, "{bucket} is another cluster's");
+    Source::cluster(bucket.open()?).await
+}
+
+async fn ensure_own_backups(
+    client: &Client,
+    repository: &Repository,
+    place: &BucketUrl,
+) -> anyhow::Result<()> {
+    let lineage: Vec<String> = client.call(Method::POST, &["data", "lineage"], json!({})).await?;
+    ensure!(
+        lineage.contains(&repository.owner().await?),
+        "{place} has the backups of another cluster, and this one was not restored from them, so nothing was changed"
+    );
+    Ok(())
 }
 
 /// Makes a new name in a folder survive a power loss. The path is absolute.

@@ -1,4 +1,4 @@
-//! The node's side of `import`, `revert` and `accept-loss`. Any node takes the request, and passes it to the owner.
+//! The node's side of `import` and `revert`. Any node takes the request, and passes it to the owner.
 
 use std::{
     io,
@@ -13,7 +13,7 @@ use axum::{
     http::{Request, StatusCode},
     routing::post,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use leasehold_api::{ApiError, Reply, ok, require_operator};
 use leasehold_backup::Source;
 use leasehold_bucket::Bucket;
@@ -26,12 +26,11 @@ use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 use tokio_util::io::StreamReader;
 
-use super::{Selection, Tickets};
+use super::{Selection, Tickets, losses};
 
 const PIECE_BYTES: u64 = 1 << 20;
 /// The object serves nobody during an import, so a client that stalls is cut off.
 const PIECE_PATIENCE: Duration = Duration::from_secs(30);
-const NODES_AT_ONCE: usize = 16;
 
 /// Each file's suffix and length. With none, the object is emptied.
 pub type Index = Vec<(String, u64)>;
@@ -48,7 +47,18 @@ pub struct Upload {
     pub replace_if_lost: bool,
     /// For `replace`, from the owner's [`Tickets`].
     pub ticket: Option<u64>,
+    /// Without `replace`: write it only if it is barred in this shard, with nothing of it left.
+    #[serde(default)]
+    pub lost_in: Option<ShardId>,
     pub index_bytes: u32,
+}
+
+impl Upload {
+    /// One that overwrites nothing.
+    pub fn new(key: ObjectKey, name: Option<String>, alarm_ms: Option<u64>) -> Self {
+        let (replace, replace_if_lost, ticket, lost_in, index_bytes) = Default::default();
+        Self { key, name, alarm_ms, replace, replace_if_lost, ticket, lost_in, index_bytes }
+    }
 }
 
 #[derive(Deserialize)]
@@ -78,7 +88,8 @@ impl Imports {
             .route("/lineage", post(lineage))
             .route("/ticket", post(ticket))
             .route("/import", post(import))
-            .route("/accept-loss", post(accept_everywhere));
+            .route("/losses", post(losses::step_everywhere))
+            .route("/lost", post(losses::lost));
         Router::new()
             .nest("/client/v4/operator/data", require_operator(secret, routes))
             .with_state(self.clone())
@@ -88,13 +99,14 @@ impl Imports {
         let routes = Router::new()
             .route("/ticket", post(ticket_here))
             .route("/import", post(import_here))
-            .route("/accept-loss", post(accept_here));
+            .route("/losses", post(losses::step_here))
+            .route("/lost", post(losses::lost_here));
         Router::new().nest("/data", routes).with_state(self.clone())
     }
 
     fn locate(&self, query: &UploadQuery) -> Result<(ShardId, Upload), ApiError> {
         let upload: Upload = serde_json::from_str(&query.upload).map_err(ApiError::invalid)?;
-        Ok((self.shard_of(upload.key)?, upload))
+        Ok((upload.lost_in.map_or_else(|| self.shard_of(upload.key), Ok)?, upload))
     }
 
     fn shard_of(&self, key: ObjectKey) -> Result<ShardId, ApiError> {
@@ -108,12 +120,14 @@ impl Imports {
         Ok(key.shard(tenant.ok_or_else(|| ApiError::invalid("no such namespace"))?.group))
     }
 
-    async fn ask(&self, peer: &Address, path: String, body: Body) -> Reply {
+    pub(super) async fn ask(&self, peer: &Address, path: String, body: Body) -> Reply {
         let request = Request::post(path).body(body).map_err(ApiError::invalid)?;
         let (head, body) =
             self.peers.request(peer, request).await.map_err(ApiError::unavailable)?.into_parts();
         let body = to_bytes(Body::new(body), 1 << 20).await.map_err(ApiError::unavailable)?;
-        let answer: Value = serde_json::from_slice(&body).map_err(ApiError::unavailable)?;
+        let answer: Value = serde_json::from_slice(&body).map_err(|_| {
+            ApiError::unavailable(format!("{peer} answered {}; it may run another release", head.status))
+        })?;
         if head.status.is_success() {
             return Ok(Json(answer));
         }
@@ -176,7 +190,7 @@ async fn import(
     node.member.with_owner(shard, attempt).await.map_err(unrouted)
 }
 
-fn unrouted(error: RouteError<ApiError>) -> ApiError {
+pub(super) fn unrouted(error: RouteError<ApiError>) -> ApiError {
     match error {
         RouteError::Failed(error) => error,
         RouteError::Unavailable | RouteError::Cut => moved(),
@@ -205,7 +219,10 @@ async fn open(
         return storage.open_if_lost(shard, upload.key, dir.path()).await;
     }
     // First so as not to disturb its holder, and again since that holder may have written meanwhile.
-    let is_free = || upload.replace || storage.describe(shard, upload.key).is_none();
+    let is_free = || match upload.lost_in {
+        Some(_) => storage.has_lost(shard, upload.key),
+        None => upload.replace || storage.describe(shard, upload.key).is_none(),
+    };
     if !is_free() {
         return Ok(None);
     }
@@ -223,6 +240,8 @@ async fn write(node: &Imports, storage: &Storage, shard: ShardId, upload: &Uploa
             // A client that is still sending would miss the answer.
             _ = body.into_data_stream().try_for_each(async |_| Ok(())).await;
             "its owner could still read it, and has saved it again, so it needs no revert"
+        } else if upload.lost_in.is_some() {
+            "the object moved, or another command came for it meanwhile"
         } else {
             "the object has state; --replace overwrites it"
         };
@@ -267,29 +286,4 @@ async fn stage(object: &OpenObject, index_bytes: u32, body: Body) -> anyhow::Res
         }
     }
     Ok(())
-}
-
-async fn accept_everywhere(State(node): State<Imports>) -> Reply {
-    let addresses = Vec::from_iter(node.member.nodes().iter().map(|peer| peer.address.clone()));
-    let asks = stream::iter(addresses).map(|address| {
-        let node = node.clone();
-        async move { node.ask(&address, "/data/accept-loss".into(), Body::empty()).await }
-    });
-    let answers: Vec<_> = asks.buffer_unordered(NODES_AT_ONCE).try_collect().await?;
-    ok(answers.iter().filter_map(|answer| answer["result"].as_u64()).sum::<u64>())
-}
-
-async fn accept_here(State(node): State<Imports>) -> Reply {
-    let Some(storage) = node.member.storage().borrow().clone() else { return ok(0) };
-    let has_orphans = node.member.has_orphans();
-    let shards = storage.accept_losses().await.map_err(ApiError::unavailable)?;
-    if shards > 0 {
-        tracing::warn!(shards, "an operator accepted the loss of saved commits");
-    }
-    if has_orphans {
-        return Err(ApiError::unavailable(
-            "some shards have no owner yet, and were left out; try again once they have",
-        ));
-    }
-    ok(shards)
 }

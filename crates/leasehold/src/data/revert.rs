@@ -21,13 +21,12 @@ use leasehold_storage::{Damage, Fault, Finding, ObjectInfo};
 use serde_json::json;
 
 use super::{
-    Resolved, Selection,
+    Resolved, Selection, by_suffix, cluster_in, ensure_own_backups,
     ids::Which,
     import::{OBJECTS_AT_ONCE, upload},
     meter::shown,
     owner::Upload,
     place::Place,
-    suffix_of,
     values::for_each_key,
 };
 use crate::cluster_file::Target;
@@ -69,12 +68,7 @@ struct Revert {
 
 pub async fn run(Arguments { from, number, target, selection, which, key, bucket }: Arguments) -> Result<()> {
     let ((repository, backup), client) = (from.backup(Some(number)).await?, target.read()?.client()?);
-    let lineage: Vec<String> = client.call(Method::POST, &["data", "lineage"], json!({})).await?;
-    ensure!(
-        lineage.contains(&repository.owner().await?),
-        "{} has the backups of another cluster, and this one was not restored from them, so nothing was changed",
-        from.0
-    );
+    ensure_own_backups(&client, &repository, &from.0).await?;
     let backup = Source::backup(&repository, backup);
     let old = selection.resolve(&backup.catalog()).context("in the backup")?;
     let live = client.call(Method::POST, &["data", "resolve"], json!(selection)).await;
@@ -137,12 +131,8 @@ async fn ensure_made_again(
 
 type Objects = BTreeMap<ObjectId, (ObjectInfo, Vec<PathBuf>)>;
 
-fn by_suffix(paths: Vec<PathBuf>) -> Vec<(String, PathBuf)> {
-    paths.into_iter().map(|path| (suffix_of(&path).to_owned(), path)).collect()
-}
-
 fn replacing(key: ObjectKey, name: Option<String>, alarm_ms: Option<u64>) -> Upload {
-    Upload { key, name, alarm_ms, replace: true, replace_if_lost: false, ticket: None, index_bytes: 0 }
+    Upload { replace: true, ..Upload::new(key, name, alarm_ms) }
 }
 
 fn ensure_sound(findings: &[Finding]) -> Result<()> {
@@ -152,18 +142,12 @@ fn ensure_sound(findings: &[Finding]) -> Result<()> {
 }
 
 const UNFINISHED: &str = "the revert is unfinished; run it again. Damaged keys need a whole revert with --bucket, \
-                          and damaged shards need `leasehold accept-loss` first";
+                          and damaged shards need `leasehold accept-loss` instead";
 
 const SOUND: &str = "a queue or schedule can't be reverted unless --bucket shows that it is damaged, \
                      since it would repeat its work";
 
 impl Revert {
-    async fn cluster_in(&self, bucket: &BucketUrl) -> Result<Source> {
-        let ours: String = self.client.call(Method::POST, &["data", "fingerprint"], json!({})).await?;
-        ensure!(Source::fingerprint_of(&bucket.open()?).await? == ours, "{bucket} is another cluster's");
-        Source::cluster(bucket.open()?).await
-    }
-
     /// Replaces a queue or a function's schedule, but only if it is lost.
     async fn revive(&self, bucket: Option<BucketUrl>) -> Result<()> {
         let bucket = bucket.context(SOUND)?;
@@ -189,7 +173,8 @@ impl Revert {
 
     /// The objects that are sound in the cluster's buckets, and those that are damaged.
     async fn survey(&self, bucket: &BucketUrl) -> Result<(BTreeSet<ObjectId>, BTreeSet<ObjectId>)> {
-        let (cluster, copies) = (self.cluster_in(bucket).await?, tempfile::tempdir_in(self.scratch.path())?);
+        let (cluster, copies) =
+            (cluster_in(&self.client, bucket).await?, tempfile::tempdir_in(self.scratch.path())?);
         let (sound, findings) =
             cluster.write_objects(self.live.wanted(None), copies.path(), async |_, _| Ok(())).await?;
         let damaged = findings.into_iter().map(|finding| match finding {
@@ -222,7 +207,7 @@ impl Revert {
             _ => {
                 let bucket =
                     bucket.context("name the cluster's bucket with --bucket, to revert a whole class")?;
-                let cluster = self.cluster_in(&bucket).await?;
+                let cluster = cluster_in(&self.client, &bucket).await?;
                 cluster.object_ids(self.live.wanted(None)).await.context(UNFINISHED)?
             }
         };

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Assignment, Estate, EstateId, Fault,
-    format::{Epochs, Framed, Manifest, Record},
+    format::{Epochs, Framed, Loss, Manifest, Record},
     packs::Walk,
     recovery::inherit_or_mend,
 };
@@ -58,13 +58,14 @@ impl StorageNode {
         let mut backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY);
         while !shards.is_empty() {
             let pause = backoff.next_pause();
-            let forgiven = self.grants.read(|grants| {
-                shards
-                    .keys()
-                    .copied()
-                    .filter(|shard| matches!(grants.shards[shard].phase, Phase::Forgiven))
-                    .collect()
+            let causes = self.grants.read(|grants| {
+                let cause = |shard: &ShardId| match &grants.shards[shard].phase {
+                    Phase::Forgiven(cause) => Some((*shard, cause.clone())),
+                    _ => None,
+                };
+                BTreeMap::from_iter(shards.keys().filter_map(cause))
             });
+            let forgiven = causes.keys().copied().collect();
             let inheriting = inherit_or_mend(&self.files, source.as_ref(), &shards, &forgiven);
             let (parts, faults) = self.testing_the_log(inheriting).await;
             if let (Some(cause), FIRST_RETRY) = (faults.values().next(), pause) {
@@ -73,14 +74,19 @@ impl StorageNode {
             let pending = self.grants.update(|grants| {
                 let mark = |(shard, fault): (ShardId, Arc<Fault>)| {
                     let phase = grants.phase(shard, shards[&shard]).filter(|phase| phase.is_pending())?;
-                    if !matches!(phase, Phase::Forgiven) {
+                    if !matches!(phase, Phase::Forgiven(_)) {
                         *phase = Phase::Unreadable(fault);
                     }
                     Some((shard, shards[&shard]))
                 };
                 faults.into_iter().filter_map(mark).collect()
             });
-            for part in parts {
+            for mut part in parts {
+                // What is left of a shard serves only once the loss is accepted, so that a backup can be put back first.
+                let hit = causes.iter().filter(|(shard, _)| part.epochs.contains_key(shard));
+                let bars =
+                    hit.map(|(shard, cause)| Loss { shard: *shard, object: None, cause: cause.clone() });
+                part.losses.extend(bars);
                 self.take_in(part).await;
             }
             shards = pending;
@@ -206,6 +212,6 @@ impl StorageNode {
 
 impl Phase {
     pub(super) fn is_pending(&self) -> bool {
-        matches!(self, Self::Adopting | Self::Unreadable(_) | Self::Forgiven)
+        matches!(self, Self::Adopting | Self::Unreadable(_) | Self::Forgiven(_))
     }
 }

@@ -1,19 +1,27 @@
 //! Gives up what can't be read, when an operator says so, so that the rest serves again.
+//!
+//! It takes two steps, and all that was hit stays barred between them, through moves and failovers too:
+//!
+//! 1. [`Storage::isolate_losses`] stops relying on the lost files, which lets barred objects be written.
+//! 2. A backup is put back, if there is one, for each object that [`Storage::has_lost`].
+//! 3. [`Storage::accept_losses`] lifts the bars.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use leasehold_bucket::Backoff;
+use leasehold_model::{Epoch, ObjectKey, ShardId};
+use tokio::sync::oneshot;
 
 use super::{
-    OpenObject, StorageNode, compact,
+    OpenObject, Storage, StorageNode, compact,
     grants::{Grant, GrantTable, Hold, Phase},
 };
 use crate::{
-    Change, Fault,
+    Change, Deposed, Fault,
     format::{Epochs, Layer, PART_BYTES, Place, Record},
     packs::{Chain, Merge, PackWriter, Walk},
     restore::restore,
@@ -23,58 +31,142 @@ use crate::{
 const MOST_REWRITTEN_BYTES: u64 = 64 << 20;
 const CHECKS_AT_ONCE: usize = 32;
 
-impl StorageNode {
-    /// Returns how many shards were hit.
-    pub(super) async fn accept_losses(self: &Arc<Self>) -> usize {
-        let mut shards = self.adopt_without_damage().await;
-        {
-            let manifest = &self.holdings.read().manifest;
-            shards
-                .extend(manifest.losses.iter().filter_map(|loss| manifest.epochs.get_key_value(&loss.shard)));
-        }
-        let slot = self.outbox.push(Record::AcceptLoss(shards.clone(), None), 0);
-        self.backlog_until(|backlog| backlog.applied_through > slot).await;
+/// The shards in which objects are barred.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Barred {
+    pub shards: BTreeMap<ShardId, Epoch>,
+    /// How many of them are barred whole, since it is not known which objects they had.
+    pub whole: usize,
+}
 
+impl Storage {
+    /// What is barred by a recorded loss, or by damage that keeps a shard from being adopted.
+    pub async fn barred(&self) -> Result<Barred, Deposed> {
+        self.node.unless_deposed(self.node.barred()).await
+    }
+
+    /// Lets go of the files that are lost, and keeps all that they touched barred. They can't be put back after
+    /// that, so only an operator asks for it. The result also has the shards whose objects were saved from their holders.
+    pub async fn isolate_losses(&self) -> Result<Barred, Deposed> {
+        self.in_turn(|node| async move { node.isolate_losses().await }).await
+    }
+
+    /// Whether the object is barred with no state of it left, so that a backup's would overwrite nothing.
+    pub fn has_lost(&self, shard: ShardId, key: ObjectKey) -> bool {
+        self.serving_epoch(shard).is_some() && self.node.holdings.read().has_lost(&(shard, key))
+    }
+
+    /// Serves these isolated shards again, from what can still be read. Those that have changed hands since stay barred.
+    pub async fn accept_losses(&self, shards: BTreeMap<ShardId, Epoch>) -> Result<(), Deposed> {
+        self.in_turn(|node| async move { node.accept_losses(shards).await }).await
+    }
+
+    /// A step goes on if its caller gives up, and the next waits for it. Once it has replaced a pack, nothing
+    /// else knows which objects have yet to be saved.
+    async fn in_turn<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        step: impl FnOnce(Arc<StorageNode>) -> F,
+    ) -> Result<T, Deposed> {
+        let turn = self.node.unless_deposed(self.node.accepting.clone().lock_owned()).await?;
+        let (step, (done, outcome)) = (step(self.node.clone()), oneshot::channel());
+        self.node.spawn(async move {
+            _ = done.send(step.await);
+            drop(turn);
+        });
+        outcome.await.map_err(|_| Deposed)
+    }
+}
+
+fn damage_of(phase: &Phase) -> Option<Arc<str>> {
+    match phase {
+        Phase::Unreadable(fault) => Fault::clone(fault).damage().ok(),
+        Phase::Forgiven(cause) => Some(cause.clone()),
+        _ => None,
+    }
+}
+
+impl StorageNode {
+    /// Only a first try shows whether a shard is damaged.
+    async fn until_adoptions_are_tried(&self) {
+        let is_new =
+            |grants: &GrantTable| grants.shards.values().any(|it| matches!(it.phase, Phase::Adopting));
+        self.grants.wait_for(|grants| (!is_new(grants)).then_some(())).await;
+    }
+
+    async fn barred(&self) -> Barred {
+        self.until_adoptions_are_tried().await;
+        self.grants.read(|grants| {
+            let unadopted = grants.shards.iter().filter(|(_, held)| damage_of(&held.phase).is_some());
+            let mut shards = Epochs::from_iter(unadopted.map(|(shard, held)| (*shard, held.epoch)));
+            let manifest = &self.holdings.read().manifest;
+            let held = |shard| Some((shard, *manifest.epochs.get(&shard)?));
+            shards.extend(manifest.lost_shards().into_keys().filter_map(held));
+            let whole = shards.len();
+            shards.extend(manifest.losses.iter().filter_map(|loss| held(loss.shard)));
+            Barred { shards, whole }
+        })
+    }
+
+    async fn isolate_losses(self: &Arc<Self>) -> Barred {
+        self.adopt_without_damage().await;
         let mut hit = self.replace_lost_packs().await;
-        let (node, places) = (self.clone(), self.holdings.read().places());
-        let is_broken = move |place: &Place| node.holdings.read().chain(place).has_gap();
-        hit.extend(self.env.offload(move || Vec::from_iter(places.filter(is_broken))).await);
-        // A deleted namespace is erased pack by pack, which leaves gaps meanwhile.
-        hit.retain(|(_, key)| !self.compaction.forgotten.lock().contains(&key.namespace));
-        let mut shards = BTreeSet::from_iter(shards.into_keys());
-        shards.extend(hit.iter().map(|(shard, _)| *shard));
+        hit.extend(self.with_gaps().await);
+        hit.retain(|place| !self.is_forgotten(place));
         self.grants.read(|grants| hit.iter().for_each(|place| grants.note_only_copy(place)));
         // All at once, since one that can't be stopped ends its process, and with that its neighbours' files.
         self.grants.read(|grants| hit.iter().filter_map(|it| grants.only_copy(it)).for_each(Grant::ask_back));
         for place in &hit {
             self.grants.wait_for(|grants| grants.only_copy(place).is_none().then_some(())).await;
         }
-        for place in hit {
-            self.wind_back(place).await;
-            self.wind_backs.fetch_add(1, Relaxed);
+        for place in &hit {
+            if let Ok(_hold) = Hold::take(self, *place, true).await {
+                let alarm_ms = self.holdings.read().chain(place).head().alarm_ms;
+                self.alarms.set(*place, alarm_ms);
+            }
         }
-        let slot = self.outbox.fresh_slot();
-        self.backlog_until(|backlog| backlog.applied_through > slot).await;
-        shards.len()
+        let mut barred = self.barred().await;
+        let epochs = &self.holdings.read().manifest.epochs;
+        barred.shards.extend(hit.iter().filter_map(|(shard, _)| epochs.get_key_value(shard)));
+        barred
     }
 
-    async fn adopt_without_damage(&self) -> Epochs {
-        // Only a first try shows whether a shard is damaged.
-        let is_new =
-            |grants: &GrantTable| grants.shards.values().any(|it| matches!(it.phase, Phase::Adopting));
-        self.grants.wait_for(|grants| (!is_new(grants)).then_some(())).await;
+    async fn accept_losses(self: &Arc<Self>, shards: Epochs) {
+        let shards = self.holdings.read().held(shards);
+        if shards.is_empty() {
+            return;
+        }
+        for place in self.with_gaps().await {
+            if shards.contains_key(&place.0) && !self.is_forgotten(&place) {
+                self.wind_back(place).await;
+            }
+        }
+        let slot = self.outbox.push(Record::AcceptLoss(shards, None), 0);
+        self.backlog_until(|backlog| backlog.applied_through > slot).await;
+        self.wind_backs.fetch_add(1, Relaxed);
+    }
+
+    /// A deleted namespace is erased pack by pack, which leaves gaps meanwhile.
+    fn is_forgotten(&self, (_, key): &Place) -> bool {
+        self.compaction.forgotten.lock().contains(&key.namespace)
+    }
+
+    async fn with_gaps(self: &Arc<Self>) -> BTreeSet<Place> {
+        let (node, places) = (self.clone(), self.holdings.read().places());
+        let has_gap = move |place: &Place| node.holdings.read().chain(place).has_gap();
+        self.env.offload(move || places.filter(has_gap).collect()).await
+    }
+
+    async fn adopt_without_damage(&self) {
+        self.until_adoptions_are_tried().await;
         let forgiven = self.grants.update(|grants| {
-            let is_damaged = |phase: &Phase| matches!(phase, Phase::Unreadable(fault) if matches!(**fault, Fault::Damaged(_)));
-            let damaged = grants.shards.iter_mut().filter(|(_, held)| is_damaged(&held.phase));
-            Epochs::from_iter(damaged.map(|(shard, held)| {
-                held.phase = Phase::Forgiven;
-                (*shard, held.epoch)
+            Vec::from_iter(grants.shards.iter_mut().filter_map(|(shard, held)| {
+                held.phase = Phase::Forgiven(damage_of(&held.phase)?);
+                Some(*shard)
             }))
         });
         let adopted =
-            |grants: &mut GrantTable| forgiven.keys().all(|shard| !grants.shards[shard].phase.is_pending());
+            |grants: &mut GrantTable| forgiven.iter().all(|shard| !grants.shards[shard].phase.is_pending());
         self.grants.wait_for(|grants| adopted(grants).then_some(())).await;
-        forgiven
     }
 
     /// This node has its packs' indexes in memory, so it bars only the objects whose own patches are lost. An heir
@@ -118,9 +210,9 @@ impl StorageNode {
         loop {
             match self.copy_what_is_left(layers).await {
                 Ok((copy, lost)) => {
-                    self.holdings.write().replace(layers, copy);
+                    self.holdings.write().salvage(layer, copy, &lost);
                     compact::release(self, layers);
-                    return lost;
+                    return lost.into_keys().collect();
                 }
                 Err(cause) => tracing::debug!(%cause, "could not copy what is left of a pack"),
             }
@@ -128,36 +220,37 @@ impl StorageNode {
         }
     }
 
-    async fn copy_what_is_left(&self, layers: &[Layer]) -> Result<(Option<Layer>, BTreeSet<Place>), Fault> {
+    async fn copy_what_is_left(
+        &self,
+        layers: &[Layer],
+    ) -> Result<(Option<Layer>, BTreeMap<Place, Arc<str>>), Fault> {
         let chains = || Walk::new(layers).map(|(place, chain)| (place, chain.without_needless_patches()));
         let checks = stream::iter(chains()).map(|(place, chain)| async move {
             let links = [chain.finished(), chain.unfinished()].concat();
             let mut merge = Merge::new(&self.files, &links);
-            loop {
+            let cause = loop {
                 match merge.next().await {
                     Ok(Some(_)) => {}
                     Ok(None) => return Ok(None),
-                    Err(Fault::Damaged(_)) => break,
-                    Err(outage) => return Err(outage),
+                    Err(fault) => break fault.damage()?,
                 }
-            }
+            };
             // Its holder may be about to leave of its own accord.
             self.grants.read(|grants| grants.note_only_copy(&place));
-            Ok(Some(place))
+            Ok::<_, Fault>(Some((place, cause)))
         });
         let lost: Vec<_> = checks.buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
-        let lost = BTreeSet::from_iter(lost.into_iter().flatten());
-        let (id, left) = (self.pins.lock().new_file(), chains().filter(|(it, _)| !lost.contains(it)));
+        let lost = BTreeMap::from_iter(lost.into_iter().flatten());
+        let (id, left) = (self.pins.lock().new_file(), chains().filter(|(it, _)| !lost.contains_key(it)));
         Ok((PackWriter::new(&self.files, &self.bucket, id).write(left).await?, lost))
     }
 
-    /// Takes an object from its holder, who first saves it whole if it can. Failing that, later commits can't be
-    /// applied without the missing ones, so the state before those is written over them.
+    /// Later commits can't be applied without the missing ones, so the state before those is written over them.
     async fn wind_back(self: &Arc<Self>, place: Place) {
         let Ok(hold) = Hold::take(self, place, true).await else { return };
         let chain = self.holdings.read().chain(&place);
         if !chain.has_gap() {
-            return self.alarms.set(place, chain.head().alarm_ms);
+            return;
         }
         let rewritten = async {
             let change = self.state_of(&chain.before_gap()).await?;
@@ -175,8 +268,7 @@ impl StorageNode {
         }
         let mut change = Change::new();
         let (_, files) =
-            restore(&self.files, &chain.to_restore().unwrap_or_default(), std::collections::BTreeMap::new())
-                .await?;
+            restore(&self.files, &chain.to_restore().unwrap_or_default(), BTreeMap::new()).await?;
         files.iter().for_each(|(suffix, content)| change.put_file(suffix, content));
         (change.alarm_ms, change.name) = (Some(chain.head().alarm_ms), chain.head().name.clone());
         Ok(change)

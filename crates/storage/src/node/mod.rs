@@ -42,6 +42,7 @@ use tokio::sync::{Notify, oneshot, watch};
 pub use alarms::DueAlarm;
 pub use gate::{Gate, JointGate};
 pub use grants::ShardLoad;
+pub use losses::Barred;
 pub use object::OpenObject;
 pub use storage::{Health, ObjectInfo, Options, Storage};
 

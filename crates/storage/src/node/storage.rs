@@ -11,7 +11,7 @@ use futures::{Stream, stream};
 use leasehold_bucket::{Bucket, Buckets};
 use leasehold_model::{Env, Epoch, GroupId, Incarnation, Kind, NamespaceId, ObjectKey, ShardId, Tick};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 use super::{
     DueAlarm, Gate, OpenObject, ShardLoad, StorageNode, apply, compact, fold,
@@ -302,22 +302,6 @@ impl Storage {
     ) -> Result<Option<OpenObject>, OpenError> {
         self.node.grants.read(|grants| grants.note_only_copy(&(shard, key)));
         OpenObject::unless_mended(Hold::take(&self.node, (shard, key), true).await?, dir).await
-    }
-
-    /// Serves again, from what can still be read, the shards and objects that a damaged log or pack
-    /// has barred. That breaks a promise, so only an operator asks for it. It returns how many
-    /// shards were hit.
-    ///
-    /// A run goes on if its caller gives up, and the next waits for it. Once it has replaced a pack, nothing
-    /// else knows which objects have yet to be saved.
-    pub async fn accept_losses(&self) -> Result<usize, Deposed> {
-        let turn = self.node.unless_deposed(self.node.accepting.clone().lock_owned()).await?;
-        let (node, (done, outcome)) = (self.node.clone(), oneshot::channel());
-        self.node.spawn(async move {
-            _ = done.send(node.accept_losses().await);
-            drop(turn);
-        });
-        outcome.await.map_err(|_| Deposed)
     }
 
     /// It rises when an accepted loss may have made an object forget something that it was told.

@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use super::{
     cache::{BLOCK_BYTES, Block, Cache},
     missing::Missing,
+    unreachable::Unreachable,
 };
 use crate::{
     Fault,
@@ -33,6 +34,7 @@ pub struct Files {
     /// When any read last moved or was answered.
     answers: Progress,
     missing: Option<Arc<Missing>>,
+    unreachable: Option<Arc<Unreachable>>,
 }
 
 impl Files {
@@ -44,6 +46,7 @@ impl Files {
             cache: Arc::default(),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             missing: None,
+            unreachable: None,
         }
     }
 
@@ -52,6 +55,26 @@ impl Files {
     #[must_use]
     pub fn doubting_not_found(self) -> Self {
         Self { missing: Some(Arc::default()), ..self }
+    }
+
+    /// For a backup, which is better off with most of a cluster than with none. What lies in a log bucket
+    /// that is down then counts as damaged, so that the copy bars it.
+    #[must_use]
+    pub fn leaving_out_unreachable(self) -> Self {
+        Self { unreachable: Some(Arc::default()), ..self }
+    }
+
+    /// Fails as damage if the bucket is left out. The control bucket never is.
+    pub async fn require_reachable(&self, bucket: &Bucket) -> Result<(), Fault> {
+        match self.unreachable.as_ref().filter(|_| bucket.url() != self.buckets.control().url()) {
+            Some(it) => it.cause(&self.env, bucket).await.map_or(Ok(()), |cause| Err(Fault::Damaged(cause))),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether this cause of damage is only that a bucket is left out.
+    pub fn is_left_out(&self, cause: &str) -> bool {
+        self.unreachable.as_ref().is_some_and(|it| it.has_given(cause))
     }
 
     /// Lets the cache empty itself while nothing is read.
@@ -72,6 +95,7 @@ impl Files {
 
     async fn get(&self, file: &FileId, part: u64, range: Option<Range<u64>>) -> Result<Bytes, Fault> {
         let (bucket, key) = (self.buckets.named(file.bucket.as_ref())?, file.key(part));
+        self.require_reachable(&bucket).await?;
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
         let request = || async {
             match range.clone() {

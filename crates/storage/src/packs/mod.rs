@@ -10,10 +10,12 @@ mod merge;
 mod missing;
 mod pages;
 mod seek;
+mod unreachable;
 mod writer;
 
 pub use chain::{Body, Chain, Link, Table, Walk};
 pub use files::{Files, MANIFEST_COPIES};
 pub use merge::Merge;
 pub use pages::PageReader;
+pub use unreachable::outage_of;
 pub use writer::{PackWriter, read_ahead};

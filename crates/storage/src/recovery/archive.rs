@@ -17,8 +17,7 @@ use futures::{
     future::{BoxFuture, select},
     stream,
 };
-use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, identity::SECRET_CHECK, persist_for};
-use leasehold_log::first_answer;
+use leasehold_bucket::{Bucket, BucketUrl, Buckets};
 use leasehold_model::{Env, Incarnation, ShardId};
 use parking_lot::Mutex;
 
@@ -30,14 +29,13 @@ use crate::{
     Fault,
     format::{Checkpoint, Epochs, FileId, Framed, Manifest, ShardSet},
     holdings::Holdings,
-    packs::{Files, MANIFEST_COPIES},
+    packs::{Files, MANIFEST_COPIES, outage_of},
 };
 
 /// Each holds one node's index and the tail of its log in memory.
 const PORTIONS_AT_ONCE: usize = 8;
 const MOST_READS: usize = 20;
 const LOOK_EVERY: Duration = Duration::from_secs(5);
-const LONGEST_OUTAGE: Duration = Duration::from_secs(30);
 
 /// Shards, each with its owner.
 type Owned = Vec<(Option<Incarnation>, Assignment)>;
@@ -45,6 +43,15 @@ type Owned = Vec<(Option<Incarnation>, Assignment)>;
 enum Origin {
     Owner(Incarnation, Vec<Assignment>),
     Estate(EstateId, Epochs),
+}
+
+impl Origin {
+    fn shards(&self) -> Vec<ShardId> {
+        match self {
+            Self::Owner(_, shards) => shards.iter().map(|held| held.shard).collect(),
+            Self::Estate(_, shards) => shards.keys().copied().collect(),
+        }
+    }
 }
 
 /// Sorts shards by where their state is. One with neither an owner nor a source is empty.
@@ -95,6 +102,12 @@ impl Archive {
         Self { checks_copies: true, ..self }
     }
 
+    /// Goes on without a log bucket that is down when it is first needed, and reports the shards that need it.
+    #[must_use]
+    pub fn leaving_out_unreachable(self) -> Self {
+        Self { files: self.files.leaving_out_unreachable(), ..self }
+    }
+
     pub fn shard_count(&self) -> usize {
         self.roots.shards.len()
     }
@@ -117,7 +130,7 @@ impl Archive {
             let again = ShardSet::from_iter(new.map(|(shard, _)| *shard));
             remaining.extend(problems.into_iter().filter(|(shard, _)| !again.contains(*shard)));
             if again.is_empty() {
-                return Ok(gathered(remaining));
+                return Ok(gathered(&self.files, remaining));
             }
             shards = self.latest_shards().await?.unwrap_or_default();
             shards.retain(|(_, held)| again.contains(held.shard));
@@ -140,6 +153,11 @@ impl Archive {
                     Origin::Owner(owner, _) => self.files.buckets.named(self.homes.lock().get(owner))?,
                     Origin::Estate(id, _) => self.files.buckets.named(id.0.bucket.as_ref())?,
                 };
+                if let Err(fault) = self.files.require_reachable(&bucket).await.map_err(Arc::new) {
+                    let faults = origin.shards().into_iter().map(|shard| (shard, fault.clone())).collect();
+                    let barred = Portion::new(&self.files, Holdings::default(), faults)?;
+                    return Ok((visit(barred).await?, Owned::new()));
+                }
                 let load =
                     async { Ok::<_, Fault>((self.check_copies(&origin).await?, self.load(origin).await?)) };
                 let (mut found, (portion, elsewhere)) = unless_down(&self.files.env, &bucket, load).await??;
@@ -243,7 +261,7 @@ impl Archive {
 }
 
 /// Makes one finding of all the shards that one cause takes down.
-fn gathered(problems: Problems) -> Vec<Finding> {
+fn gathered(files: &Files, problems: Problems) -> Vec<Finding> {
     let (mut findings, mut by_cause) = (Vec::new(), BTreeMap::<_, BTreeSet<_>>::new());
     for (_, finding) in problems {
         match finding {
@@ -251,7 +269,10 @@ fn gathered(problems: Problems) -> Vec<Finding> {
             other => findings.push(other),
         }
     }
-    findings.extend(by_cause.into_iter().map(|(cause, hit)| Finding::Shards(Vec::from_iter(hit), cause)));
+    findings.extend(by_cause.into_iter().map(|(cause, hit)| {
+        let finding = if files.is_left_out(&cause) { Finding::LeftOut } else { Finding::Shards };
+        finding(Vec::from_iter(hit), cause)
+    }));
     findings
 }
 
@@ -260,9 +281,8 @@ pub async fn unless_down<T>(env: &Env, bucket: &Bucket, work: impl Future<Output
     let outage = async {
         loop {
             env.sleep(LOOK_EVERY).await;
-            let look = || first_answer(env, 0, || bucket.get(SECRET_CHECK));
-            if let Err(cause @ BucketError::Unavailable(_)) = persist_for(env, LONGEST_OUTAGE, look).await {
-                return Err(Fault::Unavailable(format!("can't read {}: {cause}", bucket.url())));
+            if let Some(cause) = outage_of(env, bucket).await {
+                return Err(Fault::Unavailable(cause));
             }
         }
     };

@@ -35,6 +35,8 @@ pub enum Finding {
     Unnamed(ShardId, Arc<str>),
     /// No object in these shards can be served, whether or not it is known to exist.
     Shards(Vec<ShardId>, Arc<str>),
+    /// These shards need a log bucket that is down.
+    LeftOut(Vec<ShardId>, Arc<str>),
     /// One copy of a manifest is bad. If the other is sound, no object is harmed.
     Copy(Arc<str>),
     /// A part of a pack could not be copied. Objects that need it have findings of their own.
@@ -53,6 +55,7 @@ impl fmt::Display for Finding {
                 [shard] => write!(f, "every object in shard {shard} is damaged: {cause}"),
                 _ => write!(f, "every object in {} shards is damaged: {cause}", shards.len()),
             },
+            Self::LeftOut(shards, cause) => write!(f, "{} shards are left out: {cause}", shards.len()),
             Self::Copy(cause) => write!(f, "one of two copies is damaged: {cause}"),
             Self::Part(cause) => write!(f, "a part of a pack is left out: {cause}"),
         }
@@ -106,6 +109,13 @@ impl Portion {
     /// Every object that has a history, even one that ends in its deletion.
     pub fn keys(&self) -> BTreeSet<ObjectKey> {
         self.holdings.places().map(|(_, key)| key).collect()
+    }
+
+    /// The same, by shard.
+    pub fn keys_by_shard(&self) -> BTreeMap<ShardId, BTreeSet<ObjectKey>> {
+        let mut shards = BTreeMap::<_, BTreeSet<_>>::new();
+        self.holdings.places().for_each(|(shard, key)| _ = shards.entry(shard).or_default().insert(key));
+        shards
     }
 
     /// Rebuilds the wanted objects, checks each against its checksum, and gives the sound ones to

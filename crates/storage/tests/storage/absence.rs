@@ -76,7 +76,7 @@ async fn nothing_is_swept_after_a_checkpoint_is_lost_until_the_loss_is_accepted(
     let kept = world.keys("state/").await;
     assert!(files.iter().all(|file| kept.contains(file)));
 
-    heir.storage.accept_losses().await.unwrap();
+    heir.accept_losses().await.unwrap();
     sleep(seconds(5)).await;
     world.sweep().await.unwrap();
     assert_eq!(world.keys(&format!("state/{}/", node.id)).await, [""; 0]);

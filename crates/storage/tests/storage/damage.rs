@@ -107,7 +107,7 @@ async fn a_lost_segment_costs_only_its_own_objects_until_they_are_replaced_or_ac
     heir.storage.open_to_replace(shard, key).await.unwrap().commit_replacement(put(b"backup")).unwrap();
     assert_eq!(heir.read((shard, key)).await, b"backup");
     assert_damaged(&heir, objects[2].0, third).await;
-    assert_eq!(heir.storage.accept_losses().await, Ok(1));
+    assert_eq!(heir.accept_losses().await, Ok(1));
     assert_ne!(heir.read(objects[2].0).await, objects[2].1);
     assert_eq!(world.findings().await, []);
 }
@@ -167,7 +167,7 @@ async fn a_shard_whose_pack_is_gone_for_good_serves_the_rest_once_the_loss_is_ac
 
     let heir = world.fail_over(&node).await;
     assert_damaged(&heir, place(0, 1), &first_pack).await;
-    assert_eq!(heir.storage.accept_losses().await, Ok(1));
+    assert_eq!(heir.accept_losses().await, Ok(1));
     let heir = world.fail_over(&heir).await;
     assert_eq!(heir.read(place(0, 0)).await, b"");
     assert_eq!(heir.read(place(0, 1)).await, b"in the second");

@@ -33,7 +33,7 @@ async fn accepting_the_loss_of_a_live_nodes_pack_serves_what_is_left_and_bars_no
     world.store.files.delete(vec![packs[1].clone()]).await.unwrap();
     assert_damaged(&node, only_there, &packs[1]).await;
 
-    assert_eq!(node.storage.accept_losses().await, Ok(1));
+    assert_eq!(node.accept_losses().await, Ok(1));
     let check = async |node: &TestNode| {
         let left = [(only_there, ""), (ends_there, "first"), (passes_through, "first"), (starts_there, "")];
         for (place, content) in left.into_iter().chain([(elsewhere, "third")]) {
@@ -43,7 +43,7 @@ async fn accepting_the_loss_of_a_live_nodes_pack_serves_what_is_left_and_bars_no
     check(&node).await;
     let heir = world.fail_over(&node).await;
     check(&heir).await;
-    assert_eq!(heir.storage.accept_losses().await, Ok(0));
+    assert_eq!(heir.accept_losses().await, Ok(0));
     assert_eq!(world.findings().await, []);
 }
 
@@ -74,7 +74,7 @@ async fn accepting_a_loss_brings_no_deleted_object_back() {
     deletion.remove_file(".sqlite");
     node.save(place(0, 0), deletion).await;
     world.store.files.delete(vec![pack]).await.unwrap();
-    assert_eq!(node.storage.accept_losses().await, Ok(1));
+    assert_eq!(node.accept_losses().await, Ok(1));
     assert_eq!(node.read(place(0, 0)).await, b"");
     assert_eq!(world.findings().await, []);
 }
@@ -93,7 +93,7 @@ async fn accepting_losses_saves_a_merge_that_has_replaced_a_lost_pack() {
     while node.storage.health().packs > 1 {
         sleep(ROUND_TRIP).await;
     }
-    assert_eq!(node.storage.accept_losses().await, Ok(0));
+    assert_eq!(node.accept_losses().await, Ok(0));
     assert_eq!(world.fail_over(&node).await.read(place(0, 0)).await, b"cached");
 }
 
@@ -104,7 +104,7 @@ async fn accepting_the_loss_of_an_index_keeps_the_objects_that_its_node_can_read
     node.write(place(0, 0), b"confirmed").await;
     sleep(seconds(60)).await;
     flip(&world, &world.keys("state/").await.remove(0), |length| length - 1).await;
-    assert_eq!(node.storage.accept_losses().await, Ok(0));
+    assert_eq!(node.accept_losses().await, Ok(0));
     assert_eq!(world.fail_over(&node).await.read(place(0, 0)).await, b"confirmed");
     assert_eq!(world.findings().await, []);
 }
@@ -130,7 +130,7 @@ async fn a_holder_saves_an_object_whose_history_is_lost_unless_its_files_are_dam
             object.wanted_back().await;
             object.rescue(move |suffix| std::fs::File::open(folder.path().join(suffix))).await;
         };
-        assert_eq!(tokio::join!(node.storage.accept_losses(), hold).0, Ok(1));
+        assert_eq!(tokio::join!(node.accept_losses(), hold).0, Ok(1));
         let (heir, (shard, key)) = (world.fail_over(&node).await, place(0, 0));
         let object = heir.storage.open(shard, key).await.unwrap();
         let files = Vec::from_iter(object.read_files().await.unwrap().into_values());
@@ -165,7 +165,7 @@ async fn neither_a_replay_nor_a_merge_hides_the_gap_that_a_lost_segment_leaves()
             heir.write(place(0, number), b"so that packs are merged").await;
             sleep(seconds(5)).await;
         }
-        assert_eq!(heir.storage.accept_losses().await, Ok(1));
+        assert_eq!(heir.accept_losses().await, Ok(1));
         assert_eq!(heir.read(place(0, 0)).await, b"page");
         assert_ne!(heir.storage.wind_backs(), 0);
     }
@@ -201,7 +201,7 @@ async fn a_cluster_restored_with_a_gap_merges_its_packs_and_still_sees_the_gap()
     }
     assert!(heir.storage.health().packs < 8);
     assert_damaged(&heir, place(0, 0), &segments[1]).await;
-    assert_eq!(heir.storage.accept_losses().await, Ok(1));
+    assert_eq!(heir.accept_losses().await, Ok(1));
     assert_eq!(heir.read(place(0, 0)).await, b"page");
     assert_eq!(heir.read(place(0, 1)).await, b"unharmed");
     assert_eq!(restored.findings().await, []);
@@ -222,7 +222,7 @@ async fn accepting_the_loss_of_one_part_of_a_pack_leaves_no_record_that_needs_it
         left.push(node.try_read(*place).await.unwrap_or_default());
     }
     assert!(left.iter().any(Vec::is_empty) && !left.iter().all(Vec::is_empty));
-    assert_eq!(node.storage.accept_losses().await, Ok(1));
+    assert_eq!(node.accept_losses().await, Ok(1));
     assert_eq!(world.findings().await, []);
     for ((place, _), content) in objects.iter().zip(left) {
         assert!(node.read(*place).await == content);
@@ -241,7 +241,7 @@ async fn a_deletion_outlasts_the_loss_of_its_own_pack() {
     sleep(seconds(5)).await;
     let pack = world.keys("state/").await.into_iter().find(|key| !earlier.contains(key)).unwrap();
     world.store.files.delete(vec![pack]).await.unwrap();
-    node.storage.accept_losses().await.unwrap();
+    node.accept_losses().await.unwrap();
     assert_eq!(world.fail_over(&node).await.read(place(0, 0)).await, b"");
 }
 
@@ -266,7 +266,7 @@ async fn a_shard_that_its_dead_heir_had_not_adopted_comes_from_the_owner_before(
             world.store.files.put(&last, sound).await.unwrap();
             sleep(seconds(15)).await;
         } else {
-            assert_eq!(heir.storage.accept_losses().await, Ok(2));
+            assert_eq!(heir.accept_losses().await, Ok(2));
         }
         sleep(seconds(10)).await;
         world.sweep().await.unwrap();
@@ -288,7 +288,7 @@ async fn a_holder_that_stopped_in_mid_commit_saves_no_half_of_it() {
         object.wanted_back().await;
         object.rescue(move |_| file.reopen()).await;
     };
-    assert_eq!(tokio::join!(node.storage.accept_losses(), hold).0, Ok(1));
+    assert_eq!(tokio::join!(node.accept_losses(), hold).0, Ok(1));
     assert_eq!(node.read(place(0, 0)).await, b"");
 }
 
@@ -323,12 +323,89 @@ async fn an_acceptance_that_is_cut_short_and_repeated_saves_every_open_object() 
             object.wanted_back().await;
             object.rescue(move |_| file.reopen()).await;
         });
-        let first = timeout(ROUND_TRIP * round_trips, node.storage.accept_losses()).await;
-        node.storage.accept_losses().await.unwrap();
+        let first = timeout(ROUND_TRIP * round_trips, node.accept_losses()).await;
+        node.accept_losses().await.unwrap();
         assert_eq!(world.fail_over(&node).await.read(place(0, 0)).await, b"confirmed");
         if first.is_ok() {
             return;
         }
     }
     panic!("the first run never ended");
+}
+
+async fn put_back(node: &TestNode, (shard, key): Place) {
+    assert!(node.storage.has_lost(shard, key));
+    let object = node.storage.open_to_replace(shard, key).await.unwrap();
+    object.commit_replacement(put(b"backup")).unwrap();
+    object.gate().pass().await.unwrap();
+    assert!(!node.storage.has_lost(shard, key));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_shards_stay_barred_through_moves_and_failovers_until_the_loss_is_accepted() {
+    for folder in ["", "state/"] {
+        let world = World::new();
+        let (node, objects) = populate(&world).await;
+        let [first, second] = [objects[0].0, objects[1].0];
+        node.storage.stop();
+        if !folder.is_empty() {
+            world.bury(&node).await;
+        }
+        world.store.files.delete(world.keys(folder).await).await.unwrap();
+        let heir = if folder.is_empty() { world.fail_over(&node).await } else { world.owner_of(4) };
+        let isolated = heir.storage.isolate_losses().await.unwrap();
+        assert_eq!(isolated.whole, 4);
+        put_back(&heir, first).await;
+        assert_damaged(&heir, second, folder).await;
+
+        let next = world.join();
+        world.hand_over(&heir, &next, &shards(0..4)).await;
+        assert_damaged(&next, second, folder).await;
+        next.storage.accept_losses(isolated.shards).await.unwrap();
+        assert_damaged(&next, second, folder).await;
+        let last = world.fail_over(&next).await;
+        assert_damaged(&last, second, folder).await;
+
+        let isolated = last.storage.isolate_losses().await.unwrap();
+        assert!(!last.storage.has_lost(first.0, first.1));
+        put_back(&last, second).await;
+        last.storage.accept_losses(isolated.shards).await.unwrap();
+        assert!(!last.storage.has_lost(objects[2].0.0, objects[2].0.1), "a late upload would land");
+        let last = world.fail_over(&last).await;
+        assert_eq!([last.read(first).await, last.read(second).await], [b"backup"; 2]);
+        assert_eq!(world.findings().await, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_objects_of_a_live_nodes_lost_pack_stay_barred_and_only_those_with_nothing_left_take_a_backup() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    let [only_there, starts_there, ends_there, elsewhere] = [0, 1, 2, 3].map(|it| place(0, it));
+    node.write(ends_there, b"first").await;
+    sleep(seconds(5)).await;
+    let earlier = world.keys("state/").await;
+    for place in [only_there, starts_there, ends_there] {
+        node.write(place, b"lost!").await;
+    }
+    sleep(seconds(5)).await;
+    let pack = world.keys("state/").await.into_iter().find(|key| !earlier.contains(key)).unwrap();
+    node.write(starts_there, b"third").await;
+    node.write(elsewhere, b"third").await;
+    sleep(seconds(60)).await;
+    world.store.files.delete(vec![pack.clone()]).await.unwrap();
+
+    assert_eq!(node.storage.isolate_losses().await.unwrap().whole, 0);
+    let heir = world.fail_over(&node).await;
+    for place in [only_there, starts_there, ends_there] {
+        assert_damaged(&heir, place, &pack).await;
+    }
+    assert_eq!(heir.read(elsewhere).await, b"third");
+    assert!([ends_there, elsewhere].iter().all(|(shard, key)| !heir.storage.has_lost(*shard, *key)));
+    for place in [only_there, starts_there] {
+        put_back(&heir, place).await;
+    }
+    assert_eq!(heir.accept_losses().await, Ok(1));
+    assert_eq!([heir.read(only_there).await, heir.read(starts_there).await], [b"backup"; 2]);
+    assert_eq!(heir.read(ends_there).await, b"first");
 }

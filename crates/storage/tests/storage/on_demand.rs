@@ -423,7 +423,7 @@ async fn accepting_a_loss_waits_for_the_rest_of_a_file_whose_lost_pages_have_arr
         object.rescue(move |_| File::open(&path)).await;
         model
     };
-    let (hit, model) = tokio::join!(node.storage.accept_losses(), hold);
+    let (hit, model) = tokio::join!(node.accept_losses(), hold);
     assert_eq!(hit, Ok(1));
     Holder::open(&world.fail_over(&node).await, model).await.unwrap().check_all().await.unwrap();
 }

@@ -4,10 +4,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use leasehold_bucket::{Bucket, BucketUrl, Store};
 use leasehold_model::NamespaceId;
-use leasehold_storage::{Archive, Roots, sweep};
+use leasehold_storage::{Archive, Finding, Portion, Roots, sweep};
 use tokio::time::{sleep, timeout};
 
-use crate::{damage::populate, world::*};
+use crate::{
+    damage::{assert_damaged, populate},
+    world::*,
+};
 
 /// Gives the world a log bucket, on the store of the world that it returns.
 fn add_log_bucket(world: &mut World) -> (World, Bucket) {
@@ -66,6 +69,37 @@ async fn a_reader_names_a_log_bucket_that_is_down() {
     let reading = timeout(seconds(60), archive.read_confirmed(|_| true, async |_| Ok(Vec::new())));
     let error = reading.await.expect("it hangs").unwrap_err().to_string();
     assert!(error.contains("memory:elsewhere"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_has_all_but_the_shards_that_need_a_log_bucket_that_is_down() {
+    let mut world = World::new();
+    let (elsewhere, bucket) = add_log_bucket(&mut world);
+    let (near, far) = (world.owner_of(1), world.join_logging_to(bucket.clone()));
+    world.assign(&far, &shards(1..3));
+    for (node, shard) in [(&near, 0), (&far, 1), (&far, 2)] {
+        node.write(place(shard, 0), b"saved").await;
+    }
+    world.hand_over(&far, &near, &shards(2..3)).await;
+    near.read(place(2, 0)).await;
+    elsewhere.store.down.store(true, Relaxed);
+
+    let incarnations = vec![(near.id, world.buckets.control().url().clone()), (far.id, bucket.url().clone())];
+    let archive =
+        Archive::new(world.env.clone(), world.buckets.clone(), Roots { incarnations, ..world.roots() });
+    let (archive, restored) = (archive.leaving_out_unreachable(), World::seeded(1));
+    let copy = async |portion: Portion| {
+        let (estate, copy) = portion.copy_to(restored.buckets.control(), |_| false).await?;
+        restored.plant(&estate);
+        copy.rebuild(|_| true, |_| None, async |_, _| Ok(())).await
+    };
+    let findings = timeout(seconds(60), archive.read_confirmed(|_| true, copy)).await.unwrap().unwrap();
+    assert!(matches!(&findings[..], [Finding::LeftOut(hit, _)] if *hit == shards(1..3)), "{findings:?}");
+    let heir = restored.owner_of(3);
+    assert_eq!(heir.read(place(0, 0)).await, b"saved");
+    for shard in [1, 2] {
+        assert_damaged(&heir, place(shard, 0), "memory:elsewhere").await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,8 +17,8 @@ use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Progress, Store};
 use leasehold_model::{Env, Epoch, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick};
 use leasehold_storage::{
-    Archive, Assignment, Change, Estate, Finding, Known, OpenError, OpenObject, Options, Portion, Roots,
-    Storage, SweepError, Swept, settle, sweep,
+    Archive, Assignment, Change, Deposed, Estate, Finding, Known, OpenError, OpenObject, Options, Portion,
+    Roots, Storage, SweepError, Swept, settle, sweep,
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -390,6 +390,12 @@ impl TestNode {
     pub async fn try_read(&self, (shard, key): Place) -> Result<Vec<u8>, OpenError> {
         let mut files = self.storage.open(shard, key).await?.read_files().await?;
         Ok(files.remove(".sqlite").unwrap_or_default())
+    }
+
+    /// As an operator who has no backup. It returns how many shards were hit.
+    pub async fn accept_losses(&self) -> Result<usize, Deposed> {
+        let shards = self.storage.isolate_losses().await?.shards;
+        self.storage.accept_losses(shards.clone()).await.map(|()| shards.len())
     }
 
     pub async fn read(&self, place: Place) -> Vec<u8> {

@@ -149,6 +149,23 @@ async fn a_drill_under_load_restores_everything_beside_the_original() {
     succeeds(offline(&verdict.fleet.minio, &["verify"]).await, "Sound");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_brings_back_no_token_unless_it_is_told_to() {
+    let (fleet, scratch) = (Fleet::start(1, 1).await, Scratch::default());
+    succeeds(fleet.run(&["tenant", "create", "shop"]).await, "");
+    let listed = succeeds(fleet.run(&["tenant", "token", "list", "shop"]).await, "");
+    let place = scratch.join("backups");
+    succeeds(offline(&fleet.minio, &["backup", text(&place)]).await, "Backup 1");
+    for (name, flags) in [("without", &[][..]), ("with", &["--keep-tokens"])] {
+        let bucket = scratch.join(name);
+        let restore = [&["restore", text(&place), text(&bucket)], flags].concat();
+        succeeds(offline(&fleet.minio, &restore).await, "Tenants are as they were");
+        let restored = super::damaged::on_folder(&bucket).await;
+        let tokens = succeeds(restored.run(&["tenant", "token", "list", "shop"]).await, "");
+        assert_eq!(tokens == listed, !flags.is_empty(), "{tokens}");
+    }
+}
+
 fn flip_a_bit(file: &Path) {
     let mut bytes = fs::read(file).unwrap();
     let middle = bytes.len() / 2;

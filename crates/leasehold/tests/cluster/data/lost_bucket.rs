@@ -1,25 +1,32 @@
 //! The manual's way back from the loss of a whole log bucket.
 
-use leasehold_testbed::{Fleet, Launch, Minio, eventually};
+use leasehold_testbed::{Fleet, Launch, Minio, Scratch, eventually, fails, printed, succeeds};
 use serde_json::json;
 
-use super::notes;
+use super::{
+    backups::{all, offline, stock, stocked},
+    notes, read, text,
+};
+use crate::services::Shop;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_shards_of_a_lost_log_bucket_serve_again_once_the_loss_is_accepted() {
+async fn with_log_bucket() -> Fleet {
     let mut fleet = Fleet::empty(Minio::start().await);
     let logs = fleet.minio.add_bucket("logs");
     fleet.add_coordinator(Launch::default()).await;
     fleet.add_node(Launch::default().env("LEASEHOLD_LOG_BUCKET", &logs)).await;
     fleet.ready().await;
-    let app = fleet.deploy(notes("notes")).await;
-    app.post("/alice", "lost").await.ok();
+    fleet
+}
+
+async fn lose_node_and_bucket(fleet: &mut Fleet) {
     // A log that vanishes before the leader has heard of its first write looks like an unused one.
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-
     fleet.nodes[0].process.kill();
     fleet.nodes[0].process.ended().await;
     std::fs::remove_dir_all(fleet.minio.folder().join("../logs/cluster")).unwrap();
+}
+
+async fn start_on_the_empty_bucket(fleet: &mut Fleet) {
     fleet.nodes[0].restart();
     fleet.nodes[0].process.ended().await;
     let refusal = std::fs::read_to_string(&fleet.nodes[0].log).unwrap();
@@ -28,9 +35,67 @@ async fn the_shards_of_a_lost_log_bucket_serve_again_once_the_loss_is_accepted()
     fleet.minio.delete(&format!("cluster/{named}")).await;
     fleet.nodes[0].restart();
     fleet.nodes[0].ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_shards_of_a_lost_log_bucket_serve_again_once_the_loss_is_accepted() {
+    let mut fleet = with_log_bucket().await;
+    let app = fleet.deploy(notes("notes")).await;
+    app.post("/alice", "lost").await.ok();
+    lose_node_and_bucket(&mut fleet).await;
+    start_on_the_empty_bucket(&mut fleet).await;
     // Its first success must cover the dead node's shards.
-    let accept = async || Some(fleet.run(&["accept-loss", "--yes"]).await).filter(|it| it.status.success());
+    let accept = async || {
+        Some(fleet.run(&["accept-loss", "--yes", "--no-backup"]).await).filter(|it| it.status.success())
+    };
     eventually("the loss is accepted", accept).await;
     assert_eq!(app.get_when_served("/alice").await.json(), json!([]));
     assert_eq!(app.post("/alice", "new").await.ok().json(), json!(["new"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_objects_of_a_lost_log_bucket_stay_barred_until_a_backup_is_put_back() {
+    let (mut shop, scratch) = (Shop::on(with_log_bucket().await).await, Scratch::default());
+    let (app, place) = (shop.fleet.deploy(notes("notes")).await, scratch.join("backups"));
+    stock(&shop, 0..6).await;
+    shop.run(0, "call", json!(["QUEUE", "send", "job"])).await;
+    app.post("/alice", "backed up").await.ok();
+    assert_eq!(read(&app, "alice?tally").await, 1);
+    succeeds(offline(&shop.fleet.minio, &["backup", text(&place)]).await, "Backup 1");
+    app.post("/alice", "lost").await.ok();
+
+    let fleet = &mut shop.fleet;
+    lose_node_and_bucket(fleet).await;
+    // As if their keys had been overwritten since.
+    for (key, _) in fleet.minio.list().await.iter().filter(|(key, _)| key.contains("/bodies/")) {
+        fleet.minio.delete(key).await;
+    }
+    let partial = offline(&fleet.minio, &["backup", text(&place), "--keep=1"]).await;
+    let said = printed(&partial);
+    assert!(said.contains("shards are left out") && said.contains("(tenants dev)"), "{said}");
+    fails(partial, "Backup 2");
+    start_on_the_empty_bucket(fleet).await;
+    let refusal = async || {
+        let output = fleet.run(&["accept-loss", "--yes"]).await;
+        assert!(!output.status.success(), "{}", printed(&output));
+        printed(&output).contains("are lost whole").then_some(())
+    };
+    eventually("the dead node is settled", refusal).await;
+    assert!(!app.get("/alice").await.status.is_success());
+
+    let (bucket, record) = (fleet.minio.url(), place.join("backups/0000000001"));
+    let accept = ["accept-loss", "--yes", "--backup", text(&place), "--bucket", &bucket];
+    std::fs::rename(&record, scratch.join("aside")).unwrap();
+    fails(fleet.run(&accept).await, "no backup has all of them");
+    assert!(!app.get("/alice").await.status.is_success());
+    std::fs::rename(scratch.join("aside"), &record).unwrap();
+    succeeds(fleet.run(&accept).await, "put back from backup 1");
+
+    assert_eq!(
+        [read(&app, "alice").await, read(&app, "alice?tally").await],
+        [json!(["backed up"]), json!(2)]
+    );
+    assert_eq!(stocked(&shop.app(0)).await, all(0..6));
+    assert_eq!(shop.run(0, "call", json!(["QUEUE", "metrics"])).await["backlogCount"], 1);
+    succeeds(offline(&shop.fleet.minio, &["verify"]).await, "Sound");
 }

@@ -49,7 +49,8 @@ async fn a_queue_that_accept_loss_has_emptied_can_be_reverted() {
     let bucket = restored_with(&scratch, "backed up").await;
     std::fs::remove_dir_all(bucket.join("state")).unwrap();
     let fleet = on_folder(&bucket).await;
-    let accept = async || fleet.run(&["accept-loss", "--yes"]).await.status.success().then_some(());
+    let accept =
+        async || fleet.run(&["accept-loss", "--yes", "--no-backup"]).await.status.success().then_some(());
     eventually("the loss is accepted", accept).await;
     assert_eq!(backlog_after_revert(&fleet, &scratch).await, 1, "it stayed empty");
 }

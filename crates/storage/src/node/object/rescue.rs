@@ -96,6 +96,6 @@ impl OpenObject {
         }
         let mut last = Change::new();
         (last.alarm_ms, last.name) = (Some(head.alarm_ms), head.name);
-        Ok(anew.commit(last)?)
+        Ok(anew.commit_replacement(last)?)
     }
 }

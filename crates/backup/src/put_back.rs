@@ -1,0 +1,85 @@
+//! Reads from a backup the objects that a running cluster has lost.
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use leasehold_bucket::BucketError;
+use leasehold_model::{Kind, NamespaceId, ObjectKey, ShardId};
+use leasehold_services::StoredPartition;
+use leasehold_storage::{Fault, Finding, ObjectInfo, Portion};
+use parking_lot::Mutex;
+
+use crate::{
+    FILES_AT_ONCE, Source, patiently,
+    source::{damaged, read_file},
+};
+
+/// Keeps a question within the API's limit.
+const KEYS_AT_ONCE: usize = 1000;
+const QUESTIONS_AT_ONCE: usize = 16;
+
+impl Source {
+    /// Gives `send` the files of each object in `shards` that the `cluster` has lost, which `lost` picks from a shard's keys.
+    /// Returns the shards for which this backup fell short, and why.
+    pub async fn put_back(
+        &self,
+        cluster: &Self,
+        shards: &BTreeSet<ShardId>,
+        folder: &Path,
+        lost: impl AsyncFn(ShardId, Vec<ObjectKey>) -> Result<Vec<ObjectKey>, Fault>,
+        send: impl AsyncFn(ObjectInfo, Vec<PathBuf>) -> Result<(), Fault>,
+    ) -> Result<(BTreeSet<ShardId>, Vec<Finding>), Fault> {
+        let short = Mutex::new(BTreeSet::new());
+        let stem = |key: &ObjectKey| Some(folder.join(format!("{}-{}", key.namespace, key.id)));
+        let deliver = async |object: ObjectInfo, paths: Vec<PathBuf>| {
+            let sent = async {
+                if let (Kind::Kv | Kind::R2, [partition]) = (object.key.kind, &paths[..]) {
+                    self.put_back_bodies(cluster, partition, object.key.namespace).await?;
+                }
+                send(object, paths.clone()).await
+            };
+            let sent = sent.await;
+            paths.iter().for_each(|path| drop(std::fs::remove_file(path)));
+            sent
+        };
+        let visit = async |portion: Portion| {
+            let mut questions = Vec::new();
+            for (shard, keys) in portion.keys_by_shard() {
+                // An old schedule would repeat runs that have ended. An empty one starts from the function's settings.
+                let keys = Vec::from_iter(keys.into_iter().filter(|key| key.kind != Kind::Cron));
+                questions.extend(keys.chunks(KEYS_AT_ONCE).map(|keys| (shard, keys.to_vec())));
+            }
+            let answers = stream::iter(questions).map(|(shard, keys)| lost(shard, keys));
+            let wanted = BTreeSet::from_iter(answers.buffer_unordered(QUESTIONS_AT_ONCE).try_concat().await?);
+            let problems = portion.rebuild(|key| wanted.contains(key), stem, &deliver).await?;
+            short.lock().extend(problems.iter().map(|(shard, _)| *shard));
+            Ok(problems)
+        };
+        let findings = self.archive.read_confirmed(|shard| shards.contains(&shard), visit).await?;
+        Ok((short.into_inner(), findings))
+    }
+
+    /// The cluster has deleted the files of the values that were overwritten or removed since the backup.
+    async fn put_back_bodies(
+        &self,
+        cluster: &Self,
+        partition: &Path,
+        namespace: NamespaceId,
+    ) -> Result<(), Fault> {
+        let bodies = StoredPartition::open(partition, namespace).and_then(|partition| partition.body_files());
+        let copies = stream::iter(bodies.map_err(|error| damaged("its keys", error))?).map(async |body| {
+            let outage = |error| Fault::Unavailable(format!("{}: {error}", body.key));
+            match patiently(|| cluster.control.get_range(&body.key, 0..1)).await {
+                Err(BucketError::NotFound) => {}
+                found => return found.map(drop).map_err(outage),
+            }
+            let content = read_file(&self.control, &body.key).await?;
+            body.decode(content.clone()).ok_or_else(|| damaged(&body.key, "it is damaged"))?;
+            patiently(|| cluster.control.put(&body.key, content.clone())).await.map_err(outage)
+        });
+        copies.buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+}

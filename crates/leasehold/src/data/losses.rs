@@ -1,0 +1,109 @@
+//! The node's side of `accept-loss`. Any node takes a request, and passes it to those that own the shards.
+
+use std::collections::BTreeMap;
+
+use axum::{Json, body::Bytes, extract::State};
+use futures::{StreamExt, TryStreamExt, stream};
+use leasehold_api::{ApiError, Reply, ok};
+use leasehold_control::Span;
+use leasehold_member::{Miss, Owner};
+use leasehold_model::{Epoch, ObjectKey, ShardId};
+use leasehold_storage::{Barred, Storage};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::owner::{Imports, unrouted};
+
+const NODES_AT_ONCE: usize = 16;
+
+/// What every node is asked to do. Each answers with its [`Losses`].
+#[derive(Serialize, Deserialize)]
+pub enum Step {
+    /// Changes nothing.
+    Survey,
+    Isolate,
+    Accept(Vec<(Span, Epoch)>),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Losses {
+    /// The shards in which objects are barred.
+    pub shards: Vec<(Span, Epoch)>,
+    /// How many of them are barred whole.
+    pub whole: usize,
+    /// Whether some shards have no owner, who could tell.
+    pub has_orphans: bool,
+}
+
+pub fn each_shard(runs: &[(Span, Epoch)]) -> impl Iterator<Item = (ShardId, Epoch)> {
+    runs.iter().flat_map(|(span, epoch)| span.shards().map(|shard| (shard, *epoch)))
+}
+
+pub async fn step_everywhere(State(node): State<Imports>, step: Bytes) -> Reply {
+    let addresses = Vec::from_iter(node.member.nodes().iter().map(|peer| peer.address.clone()));
+    let asks = stream::iter(addresses).map(|address| {
+        let (node, step) = (node.clone(), step.clone());
+        async move { node.ask(&address, "/data/losses".into(), step.into()).await }
+    });
+    let mut all = Losses::default();
+    for answer in asks.buffer_unordered(NODES_AT_ONCE).try_collect::<Vec<_>>().await? {
+        let Losses { shards, whole, has_orphans } =
+            Losses::deserialize(&answer["result"]).map_err(ApiError::unavailable)?;
+        all.shards.extend(shards);
+        all.whole += whole;
+        all.has_orphans |= has_orphans;
+    }
+    ok(all)
+}
+
+pub async fn step_here(State(node): State<Imports>, step: Bytes) -> Reply {
+    let step = serde_json::from_slice(&step).map_err(ApiError::invalid)?;
+    let Some(storage) = node.member.storage().borrow().clone() else { return ok(Losses::default()) };
+    let has_orphans = node.member.has_orphans();
+    let barred = match step {
+        Step::Survey => storage.barred().await,
+        Step::Isolate => storage.isolate_losses().await,
+        Step::Accept(runs) => {
+            let own =
+                each_shard(&runs).filter(|(shard, epoch)| storage.serving_epoch(*shard) == Some(*epoch));
+            let own = BTreeMap::from_iter(own);
+            if !own.is_empty() {
+                tracing::warn!(shards = own.len(), "an operator accepted the loss of saved commits");
+            }
+            storage.accept_losses(own).await.map_err(ApiError::unavailable)?;
+            storage.barred().await
+        }
+    };
+    let Barred { shards, whole } = barred.map_err(ApiError::unavailable)?;
+    ok(Losses { shards: Span::gather_by(shards), whole, has_orphans })
+}
+
+/// Those of a shard's objects of which nothing is left, and that have not been deleted.
+pub async fn lost(
+    State(node): State<Imports>,
+    Json((shard, keys)): Json<(ShardId, Vec<ObjectKey>)>,
+) -> Reply {
+    let (node, keys) = (&node, &keys);
+    let attempt = |owner| async move {
+        match owner {
+            Owner::Local(storage) => lost_in(node, &storage, shard, keys.clone()),
+            Owner::Remote { address, epoch } => {
+                node.ask(&address, "/data/lost".into(), json!((shard, epoch, keys)).to_string().into()).await
+            }
+        }
+        .map_err(Miss::Failed)
+    };
+    node.member.with_owner(shard, attempt).await.map_err(unrouted)
+}
+
+pub async fn lost_here(State(node): State<Imports>, body: Bytes) -> Reply {
+    let (shard, epoch, keys) = serde_json::from_slice(&body).map_err(ApiError::invalid)?;
+    let storage = node.member.hosting(shard, epoch).await;
+    lost_in(&node, &storage.map_err(|_| ApiError::unavailable("the shard has moved"))?, shard, keys)
+}
+
+fn lost_in(node: &Imports, storage: &Storage, shard: ShardId, mut keys: Vec<ObjectKey>) -> Reply {
+    let catalog = node.member.catalog();
+    keys.retain(|key| !catalog.has_deleted(key.kind, key.namespace) && storage.has_lost(shard, *key));
+    ok(keys)
+}
