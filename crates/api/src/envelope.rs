@@ -10,9 +10,14 @@ use axum::{
 use bytes::Bytes;
 use http::StatusCode;
 use leasehold_assets::AssetError;
-use leasehold_model::Env;
+use leasehold_model::{
+    Env,
+    json::{from_javascript, well_formed},
+};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
+
+use crate::warnings;
 
 pub type Result<T> = std::result::Result<T, ApiError>;
 pub type Reply = Result<axum::Json<Value>>;
@@ -102,23 +107,32 @@ pub fn ensure(holds: bool, otherwise: impl FnOnce() -> ApiError) -> Result<()> {
 }
 
 pub fn ok(result: impl Serialize) -> Reply {
-    ok_but(result, None)
+    ok_but(result, warnings::about_settings(warnings::settings()).as_ref())
 }
 
-/// A success that may come with a warning.
+/// A success whose warning takes the place of the request's own.
 pub fn ok_but(result: impl Serialize, warning: Option<&String>) -> Reply {
     let messages = Vec::from_iter(warning.map(|message| json!({ "code": 1000, "message": message })));
     Ok(axum::Json(json!({ "success": true, "errors": [], "messages": messages, "result": result })))
 }
 
-pub fn parse<T: DeserializeOwned>(what: &str, text: &[u8]) -> Result<T> {
-    serde_json::from_slice(text)
-        .map_err(|error| ApiError::invalid(format!("{what} is not valid: {}", unquoted(&error))))
+fn malformed(what: &str, error: &serde_json::Error) -> ApiError {
+    ApiError::invalid(format!("{what} is not valid: {}", unquoted(error)))
 }
 
-/// Megabytes of JSON would hold up the node's other work.
-pub async fn parse_aside<T: DeserializeOwned + Send + 'static>(what: &'static str, text: Bytes) -> Result<T> {
-    Env::system().offload(move || parse(what, &text)).await
+/// For a part of something that is read in full elsewhere.
+pub fn parse<T: DeserializeOwned>(what: &str, text: &[u8]) -> Result<T> {
+    from_javascript(text).map_err(|error| malformed(what, &error))
+}
+
+/// A field that `T` lacks becomes a warning. Megabytes of JSON would hold up the node's other work, so it is read aside.
+pub async fn parse_body<T: DeserializeOwned + Send + 'static>(what: &str, text: Bytes) -> Result<T> {
+    let read = Env::system()
+        .offload(move || warnings::read(&text).or_else(|_| warnings::read(&well_formed(&text))))
+        .await;
+    let (body, unread) = read.map_err(|error| malformed(what, &error))?;
+    unread.iter().for_each(|name| warnings::has_no_effect(name));
+    Ok(body)
 }
 
 /// Serde quotes a value of the wrong type, and that may be a secret.
@@ -139,7 +153,7 @@ impl<S: Send + Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Js
     async fn from_request(request: Request, state: &S) -> Result<Self> {
         let body = Bytes::from_request(request, state).await;
         let body = body.map_err(|error| ApiError::new(error.status(), 10021, error.body_text()))?;
-        parse_aside("the request's body", body).await.map(Self)
+        parse_body("the request's body", body).await.map(Self)
     }
 }
 

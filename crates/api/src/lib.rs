@@ -21,6 +21,7 @@ mod silence;
 mod sweep;
 mod tail;
 mod tenants;
+mod warnings;
 
 use std::{collections::HashMap, ops::Deref, sync::Arc};
 
@@ -47,6 +48,7 @@ pub use crate::{
     auth::{require_operator, require_scraper},
     client::{Client, ClientError},
     envelope::{ApiError, Reply, ok},
+    functions::ignored::LATER_ANNOTATION,
     history::{History, key as history_key},
     revert::PutBack,
     tenants::{Grant, NewToken, TenantChange, TenantInfo, TokenInfo, domains::parse_base_domain},
@@ -109,7 +111,9 @@ impl Api {
     /// For the admin port: `/client/v4`, and the signed URLs of D1's imports and exports.
     pub fn router(&self) -> Router {
         let once_caught_up = from_fn_with_state(self.clone(), once_caught_up);
-        let endpoints = endpoints(&self.secret).route_layer(once_caught_up.clone());
+        let endpoints = (endpoints(&self.secret)
+            .route_layer(from_fn_with_state(self.clone(), warnings::gather)))
+        .route_layer(once_caught_up.clone());
         let transfers = (self.services.public_router())
             .route_layer(from_fn_with_state(self.clone(), resources::transfers::require_ticket))
             .route_layer(once_caught_up);

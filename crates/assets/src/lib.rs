@@ -11,6 +11,7 @@ mod pattern;
 mod rules;
 mod serve;
 mod site;
+mod skipped;
 mod upload;
 
 use std::{ops::Range, sync::Arc, time::Duration};

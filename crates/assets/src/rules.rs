@@ -1,4 +1,4 @@
-//! The `_redirects` and `_headers` files. As at Cloudflare, a line that makes no sense is skipped
+//! The `_redirects` and `_headers` files. A line that makes no sense is skipped and noted,
 //! and the rest apply. Matching takes time linear in the URL, whatever a tenant wrote.
 
 use std::collections::{HashMap, HashSet};
@@ -9,9 +9,9 @@ use url::{Position, Url};
 use crate::{
     manifest::HtmlHandling,
     pattern::{Captures, Pattern, fill, pieces},
+    skipped::{Skipped, lines},
 };
 
-const MAX_LINE_BYTES: usize = 2000;
 const MAX_FIXED_REDIRECTS: usize = 2000;
 const MAX_PATTERNS: usize = 100;
 /// The lines of `_headers` that may apply to one response, and the bytes that they may add to it.
@@ -19,10 +19,8 @@ pub const MAX_HEADER_LINES: usize = 1000;
 const MAX_HEADER_BYTES: usize = 128 << 10;
 const MAX_LOCATION_BYTES: usize = 32 << 10;
 
-fn lines(text: &str) -> impl Iterator<Item = &str> {
-    (text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim))
-        .filter(|line| !line.is_empty() && !line.starts_with('#') && line.len() <= MAX_LINE_BYTES)
-}
+const SAME_SOURCE: &str = "an earlier rule has the same source";
+const BAD_PATTERN: &str = "its pattern has two splats, or two placeholders of one name";
 
 /// Reads a path as a browser would, with dot segments resolved and odd characters escaped.
 pub fn parse_path(path: &str) -> Option<Url> {
@@ -49,36 +47,61 @@ pub struct Redirects {
 }
 
 impl Redirects {
-    pub fn parse(text: &str, html: HtmlHandling) -> Self {
-        let mut rules = Self::default();
-        for (from, redirect) in lines(text).filter_map(|line| Self::parse_line(line, html)) {
+    pub fn parse(text: &str, html: HtmlHandling, skipped: &mut Skipped) -> Self {
+        let (mut rules, mut sources) = (Self::default(), HashSet::new());
+        for (number, line) in lines(text) {
+            let rule = line.and_then(|line| Self::parse_line(line, html));
+            let Some((from, redirect)) = skipped.unless(number, rule) else { continue };
             let plain = !from.contains('*') && pieces(&from).all(|(_, name)| name.is_none());
-            if plain && rules.patterns.is_empty() {
-                if rules.fixed.len() < MAX_FIXED_REDIRECTS {
-                    rules.fixed.entry(from).or_insert(redirect);
+            let is_fixed = plain && rules.patterns.is_empty();
+            if is_fixed && rules.fixed.len() == MAX_FIXED_REDIRECTS {
+                skipped.past_limit(number, || {
+                    format!("there may be {MAX_FIXED_REDIRECTS} static rules at most")
+                });
+            } else if rules.patterns.len() == MAX_PATTERNS {
+                skipped.past_limit(number, || {
+                    format!(
+                        "there may be {MAX_PATTERNS} dynamic rules at most. Every rule after the first with a splat \
+                         or placeholder counts as one, so put the static rules first"
+                    )
+                });
+            } else if is_fixed {
+                if rules.fixed.contains_key(&from) {
+                    skipped.note(number, SAME_SOURCE);
                 }
-            } else if rules.patterns.len() < MAX_PATTERNS {
-                rules.patterns.extend(Pattern::new(&from, '/').map(|pattern| (pattern, redirect)));
+                rules.fixed.entry(from).or_insert(redirect);
+            } else if let Some(pattern) = skipped.unless(number, Pattern::new(&from, '/').ok_or(BAD_PATTERN))
+            {
+                rules.patterns.push((pattern, redirect));
+                if rules.fixed.contains_key(&from) || !sources.insert(from) {
+                    skipped.note(number, SAME_SOURCE);
+                }
             }
         }
         rules
     }
 
-    fn parse_line(line: &str, html: HtmlHandling) -> Option<(String, Redirect)> {
+    fn parse_line(line: &str, html: HtmlHandling) -> Result<(String, Redirect), &'static str> {
         let words: Vec<_> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
         let (from, to, status) = match words[..] {
-            [from, to] => (from, to, 302),
-            [from, to, status] => (from, to, status.parse().ok()?),
-            _ => return None,
+            [from, to] => (from, to, Some(StatusCode::FOUND)),
+            [from, to, status] => (from, to, status.parse().ok()),
+            _ => return Err("it is not a source, a target and perhaps a status"),
         };
-        let local = to.starts_with('/');
+        let status = (status.filter(|status| matches!(status.as_u16(), 200 | 301..=303 | 307 | 308)))
+            .ok_or("its status is not 200, 301, 302, 303, 307 or 308")?;
+        let source = parse_path(from).filter(|_| !from.contains("://") || from.starts_with('/'));
         let to_index = to.ends_with("/index") || to.ends_with("/index.html");
         let loops = from.ends_with("/*") || (from.ends_with('/') && html != HtmlHandling::None);
-        let valid = !from.starts_with("https://")
-            && matches!(status, 200 | 301..=303 | 307 | 308)
-            && if local { !(to_index && loops) } else { to.starts_with("https://") && status != 200 };
-        let redirect = Redirect { status: StatusCode::from_u16(status).ok()?, to: to.to_owned() };
-        valid.then_some((parse_path(from)?.path().to_owned(), redirect))
+        match to.starts_with('/') {
+            true if to_index && loops => Err("a redirect to an index page would lead back to it"),
+            false if !to.starts_with("https://") => Err("its target starts with neither / nor https://"),
+            false if status == StatusCode::OK => Err("a rule with status 200 must lead to a path"),
+            _ => Ok((
+                source.ok_or("its source is not a path")?.path().into(),
+                Redirect { status, to: to.into() },
+            )),
+        }
     }
 
     pub fn find(&self, path: &str) -> Option<Redirect> {
@@ -128,6 +151,21 @@ impl Changes {
     fn lines(&self) -> usize {
         self.unset.len() + self.set.len()
     }
+
+    fn add(&mut self, line: &str) -> Result<(), &'static str> {
+        let name = |text: &str| text.trim().parse().map_err(|_| "the header's name is not valid");
+        match line.split_once(':').map(|(name, value)| (name, value.trim())) {
+            Some((_, "")) => return Err("the header has no value"),
+            Some((_, value)) if HeaderValue::from_bytes(value.as_bytes()).is_err() => {
+                return Err("the header's value has a control character");
+            }
+            Some((text, value)) => self.set.push((name(text)?, value.into())),
+            None => {
+                self.unset.push(name(line.strip_prefix("! ").ok_or("it is neither a path nor a header")?)?)
+            }
+        }
+        Ok(())
+    }
 }
 
 struct Rule {
@@ -143,45 +181,60 @@ pub struct TooManyHeaders;
 pub struct Headers(Vec<Rule>);
 
 impl Headers {
-    pub fn parse(text: &str) -> Self {
-        let mut rules = Vec::<(&str, Changes)>::new();
-        for line in lines(text) {
+    pub fn parse(text: &str, skipped: &mut Skipped) -> Self {
+        let mut blocks = Vec::<(usize, &str, Changes)>::new();
+        let drop_if_empty = |blocks: &mut Vec<(usize, &str, Changes)>, skipped: &mut Skipped| {
+            if let Some((number, ..)) = blocks.pop_if(|(.., changes)| changes.lines() == 0) {
+                skipped.note(number, "no header follows the path");
+            }
+        };
+        for (number, line) in lines(text) {
+            let Some(line) = skipped.unless(number, line) else { continue };
             if line.starts_with('/') || (line.contains("://") && !line.contains(char::is_whitespace)) {
-                rules.pop_if(|(_, changes)| changes.lines() == 0);
-                if rules.len() == MAX_PATTERNS {
+                drop_if_empty(&mut blocks, skipped);
+                if blocks.len() == MAX_PATTERNS {
+                    skipped.past_limit(number, || format!("there may be {MAX_PATTERNS} rules at most"));
                     break;
                 }
-                rules.push((line, Changes::default()));
-            } else if let Some((_, changes)) = rules.last_mut()
-                // One more shows that the rule is too long.
-                && changes.lines() <= MAX_HEADER_LINES
-            {
-                match line.split_once(':').map(|(name, value)| (name.trim(), value.trim())) {
-                    Some((_, "")) => {}
-                    Some((name, value)) => {
-                        changes.set.extend(name.parse().ok().map(|name| (name, value.into())))
-                    }
-                    None => changes
-                        .unset
-                        .extend(line.strip_prefix("! ").and_then(|name| name.trim().parse().ok())),
-                }
+                blocks.push((number, line, Changes::default()));
+                continue;
+            }
+            let Some((.., changes)) =
+                skipped.unless(number, blocks.last_mut().ok_or("no path comes before it"))
+            else {
+                continue;
+            };
+            // One more shows that the rule is too long.
+            if changes.lines() <= MAX_HEADER_LINES {
+                skipped.unless(number, changes.add(line));
+            }
+            if changes.lines() > MAX_HEADER_LINES {
+                skipped.past_limit(number, || format!("a rule may have {MAX_HEADER_LINES} lines at most"));
             }
         }
+        drop_if_empty(&mut blocks, skipped);
         // As at Cloudflare, a block for the same URLs as an earlier one takes its place.
         let mut distinct = Vec::new();
-        for (text, changes) in rules.into_iter().filter(|(_, changes)| changes.lines() > 0) {
-            let Some(urls) = Self::host_and_path(text) else { continue };
-            match distinct.iter_mut().find(|(earlier, _)| *earlier == urls) {
-                Some(earlier) => *earlier = (urls, changes),
-                None => distinct.push((urls, changes)),
+        for (number, text, changes) in blocks {
+            let urls = Self::host_and_path(text).ok_or("it starts with neither / nor https://");
+            let Some(urls) = skipped.unless(number, urls) else { continue };
+            match distinct.iter_mut().find(|(_, earlier, _)| *earlier == urls) {
+                Some(earlier) => {
+                    let (replaced, ..) = std::mem::replace(earlier, (number, urls, changes));
+                    skipped.note(replaced, "a later rule for the same path takes its place");
+                }
+                None => distinct.push((number, urls, changes)),
             }
         }
-        let rules = distinct.into_iter().filter_map(|((host, path), changes)| {
+        let rule = |(host, path): (Option<&str>, String), changes| {
             let host = match host {
                 Some(host) => Some(Pattern::new(host, '.')?),
                 None => None,
             };
             Some(Rule { host, path: Pattern::new(&path, '/')?, changes })
+        };
+        let rules = (distinct.into_iter()).filter_map(|(number, urls, changes)| {
+            skipped.unless(number, rule(urls, changes).ok_or(BAD_PATTERN))
         });
         Self(rules.collect())
     }
@@ -194,6 +247,7 @@ impl Headers {
         Some((host, parse_path(path)?.path().into()))
     }
 
+    #[cfg(test)]
     pub fn longest_rule(&self) -> usize {
         self.0.iter().map(|rule| rule.changes.lines()).max().unwrap_or(0)
     }

@@ -11,6 +11,7 @@ use crate::{
     html::{Meaning, Pages},
     manifest::{File, HtmlHandling, Manifest, NotFoundHandling, WorkerFirst},
     rules::{Headers, Redirects, merge_slashes},
+    skipped::Skipped,
 };
 
 /// What `encodeURIComponent` escapes, less the slash.
@@ -62,10 +63,11 @@ impl Site {
         }
         Self {
             stretches,
-            headers: Headers::parse(config.headers.as_deref().unwrap_or_default()),
+            headers: Headers::parse(config.headers.as_deref().unwrap_or_default(), &mut Skipped::default()),
             redirects: Redirects::parse(
                 config.redirects.as_deref().unwrap_or_default(),
                 config.html_handling,
+                &mut Skipped::default(),
             ),
             base: (config.base_path.iter().flat_map(|path| path.split('/')))
                 .filter(|part| !matches!(*part, "" | "."))

@@ -43,7 +43,7 @@ impl Deployed {
         let assets = Assets::new(Bucket::in_memory(), 1 << 20);
         let (upload, _) = assets.begin(TENANT, "site", 0, None, declare(paths)).await.unwrap();
         assert!(assets.receive(&upload, paths.iter().map(|path| part(path)).collect()).await.unwrap());
-        let manifest = assets.finish(&upload, serde_json::from_value(config).unwrap()).await.unwrap();
+        let (manifest, _) = assets.finish(&upload, serde_json::from_value(config).unwrap()).await.unwrap();
         let version = Version {
             compatibility_date: "2025-06-01".into(),
             assets: Some(version::Assets { manifest }),
@@ -246,7 +246,7 @@ async fn rules_cannot_make_more_headers_than_a_response_may_have() {
     let block = |path: &str, lines: usize| {
         path.to_owned() + &String::from_iter((0..lines).map(|n| format!("\n X-{n}: a")))
     };
-    let stored = rules::Headers::parse(&block("/*", 33_000));
+    let stored = rules::Headers::parse(&block("/*", 33_000), &mut Default::default());
     assert!(stored.apply("a", "/", &mut http::HeaderMap::new()).is_err());
 
     let echo = format!("/echo*\n X-A: {}", ":splat".repeat(300));
@@ -259,6 +259,49 @@ async fn rules_cannot_make_more_headers_than_a_response_may_have() {
     let (upload, _) = site.assets.begin(TENANT, "site", 0, None, declare(&[])).await.unwrap();
     let config = Config { headers: Some(block("/*", 1001)), ..Config::default() };
     assert!(site.assets.finish(&upload, config).await.unwrap_err().to_string().contains("1000 lines"));
+}
+
+#[tokio::test]
+async fn every_rule_that_will_not_apply_is_refused_or_named() {
+    let assets = Assets::new(Bucket::in_memory(), 1 << 20);
+    let (upload, _) = assets.begin(TENANT, "site", 0, None, declare(&[])).await.unwrap();
+    let said = async |file: &str, text: String| match assets
+        .finish(&upload, serde_json::from_value(json!({ file: text })).unwrap())
+        .await
+    {
+        Ok((_, warnings)) => warnings.concat(),
+        Err(error) => format!("refused: {error}"),
+    };
+    let moves = |count| String::from_iter((0..count).map(|n| format!("/{n} /new/{n}\r\n")));
+    let blocks = |count| String::from_iter((0..count).map(|n| format!("/{n}\n  X-A: b\n")));
+    for (file, text, start) in [
+        ("_redirects", moves(2000) + "/a/* /b", ""),
+        ("_redirects", moves(2001), "refused: _redirects, line 2001: there may be 2000 static"),
+        ("_redirects", format!("/a/* /b\n{}", moves(99)), ""),
+        (
+            "_redirects",
+            format!("/a/* /b\n{}", moves(100)),
+            "refused: _redirects, line 101: there may be 100 dyn",
+        ),
+        ("_redirects", "# old\n\n/a /b 301!".into(), "Skipped in _redirects: line 3, as its status"),
+        ("_redirects", "/a /b\r/a /c".into(), "Skipped in _redirects: line 2, as an earlier rule"),
+        ("_redirects", "http://a.example/ /b".into(), "Skipped in _redirects: line 1, as its source"),
+        ("_redirects", "/*/* /b".into(), "Skipped in _redirects: line 1, as its pattern"),
+        ("_redirects", "/\0a\0".into(), "refused: _redirects has a NUL"),
+        ("_headers", blocks(100), ""),
+        ("_headers", blocks(101), "refused: _headers, line 201: there may be 100 rules"),
+        ("_headers", "X-A: b\n/\n X-A: b".into(), "Skipped in _headers: line 1, as no path"),
+        ("_headers", blocks(1).repeat(2), "Skipped in _headers: line 1, as a later rule"),
+        (
+            "_headers",
+            format!("/\n A: b\n B: {}", "c".repeat(2000)),
+            "Skipped in _headers: line 3, as it is over",
+        ),
+    ] {
+        let said = said(file, text).await;
+        assert!(said.starts_with(start) && said.is_empty() == start.is_empty(), "{said:?} for {start:?}");
+    }
+    assert!(said("_redirects", "nonsense\n".repeat(1000)).await.ends_with("; and 995 more."));
 }
 
 #[tokio::test]
@@ -283,7 +326,7 @@ async fn a_second_upload_asks_only_for_what_changed() {
     let early = site.assets.finish(&upload, Config::default()).await.unwrap_err();
     assert!(early.to_string().contains("\"/d\""), "{early}");
     assert!(site.assets.receive(&upload, vec![part("/d")]).await.unwrap());
-    let manifest = site.assets.finish(&upload, Config::default()).await.unwrap();
+    let (manifest, _) = site.assets.finish(&upload, Config::default()).await.unwrap();
     assert_eq!(site.assets.needed_by(&manifest).await.unwrap().len(), 4, "itself and three packs");
 }
 

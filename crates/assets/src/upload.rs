@@ -16,7 +16,8 @@ use crate::{
     AssetError, Assets,
     content::damage_mark,
     manifest::{Config, File, MAX_PATH_BYTES, Manifest, WorkerFirst},
-    rules::{Headers, MAX_HEADER_LINES},
+    rules::{Headers, Redirects},
+    skipped::Skipped,
 };
 
 const MAX_FILES: usize = 100_000;
@@ -104,7 +105,8 @@ fn check(path: &str, Declared { hash, size }: &Declared) -> Result<(), AssetErro
     ensure(*size <= MAX_FILE_BYTES, || format!("the asset {path:?} is over {} MiB", MAX_FILE_BYTES >> 20))
 }
 
-fn check_rules(config: &Config) -> Result<(), AssetError> {
+/// Gives a warning for each file that has lines which don't apply.
+fn check_rules(config: &Config) -> Result<Vec<String>, AssetError> {
     if let WorkerFirst::Paths(rules) = &config.run_worker_first {
         ensure(
             rules.len() <= MAX_WORKER_FIRST_RULES && rules.iter().all(|it| it.len() <= MAX_PATH_BYTES),
@@ -115,15 +117,25 @@ fn check_rules(config: &Config) -> Result<(), AssetError> {
             },
         )?;
     }
-    for (name, text) in [("_headers", &config.headers), ("_redirects", &config.redirects)] {
-        ensure(text.as_ref().is_none_or(|text| text.len() <= MAX_RULE_FILE_BYTES), || {
-            format!("{name} is over {} MiB", MAX_RULE_FILE_BYTES >> 20)
-        })?;
-    }
-    ensure(
-        Headers::parse(config.headers.as_deref().unwrap_or_default()).longest_rule() <= MAX_HEADER_LINES,
-        || format!("a rule in _headers may have {MAX_HEADER_LINES} lines at most"),
-    )
+    let headers = check_file("_headers", &config.headers, Headers::parse)?;
+    let redirects = check_file("_redirects", &config.redirects, |text, skipped| {
+        Redirects::parse(text, config.html_handling, skipped)
+    })?;
+    Ok(headers.into_iter().chain(redirects).collect())
+}
+
+fn check_file<T>(
+    name: &str,
+    text: &Option<String>,
+    parse: impl Fn(&str, &mut Skipped) -> T,
+) -> Result<Option<String>, AssetError> {
+    let (text, mut skipped) = (text.as_deref().unwrap_or_default(), Skipped::default());
+    ensure(text.len() <= MAX_RULE_FILE_BYTES, || {
+        format!("{name} is over {} MiB", MAX_RULE_FILE_BYTES >> 20)
+    })?;
+    ensure(!text.contains('\0'), || format!("{name} has a NUL character, as UTF-16 does. Save it as UTF-8"))?;
+    parse(text, &mut skipped);
+    skipped.verdict(name).map_err(AssetError::Invalid)
 }
 
 /// Groups hashes into what one request should carry.
@@ -217,9 +229,10 @@ impl Assets {
         Ok(counted >= upload.missing && self.received(receipts).await?.len() >= upload.missing)
     }
 
-    /// Writes the manifest, and returns its key.
-    pub async fn finish(&self, upload: &Upload, config: Config) -> Result<String, AssetError> {
-        let config = self.env.offload(|| check_rules(&config).map(|()| config)).await?;
+    /// Writes the manifest, and returns its key, with warnings about the rules.
+    pub async fn finish(&self, upload: &Upload, config: Config) -> Result<(String, Vec<String>), AssetError> {
+        let (warnings, config) =
+            self.env.offload(|| check_rules(&config).map(|warnings| (warnings, config))).await?;
         let Plan { paths, reused } = self.read(&upload.key("plan")).await?;
         let mut by_hash = self.received(self.receipts(upload).await?).await?;
         by_hash.extend(reused.into_iter().map(|file| (file.hash.clone(), file)));
@@ -234,7 +247,7 @@ impl Assets {
         }
         let key = upload.key(&format!("{:016x}.manifest", self.env.random()));
         self.write(&key, self.env.offload(|| Manifest { config, files }.encode()).await).await?;
-        Ok(key)
+        Ok((key, warnings))
     }
 
     /// Everything that a tenant's uploads have stored, in use or not.

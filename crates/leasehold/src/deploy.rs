@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use leasehold_api::{DEV_TENANT, Grant};
+use leasehold_api::{DEV_TENANT, Grant, LATER_ANNOTATION};
 use leasehold_runtime::{Tools, quiet_wrangler};
 use serde_json::Value;
 use tokio::process::Command;
@@ -150,10 +150,19 @@ async fn deploy(
         return Ok(None);
     }
 
-    let function = (std::fs::read_to_string(report).unwrap_or_default().lines())
+    let (function, version) = (std::fs::read_to_string(report).unwrap_or_default().lines())
         .filter_map(|line| serde_json::from_str::<Value>(line).ok())
-        .filter(|entry| entry["type"] == "deploy" && !entry["version_id"].is_null())
-        .find_map(|entry| Some(entry["worker_name"].as_str()?.to_owned()))
+        .filter(|entry| entry["type"] == "deploy")
+        .find_map(|entry| {
+            Some((entry["worker_name"].as_str()?.to_owned(), entry["version_id"].as_str()?.to_owned()))
+        })
         .context("Wrangler ended without deploying")?;
+    let path = ["workers", "scripts", &function, "versions", &version];
+    match client.call_account::<Value>(reqwest::Method::GET, &account, &path, Value::Null).await {
+        Ok(shown) => {
+            shown["annotations"][LATER_ANNOTATION].as_str().iter().for_each(|it| println!("WARNING: {it}"))
+        }
+        Err(error) => eprintln!("It is deployed, but its warnings could not be read: {error}"),
+    }
     Ok(Some(Deployed { host: format!("{function}.{domain}"), function }))
 }

@@ -25,14 +25,25 @@ use crate::{
 const MAX_CHANGES: usize = 2000;
 
 #[derive(Deserialize)]
+#[serde(from = "Written")]
 pub struct Migrations {
     old_tag: Option<String>,
     new_tag: Option<String>,
-    #[serde(default)]
     steps: Vec<Step>,
-    /// A single step may stand in place of the list.
-    #[serde(flatten)]
-    only: Step,
+}
+
+/// A single step may stand in place of the list. Serde's `flatten` would hide the fields that are unknown.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Written {
+    old_tag: Option<String>,
+    new_tag: Option<String>,
+    steps: Vec<Step>,
+    new_classes: Vec<String>,
+    new_sqlite_classes: Vec<String>,
+    renamed_classes: Vec<Move>,
+    transferred_classes: Vec<Move>,
+    deleted_classes: Vec<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -45,9 +56,32 @@ struct Step {
     deleted_classes: Vec<String>,
 }
 
+impl From<Written> for Migrations {
+    fn from(written: Written) -> Self {
+        let Written {
+            old_tag,
+            new_tag,
+            mut steps,
+            new_classes,
+            new_sqlite_classes,
+            renamed_classes,
+            transferred_classes,
+            deleted_classes,
+        } = written;
+        steps.push(Step {
+            new_classes,
+            new_sqlite_classes,
+            renamed_classes,
+            transferred_classes,
+            deleted_classes,
+        });
+        Self { old_tag, new_tag, steps }
+    }
+}
+
 impl Migrations {
     fn steps(&self) -> impl Iterator<Item = &Step> {
-        self.steps.iter().chain([&self.only])
+        self.steps.iter()
     }
 
     /// What the steps would give a function that had no classes.

@@ -1,70 +1,80 @@
-//! Settings and bindings that are accepted, so that a config deploys unedited, and have no effect.
-//! The answer to an upload names them, as Wrangler prints it, and so does the function's log.
+//! What a function has that is accepted, so that a config deploys unedited, and has no effect.
+//! The answer to an upload names it, as Wrangler prints it, and so does the function's log.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+};
 
 use leasehold_model::version::Binding;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::bindings::Declared;
-use crate::history::History;
+use crate::{
+    auth::Call,
+    envelope::Result,
+    history::{History, Uploaded},
+    warnings::{self, listing},
+};
 
-/// Among a version's annotations.
+/// Among a version's annotations: what its upload was told.
 pub const ANNOTATION: &str = "leasehold/warning";
-const MOST_BINDINGS_NAMED: usize = 16;
+/// The same for the requests that followed, whose answers Wrangler doesn't show.
+pub const LATER_ANNOTATION: &str = "leasehold/later-warning";
+const LONGEST_LATER_BYTES: usize = 4096;
+/// Cloudflare calls these, and nothing here does.
+pub const UNCALLED_HANDLERS: [&str; 3] = ["email", "tail", "tailStream"];
 
-/// The fields of an upload's metadata that hold them.
 #[derive(Default, Deserialize)]
-#[serde(default)]
-pub struct Settings {
-    cache_options: Value,
-    limits: Value,
-    logpush: Value,
-    pub observability: Value,
-    placement: Value,
+pub struct Observability {
+    enabled: Option<bool>,
+    head_sampling_rate: Option<f64>,
+    logs: Option<Logs>,
 }
 
-impl Settings {
-    pub fn warning(&self, bindings: &BTreeMap<String, Declared>, has_collector: bool) -> Option<String> {
-        let Self { cache_options, limits, logpush, observability, placement } = self;
-        let settings = [
-            ("cache", cache_options["enabled"] == true),
-            ("limits.subrequests", !limits["subrequests"].is_null()),
-            ("logpush", *logpush == true),
-            ("observability.traces", observability["traces"]["enabled"] == true),
-            ("placement", placement.is_object() && placement["mode"] != "off"),
-        ];
-        let ignored = settings.into_iter().filter(|(_, is_set)| *is_set).map(|(name, _)| name.to_owned());
-        let mut uncollected = Vec::from_iter(logged_share(observability).map(|_| "observability".to_owned()));
-        let mut missing = Vec::new();
-        for (name, binding) in bindings {
-            match binding {
-                Declared::Ready(Binding::Missing { kind }) => missing.push(format!("{name} ({kind})")),
-                Declared::Ready(Binding::Analytics { .. }) => uncollected.push(name.clone()),
-                _ => {}
-            }
-        }
-        uncollected.retain(|_| !has_collector);
-        let lists = [
-            ("These settings have no effect on Leasehold", ignored.collect()),
-            ("These have no effect until the operator names a collector", uncollected),
-            ("Leasehold lacks these bindings, which will throw when they are used", missing),
-        ];
-        let sentences = lists.iter().filter(|(_, names)| !names.is_empty()).map(|(what, names)| {
-            let (named, others) = names.split_at(names.len().min(MOST_BINDINGS_NAMED));
-            format!("{what}: {}{}.", named.join(", "), if others.is_empty() { "" } else { " and more" })
-        });
-        Some(Vec::from_iter(sentences).join(" ")).filter(|text| !text.is_empty())
+#[derive(Clone, Copy, Default, Deserialize)]
+struct Logs {
+    enabled: Option<bool>,
+    head_sampling_rate: Option<f64>,
+}
+
+impl Observability {
+    /// The share of log lines that it asks for, if it is on.
+    pub fn logged_share(&self) -> Option<f64> {
+        let logs = self.logs.unwrap_or_default();
+        let share = logs.head_sampling_rate.or(self.head_sampling_rate).unwrap_or(1.0);
+        logs.enabled.or(self.enabled)?.then_some(share.clamp(0.0, 1.0))
     }
 }
 
-/// The share of log lines that an `observability` setting asks for, if it is on.
-pub fn logged_share(observability: &Value) -> Option<f64> {
-    let field =
-        |name| [&observability["logs"][name], &observability[name]].into_iter().find(|it| !it.is_null());
-    let share = field("head_sampling_rate").and_then(Value::as_f64).unwrap_or(1.0);
-    (*field("enabled")? == true).then_some(share.clamp(0.0, 1.0))
+/// For the upload that is the current request, once all of it has been read. `of_assets` are whole sentences.
+pub fn upload_warning(
+    bindings: &BTreeMap<String, Declared>,
+    wants_logs: bool,
+    has_collector: bool,
+    of_assets: Vec<String>,
+) -> Option<String> {
+    let mut uncollected = Vec::from_iter(wants_logs.then(|| "observability".to_owned()));
+    let mut missing = Vec::new();
+    for (name, binding) in bindings {
+        match binding {
+            Declared::Ready(Binding::Missing { kind }) => missing.push(format!("{name} ({kind})")),
+            Declared::Ready(Binding::Analytics { .. }) => uncollected.push(name.clone()),
+            _ => {}
+        }
+    }
+    uncollected.retain(|_| !has_collector);
+    let sentences = [
+        warnings::about_settings(warnings::settings()),
+        listing("These have no effect until the operator names a collector", uncollected),
+        listing("Leasehold lacks these bindings, which will throw when they are used", missing),
+    ];
+    joined(sentences.into_iter().flatten().chain(of_assets))
+}
+
+fn joined(sentences: impl IntoIterator<Item = String>) -> Option<String> {
+    Some(Vec::from_iter(sentences).join(" ")).filter(|text| !text.is_empty())
 }
 
 /// An upload's `startup_time_ms`, with a warning for Wrangler's user.
@@ -77,10 +87,40 @@ pub fn startup_time_for_wrangler(startup_ms: impl Display, warning: &str) -> Val
     ))
 }
 
-/// What was said of the latest upload. A version that only changes a secret keeps its settings.
-pub fn warning(history: &History) -> Option<&String> {
-    let mut annotations = history.versions.iter().map(|version| &version.annotations);
-    annotations
-        .find(|it| it.get("workers/triggered_by").is_none_or(|cause| cause != "secret"))?
-        .get(ANNOTATION)
+/// A version that only changes a secret keeps the settings of the one before.
+fn is_upload(version: &Uploaded) -> bool {
+    version.annotations.get("workers/triggered_by").is_none_or(|cause| cause != "secret")
+}
+
+/// All that there is to say of the latest upload.
+pub fn warning(history: &History) -> Option<String> {
+    let Uploaded { annotations, handlers, .. } = history.versions.iter().find(|it| is_upload(it))?;
+    let uncalled = handlers.iter().filter(|name| UNCALLED_HANDLERS.contains(&name.as_str())).cloned();
+    let kept = [ANNOTATION, LATER_ANNOTATION].into_iter().filter_map(|key| annotations.get(key).cloned());
+    joined(kept.chain(listing("Leasehold never calls these handlers", uncalled)))
+}
+
+/// Adds a request's settings that have no effect to what is said of its function's latest upload.
+pub async fn keep_later(call: &Call, settings: BTreeSet<String>) -> Result<()> {
+    let news = |history: &History| {
+        let said = warning(history).unwrap_or_default();
+        let is_new = |name: &&String| !said.split([' ', ',']).any(|word| word.trim_end_matches('.') == *name);
+        let is_full = said.len() > LONGEST_LATER_BYTES;
+        warnings::about_settings(settings.iter().filter(is_new).cloned()).filter(|_| !is_full)
+    };
+    let Ok(function) = call.latest_function() else { return Ok(()) };
+    let Some(sentence) = &news(&*call.history(&function).await?) else { return Ok(()) };
+    let change = call.change(call.tenant.id, |mut draft| async move {
+        let function = draft.function(call.param("function"))?;
+        let mut history = History::clone(&*call.history(&function).await?);
+        if let Some(upload) = history.versions.iter_mut().find(|it| is_upload(it)) {
+            let sentences = upload.annotations.remove(LATER_ANNOTATION).into_iter().chain([sentence.clone()]);
+            upload.annotations.extend(joined(sentences).map(|text| (LATER_ANNOTATION.into(), text)));
+        }
+        call.put_history(&mut draft, function, history).await?;
+        Ok((draft, ()))
+    });
+    change.await?;
+    call.runtimes.warn(&*call.latest_version().await?, sentence.clone());
+    Ok(())
 }

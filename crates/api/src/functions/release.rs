@@ -19,6 +19,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::{
     bindings::{self, Declared, Keep},
     classes::{self, Migrations},
+    ignored::UNCALLED_HANDLERS,
     masking::mask,
     predecessor::predecessor,
 };
@@ -27,6 +28,7 @@ use crate::{
     change::Draft,
     envelope::{ApiError, Result, ensure},
     history::{Annotations, Deployment, History, Uploaded},
+    warnings,
 };
 
 const MAX_ANNOTATION_BYTES: usize = 1000;
@@ -69,7 +71,9 @@ pub struct Released {
 
 /// Keeps a client's message and tag, and adds the cause.
 pub fn annotate(mut annotations: Annotations, cause: &str) -> Result<Annotations> {
-    annotations.retain(|name, _| matches!(name.as_str(), "workers/message" | "workers/tag"));
+    let others =
+        annotations.extract_if(.., |name, _| !matches!(name.as_str(), "workers/message" | "workers/tag"));
+    others.for_each(|(name, _)| warnings::has_no_effect(&format!("annotations.{name}")));
     ensure(annotations.values().all(|text| text.len() <= MAX_ANNOTATION_BYTES), || {
         ApiError::invalid(format!("a message or tag may have {MAX_ANNOTATION_BYTES} bytes at most"))
     })?;
@@ -266,10 +270,9 @@ fn check_classes(version: &Version, exports: &Exports) -> Result<()> {
 
 fn summary(version: &Version, history: &History, recipe: &Recipe, exports: &Exports) -> Uploaded {
     let number = history.versions.first().map_or(1, |latest| latest.number + 1);
-    Uploaded::new(
-        version,
-        number,
-        recipe.annotations.clone(),
-        exports.handlers.iter().take(16).cloned().collect(),
-    )
+    // A router that is exported has dozens of methods, and the warning needs these.
+    let mut handlers = exports.handlers.clone();
+    handlers.sort_by_key(|name| !UNCALLED_HANDLERS.contains(&name.as_str()));
+    handlers.truncate(16);
+    Uploaded::new(version, number, recipe.annotations.clone(), handlers)
 }

@@ -20,6 +20,7 @@ use serde_json::{
 use super::{
     bindings::{self, Declared, Keep, SECRET},
     describe,
+    ignored::Observability,
     release::{Files, Recipe, Released, annotate, release},
 };
 use crate::{
@@ -145,19 +146,18 @@ pub async fn unversioned(call: Call) -> Reply {
     ok(json!({ "logpush": false, "tail_consumers": null, "tags": history.tags }))
 }
 
-/// `logpush` is accepted and has no effect.
 #[derive(Deserialize)]
 pub struct Unversioned {
     tags: Option<Vec<String>>,
     tail_consumers: Option<Vec<Value>>,
-    observability: Option<Value>,
+    observability: Option<Observability>,
 }
 
 pub async fn patch_unversioned(call: Call, Json(settings): Json<Unversioned>) -> Reply {
     ensure(settings.tail_consumers.is_none_or(|list| list.is_empty()), || {
         ApiError::unsupported("tail_consumers")
     })?;
-    if let Some(logged_share) = settings.observability.as_ref().map(super::ignored::logged_share) {
+    if let Some(logged_share) = settings.observability.as_ref().map(Observability::logged_share) {
         let change = call.edit(call.tenant.id, |draft| {
             let mut function = draft.function(call.param("function"))?;
             function.logged_share = logged_share;

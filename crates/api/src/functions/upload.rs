@@ -16,14 +16,16 @@ use super::{
 };
 use crate::{
     auth::Call,
-    envelope::{ApiError, Field, Form, Reply, Result, check_name, ensure, ok_but, parse_aside, uuid},
+    envelope::{ApiError, Field, Form, Reply, Result, check_name, ensure, ok_but, parse_body, uuid},
     history::Annotations,
+    warnings,
 };
 
 /// What Cloudflare assumes of an upload that has no date.
 const OLDEST_COMPATIBILITY_DATE: &str = "2021-11-02";
 /// Room for the largest `_headers` and `_redirects`, and for variables.
 const MAX_METADATA_BYTES: usize = 16 << 20;
+const SOURCE_MAP: &str = "application/source-map";
 
 pub const MODULE_TYPES: [(&str, ModuleKind); 8] = [
     ("application/javascript+module", ModuleKind::EsModule),
@@ -50,6 +52,7 @@ struct Metadata {
     assets: Option<AssetsMetadata>,
     keep_assets: bool,
     limits: Option<Limits>,
+    observability: Option<ignored::Observability>,
     annotations: Annotations,
     tail_consumers: Option<Vec<Value>>,
     streaming_tail_consumers: Option<Vec<Value>>,
@@ -92,21 +95,23 @@ fn is_from_wrangler(request: &Request) -> bool {
 
 fn answer(mut result: Value, Released { history, startup_ms, .. }: &Released, is_wrangler: bool) -> Reply {
     let warning = ignored::warning(history);
-    result["startup_time_ms"] = match warning.filter(|_| is_wrangler) {
+    result["startup_time_ms"] = match warning.as_ref().filter(|_| is_wrangler) {
         Some(warning) => ignored::startup_time_for_wrangler(startup_ms, warning),
         None => json!(startup_ms),
     };
-    ok_but(result, warning)
+    ok_but(result, warning.as_ref())
 }
 
 async fn upload(call: &Call, request: Request, deploy: bool) -> Result<Released> {
     check_name("Worker", call.param("function"))?;
     let turn = call.upload_turn(call.tenant.id).await?;
     let recipe = recipe(call, Form::read(request).await?, deploy).await?;
+    // They are in the version's own warning.
+    warnings::clear();
     let released = release::release(call, recipe, turn).await?;
     if let Some(warning) = ignored::warning(&released.history) {
         tracing::info!(tenant = call.tenant.name, function = released.version.function_name, warning);
-        call.runtimes.warn(&released.version, warning.clone());
+        call.runtimes.warn(&released.version, warning);
     }
     Ok(released)
 }
@@ -116,15 +121,12 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
     ensure(text.len() <= MAX_METADATA_BYTES, || {
         ApiError::invalid(format!("{what} is over {} MiB", MAX_METADATA_BYTES >> 20))
     })?;
-    let metadata: Metadata = parse_aside(what, text.clone()).await?;
-    let settings: ignored::Settings = parse_aside(what, text).await?;
+    let metadata: Metadata = parse_body(what, text).await?;
     let written = metadata.bindings;
     let read = move || bindings::parse_all(written, &mut form).map(|bindings| (bindings, form));
     let (bindings, mut form) = call.env.offload(read).await?;
-    let warning = settings.warning(&bindings, call.runtimes.has_collector());
     let mut annotations =
         release::annotate(metadata.annotations, if deploy { "upload" } else { "version_upload" })?;
-    annotations.extend(warning.map(|text| (ignored::ANNOTATION.into(), text)));
     for (name, used) in [
         ("tail_consumers", &metadata.tail_consumers),
         ("streaming_tail_consumers", &metadata.streaming_tail_consumers),
@@ -137,11 +139,16 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
         return Err(ApiError::unsupported(format!("Python Workers, which the flag {flag:?} is for")));
     }
     let code = match (&metadata.main_module, &metadata.body_part) {
-        (Some(main), _) => modules(form.take(main)?, form)?,
+        (Some(main), _) => modules(form.take(main)?, &mut form)?,
         (None, Some(body)) => Code::ServiceWorker(bindings::text(form.take(body)?)?),
         (None, None) if metadata.assets.is_some() || metadata.keep_assets => Code::None,
         (None, None) => return Err(ApiError::invalid("the upload has neither a script nor assets")),
     };
+    // Wrangler sends source maps unasked, once `observability` is on.
+    for part in form.0.iter().filter(|part| part.content_type.as_deref() != Some(SOURCE_MAP)) {
+        warnings::has_no_effect(&format!("the part {}", part.name));
+    }
+    let mut of_assets = Vec::new();
     let files = match metadata.assets {
         Some(AssetsMetadata { jwt, config }) => {
             let upload = (call.asset_upload(&jwt).ok())
@@ -149,11 +156,17 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
                 .ok_or_else(|| {
                     ApiError::invalid("the asset upload has expired, or was for another Worker")
                 })?;
-            Files::New { manifest: call.assets.finish(&upload, config).await?, upload }
+            let manifest;
+            (manifest, of_assets) = call.assets.finish(&upload, config).await?;
+            Files::New { manifest, upload }
         }
         None if metadata.keep_assets => Files::Kept,
         None => Files::None,
     };
+    let logged_share = metadata.observability.unwrap_or_default().logged_share();
+    let warning =
+        ignored::upload_warning(&bindings, logged_share.is_some(), call.runtimes.has_collector(), of_assets);
+    annotations.extend(warning.map(|text| (ignored::ANNOTATION.into(), text)));
     Ok(Recipe {
         program: Some(Program {
             code,
@@ -162,7 +175,7 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
             cpu_ms: metadata.limits.and_then(|limits| limits.cpu_ms),
             migrations: metadata.migrations,
             exports: metadata.exports,
-            logged_share: ignored::logged_share(&settings.observability),
+            logged_share,
         }),
         bindings,
         // Secrets outlive a deploy that doesn't mention them.
@@ -173,13 +186,14 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
     })
 }
 
-fn modules(main: Field, Form(others): Form) -> Result<Code> {
+/// Leaves only source maps in the form.
+fn modules(main: Field, Form(parts): &mut Form) -> Result<Code> {
+    let others = parts.extract_if(.., |part| part.content_type.as_deref() != Some(SOURCE_MAP));
     let mut modules = Vec::new();
     for Field { name, content_type, content } in std::iter::once(main).chain(others) {
         let content_type = content_type.as_deref().unwrap_or_default().split(';').next().unwrap_or_default();
         match MODULE_TYPES.iter().find(|(known, _)| *known == content_type) {
             Some(&(_, kind)) => modules.push(Module { name, kind, content }),
-            None if content_type == "application/source-map" && !modules.is_empty() => {}
             None => {
                 return Err(ApiError::unsupported(format!("the module {name:?}, of type {content_type:?}")));
             }

@@ -1,10 +1,11 @@
-//! The one query of Cloudflare's GraphQL API that we answer: that of `wrangler r2 bucket info`.
+//! The queries of Cloudflare's GraphQL API that we answer: those of `wrangler r2 bucket info` and `d1 info`.
 
 use axum::{
     body::to_bytes,
     extract::{Request, State},
     response::{IntoResponse, Response},
 };
+use http::header::CONTENT_TYPE;
 use leasehold_model::Kind;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -16,6 +17,13 @@ use crate::{
     envelope::{ApiError, Json, Result, ensure},
 };
 
+/// D1's queries and rows are not counted. Wrangler takes a refusal for no rows, and prints their sum as 0.
+/// These two rows add up to no number, which it prints as NaN, or as `null` in JSON.
+const D1_NOT_COUNTED: &str = r#"{"errors": [{"message": "Leasehold does not count D1's queries or rows"}],
+    "data": {"viewer": {"accounts": [{"d1AnalyticsAdaptiveGroups": [
+        {"sum": {"readQueries": 1e999, "writeQueries": 1e999, "rowsRead": 1e999, "rowsWritten": 1e999}},
+        {"sum": {"readQueries": -1e999, "writeQueries": -1e999, "rowsRead": -1e999, "rowsWritten": -1e999}}]}]}}}"#;
+
 #[derive(Deserialize)]
 pub struct Query {
     query: String,
@@ -24,6 +32,9 @@ pub struct Query {
 }
 
 pub async fn graphql(State(api): State<Api>, caller: Caller, Json(asked): Json<Query>) -> Result<Response> {
+    if asked.query.contains("getD1MetricsOverviewQuery") {
+        return Ok(([(CONTENT_TYPE, "application/json")], D1_NOT_COUNTED).into_response());
+    }
     ensure(asked.query.contains("r2StorageAdaptiveGroups"), || ApiError::unsupported("analytics"))?;
     let text = |path| asked.variables.pointer(path).and_then(Value::as_str).unwrap_or_default();
     let catalog = api.member.catalog();

@@ -23,7 +23,7 @@ impl Deployed {
                 .await
                 .unwrap();
         }
-        let manifest = self.assets.finish(&upload, Config::default()).await.unwrap();
+        let (manifest, _) = self.assets.finish(&upload, Config::default()).await.unwrap();
         self.version.assets = Some(version::Assets { manifest });
         !batches.is_empty()
     }
@@ -100,6 +100,7 @@ async fn the_largest_headers_file_is_parsed_once() {
 
 #[test]
 fn a_rule_that_is_too_long_is_not_kept_whole() {
-    let headers = crate::rules::Headers::parse(&format!("/\n{}", "a:b\n".repeat(100_000)));
+    let headers =
+        crate::rules::Headers::parse(&format!("/\n{}", "a:b\n".repeat(100_000)), &mut Default::default());
     assert_eq!(headers.longest_rule(), crate::rules::MAX_HEADER_LINES + 1);
 }

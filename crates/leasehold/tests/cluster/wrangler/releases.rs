@@ -12,7 +12,8 @@ on_both_releases!(
     secrets,
     refusals_change_nothing,
     deletion,
-    every_kind_of_upload_names_what_has_no_effect
+    every_kind_of_upload_names_what_has_no_effect,
+    a_field_handler_or_rule_that_nothing_reads_is_named
 );
 
 async fn environments_and_modules(project: Project) {
@@ -171,4 +172,47 @@ async fn every_kind_of_upload_names_what_has_no_effect(project: Project) {
     }
     project.configure("shop", json!({}));
     assert!(!project.run("deploy").await.contains("WARNING"));
+}
+
+async fn a_field_handler_or_rule_that_nothing_reads_is_named(project: Project) {
+    let kept = async || {
+        let versions = project.json("versions list --json").await;
+        versions.as_array().unwrap().last().unwrap()["annotations"].to_string()
+    };
+    let plain = json!({
+        "assets": { "directory": "public" },
+        "migrations": [{ "tag": "v1", "new_sqlite_classes": ["Cart"] }],
+        "triggers": { "crons": ["0 0 1 1 *"] },
+        "observability": { "enabled": false, "traces": { "enabled": false } },
+        "preview_urls": false,
+    });
+    project.configure("shop", plain.clone());
+    project.folder.write("package.json", r#"{ "dependencies": { "hono": "5.0.0" } }"#);
+    project.folder.write("node_modules/hono/package.json", r#"{ "name": "hono", "version": "5.0.0" }"#);
+    project.folder.write("public/_redirects", "/old /new");
+    project.folder.write("index.js", "export class Cart {} export default { fetch() {}, scheduled() {} };");
+    // The second is made of other requests.
+    for _ in 0..2 {
+        let printed = project.run("deploy").await + &kept().await;
+        assert!(!printed.contains("WARNING") && !printed.contains("warning"), "{printed}");
+    }
+
+    let mut config = plain;
+    config["observability"] = json!({ "logs": { "enabled": false, "destinations": ["archive"] } });
+    config["preview_urls"] = json!(true);
+    let next = json!({ "limits": { "next_year": 1 }, "code_update_strategy": { "mode": "deferred", "max_delay": 5 } });
+    config["unsafe"] = json!({ "metadata": next });
+    project.configure("shop", config);
+    project.folder.write("public/_redirects", "/old /new\n/older /new 301!");
+    project.folder.write("index.js", "export class Cart {} export default { fetch() {}, email() {} };");
+    let printed = project.run("deploy").await;
+    for said in [
+        "code_update_strategy, limits.next_year, observability.logs.destinations.",
+        "Skipped in _redirects: line 2",
+        "never calls these handlers: email.",
+    ] {
+        assert!(printed.contains(said), "{printed}");
+    }
+    assert!(kept().await.contains("no effect on Leasehold: preview_urls."), "{}", kept().await);
+    assert!(project.run("versions upload --preview-alias next").await.contains("annotations.workers/alias"));
 }

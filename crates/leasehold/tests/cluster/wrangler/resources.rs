@@ -28,6 +28,7 @@ async fn stores(project: Project) {
     project.run("kv key put a/b% key --binding KV --remote").await;
     project.feed("r2 object put files/x/y --pipe --remote", "object").await;
     project.run("d1 execute orders --remote --command CREATE\tTABLE\tt\tAS\tSELECT\t7\tAS\tn").await;
+    assert_eq!(project.json("d1 info orders --json").await.get("write_queries_24h"), Some(&json!(null)));
     assert_eq!(project.served("shop").await, "key,object,7");
 
     project.refused("r2 bucket delete files", "not empty").await;
