@@ -1,7 +1,8 @@
 //! TLS certificates from a folder, chosen by SNI and reloaded while serving.
 //!
 //! Each `NAME.crt` is a PEM chain, with its key in `NAME.key`; so are `fullchain.pem` and
-//! `privkey.pem`. A pair that is out of date serves only names that no other has.
+//! `privkey.pem`. They may lie in subfolders, as certbot keeps them, and whatever is not used is named in the log.
+//! A pair that is out of date serves only names that no other has.
 //!
 //! A change is told by the files' contents, since a renewal may have the times of what it replaces. A pair
 //! that stops loading, as it does between the two writes of a renewal, keeps serving as it last was.
@@ -9,6 +10,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     error::Error,
+    io,
     net::IpAddr,
     path::{Path, PathBuf},
     sync::Arc,
@@ -27,6 +29,11 @@ use tokio_rustls::TlsAcceptor;
 use xxhash_rust::xxh3::xxh3_64;
 
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
+/// Enough for certbot's `live/DOMAIN/`, and for Caddy's `certificates/ISSUER/DOMAIN/`.
+const DEEPEST: usize = 3;
+const PAIRS: &str = "NAME.crt or fullchain.pem";
+/// certbot's parts of `fullchain.pem`.
+const BESIDE_A_PAIR: [&str; 2] = ["cert.pem", "chain.pem"];
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot load the certificate {path}: {cause}")]
@@ -97,7 +104,7 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// Loads the folder, in which every pair must be sound to begin with, and keeps following it.
+    /// Loads the folder, whose own pairs must be sound to begin with, and keeps following it.
     pub fn follow(path: &Path) -> Result<Self, CertificateError> {
         let mut folder = Folder { path: path.into(), ..Folder::default() };
         if let Some(error) = folder.reload().into_iter().next() {
@@ -131,13 +138,18 @@ impl Tls {
 
 impl Folder {
     fn reload(&mut self) -> Vec<CertificateError> {
-        let files: BTreeSet<PathBuf> = match self.path.read_dir() {
-            Ok(files) => files.flatten().map(|file| file.path()).collect(),
-            Err(error) => return vec![CertificateError { path: self.path.clone(), cause: error.into() }],
-        };
+        let (mut files, mut unread) = (BTreeSet::new(), Vec::new());
+        if let Err(error) = list(&self.path, DEEPEST, &mut files, &mut unread) {
+            return vec![CertificateError { path: self.path.clone(), cause: error.into() }];
+        }
         let mut errors = Vec::new();
         let mut before = std::mem::take(&mut self.pairs);
+        self.pairs.extend(
+            before.extract_if(.., |path, _| unread.iter().any(|(folder, _)| path.starts_with(folder))),
+        );
         for (path, key) in files.iter().filter_map(|chain| Some((chain.clone(), key_of(chain)?))) {
+            // One in a subfolder may be an authority's, or the like, and must not keep a node from starting.
+            let is_required = path.parent() == Some(&self.path);
             let mut pair = before.remove(&path).unwrap_or_default();
             let hashes = [&path, &key].map(|file| std::fs::read(file).ok().map(|bytes| xxh3_64(&bytes)));
             let is_changed = std::mem::replace(&mut pair.hashes, hashes) != hashes;
@@ -147,7 +159,7 @@ impl Folder {
                     Ok(loaded) => pair.loaded = Some(loaded),
                     Err(cause) => {
                         pair.failure = Some(cause.to_string());
-                        if is_changed || pair.failure != failure {
+                        if is_required && (is_changed || pair.failure != failure) {
                             errors.push(CertificateError { path: path.clone(), cause });
                         }
                     }
@@ -155,11 +167,11 @@ impl Folder {
             }
             self.pairs.insert(path, pair);
         }
-        self.publish(&files);
+        self.publish(&files, &unread);
         errors
     }
 
-    fn publish(&mut self, files: &BTreeSet<PathBuf>) {
+    fn publish(&mut self, files: &BTreeSet<PathBuf>, unread: &[(PathBuf, io::Error)]) {
         let loaded = self.pairs.iter().filter_map(|(path, pair)| Some((path, pair.loaded.as_ref()?)));
         let (current, outdated): (Vec<_>, Vec<_>) = loaded.partition(|(_, (_, key))| is_in_date(key));
         let all = current.iter().chain(&outdated).map(|(_, (_, key))| key.clone()).collect();
@@ -179,16 +191,56 @@ impl Folder {
         self.served.store(Served { by_name, all }.into());
 
         let keys: BTreeSet<_> = self.pairs.keys().filter_map(|chain| key_of(chain)).collect();
-        let is_key = |file: &Path| file.extension().is_some_and(|extension| extension == "key");
-        let strays = files.iter().filter(|file| is_key(file) && !keys.contains(*file));
-        warnings.extend(strays.map(|key| format!("{} has no .crt file beside it", key.display())));
-        if self.pairs.is_empty() {
+        let folders: BTreeSet<_> = keys.iter().filter_map(|key| key.parent()).collect();
+        for file in files.iter().filter(|file| !keys.contains(*file) && !self.pairs.contains_key(*file)) {
+            let folder = file.parent().unwrap_or(file);
+            let is_expected =
+                BESIDE_A_PAIR.iter().any(|name| file.ends_with(name)) && folders.contains(folder);
+            warnings.extend(match file.extension().and_then(|extension| extension.to_str()) {
+                _ if is_expected || file.ends_with("README") => None,
+                Some("key") => Some(format!("{} has no .crt file beside it", file.display())),
+                _ if folder == self.path || folders.contains(folder) => {
+                    Some(format!("{} is not used, as it is not {PAIRS}", file.display()))
+                }
+                _ => Some(format!("{} is not used, as it has no {PAIRS}", folder.display())),
+            });
+        }
+        warnings.extend(
+            unread.iter().map(|(folder, error)| format!("{} is not read: {error}", folder.display())),
+        );
+        for (path, pair) in self.pairs.iter().filter(|(path, _)| path.parent() != Some(&self.path)) {
             warnings
-                .insert(format!("{} has no NAME.crt or fullchain.pem, so HTTPS fails", self.path.display()));
+                .extend(pair.failure.iter().map(|cause| format!("cannot load {}: {cause}", path.display())));
+        }
+        if self.pairs.is_empty() {
+            warnings.insert(format!("{} has no {PAIRS}, so HTTPS fails", self.path.display()));
         }
         warnings.difference(&self.warnings).for_each(|warning| tracing::warn!("{warning}"));
         self.warnings = warnings;
     }
+}
+
+/// Follows links. Hidden folders are left out, since Kubernetes keeps a second copy of each file under them.
+fn list(
+    folder: &Path,
+    depth: usize,
+    files: &mut BTreeSet<PathBuf>,
+    unread: &mut Vec<(PathBuf, io::Error)>,
+) -> io::Result<()> {
+    for entry in folder.read_dir()? {
+        let entry = entry?;
+        let path = entry.path();
+        if !path.is_dir() {
+            files.insert(path);
+        } else if entry.file_name().as_encoded_bytes().starts_with(b".") {
+            continue;
+        } else if depth == 0 {
+            unread.push((path, io::Error::other("it lies too deep")));
+        } else if let Err(error) = list(&path, depth - 1, files, unread) {
+            unread.push((path, error));
+        }
+    }
+    Ok(())
 }
 
 /// Where the key is, if the file is a chain.
@@ -237,7 +289,10 @@ mod tests {
     /// The chain that `www.shop.example` gets from a folder, and the warnings.
     fn served(files: &[(&str, &str)]) -> (Vec<CertificateDer<'static>>, String) {
         let path = tempfile::tempdir().unwrap();
-        files.iter().for_each(|(name, text)| fs::write(path.path().join(name), text).unwrap());
+        for (file, text) in files.iter().map(|(name, text)| (path.path().join(name), text)) {
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, text).unwrap();
+        }
         let mut folder = Folder { path: path.path().into(), ..Folder::default() };
         assert!(folder.reload().is_empty());
         let chain = find(&folder.served.load().by_name, "www.shop.example").map(|key| key.cert.clone());
@@ -257,6 +312,28 @@ mod tests {
         assert!(
             chain.is_empty() && warnings.contains("shop.key has no .crt") && warnings.contains("HTTPS fails")
         );
+    }
+
+    #[test]
+    fn a_pair_in_a_subfolder_is_served_and_whatever_is_not_used_is_named() {
+        let (leaf, key) = issue("www.shop.example", 4000);
+        let certbot = [
+            ("live/shop/fullchain.pem", &*leaf),
+            ("live/shop/privkey.pem", &key),
+            ("live/shop/cert.pem", &leaf),
+            ("live/README", ""),
+        ];
+        let (chain, warnings) = served(&certbot);
+        assert_eq!((chain.len(), warnings.as_str()), (1, ""));
+        for (other, said) in [
+            ("other.pem", "other.pem is not used"),
+            ("archive/shop/fullchain1.pem", "archive/shop is not used"),
+            ("authority/root.crt", "root.key"),
+            ("a/b/c/d/fullchain.pem", "a/b/c/d is not read"),
+        ] {
+            let (chain, warnings) = served(&[&certbot[..], &[(other, &leaf)]].concat());
+            assert!(chain.len() == 1 && warnings.contains(said), "{warnings}");
+        }
     }
 
     #[test]
