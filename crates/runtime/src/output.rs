@@ -6,7 +6,7 @@ mod reports;
 
 use std::{sync::Arc, time::Duration};
 
-use leasehold_model::version::Version;
+use leasehold_model::{json::from_javascript, version::Version};
 use serde::Deserialize;
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, BufReader},
@@ -24,6 +24,8 @@ const REST: Duration = Duration::from_millis(100);
 
 /// A longer line is read as several.
 const LONGEST_LINE: u64 = 256 << 10;
+/// The most that one character takes in JSON.
+const LONGEST_ESCAPE: usize = br"\ud83c\udf89".len();
 const LONGEST_COMPLAINT: usize = 8 << 10;
 
 #[derive(Default, Deserialize)]
@@ -73,18 +75,48 @@ impl Line {
     }
 }
 
-pub(crate) struct Output(BufReader<Receiver>);
+pub(crate) struct Output {
+    pipe: BufReader<Receiver>,
+    /// How the next piece of a long line begins: with that line's level, and a character that was cut in two.
+    carried: Vec<u8>,
+}
+
+/// A piece of a line that stops within its message, and what the next piece must begin with.
+fn piece_of(json: &[u8]) -> Option<(Line, Vec<u8>)> {
+    (json.len().saturating_sub(LONGEST_ESCAPE)..=json.len()).rev().find_map(|end| {
+        let line: Line = from_javascript(&[&json[..end], br#""}"#].concat()).ok()?;
+        // Half of a pair reads as this, and its other half may be next.
+        if line.message.ends_with(char::REPLACEMENT_CHARACTER) && json.len() - end < LONGEST_ESCAPE / 2 {
+            return None;
+        }
+        let short = |text: &str| serde_json::json!(text[..text.floor_char_boundary(200)]);
+        let source = line.source.as_deref().map(short).unwrap_or_default();
+        let start = format!(r#"{{"level":{},"source":{source},"message":""#, short(&line.level));
+        Some((line, [start.as_bytes(), &json[end..]].concat()))
+    })
+}
 
 impl Output {
     pub fn new(pipe: Receiver) -> Self {
-        Self(BufReader::with_capacity(2048, pipe))
+        Self { pipe: BufReader::with_capacity(2048, pipe), carried: Vec::new() }
     }
 
     /// `None` once the process has gone.
     pub async fn next(&mut self) -> Option<Line> {
-        let mut line = Vec::new();
-        (&mut self.0).take(LONGEST_LINE).read_until(b'\n', &mut line).await.ok().filter(|read| *read > 0)?;
-        Some(serde_json::from_slice(&line).unwrap_or_else(|_| Line {
+        let mut line = std::mem::take(&mut self.carried);
+        (&mut self.pipe)
+            .take(LONGEST_LINE)
+            .read_until(b'\n', &mut line)
+            .await
+            .ok()
+            .filter(|read| *read > 0)?;
+        if !line.ends_with(b"\n")
+            && let Some((piece, carried)) = piece_of(&line)
+        {
+            self.carried = carried;
+            return Some(piece);
+        }
+        Some(from_javascript(&line).unwrap_or_else(|_| Line {
             message: String::from_utf8_lossy(&line).trim_end().to_owned(),
             ..Line::default()
         }))

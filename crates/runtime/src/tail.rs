@@ -11,14 +11,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use leasehold_model::{Env, FunctionId, version::Version};
+use leasehold_model::{Env, FunctionId, json::from_javascript, version::Version};
 use parking_lot::RwLock;
 use serde_json::{Value, json};
 use tokio::sync::broadcast::{self, error::RecvError};
 
 use crate::{Exit, config::AFTERWORK_HOST, life::Life, output::Line};
 
-/// A listener that falls further behind than this misses events.
+/// A listener that falls further behind than this misses events, and is told how many.
 const BACKLOG: usize = 256;
 pub(crate) const LONGEST_EVENT: usize = 1 << 20;
 
@@ -57,12 +57,14 @@ pub struct Tail {
 impl Tail {
     /// The next event, as a JSON object on one line. It is safe to cancel.
     pub async fn next(&mut self) -> Bytes {
-        loop {
-            match self.events.recv().await {
-                Ok(event) => return event,
-                Err(RecvError::Lagged(_)) => {}
-                Err(RecvError::Closed) => unreachable!("the sender stays while anyone listens"),
+        match self.events.recv().await {
+            Ok(event) => event,
+            Err(RecvError::Lagged(count)) => {
+                notice(&format!("{count} events are missing here, as this tail fell behind."))
+                    .to_string()
+                    .into()
             }
+            Err(RecvError::Closed) => unreachable!("the sender stays while anyone listens"),
         }
     }
 }
@@ -95,7 +97,10 @@ impl Tails {
 
     /// An event from `glue/tail.js`.
     pub fn trace(&self, version: &Version, event: &[u8]) {
-        self.send(version, || without_orders(serde_json::from_slice(event).unwrap_or_default()));
+        self.send(version, || match from_javascript(event) {
+            Ok(event) => without_orders(event),
+            Err(_) => notice("An event is missing here, as it was over 1 MiB or nested too deeply."),
+        });
     }
 
     pub fn line(&self, version: &Version, line: &Line) {
@@ -145,6 +150,13 @@ fn without_orders(event: Value) -> Value {
         Some(logs) if !logs.is_empty() => json!({ "outcome": "ok", "logs": logs }),
         _ => Value::Null,
     }
+}
+
+/// An event that stands in for what a listener can't be given.
+fn notice(message: &str) -> Value {
+    let now = Env::system().wall_ms();
+    let log = json!({ "level": "warn", "message": [message], "timestamp": now });
+    json!({ "outcome": "ok", "event": null, "eventTimestamp": now, "exceptions": [], "logs": [log] })
 }
 
 fn failure(outcome: &str, message: &str) -> Value {

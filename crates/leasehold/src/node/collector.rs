@@ -3,22 +3,26 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use leasehold_bucket::Backoff;
 use leasehold_member::Member;
 use leasehold_model::{Env, Share, Shares, VersionId, version::Version};
 use leasehold_runtime::{Collector, Report};
-use reqwest::{Client, StatusCode, Url};
+use reqwest::{Client, Response, StatusCode, Url, header::RETRY_AFTER, redirect::Policy};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
 /// For records that are not sent yet. Each tenant gets a share, past which its records are dropped.
 const WAITING_BYTES: u64 = 32 << 20;
-const BATCH_BYTES: usize = 1 << 20;
+/// Well under the 1 MiB that nginx takes by default.
+const BATCH_BYTES: usize = 512 << 10;
 const GATHERING: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(10);
 const ATTEMPTS: u32 = 5;
+/// A collector that asks for a longer pause is tried again after this one, in case it has come back.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+const MOST_REDIRECTS: usize = 10;
 
 #[derive(clap::Args)]
 #[group(id = "collector")]
@@ -63,7 +67,12 @@ type Source = (String, String, VersionId);
 pub fn start(settings: &Settings, member: &Member) -> anyhow::Result<Option<Arc<dyn Collector>>> {
     let Some(url) = settings.otlp_endpoint.clone() else { return Ok(None) };
     let headers = HeaderMap::from_iter(settings.otlp_header.iter().cloned());
-    let client = Client::builder().default_headers(headers).timeout(PATIENCE).build()?;
+    // After any other redirect the request would be a GET, without its records.
+    let redirects = Policy::custom(|next| match next.status().as_u16() {
+        307 | 308 if next.previous().len() <= MOST_REDIRECTS => next.follow(),
+        _ => next.stop(),
+    });
+    let client = Client::builder().default_headers(headers).redirect(redirects).timeout(PATIENCE).build()?;
     let (records, waiting) = mpsc::unbounded_channel();
     tokio::spawn(send_forever(client, url, member.config().name.clone(), waiting));
     Ok(Some(Arc::new(Exporter { member: member.clone(), room: Shares::new(WAITING_BYTES), records })))
@@ -178,28 +187,63 @@ async fn send_forever(client: Client, url: Url, node: String, mut waiting: mpsc:
             bytes += next.record.len();
             batch.push(next);
         }
-        let sent = send(&client, &url, request(&node, &batch).into()).await;
-        count(if sent.is_ok() { "sent" } else { "dropped" }, batch.len());
-        if !std::mem::replace(&mut was_failing, sent.is_err())
-            && let Err(error) = sent
-        {
-            let error = format!("{:#}", anyhow::Error::from(error.without_url()));
-            tracing::warn!(error, "the collector takes no records, so they are dropped until it does");
+        let mut parts = vec![&batch[..]];
+        while let Some(part) = parts.pop() {
+            let (lost, why) = match send(&client, &url, request(&node, part).into()).await {
+                Ok(answer) if answer.status() == StatusCode::PAYLOAD_TOO_LARGE && part.len() > 1 => {
+                    parts.extend(part.chunks(part.len().div_ceil(2)).rev());
+                    continue;
+                }
+                Ok(answer) => losses(answer, part.len()).await,
+                Err(error) => (part.len(), error.without_url().into()),
+            };
+            count("sent", part.len() - lost);
+            count("dropped", lost);
+            if !std::mem::replace(&mut was_failing, lost > 0) && lost > 0 {
+                let error = format!("{why:#}");
+                tracing::warn!(error, "records that the collector doesn't take are dropped");
+            }
         }
     }
 }
 
-/// Tries again after the failures for which OTLP asks that.
-async fn send(client: &Client, url: &Url, body: axum::body::Bytes) -> reqwest::Result<()> {
-    let passes = |status: StatusCode| [429, 502, 503, 504].contains(&status.as_u16());
-    let mut backoff = Backoff::new(2 * GATHERING, 16 * GATHERING);
-    for attempt in 1.. {
-        let request = client.post(url.clone()).header("content-type", "application/json").body(body.clone());
-        match request.send().await.and_then(|response| response.error_for_status()) {
-            Ok(response) => return response.bytes().await.map(drop),
-            Err(error) if attempt == ATTEMPTS || !error.status().is_none_or(passes) => return Err(error),
-            Err(_) => tokio::time::sleep(backoff.next_pause()).await,
-        }
+/// How many of the records that were sent an answer doesn't accept, and why.
+async fn losses(answer: Response, records: usize) -> (usize, anyhow::Error) {
+    if !answer.status().is_success() {
+        return (records, anyhow!("it answered {}", answer.status()));
     }
-    unreachable!("the last attempt returns")
+    let body: Value = match answer.bytes().await {
+        Ok(body) => serde_json::from_slice(&body).unwrap_or_default(),
+        Err(error) => return (records, error.without_url().into()),
+    };
+    // Protobuf's JSON writes a 64-bit number either way.
+    let rejected = &body["partialSuccess"]["rejectedLogRecords"];
+    let rejected = rejected.as_u64().or_else(|| rejected.as_str()?.parse().ok()).unwrap_or(0);
+    (records.min(rejected as usize), anyhow!("it rejected some: {}", body["partialSuccess"]["errorMessage"]))
+}
+
+/// `Retry-After` has seconds, or a date.
+fn pause_asked(answer: &Response) -> Option<Duration> {
+    let text = answer.headers().get(RETRY_AFTER)?.to_str().ok()?;
+    let until_date = || {
+        let date = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(text).ok()?;
+        date.duration_since(jiff::Timestamp::now()).try_into().ok()
+    };
+    Some(text.parse().ok().map(Duration::from_secs).or_else(until_date)?.min(LONGEST_PAUSE))
+}
+
+/// Tries again after the failures for which OTLP asks that.
+async fn send(client: &Client, url: &Url, body: axum::body::Bytes) -> reqwest::Result<Response> {
+    let mut backoff = Backoff::new(2 * GATHERING, 16 * GATHERING);
+    let post =
+        || client.post(url.clone()).header("content-type", "application/json").body(body.clone()).send();
+    for _ in 1..ATTEMPTS {
+        let asked = match post().await {
+            Ok(answer) if [429, 502, 503, 504].contains(&answer.status().as_u16()) => pause_asked(&answer),
+            Ok(answer) => return Ok(answer),
+            Err(_) => None,
+        };
+        tokio::time::sleep(backoff.next_pause().max(asked.unwrap_or_default())).await;
+    }
+    post().await
 }

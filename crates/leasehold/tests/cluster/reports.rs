@@ -1,10 +1,14 @@
 //! What an operator learns of functions: exceptions in the log, records at a collector, and metrics.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
 
 use axum::{
     Router,
-    http::{HeaderMap, StatusCode},
+    http::{HeaderMap, StatusCode, Uri},
+    response::{IntoResponse, Redirect},
     routing::post,
 };
 use futures::future::join_all;
@@ -23,6 +27,8 @@ export default { async fetch(request, env, ctx) {
   if (what === 'later') ctx.waitUntil(scheduler.wait(1).then(() => checkOut(cart)));
   if (what === 'log') console.warn('é', { cart });
   if (what === 'point') env.SALES.writeDataPoint({ indexes: [cart], blobs: ['é', null], doubles: [1.5] });
+  if (what === 'cut') console.error(`${cart}🎉`.slice(0, -1)), env.SALES.writeDataPoint({ blobs: ['🎉'[0], 'halved'] });
+  if (what === 'long') console.error('é\"🎉\\x01'.repeat(60000));
   return new Response('', { status: what === 'own' ? 500 : 200 });
 } }";
 
@@ -53,7 +59,7 @@ async fn an_exception_is_logged_with_its_tenant_function_stack_and_ray() {
 async fn a_storm_of_exceptions_takes_few_lines_and_gives_no_request_anothers_stack() {
     let cluster = Cluster::start(1).await;
     let app = cluster.deploy(Script::new("shop", SHOP)).await;
-    let (began, mut rays) = (std::time::Instant::now(), Vec::new());
+    let (began, mut rays) = (Instant::now(), Vec::new());
     for round in 0..100 {
         let throw =
             async |cart| app.get(&format!("/throw/{cart}")).await.header("cf-ray").unwrap().to_owned();
@@ -142,6 +148,17 @@ async fn a_collector_gets_data_points_and_the_logs_of_functions_that_ask_for_it(
     let thrown = find("no cart second\\n    at checkOut").await;
     assert_eq!(thrown["leasehold.ray"], text(reply.header("cf-ray").unwrap()));
 
+    app.get("/cut/party").await.ok();
+    assert_eq!(find("party").await["body"], text("party\u{fffd}"));
+    assert_eq!(find("halved").await["analytics.blobs"]["arrayValue"]["values"][0], text("\u{fffd}"));
+    app.get("/long").await.ok();
+    let pieces = || {
+        let errors = all().into_iter().filter(|it| it["severityText"] == "ERROR");
+        let texts = errors.map(|it| it["body"]["stringValue"].as_str().unwrap().to_owned());
+        String::from_iter(texts.filter(|text| text.len() > 1000))
+    };
+    eventually("the long line", async || (pieces() == "é\"🎉\x01".repeat(60_000)).then_some(())).await;
+
     deploy(SHOP, false).await;
     for path in ["/log/unasked", "/throw/unasked", "/point/third"] {
         app.get(path).await;
@@ -156,4 +173,63 @@ async fn a_collector_gets_data_points_and_the_logs_of_functions_that_ask_for_it(
     app.get("/").await.ok();
     find("fourth").await;
     assert!(!json!(all()).to_string().contains("unasked"));
+}
+
+#[tokio::test]
+async fn only_records_that_a_collector_takes_are_counted_as_sent() {
+    let arrivals = Arc::<Mutex<Vec<(String, Instant)>>>::default();
+    let seen = arrivals.clone();
+    let take = async move |uri: Uri, body: String| {
+        let tries = |word| seen.lock().unwrap().iter().filter(|(body, _)| body.contains(word)).count();
+        let answer = match () {
+            () if body.contains("redirected") => {
+                (StatusCode::FOUND, [("location", "/login")]).into_response()
+            }
+            () if body.contains("moved") && uri.query().is_none() => {
+                Redirect::permanent("/v1/logs?new").into_response()
+            }
+            () if body.contains("rejected") => {
+                r#"{"partialSuccess": {"rejectedLogRecords": "1"}}"#.into_response()
+            }
+            () if body.contains("paused") && tries("paused") == 0 => {
+                (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "2")]).into_response()
+            }
+            () if body.matches("crowd").count() > 2 => StatusCode::PAYLOAD_TOO_LARGE.into_response(),
+            () => "{}".into_response(),
+        };
+        seen.lock().unwrap().push((body, Instant::now()));
+        answer
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let routes = Router::new().route("/v1/logs", post(take)).fallback(async || "Please sign in");
+    tokio::spawn(axum::serve(listener, routes).into_future());
+
+    let cluster = Dev::nodes(1).env("LEASEHOLD_OTLP_ENDPOINT", &url).start().await;
+    let sales = json!({ "type": "analytics_engine", "name": "SALES", "dataset": "sales" });
+    let app = cluster.deploy(Script::new("shop", SHOP).binding(sales)).await;
+    let metrics = cluster.account.api_url.replace("/client/v4", "/metrics");
+    let counts = async || {
+        let text =
+            Reply::to(client().get(&metrics).bearer_auth(&cluster.account.api_token)).await.ok().text();
+        ["sent", "dropped"].map(|outcome| {
+            let name = format!("leasehold_collector_records_total{{outcome=\"{outcome}\"}} ");
+            text.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok()).unwrap_or(0)
+        })
+    };
+    for (word, records, totals) in [
+        ("redirected", 1, [0, 1]),
+        ("rejected", 1, [0, 2]),
+        ("moved", 1, [1, 2]),
+        ("paused", 1, [2, 2]),
+        ("crowd", 9, [11, 2]),
+    ] {
+        let path = format!("/point/{word}");
+        join_all((0..records).map(|_| app.get(&path))).await;
+        eventually(word, async || (counts().await == totals).then_some(())).await;
+    }
+    let arrivals = arrivals.lock().unwrap();
+    let paused =
+        Vec::from_iter(arrivals.iter().filter(|(body, _)| body.contains("paused")).map(|(_, at)| *at));
+    assert!(paused[1] - paused[0] >= Duration::from_secs(2));
 }

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use leasehold_model::{TenantId, version::Version};
+use leasehold_model::{TenantId, json::from_javascript, version::Version};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
@@ -73,7 +73,7 @@ impl Runtimes {
 
     /// Takes what `glue/extras.js` sends for `writeDataPoint`.
     pub fn write_point(&self, version: &Version, dataset: &str, json: &[u8]) -> serde_json::Result<()> {
-        let point: &Point = &serde_json::from_slice(json)?;
+        let point: &Point = &from_javascript(json)?;
         self.pool.launcher.reports.collect(version, &Report::Point { dataset, point });
         Ok(())
     }
