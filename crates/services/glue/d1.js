@@ -4,12 +4,13 @@
 // harm nothing but its own database's other queries. Only the node can reach it.
 
 import { dump } from "./dump.js";
-import { SqlFile } from "./files.js";
+import { SqlFile, atLine } from "./files.js";
 import { KeysCheckedLast, UnenforcedKeys, checkDeferredKeys, hasDeferredKeys, switched, totalChanges } from "./keys.js";
 import { beginRewrite, removeRollbacks, rollbacksLeft, withAbort } from "./rollbacks.js";
-import { rowsOf, split, withParameters, withoutRollback } from "./statements.js";
+import { rowsOf, split, withParameters, withoutRollback, withoutUnistr } from "./statements.js";
 
 /** @typedef {{ sql: string, params?: unknown[] | null }} Query */
+/** @typedef {UnenforcedKeys | KeysCheckedLast} Keys */
 
 const BOOKMARK = "x-cf-d1-session-commit-token";
 const LONGEST_ANSWER = 32 << 20;
@@ -18,6 +19,8 @@ const TOO_LONG = "The result is larger than 32 MiB. Fetch it in pages.";
 const SETTINGS = ["case_sensitive_like", "ignore_check_constraints", "legacy_alter_table", "recursive_triggers", "reverse_unordered_selects"];
 /** How SQLite refuses a row whose foreign key names a table that is yet to be made. */
 const NO_PARENT_TABLE = /^no such table: main\./;
+/** A dump clears that table even if the last table with AUTOINCREMENT has been dropped. */
+const NO_SEQUENCES = /^no such table: sqlite_sequence/;
 const SLOW_IMPORT_MS = 10_000;
 
 /** @type {{ name: string | null, error: unknown } | undefined} The last transaction that failed. It outlives a reset of the object. */
@@ -80,7 +83,7 @@ export class Database {
       if (pathname === "/export") return this.#export(/** @type {import("./dump.js").Options} */ (body));
       const isScript = pathname === "/script";
       const work = statementsOf(/** @type {Query[]} */ ([body].flat()), isScript);
-      const answer = (/** @type {UnenforcedKeys | null} */ keys) =>
+      const answer = (/** @type {Keys | null} */ keys) =>
         this.#transaction(name, keys, () => {
           const json = new TextEncoder().encode(JSON.stringify(this.#run(work, keys, searchParams.get("resultsFormat"))));
           if (json.length > LONGEST_ANSWER) throw new Error(TOO_LONG);
@@ -107,7 +110,7 @@ export class Database {
   /**
    * @template T
    * @param {string | null} name What `#outcome` knows it by.
-   * @param {UnenforcedKeys | null} keys
+   * @param {Keys | null} keys
    * @param {() => T} work
    */
   #transaction(name, keys, work) {
@@ -143,7 +146,7 @@ export class Database {
   /**
    * The database must be reserved.
    * @template T
-   * @param {(keys: UnenforcedKeys) => T | Promise<T>} transaction
+   * @param {(keys: Keys) => T | Promise<T>} transaction
    */
   async #withKeysOff(transaction) {
     await this.#enforceKeys(false);
@@ -185,7 +188,7 @@ export class Database {
 
   /**
    * @param {{ texts: string[], params: unknown[] }[]} work Each gives the result of its last statement.
-   * @param {UnenforcedKeys | null} keys
+   * @param {Keys | null} keys
    * @param {string | null} format
    */
   #run(work, keys, format) {
@@ -252,23 +255,28 @@ export class Database {
   async #import(request, name) {
     const file = new SqlFile(this.#storage);
     const { size, at } = this.#counters();
-    const run = (/** @type {UnenforcedKeys | null} */ keys) => {
+    const run = (/** @type {Keys | null} */ keys) => {
       const before = { ...this.#counters(), size, at };
       const work = { statements: 0, rowsRead: 0, rowsWritten: 0 };
-      for (const statement of file.statements()) {
-        keys?.before(statement);
-        const [text, ...params] = withParameters(statement);
-        const cursor = this.#execute(text, params, () => {});
+      for (const { line, statement } of file.statements()) {
         work.statements++;
-        work.rowsRead += cursor.rowsRead;
-        work.rowsWritten += cursor.rowsWritten;
+        try {
+          keys?.before(statement);
+          const [text, ...params] = withParameters(withoutUnistr(statement));
+          const cursor = this.#execute(text, params, () => {});
+          work.rowsRead += cursor.rowsRead;
+          work.rowsWritten += cursor.rowsWritten;
+        } catch (error) {
+          const hasNothingToClear = /^delete from sqlite_sequence$/i.test(statement) && NO_SEQUENCES.test(/** @type {Error} */ (error).message);
+          if (!hasNothingToClear) throw atLine(line, statement, error);
+        }
       }
       before.changes += file.storedPieces;
       const result = { num_queries: work.statements, final_bookmark: this.#bookmark(), meta: this.#meta(before, work) };
       if (result.meta.duration > SLOW_IMPORT_MS) this.#storage.kv.put("imported", { name, result });
       return result;
     };
-    const commit = (/** @type {UnenforcedKeys | null} */ keys) =>
+    const commit = (/** @type {Keys | null} */ keys) =>
       this.#storage.transaction(async () => this.#transaction(name, keys, () => run(keys)));
     try {
       await file.receive(request.body);

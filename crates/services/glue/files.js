@@ -16,6 +16,13 @@ const HELD_PIECES = 4;
 const LONGEST_STATEMENT = 9 << 20;
 /** An import is one transaction already, so those of a file made by `sqlite3 .dump` are left out. */
 const TRANSACTION = /^(?:(begin)(?:\s+(?:deferred|immediate|exclusive))?|commit|end)(?:\s+transaction)?$/i;
+/**
+ * What such a file says of tables that are not the user's, and that workerd keeps or forbids: SQLite makes its table of
+ * sequences itself, samples only guide its planner, and the others are from the workerd behind `wrangler dev`.
+ */
+const HOUSEKEEPING =
+  /^(?:pragma\s+writable_schema\s*=\s*\w+$|create table (?:if not exists )?"?(?:sqlite_sequence|_cf_metadata|_cf_kv)"?\s*\(|insert into "?(?:sqlite_stat[234]|_cf_metadata)"? values)/i;
+const VIRTUAL_TABLE = /^insert into sqlite_(?:schema|master)\b.*?'create virtual table/is;
 const CUT_SHORT = "It seems to have been cut short, so nothing was imported.";
 
 /**
@@ -41,10 +48,27 @@ async function* texts(stream) {
   yield { text: text + decode(), isLast: true };
 }
 
+/**
+ * @param {number} line
+ * @param {string} statement
+ * @param {unknown} error
+ */
+export function atLine(line, statement, error) {
+  const start = statement.slice(0, 80).toWellFormed().replace(/\s+/g, " ");
+  return new Error(`${error instanceof Error ? error.message : error} (line ${line}: ${start}${statement.length > 80 ? "…" : ""})`);
+}
+
+/** @param {string} text */
+function lineBreaks(text) {
+  let count = 0;
+  for (let at = text.indexOf("\n"); at >= 0; at = text.indexOf("\n", at + 1)) count++;
+  return count;
+}
+
 export class SqlFile {
   #kv;
   #stored = 0;
-  /** @type {string[]} In the pieces, a NUL follows each statement. */
+  /** @type {string[]} In the pieces, each statement has its line's number and a space before it, and a NUL after it. */
   #held = [];
   turnsKeysOff = false;
 
@@ -58,23 +82,29 @@ export class SqlFile {
    * @param {ReadableStream<Uint8Array> | null} stream
    */
   async receive(stream) {
-    let [rest, tail, isInTransaction] = ["", "", false];
+    let [rest, tail, isInTransaction, line] = ["", "", false, 1];
     /** @type {boolean | undefined} */
     let lacksLastLine;
     for await (const { text, isLast } of texts(stream)) {
       lacksLastLine ??= text.startsWith(FIRST_LINE);
       if (lacksLastLine && (tail + text).includes(`\n${LAST_LINE}`)) lacksLastLine = false;
       tail = text.slice(-LAST_LINE.length);
-      const parts = split(rest + text, isLast, true);
-      rest = parts.rest;
-      if (rest.length > LONGEST_STATEMENT) throw new Error("statement too long: SQLITE_TOOBIG");
-      const statements = parts.statements.filter((statement) => {
+      const whole = rest + text;
+      const parts = split(whole, isLast, true);
+      let [kept, counted] = ["", 0];
+      for (const [index, statement] of parts.statements.entries()) {
+        line += lineBreaks(whole.slice(counted, parts.starts[index]));
+        counted = parts.starts[index];
         const transaction = TRANSACTION.exec(statement);
         if (transaction) isInTransaction = transaction[1] !== undefined;
         this.turnsKeysOff ||= switched(statement) === false;
-        return !transaction;
-      });
-      this.#add(statements.map((statement) => `${statement}\0`).join(""));
+        if (VIRTUAL_TABLE.test(statement)) throw atLine(line, statement, "A dump of a virtual table can't be loaded. Drop it before dumping, and make it again afterwards");
+        if (!transaction && !HOUSEKEEPING.test(statement)) kept += `${line} ${statement}\0`;
+      }
+      rest = parts.rest;
+      line += lineBreaks(whole.slice(counted, whole.length - rest.length));
+      if (rest.length > LONGEST_STATEMENT) throw atLine(line, rest, "statement too long: SQLITE_TOOBIG");
+      this.#add(kept);
     }
     if (isInTransaction) throw new Error(`The file begins a transaction and never commits it. ${CUT_SHORT}`);
     if (lacksLastLine) throw new Error(`The file lacks an export's last line. ${CUT_SHORT} To import a part, remove the first line.`);
@@ -99,7 +129,7 @@ export class SqlFile {
       if (index < this.#stored) this.#kv.delete(`${index}`);
       const statements = (rest + piece).split("\0");
       rest = statements.pop() ?? "";
-      yield* statements;
+      for (const text of statements) yield { line: parseInt(text), statement: text.slice(text.indexOf(" ") + 1) };
     }
   }
 

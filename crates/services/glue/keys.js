@@ -4,16 +4,8 @@ import { folded, isUpsert, quoted, tokensOf } from "./statements.js";
 import { Consequences } from "./writes.js";
 
 const SWITCH = /^pragma (?:\S+ \. )?["'`[]?foreign_keys["'`\]]? [=(] ["'`[]?(\w+)/i;
-/** Whether setting the columns in `target` may change what a foreign key refers to. A generated column may follow any. */
-const SETS_KEY = `EXISTS (
-  SELECT 1 FROM pragma_table_xinfo(key."table") AS part, target
-  WHERE coalesce(part.name = key."to" COLLATE NOCASE, part.pk > 0)
-    AND (target.value = lower(part.name) OR part.hidden > 0 OR part.pk > 0 AND target.value IN ('rowid', '_rowid_', 'oid')))`;
-/** For a removal and for an update, what must hold of a foreign key for it to take an action, or else to be checked. */
-const ACTS = { remove: "key.on_delete != 'NO ACTION'", renumber: `key.on_update != 'NO ACTION' AND ${SETS_KEY}` };
-const CHECKS = { remove: "true", renumber: SETS_KEY };
-/** Each check in the middle of a part may read the whole database. A file is refused once they have read this much. */
-const CHECKED_BYTES = 512 << 20;
+/** Each check in the middle of a part may read the whole database. A file may have this many, or as many as read this much. */
+const [CHECKS, CHECKED_BYTES] = [32, 512 << 20];
 const UNDO = Symbol("undo");
 const MIXED =
   "The file runs as one transaction, so foreign keys can't be off for only a part of it. " +
@@ -68,22 +60,160 @@ export function checkDeferredKeys(storage, changesBefore) {
 }
 
 /**
+ * Names are in lower case.
+ * @typedef {object} Key
+ * @property {string} name It stays the same while the key does.
+ * @property {End} child
+ * @property {End} parent
+ * @property {boolean} isDeferred
+ * @property {{ delete: boolean, drop: boolean, update: boolean, insert?: boolean }} acts Whether it takes an action when its parent is so written.
+ */
+/** @typedef {{ table: string, columns: string[], isSetBy: (columns: string[]) => boolean }} End */
+
+/**
+ * @param {SqlStorage} sql
+ * @param {string} table
+ * @param {unknown[]} names Of its columns in the key, or nulls for its primary key.
+ * @returns {End} It has no columns if the table is missing.
+ */
+function endOf(sql, table, names) {
+  const all = sql.exec("SELECT lower(name) AS name, pk, hidden FROM pragma_table_xinfo(?)", table).toArray();
+  const parts = names.flatMap((name, at) => all.filter((it) => (name === null ? it.pk === at + 1 : it.name === folded(`${name}`))));
+  const columns = parts.map(({ name }) => `${name}`);
+  const aliases = parts.some(({ pk }) => pk !== 0) ? ["rowid", "_rowid_", "oid"] : [];
+  // A generated column may follow any other.
+  const isGenerated = parts.some(({ hidden }) => hidden !== 0);
+  return { table: folded(table), columns, isSetBy: (set) => isGenerated || set.some((it) => columns.includes(it) || aliases.includes(it)) };
+}
+
+/**
+ * @param {SqlStorage} sql
+ * @returns {Key[]}
+ */
+function keysOf(sql) {
+  const tables = sql.exec("SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%references%'").toArray();
+  return tables.flatMap(({ name, sql: definition }) => {
+    const deferred = deferrals(`${definition}`);
+    const parts = sql.exec("SELECT * FROM pragma_foreign_key_list(?) ORDER BY id, seq", name).toArray();
+    return parts
+      .filter(({ seq }) => seq === 0)
+      .map(({ id, table, on_delete, on_update }) => {
+        const own = parts.filter((part) => part.id === id);
+        const child = endOf(sql, `${name}`, own.map(({ from }) => from));
+        const parent = endOf(sql, `${table}`, own.map(({ to }) => to));
+        const acts = { delete: on_delete !== "NO ACTION", drop: on_delete !== "NO ACTION", update: on_update !== "NO ACTION" };
+        return { name: JSON.stringify([child.table, child.columns, parent.table]), child, parent, isDeferred: deferred[Number(id)], acts };
+      });
+  });
+}
+
+/**
+ * SQLite doesn't say which of a table's keys are deferred, so this reads its definition. They are numbered from the last.
+ * @param {string} definition
+ */
+function deferrals(definition) {
+  const words = tokensOf(definition).map(({ text }) => folded(text));
+  /** @type {boolean[]} */
+  const keys = [];
+  for (const [at, word] of words.entries()) {
+    if (word === "references") keys.unshift(false);
+    if (word === "deferrable" && keys.length > 0) keys[0] = words[at - 1] !== "not" && words[at + 1] === "initially" && words[at + 2] === "deferred";
+  }
+  return keys;
+}
+
+/** @typedef {import("./writes.js").Write} Write */
+
+/**
+ * The kinds of write that may change what one end of a key holds.
+ * @param {End} end
+ * @param {Write[]} writes
+ */
+const eventsAt = (end, writes) =>
+  writes.filter(({ table, event, columns }) => table === end.table && (event !== "update" || end.isSetBy(columns))).map(({ event }) => event);
+
+/** @type {(statement: string, why: string) => Error} */
+const refusal = (statement, why) => new Error(`"${statement.slice(0, 60)}" ${why}, while foreign keys are on. ${MIXED}`);
+
+/**
+ * Throws if a statement may set off an action of a key whose child has rows, or may be given some.
+ * @param {SqlStorage} sql
+ * @param {Key[]} keys
+ * @param {string} statement
+ * @param {Write[]} writes
+ */
+function refuseCascades(sql, keys, statement, writes) {
+  for (const { child, parent, acts } of keys) {
+    const cause = eventsAt(parent, writes).find((event) => acts[event]);
+    if (cause && (eventsAt(child, writes).includes("insert") || sql.exec(`SELECT 1 FROM ${quoted(child.table)} LIMIT 1`).toArray().length > 0)) {
+      throw refusal(statement, `may ${cause === "update" ? "renumber" : "remove"} rows that ${child.table} refers to`);
+    }
+  }
+}
+
+/** The rows that had no parent at some moment. */
+class Orphans {
+  #sql;
+  /** @type {Map<string, Map<string, number>>} By key, how many refer to each value. A total would let one that was mended hide a new one. */
+  #old;
+
+  /** @param {SqlStorage} sql */
+  constructor(sql) {
+    this.#sql = sql;
+    this.#old = new Map(keysOf(sql).map((key) => [key.name, this.#count(key)]));
+  }
+
+  /** @param {Key} key */
+  #count({ child, parent }) {
+    const values = child.columns.map((name) => `child.${quoted(name)}`);
+    const conditions = values.map((value) => `${value} NOT NULL`);
+    // The plus leaves the comparison to the parent's affinity, as a foreign key does.
+    const matches = parent.columns.map((name, index) => `parent.${quoted(name)} = +${values[index]}`).join(" AND ");
+    if (matches !== "") conditions.push(`NOT EXISTS (SELECT 1 FROM ${quoted(parent.table)} AS parent WHERE ${matches})`);
+    const orphans = `SELECT ${values.map((value) => `quote(${value})`)} FROM ${quoted(child.table)} AS child WHERE ${conditions.join(" AND ")}`;
+    /** @type {Map<string, number>} */
+    const counts = new Map();
+    // SQLite's own check is the faster, and refuses a key that its parent has no index for.
+    if (this.#sql.exec("SELECT 1 FROM pragma_foreign_key_check(?) LIMIT 1", child.table).toArray().length === 0) return counts;
+    for (const row of this.#sql.exec(orphans).raw()) counts.set(`${row}`, (counts.get(`${row}`) ?? 0) + 1);
+    return counts;
+  }
+
+  /** @param {Key} key */
+  hadAny = (key) => Boolean(this.#old.get(key.name)?.size);
+
+  /** @param {Key[]} keys */
+  refuseNew(keys) {
+    for (const key of keys) {
+      for (const [value, count] of this.#count(key)) {
+        if (count <= (this.#old.get(key.name)?.get(value) ?? 0)) continue;
+        throw new Error(`FOREIGN KEY constraint failed: ${key.child.table} refers to ${value.slice(0, 60)}, which is not in ${key.parent.table}. ${MIXED}`);
+      }
+    }
+  }
+}
+
+/**
  * SQLite can't switch foreign keys within a transaction, so a file that turns them off anywhere runs
  * with them off throughout. This refuses it if that matters to a part for which they should be on.
+ *
+ * SQLite looks for orphans at the end of each statement. An orphan stays one until a write mends it, so it
+ * is as good to look just before a write that may mend a key which an earlier one may have broken.
  */
 export class UnenforcedKeys {
   #sql;
   #areWanted = true;
-  /** @type {Map<string, number> | null} The rows that had no parent before this part first wrote. */
-  #orphans = null;
-  /** @type {Consequences | undefined} */
-  #consequences;
-  /** @type {Map<string, Record<string, SqlStorageValue>[]>} The schema's answers to `#childOf`, which a long file asks for each row. */
-  #children = new Map();
-  #hasNewSchema = false;
-  /** @type {Set<string>} Parents that may have lost a key since the last check. A new row with that key would adopt its children. */
+  /** @type {Orphans | undefined} From before this part first wrote. */
+  #orphans;
+  /** @type {{ keys: Key[], consequences: Consequences } | undefined} */
+  #schema;
+  /** @type {Set<string>} The keys that may have been broken since the last look, and that SQLite would not have let wait. */
+  #suspects = new Set();
+  /** @type {Set<string>} What this part may have done to keys that had orphans already. */
+  #done = new Set();
+  /** @type {Set<string>} The keys whose parent this part has dropped. */
   #bereft = new Set();
-  #checkedBytes = 0;
+  #checks = 0;
 
   /** @param {SqlStorage} sql */
   constructor(sql) {
@@ -95,144 +225,81 @@ export class UnenforcedKeys {
     const wanted = switched(statement);
     if (wanted === false) this.endPart();
     this.#areWanted = wanted ?? this.#areWanted;
-    if (this.#hasNewSchema) [this.#consequences, this.#children] = [undefined, new Map()];
-    this.#hasNewSchema = /^(create|alter|drop)\b/i.test(statement);
-    if (this.#hasNewSchema || /^pragma\b/i.test(statement)) this.#checkBereft();
-    if (!this.#areWanted || !/^(insert|replace|update|delete|with|drop)\b/i.test(statement)) return;
-    this.#orphans ??= orphansOf(this.#sql);
-    const consequences = (this.#consequences ??= new Consequences(this.#sql));
-    if (this.#bereft.size === 0 && consequences.areNone && /^insert\s+into\b/i.test(statement) && !isUpsert(statement)) return;
-    const writes = consequences.writesOf(statement);
-    if (writes.some(({ event, table }) => event !== "delete" && this.#bereft.has(table))) this.#checkBereft();
-    for (const { event, table, columns } of writes) {
-      if (event === "insert") continue;
-      const verb = event === "update" ? "renumber" : "remove";
-      const child = this.#childOf(table, ACTS[verb], columns, writes);
-      if (child !== undefined) throw new Error(`"${statement.slice(0, 60)}" may ${verb} rows that ${child} refers to, while foreign keys are on. ${MIXED}`);
-      if (this.#childOf(table, CHECKS[verb], columns, writes) !== undefined && !this.defersAll()) this.#bereft.add(table);
+    const changesSchema = /^(create|alter|drop)\b/i.test(statement);
+    // SQLite counts a deferred violation as mended by a row, and not by a table that takes its parent's name.
+    if (/^alter\b/i.test(statement)) this.#suspects = this.#suspects.union(this.#bereft);
+    // After a pragma, a violation may be one that SQLite lets wait.
+    if (changesSchema || /^pragma\b/i.test(statement)) this.#check();
+    if (this.#areWanted && /^(insert|replace|update|delete|with|drop)\b/i.test(statement)) this.#beforeWrite(statement);
+    if (changesSchema) this.#schema = undefined;
+  }
+
+  /** @param {string} statement */
+  #beforeWrite(statement) {
+    const orphans = (this.#orphans ??= new Orphans(this.#sql));
+    this.#schema ??= { keys: keysOf(this.#sql), consequences: new Consequences(this.#sql) };
+    const writes = this.#schema.keys.length > 0 ? this.#schema.consequences.writesOf(statement) : [];
+    refuseCascades(this.#sql, this.#schema.keys, statement, writes);
+    const broken = [];
+    for (const key of this.#schema.keys) {
+      const [child, parent] = [eventsAt(key.child, writes), eventsAt(key.parent, writes)];
+      if (key.parent.columns.length === 0 && child.some((event) => event !== "drop")) throw refusal(statement, `writes a table that refers to the missing ${key.parent.table}`);
+      const mayBreak = child.some(adds) || parent.some(removes);
+      const mayMend = child.some(removes) || parent.some(adds);
+      if (mayMend && this.#suspects.has(key.name)) this.#check();
+      if (mayBreak) broken.push(key);
+      if (parent.includes("drop")) this.#bereft.add(key.name);
+      if (!orphans.hadAny(key)) continue;
+      if (mayBreak) this.#done.add(`break ${key.name}`);
+      if (mayMend) this.#done.add(`mend ${key.name}`);
+      // A new orphan could then pass for an old one.
+      if (this.#done.has(`break ${key.name}`) && this.#done.has(`mend ${key.name}`)) {
+        throw refusal(statement, `may hide that a FOREIGN KEY constraint failed, as rows of ${key.child.table} already lack their parents`);
+      }
     }
+    if (broken.length === 0 || this.#sql.exec("PRAGMA defer_foreign_keys").one().defer_foreign_keys === 1) return;
+    for (const key of broken) if (!key.isDeferred) this.#suspects.add(key.name);
   }
 
-  defersAll() {
-    return this.#sql.exec("PRAGMA defer_foreign_keys").one().defer_foreign_keys === 1;
-  }
-
-  /** SQLite would have checked at the end of the statement that took the key, unless the child defers that. */
-  #checkBereft() {
-    if (this.#bereft.size === 0) return;
-    if (this.#checkedBytes > CHECKED_BYTES) throw new Error(`Too many statements may replace rows that others refer to. ${MIXED}`);
-    this.#checkedBytes += this.#sql.databaseSize;
-    this.#checkOrphans((child, parent, id) => this.#bereft.has(folded(parent)) && !isDeferred(this.#sql, child, id));
-    this.#bereft.clear();
-  }
-
-  /** @param {KeyFilter} isDue */
-  #checkOrphans(isDue) {
-    for (const [key, count] of orphansOf(this.#sql, isDue)) {
-      if (count > (this.#orphans?.get(key) ?? 0)) throw new Error(`FOREIGN KEY constraint failed. ${MIXED}`);
+  #check() {
+    if (this.#suspects.size === 0) return;
+    if (++this.#checks > CHECKS && this.#checks * this.#sql.databaseSize > CHECKED_BYTES) {
+      throw new Error(`Too many statements write parents and their children by turns. ${MIXED}`);
     }
-  }
-
-  /**
-   * A table whose foreign key meets the condition. It has rows, or may be given some.
-   * @param {string} parent
-   * @param {string} condition
-   * @param {string[]} columns
-   * @param {import("./writes.js").Write[]} writes
-   */
-  #childOf(parent, condition, columns, writes) {
-    const children = `WITH target AS (SELECT value FROM json_each(?))
-      SELECT child.name, lower(child.name) AS lower FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS key
-      WHERE child.sql LIKE '%references%' AND key."table" = ? COLLATE NOCASE AND ${condition}`;
-    const hasRows = (/** @type {unknown} */ name) => this.#sql.exec(`SELECT 1 FROM ${quoted(name)} LIMIT 1`).toArray().length > 0;
-    const getsRows = (/** @type {unknown} */ name) => writes.some(({ event, table }) => event === "insert" && table === name);
-    const question = JSON.stringify([parent, condition, columns]);
-    const found = this.#children.get(question) ?? this.#sql.exec(children, JSON.stringify(columns), parent).toArray();
-    this.#children.set(question, found);
-    return found.find(({ name, lower }) => getsRows(lower) || hasRows(name))?.name;
+    // The last statement may have dropped one of their tables.
+    this.#orphans?.refuseNew((this.#schema?.keys ?? keysOf(this.#sql)).filter(({ name }) => this.#suspects.has(name)));
+    this.#suspects.clear();
   }
 
   endPart() {
-    if (this.#orphans !== null) this.#checkOrphans(() => true);
-    this.#orphans = null;
-    this.#bereft.clear();
+    this.#orphans?.refuseNew(keysOf(this.#sql));
+    this.#orphans = undefined;
+    for (const set of [this.#suspects, this.#done, this.#bereft]) set.clear();
   }
 }
 
-/** @typedef {(child: string, parent: string, id: number) => boolean} KeyFilter */
-
-/**
- * SQLite doesn't say which of a table's keys are deferred, so this reads its definition. `DEFERRABLE` is about the latest key.
- * @param {SqlStorage} sql
- * @param {string} table
- * @param {number} id Keys are numbered from the last.
- */
-function isDeferred(sql, table, id) {
-  const definition = sql.exec("SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?", table).one().sql;
-  const words = tokensOf(`${definition}`).map(({ text }) => folded(text));
-  /** @type {boolean[]} */
-  const keys = [];
-  for (const [at, word] of words.entries()) {
-    if (word === "references") keys.unshift(false);
-    if (word === "deferrable" && keys.length > 0) keys[0] = words[at - 1] !== "not" && words[at + 1] === "initially" && words[at + 2] === "deferred";
-  }
-  return keys[id];
-}
-
-/**
- * How many rows refer to each parent that is missing. A total would let an old orphan that was mended hide a new one.
- * @param {SqlStorage} sql
- * @param {KeyFilter} isWanted
- */
-function orphansOf(sql, isWanted = () => true) {
-  /** @type {Map<string, SqlStorageValue[]>} */
-  const broken = new Map();
-  for (const [table, , parent, id] of sql.exec("PRAGMA foreign_key_check").raw()) broken.set(`${id} ${table}`, [table, parent, id]);
-  /** @type {Map<string, number>} */
-  const counts = new Map();
-  for (const [table, parent, id] of broken.values()) {
-    if (!isWanted(`${table}`, `${parent}`, Number(id))) continue;
-    const parts = sql.exec(`SELECT key."from", part.name FROM pragma_foreign_key_list(?) AS key
-      LEFT JOIN pragma_table_xinfo(key."table") AS part ON coalesce(part.name = key."to" COLLATE NOCASE, part.pk = key.seq + 1)
-      WHERE key.id = ? ORDER BY key.seq`, table, id).toArray();
-    const values = parts.map(({ from }) => `child.${quoted(from)}`);
-    const conditions = values.map((value) => `${value} NOT NULL`);
-    // The plus leaves the comparison to the parent's affinity, as a foreign key does.
-    const matches = parts.map(({ name }, index) => `parent.${quoted(name)} = +${values[index]}`).join(" AND ");
-    if (parts[0].name !== null) conditions.push(`NOT EXISTS (SELECT 1 FROM ${quoted(parent)} AS parent WHERE ${matches})`);
-    const orphans = `SELECT ${values.map((value) => `quote(${value})`)} FROM ${quoted(table)} AS child WHERE ${conditions.join(" AND ")}`;
-    for (const row of sql.exec(orphans).raw()) {
-      const key = `${quoted(table)} ${quoted(parent)} ${row}`;
-      counts.set(key, (counts.get(key) ?? 0) + 1);
-    }
-  }
-  return counts;
-}
+/** @param {string} event */
+const adds = (event) => event === "insert" || event === "update";
+/** @param {string} event */
+const removes = (event) => event !== "insert";
 
 /** Statements that change no row which exists, unless the schema makes them. */
 const ADDITION = /^(create|pragma|analyze|select|insert\s+(or\s+ignore\s+)?into|drop\s+\w+\s+if\s+exists|delete\s+from\s+["`[]?sqlite_sequence)\b/i;
 
 /** For a file that wants foreign keys on throughout. It may only add rows, since then no cascade is missed. */
-export class KeysCheckedLast extends UnenforcedKeys {
+export class KeysCheckedLast {
   #sql;
+  #orphans;
   /** @type {boolean | undefined} Whether the schema may make an insert change other rows. */
   #insertsDoMore;
 
   /** @param {SqlStorage} sql */
   constructor(sql) {
-    super(sql);
     this.#sql = sql;
+    this.#orphans = new Orphans(sql);
   }
 
-  /** @override */
-  defersAll() {
-    return true;
-  }
-
-  /**
-   * @override
-   * @param {string} statement
-   */
+  /** @param {string} statement */
   before(statement) {
     const isInsert = /^insert/i.test(statement);
     const suspects = "SELECT 1 FROM sqlite_schema WHERE type = 'trigger' OR sql LIKE '%conflict%replace%' LIMIT 1";
@@ -240,6 +307,11 @@ export class KeysCheckedLast extends UnenforcedKeys {
     if (!ADDITION.test(statement) || this.#insertsDoMore || (isInsert && isUpsert(statement))) {
       throw new Error(`"${statement.slice(0, 60)}" may change rows that others refer to. Make every table before the first insert.`);
     }
-    super.before(statement);
+    // `DROP TABLE IF EXISTS` may still cascade.
+    if (/^drop\b/i.test(statement)) refuseCascades(this.#sql, keysOf(this.#sql), statement, new Consequences(this.#sql).writesOf(statement));
+  }
+
+  endPart() {
+    this.#orphans.refuseNew(keysOf(this.#sql));
   }
 }

@@ -11,7 +11,7 @@ const PARAMETERS = 100;
 const WAS_ROLLBACK = "/*ROLLBACK*/";
 
 /**
- * Splits text into statements, without their semicolons or the comments around them.
+ * Splits text into statements, without their semicolons or the comments around them, and says where each starts.
  * @param {string} text
  * @param {boolean} isLast Whether the text's end also ends a statement. If not, that part is `rest`.
  * @param {boolean} isFile Whether it may come from a file, whose line ends are then checked.
@@ -19,6 +19,7 @@ const WAS_ROLLBACK = "/*ROLLBACK*/";
 export function split(text, isLast, isFile) {
   if (isFile && text.includes("\0")) throw new Error("The SQL has a NUL character, as UTF-16 does. Save it as UTF-8.");
   const statements = [];
+  const starts = [];
   let consumed = 0;
   let start = -1;
   let end = 0;
@@ -39,14 +40,14 @@ export function split(text, isLast, isFile) {
       [consumed, start, count, opening] = [index + 1, -1, 0, ""];
       continue;
     }
-    if (start < 0) start = index;
+    if (start < 0) starts.push((start = index));
     if (count++ < 6) opening += `${token} `;
     end = index + token.length;
     twoBack = oneBack;
     oneBack = token;
   }
   if (isLast && start >= 0) statements.push(text.slice(start, end));
-  return { statements, rest: isLast ? "" : text.slice(consumed) };
+  return { statements, starts, rest: isLast ? "" : text.slice(consumed) };
 }
 
 /**
@@ -118,6 +119,29 @@ export function asWritten(definition) {
     at = index + token.length;
   }
   return `${split(text, true, false).statements.join(";")};`;
+}
+
+/**
+ * Writes out each `unistr('…')`, which workerd forbids, and which `sqlite3 .dump` uses for text with a control character.
+ * @param {string} statement
+ */
+export function withoutUnistr(statement) {
+  if (!/unistr\(/i.test(statement) || !/^(insert|replace|update)\b/i.test(statement)) return statement;
+  const tokens = tokensOf(statement);
+  let [text, at] = ["", 0];
+  for (const [place, name] of tokens.entries()) {
+    const [open, literal, close] = tokens.slice(place + 1, place + 4);
+    if (folded(name.text) !== "unistr" || open?.text !== "(" || literal?.text[0] !== "'" || close?.text !== ")") continue;
+    const written = literal.text.replace(/\\(\\|u?[\da-fA-F]{4}|\+[\da-fA-F]{6}|U[\da-fA-F]{8})?/g, (_, escape) => {
+      if (escape === undefined) throw new Error("invalid Unicode escape");
+      const character = escape === "\\" ? escape : String.fromCodePoint(parseInt(escape.replace(/^[uU+]/, ""), 16));
+      return character === "'" ? "''" : character;
+    });
+    // No literal can hold a NUL.
+    const value = written.includes("\0") ? `(${written.replaceAll("\0", "'||char(0)||'")})` : written;
+    [text, at] = [text + statement.slice(at, name.end - name.text.length) + value, close.end];
+  }
+  return text + statement.slice(at);
 }
 
 /**

@@ -62,16 +62,6 @@ export class Consequences {
     }
   }
 
-  /** Whether an insert only ever adds rows, unless it says otherwise. */
-  get areNone() {
-    return this.#triggers.length === 0 && !this.names("replace");
-  }
-
-  /** @param {string} action Whether any table's constraints name it. */
-  names(action) {
-    return Array.from(this.#actions.values()).some((actions) => actions.includes(action));
-  }
-
   /** @param {Write} write The conflict actions that it may take, besides SQLite's default. */
   actionsOf({ event, table, action }) {
     if (event === "delete" || event === "drop") return [];

@@ -6,9 +6,11 @@ use std::{sync::Arc, time::Duration};
 use axum::body::Body;
 use bytes::Bytes;
 use http::Request;
+use leasehold_model::json::from_javascript;
 use leasehold_native::{Failure, Place, Unserved};
 use leasehold_objects::{Caller, Refusal, Visit};
 use leasehold_runtime::RunError;
+use tokio::sync::OwnedMutexGuard;
 
 use super::{Answer, BOOKMARK, Call, D1, MESSAGE_BYTES, TRANSFER_TIME};
 use crate::{
@@ -23,8 +25,8 @@ const RESET_TIME: Duration = Duration::from_secs(10);
 const BUSY: &str = "The database is being imported into or exported. This query did not run; try again.";
 const RESET: &str = "D1 DB reset because a query exceeded its time or memory limit, or the database moved. \
                      This query may or may not have been committed.";
-const NO_ROOM: &str = "A write was undone, since this account has its share of the node's disk. Reads and deletes \
-                       go on. A query that was sent during an import may or may not have been committed.";
+const NO_ROOM: &str =
+    "A write was undone, since this account has its share of the node's disk. Reads and deletes go on.";
 
 impl D1 {
     /// The call goes on if its caller leaves, since this is what ends a query that overruns.
@@ -67,6 +69,7 @@ impl D1 {
     }
 
     async fn transfer_file(&self, visit: &Visit, place: Place, call: Call) -> Result<Answer, Failure> {
+        let _turn = self.take_turn(visit, place).await?;
         let refusals = visit.disk_refusals();
         match (self.exchange(visit, place, call.clone()).await, call) {
             // workerd resets the object after a long import, whether or not that committed.
@@ -78,7 +81,8 @@ impl D1 {
     }
 
     /// The answer that was lost in a reset of the object, if its process knows it. A commit that the disk's share
-    /// refuses causes one too, so this takes the count of those from before the call.
+    /// refuses causes one too, so this takes the count of those from before the call. The call must have
+    /// the database's turn, or the commit might have been another's.
     async fn outcome(
         &self,
         visit: &Visit,
@@ -86,9 +90,11 @@ impl D1 {
         name: &str,
         refusals: u32,
     ) -> Result<Answer, Failure> {
+        // Asking opens the database anew, and a write that it then makes says nothing of the call.
+        let was_refused = visit.disk_refusals() > refusals;
         let ask = Call::Query { path: format!("/outcome?name={name}"), body: "null".into() };
         match self.exchange(visit, place, ask).await {
-            Err(_) if visit.disk_refusals() > refusals => Ok(Answer::Refused(NO_ROOM.into())),
+            Err(_) if was_refused => Ok(Answer::Refused(NO_ROOM.into())),
             answer => answer.map_err(|_| Failure::OutcomeUnknown),
         }
     }
@@ -121,16 +127,24 @@ impl D1 {
         transfers.iter().any(|transfer| transfer.upgrade().as_deref() == Some(&place.key.namespace))
     }
 
-    fn turn(&self, place: Place) -> Arc<tokio::sync::Mutex<()>> {
-        let mut turns = self.turns.lock();
-        turns.retain(|_, turn| turn.strong_count() > 0);
-        let known = turns.entry(place.key.namespace).or_default();
-        let turn = known.upgrade().unwrap_or_default();
-        *known = Arc::downgrade(&turn);
-        turn
+    /// The process is given one call at a time.
+    async fn take_turn(&self, visit: &Visit, place: Place) -> Result<OwnedMutexGuard<()>, Failure> {
+        let turn = {
+            let mut turns = self.turns.lock();
+            turns.retain(|_, turn| turn.strong_count() > 0);
+            let known = turns.entry(place.key.namespace).or_default();
+            let turn = known.upgrade().unwrap_or_default();
+            *known = Arc::downgrade(&turn);
+            turn
+        };
+        tokio::select! {
+            biased;
+            () = visit.cut() => Err(Failure::Unavailable),
+            turn = turn.lock_owned() => visit.process().is_alive().then_some(turn).ok_or(Failure::Unavailable),
+        }
     }
 
-    /// Gives up on a query that overruns, unless it is only waiting for a transfer.
+    /// Gives up on a query that overruns.
     async fn query(&self, visit: &Visit, place: Place, path: String, body: Bytes) -> Result<Answer, Failure> {
         // It waits here if it can, where the reset after a long import won't fail it.
         let start = self.node.env.now();
@@ -141,30 +155,13 @@ impl D1 {
             self.node.env.sleep(Duration::from_millis(50)).await;
         }
         // Queued in the process, a query would be timed for those before it, and be lost with any of them.
-        let turn = self.turn(place);
-        let _turn = tokio::select! {
-            biased;
-            () = visit.cut() => return Err(Failure::Unavailable),
-            turn = turn.lock() => turn,
-            () = self.node.env.sleep(QUEUE_TIME) => return Err(Failure::Overloaded),
-        };
-        if !visit.process().is_alive() {
-            return Err(Failure::Unavailable);
-        }
-        let overrun = async {
-            let mut since = self.node.env.now();
-            while self.node.env.now() - since < QUERY_TIME {
-                self.node.env.sleep(Duration::from_secs(1)).await;
-                if self.is_transferring(place) {
-                    since = self.node.env.now();
-                }
-            }
-        };
+        let turn = self.node.env.timeout(QUEUE_TIME, self.take_turn(visit, place)).await;
+        let _turn = turn.unwrap_or(Err(Failure::Overloaded))?;
         tokio::select! {
             biased;
             answer = self.run_query(visit, place, path, body) => return answer,
             () = visit.cut() => {}
-            () = overrun => {}
+            () = self.node.env.sleep(QUERY_TIME) => {}
         }
         Err(Failure::OutcomeUnknown)
     }
@@ -210,7 +207,7 @@ impl D1 {
                 bookmark: wire::header(&head.headers, BOOKMARK).map(str::to_owned),
             });
         }
-        let refusal: serde_json::Value = serde_json::from_slice(&json).unwrap_or_default();
+        let refusal: serde_json::Value = from_javascript(&json).unwrap_or_default();
         refusal["error"].as_str().map(|why| Answer::Refused(why.to_owned())).ok_or(Failure::OutcomeUnknown)
     }
 

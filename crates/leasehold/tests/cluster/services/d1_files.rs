@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use leasehold_testbed::{
-    api_result, client, expected_failure,
+    api_result, client,
     reqwest::{Client, Method},
 };
 use serde_json::{Value, json};
@@ -462,14 +462,76 @@ async fn a_file_that_turns_keys_back_on_writes_no_child_before_its_parent() {
     let shop = Shop::start(1).await;
     let db = Database::new(&shop, "db").await;
     db.rows(FAMILY).await;
-    let early = "INSERT INTO tickets VALUES (3); INSERT INTO shows VALUES (3);";
-    assert!(db.import(early).await.unwrap_err().contains("FOREIGN KEY constraint failed"));
-    let done = db.import(&format!("PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; {early}")).await;
+    db.rows("CREATE TABLE staff (id INTEGER PRIMARY KEY, boss REFERENCES staff)").await;
+    for (sql, is_allowed) in [
+        ("INSERT INTO tickets VALUES (3); INSERT INTO shows VALUES (3);", false),
+        ("INSERT INTO tickets VALUES (3); DELETE FROM tickets WHERE show = 3;", false),
+        ("UPDATE tickets SET show = 3 WHERE show = 1; UPDATE tickets SET show = 1 WHERE show = 3;", false),
+        ("INSERT INTO staff VALUES (1, 2); INSERT INTO staff VALUES (2, NULL);", false),
+        ("INSERT INTO staff VALUES (NULL, 9); DROP TABLE staff;", false),
+        (
+            "INSERT INTO staff VALUES (1, 2), (2, NULL); INSERT INTO staff VALUES (3, 1); DELETE FROM staff;",
+            true,
+        ),
+        (
+            &"INSERT INTO shows VALUES (NULL); INSERT INTO tickets SELECT max(id) FROM shows;".repeat(200),
+            true,
+        ),
+    ] {
+        // Without the switches, it is SQLite that decides.
+        for file in [sql.to_owned(), format!("PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; {sql}")] {
+            for done in [db.import(&file).await, db.script(&file).await] {
+                match done {
+                    Ok(_) => assert!(is_allowed, "{file} was accepted"),
+                    Err(error) => {
+                        assert!(!is_allowed && error.contains("FOREIGN KEY constraint failed"), "{error}")
+                    }
+                }
+            }
+        }
+    }
     assert_eq!(db.rows("PRAGMA foreign_key_check").await, json!([]));
-    expected_failure("the file was accepted", async {
-        assert!(done.expect_err("the file was accepted").contains("FOREIGN KEY constraint failed"));
-    })
-    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dump_by_todays_sqlite3_loads_and_an_error_names_its_line() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    let sequences = "PRAGMA writable_schema=ON;\nCREATE TABLE IF NOT EXISTS sqlite_sequence(name,seq);\nDELETE FROM sqlite_sequence;";
+    db.import(sequences).await.unwrap();
+    db.import(&format!(
+        r#"PRAGMA foreign_keys=OFF;
+        BEGIN TRANSACTION;
+        CREATE TABLE _cf_KV (key TEXT PRIMARY KEY, value BLOB) WITHOUT ROWID;
+        CREATE TABLE _cf_METADATA (key INTEGER PRIMARY KEY, value BLOB);
+        INSERT INTO _cf_METADATA VALUES(2,31);
+        CREATE TABLE halls (id INTEGER PRIMARY KEY AUTOINCREMENT, address, note);
+        INSERT INTO halls VALUES(4,unistr('St Anne''s\u000d\u000a\\u0041\u0027é'),'unistr(''\u0041'')');
+        ANALYZE sqlite_schema;
+        INSERT INTO sqlite_stat1 VALUES('halls',NULL,'1');
+        INSERT INTO sqlite_stat4 VALUES('halls','by_note','1 1','0 0','0 0',x'030009');
+        {sequences}
+        INSERT INTO sqlite_sequence VALUES('halls',70);
+        PRAGMA writable_schema=OFF;
+        COMMIT;"#
+    ))
+    .await
+    .unwrap();
+    assert_eq!(
+        db.rows("INSERT INTO halls DEFAULT VALUES; SELECT * FROM halls").await,
+        json!([[4, "St Anne's\r\n\\u0041'é", r"unistr('\u0041')"], [71, null, null]])
+    );
+
+    // It is long enough to be read in pieces, and stored.
+    let rows = "-- One more.\r\nINSERT INTO halls (note) VALUES ('two\r\nlines');\r\n".repeat(50_000);
+    for (last, cause) in [
+        ("INSERT INTO halls (id) VALUES (4)", "UNIQUE constraint failed"),
+        ("INSERT INTO _cf_KV VALUES('k',X'00')", "_cf_KV"),
+        ("INSERT INTO sqlite_schema VALUES('table','t','t',0,'CREATE VIRTUAL TABLE t')", "virtual table"),
+    ] {
+        let error = db.import(&format!("{rows}\n  {last};")).await.unwrap_err();
+        assert!(error.contains(cause) && error.ends_with(&format!("(line 150002: {last})")), "{error}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,6 @@
 //! A tenant that has been refused more of a node's disk gets no more by way of a new process.
 
+use futures::FutureExt;
 use leasehold_testbed::{App, Fleet, Scratch, Script, api_result, client, eventually, reqwest::Method};
 use serde_json::json;
 
@@ -89,6 +90,37 @@ async fn a_d1_database_that_goes_on_writing_stays_in_its_share_of_a_disk() {
         self::megabytes(&app).await;
         fill(&app).await;
         assert_it_has_a_share(&app).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_call_whose_write_was_refused_is_told_that_it_was_undone() {
+    let disk = Scratch::default();
+    let fleet = beside_another_tenant(&disk).await;
+    let account = fleet.account().await;
+    let post = |path: &str, body| api_result(account.request(&client(), Method::POST, path).json(&body));
+    let database = post("/d1/database", json!({"name": "db"})).await.unwrap();
+    let binding = json!({"type": "d1", "name": "DB", "id": database["uuid"]});
+    let app = fleet.deploy(Script::new("heap", STORES).binding(binding)).await;
+    run(&app, "CREATE TABLE imports AS SELECT 0 AS latest").await.unwrap();
+    begin(&app).await;
+    fill(&app).await;
+    let slow = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1500000) SELECT sum(i) FROM n";
+    let after = |ms| tokio::time::sleep(std::time::Duration::from_millis(ms));
+    for round in 1..=10 {
+        let upload = post("/d1/database/db/import", json!({"action": "init"})).await.unwrap();
+        let file = format!("UPDATE imports SET latest = {round};");
+        client().put(upload["upload_url"].as_str().unwrap()).body(file).send().await.unwrap();
+        // A write that has no room, and an import that needs none, both wait behind a slow query.
+        let ingest = json!({"action": "ingest", "filename": upload["filename"]});
+        let (_, added, imported) = tokio::join!(
+            run(&app, slow),
+            after(20).then(|()| run(&app, ADD)),
+            after(40).then(|()| post("/d1/database/db/import", ingest)),
+        );
+        assert!(added.is_err_and(|error| error.contains("was undone")));
+        assert_eq!(imported.as_ref().unwrap()["success"], true, "{imported:?}");
+        assert_eq!(run(&app, "SELECT latest FROM imports").await.unwrap(), format!("[[{round}]]"));
     }
 }
 
