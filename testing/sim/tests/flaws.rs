@@ -7,6 +7,7 @@ mod common;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use leasehold_sim::{FLAWS, run_seed};
+use libtest_mimic::{Arguments, Failed, Trial};
 
 const MOST_SEEDS: u64 = 5000;
 const THREADS: usize = 4;
@@ -28,17 +29,22 @@ fn is_caught(flaw: &'static str) -> bool {
     caught.into_inner()
 }
 
-#[test]
-fn every_flaw_is_caught() {
-    let missed: Vec<_> = FLAWS.into_iter().filter(|(flaw, _)| !is_caught(flaw)).collect();
-    assert_eq!(missed, []);
-}
-
 /// A node without a lease also looks for the seal's second mark, which would hide a broken seal.
-#[test]
-fn seals_alone_keep_every_promise_on_a_store_that_honours_conditions() {
+fn seals_alone_keep_every_promise() -> Result<(), Failed> {
     common::with_each_seed(400, |seed| {
         leasehold_model::set_flaw(Some("first-fence-alone"));
         assert_eq!(run_seed(seed).err(), None, "seed {seed}");
     });
+    Ok(())
+}
+
+fn main() {
+    let searches = FLAWS.into_iter().map(|(flaw, mistake)| {
+        let search =
+            move || is_caught(flaw).then_some(()).ok_or(format!("no seed shows that {mistake}").into());
+        Trial::test(format!("is_caught::{flaw}"), search)
+    });
+    let name = "seals_alone_keep_every_promise_on_a_store_that_honours_conditions";
+    let tests = searches.chain([Trial::test(name, seals_alone_keep_every_promise)]);
+    libtest_mimic::run(&Arguments::from_args(), tests.collect()).exit();
 }

@@ -1,28 +1,53 @@
 //! The linters and the tests, with whatever they need installed first. Nothing is installed system-wide.
 
-use std::env;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::{env, fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use leasehold_testbed::tools;
 
+use crate::lane;
+
+/// A whole run lints, and builds the last release, in the time that the build and the first tests leave idle.
 pub fn test(nextest: &[String]) -> Result<()> {
-    let linted = if nextest.is_empty() { lint() } else { Ok(()) };
     install_packages()?;
+    if !nextest.is_empty() {
+        return run_tests(nextest);
+    }
+    let beside =
+        |work: fn() -> Result<()>| thread::spawn(move || lane::yield_to_tests().and_then(|()| work()));
+    let chores = [beside(lint), beside(|| Ok(drop(tools::last_release()))), beside(run_examples_in_docs)];
+    let tested = run_tests(&[]);
+    let results = chores.map(|chore| chore.join().unwrap_or_else(|_| Err(anyhow!("an install failed"))));
+    all(results.into_iter().chain([tested]))
+}
+
+fn run_tests(nextest: &[String]) -> Result<()> {
     tools::minio();
-    tools::node24();
     if tools::on_path("cargo-nextest").is_none() && !Path::new(".tools/bin/cargo-nextest").exists() {
         run(&mut cargo("install --locked --root .tools cargo-nextest"))?;
     }
     let path = env::var_os("PATH").unwrap_or_default();
     let path = env::join_paths(env::split_paths(&path).chain([tools::repository(".tools/bin")]))?;
-    run(cargo("nextest run --workspace --all-features").args(nextest).env("PATH", path))?;
-    if nextest.is_empty() {
-        run(&mut cargo("test --doc --workspace --all-features"))?;
-    }
-    linted
+    let runner = format!("target.'cfg(unix)'.runner = [{:?}, 'lane']", this_program()?);
+    run(cargo("nextest run --workspace --all-features --config").arg(runner).args(nextest).env("PATH", path))
+}
+
+fn run_examples_in_docs() -> Result<()> {
+    run(&mut cargo("test --quiet --doc --workspace --all-features"))
+}
+
+/// The path that it was started by. A build may have replaced the file since.
+fn this_program() -> Result<PathBuf> {
+    Ok(env::current_exe()?.with_file_name("xtask"))
+}
+
+/// Reports every failure, not only the first.
+fn all(results: impl Iterator<Item = Result<()>>) -> Result<()> {
+    let failures = Vec::from_iter(results.filter_map(Result::err).map(|error| error.to_string()));
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
 }
 
 pub fn simulate(arguments: &[String]) -> Result<()> {
@@ -32,11 +57,10 @@ pub fn simulate(arguments: &[String]) -> Result<()> {
 /// Runs every linter, even after one has failed.
 pub fn lint() -> Result<()> {
     install_packages()?;
-    let mut linters = vec![
-        cargo("fmt --all --check"),
-        cargo("clippy --workspace --all-targets --all-features -- -D warnings"),
-        node_tool("oxlint", ["--deny-warnings"])?,
-    ];
+    // In a folder of its own, Clippy and a build don't wait for each other.
+    let mut clippy = cargo("clippy --quiet --workspace --all-targets --all-features -- -D warnings");
+    clippy.env("CARGO_TARGET_DIR", this_program()?.with_file_name("../lint"));
+    let mut linters = vec![cargo("fmt --all --check"), clippy, node_tool("oxlint", ["--deny-warnings"])?];
     for project in find(Path::new("."), &["tsconfig.json", "jsconfig.json"])? {
         linters.push(node_tool("tsc", ["--project", &project.to_string_lossy()])?);
     }
@@ -46,10 +70,7 @@ pub fn lint() -> Result<()> {
     let mut types = node_tool("tsc", ["--ignoreConfig", "--noEmit", "--checkJs", "--strict", &script])?;
     types.args(["--target", "esnext", "--module", "preserve", "--moduleDetection", "force"]);
     linters.push(types);
-    let failures: Vec<_> =
-        linters.iter_mut().filter_map(|linter| run(linter).err()).map(|e| e.to_string()).collect();
-    ensure!(failures.is_empty(), "{}", failures.join("\n"));
-    Ok(())
+    all(linters.iter_mut().map(run))
 }
 
 /// Copies a page's script to a file, each line at the number that it had.

@@ -4,6 +4,7 @@ mod audit;
 mod bench;
 mod checks;
 mod fuzz;
+mod lane;
 mod release;
 mod schema;
 mod soak;
@@ -18,6 +19,12 @@ enum Task {
         /// Skip the linters and pass these to nextest, as in `cargo xtask test faults::`
         #[arg(allow_hyphen_values = true)]
         nextest: Vec<String>,
+    },
+    /// Run one test on its cores. `test` has nextest call this
+    #[command(hide = true, disable_help_flag = true)]
+    Lane {
+        #[arg(allow_hyphen_values = true)]
+        test: Vec<String>,
     },
     /// Run rustfmt, Clippy, and the linter and type check for JavaScript
     Lint,
@@ -42,8 +49,13 @@ enum Task {
 }
 
 fn main() -> anyhow::Result<()> {
-    std::env::set_current_dir(leasehold_testbed::tools::repository(""))?;
-    match Task::parse() {
+    let task = Task::parse();
+    // A test runs in its own package's folder.
+    if !matches!(task, Task::Lane { .. }) {
+        std::env::set_current_dir(leasehold_testbed::tools::repository(""))?;
+    }
+    match task {
+        Task::Lane { test } => lane::run(&test),
         Task::Test { nextest } => checks::test(&nextest),
         Task::Lint => checks::lint(),
         Task::Release => release::build(),
