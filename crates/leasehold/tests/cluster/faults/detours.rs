@@ -1,9 +1,7 @@
 //! Requests that enter at, or are forwarded to, a node that can't reach every owner.
 
 use futures::future::join_all;
-use leasehold_testbed::{
-    App, Cut, Fleet, Launch, client, eventually, expected_failure, expected_failure_at_times, reqwest::Method,
-};
+use leasehold_testbed::{App, Cut, Fleet, Launch, client, eventually, expected_failure, reqwest::Method};
 
 use crate::calls::rooms;
 
@@ -81,5 +79,5 @@ async fn a_request_is_not_forwarded_to_a_node_that_has_just_been_cut_from_the_ow
         failures.iter().all(|it| it.contains(r#""retryable":true"#) || it.contains("was lost")),
         "{failures:?}"
     );
-    expected_failure_at_times("calls failed", async { assert!(failures.is_empty(), "calls failed") }).await;
+    expected_failure("calls failed", async { assert!(failures.is_empty(), "calls failed") }).await;
 }

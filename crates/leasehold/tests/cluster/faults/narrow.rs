@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use leasehold_testbed::{App, Fleet, Launch, Minio, Script, eventually, expected_failure_at_times, own_ip};
+use leasehold_testbed::{App, Fleet, Launch, Minio, Script, eventually, expected_failure, own_ip};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -112,7 +112,7 @@ async fn a_large_write_on_a_narrow_link_stalls_no_other_object() {
     let both = async {
         tokio::select! { () = large => {}, () = small => {} }
     };
-    expected_failure_at_times("a neighbour waited for the large write", both).await;
+    expected_failure("a neighbour waited for the large write", both).await;
 }
 
 /// An open bug. Puts that wait in the queue seem to stand still.
@@ -132,5 +132,5 @@ async fn a_large_write_on_a_narrow_link_with_a_long_queue_is_saved() {
         }
     };
     let is_saved = async { assert!(is_saved, "the queue kept the write from being saved") };
-    expected_failure_at_times("the queue kept the write from being saved", is_saved).await;
+    expected_failure("the queue kept the write from being saved", is_saved).await;
 }
