@@ -173,10 +173,13 @@ impl Member {
             // An owner that has refused a recalled shard has released it, and will refuse again.
             let is_released = holding.leaving && refused_at == Some(holding.epoch);
             let owner = view.owner(shard, self.address()).filter(|_| !is_released);
-            let is_unused =
-                shard.group().jurisdiction().is_some() && !view.map.homes.contains_key(&shard.group());
+            // A group stays open for good, and one that no node may own would pass for an outage.
+            let can_open = shard.group().jurisdiction().is_some_and(|jurisdiction| {
+                !view.map.homes.contains_key(&shard.group())
+                    && view.map.live_nodes().any(|node| node.jurisdictions.contains(&jurisdiction))
+            });
             drop(view);
-            if is_unused {
+            if can_open {
                 let _ = self.shared.link.ask(&Request::Open(shard.group()), CATCH_UP).await;
             }
             if let Some((owner, epoch)) = owner {

@@ -80,6 +80,18 @@ async fn an_object_in_a_jurisdiction_lives_only_on_its_nodes_and_waits_for_one()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_call_to_a_jurisdiction_that_has_never_had_a_node_is_no_outage() {
+    let mut fleet = Fleet::start(1, 1).await;
+    let app = fleet.deploy(tallies()).await;
+    app.get_when_served("/a?count=1").await;
+    assert_eq!(app.get("/a?in=eu").await.json(), json!({"retryable": true}));
+    succeeds(fleet.run(&["status"]).await, ", 0 with no owner");
+
+    fleet.add_node(Launch::default().env("LEASEHOLD_JURISDICTION", "eu")).await.ready().await;
+    assert_eq!(app.get_when_served("/a?in=eu&count=3").await.json(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_logs_of_a_jurisdiction_that_loses_all_its_nodes_wait_unread() {
     let inside = || Launch::default().env("LEASEHOLD_JURISDICTION", "eu");
     let mut fleet = Fleet::start_with(1, vec![Launch::default(), inside(), inside()]).await;
