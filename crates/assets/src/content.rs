@@ -104,7 +104,11 @@ impl Assets {
         Ok(content)
     }
 
-    async fn read_range(self, tenant: TenantId, (pack, range): Place) -> Result<Bytes, AssetError> {
+    pub(crate) async fn read_range(
+        self,
+        tenant: TenantId,
+        (pack, range): Place,
+    ) -> Result<Bytes, AssetError> {
         let read = || async {
             let _turn = self.reads.wait(tenant, 1).await;
             read_named(&self.env, range.end - range.start, || self.bucket.get_range(&pack, range.clone()))

@@ -205,7 +205,9 @@ impl Assets {
             sizes.get(&*file.pack).is_some_and(|size| *size >= file.offset.saturating_add(file.length))
                 && !sizes.contains_key(&damage_mark(&file.pack))
         };
-        Ok(self.env.offload(move || site.manifest.files.values().filter(is_sound).cloned().collect()).await)
+        let listed =
+            self.env.offload(move || site.manifest.files.values().filter(is_sound).cloned().collect());
+        Ok(self.without_damage(tenant, listed.await).await)
     }
 
     /// Stores some files, and says whether all have now arrived.

@@ -88,6 +88,17 @@ async fn damage_is_never_served_as_whole_and_the_next_deploy_mends_it() {
 }
 
 #[tokio::test]
+async fn a_deploy_mends_damage_that_no_request_has_met() {
+    for content in [film(), film().slice(..100)] {
+        let mut site = Deployed::with_film(&content).await;
+        let altered = [&content[..content.len() - 1], b"!"].concat();
+        site.assets.bucket.put(&site.pack().await, altered.into()).await.unwrap();
+        assert!(site.deploy_film(&content).await);
+        assert!(site.download().await == Some(content));
+    }
+}
+
+#[tokio::test]
 async fn the_largest_headers_file_is_parsed_once() {
     let rule = |number| format!("/{number}\n{}", "  x-padding: thirty characters of padding\n".repeat(990));
     let mut site =
