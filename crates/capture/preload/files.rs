@@ -14,9 +14,12 @@ use std::{
 use crate::{
     arrivals::Arrivals,
     database::Database,
+    mailbox::Message,
     name::{ALARM_LIST, FileName, Place, Role},
     pages::Disk,
     parents::Parents,
+    postponed::{Postponed, Removal},
+    program::Context,
     removals::Removals,
     ring::Ring,
     sums,
@@ -63,6 +66,7 @@ pub struct Files {
     /// Objects whose edits await a commit.
     uncommitted: HashSet<FileName>,
     removals: Removals,
+    postponed: Postponed,
     parents: Parents,
     transactions: Transactions,
     /// Databases that the node believes to be open.
@@ -86,6 +90,7 @@ impl Files {
             closed: HashSet::new(),
             uncommitted: HashSet::new(),
             removals: Removals::default(),
+            postponed: Postponed::default(),
             parents: Parents::default(),
             transactions: Transactions::default(),
             announced: HashSet::new(),
@@ -104,6 +109,7 @@ impl Files {
 
     pub fn open_database(&mut self, place: Place) -> Result<c_int> {
         let name = place.name;
+        self.reveal(&name);
         // First, so that a node that has put a file in place and then sees no opening knows
         // that any later one will find that file.
         if name.file != ALARM_LIST && self.announced.insert(name) {
@@ -127,6 +133,9 @@ impl Files {
         self.conclude_transactions();
         self.removals.opened(name);
         self.last_inode += 1;
+        if let Some(context) = Context::running() {
+            self.transactions.listeners.connected(context, self.last_inode);
+        }
         self.databases.insert(name, (database, self.last_inode));
         Ok(self.issue(Handle::Database(Connection { name, inode: self.last_inode })))
     }
@@ -151,11 +160,13 @@ impl Files {
             }
             return;
         }
-        let Ok(Handle::Scratch(Some(connection @ Connection { name, .. }))) = self.handle(fd) else { return };
+        let Ok(Handle::Scratch(Some(connection @ Connection { name, inode }))) = self.handle(fd) else {
+            return;
+        };
         let Ok(&mut Database { kind, .. }) = database(&mut self.databases, connection) else { return };
         if is_writing {
             self.conclude_transactions();
-            self.transactions.begin(name, kind);
+            self.transactions.begin(name, inode, kind);
         } else {
             self.transactions.unlocked(name);
         }
@@ -174,6 +185,32 @@ impl Files {
         let name = database.place.name;
         if kind == Kind::Explicit {
             self.removals.began_explicit_transaction(name);
+            Context::running().inspect(|context| self.postponed.begin(name, *context));
+        }
+    }
+
+    /// It is about to be committed, or has been rolled back.
+    pub fn closing_explicit_transaction(&mut self, fd: c_int) {
+        if let Some(name) = self.connected(fd).map(|database| database.place.name) {
+            self.stop_postponing(&name);
+        }
+    }
+
+    fn stop_postponing(&mut self, database: &FileName) {
+        let removals = self.postponed.end(database);
+        self.publish_postponed(removals);
+    }
+
+    /// The node must know that a file has gone before it hears any more of it.
+    fn reveal(&mut self, name: &FileName) {
+        let removals = self.postponed.reveal(name);
+        self.publish_postponed(removals);
+    }
+
+    fn publish_postponed(&mut self, removals: Vec<Removal>) {
+        for removal in removals {
+            self.publish_removal(removal);
+            self.removals.closed_index();
         }
     }
 
@@ -188,11 +225,13 @@ impl Files {
 
     pub fn rolled_back(&mut self, fd: c_int) {
         if let Some(name) = self.connected(fd).map(|database| database.place.name) {
+            self.stop_postponing(&name);
             self.transactions.rolled_back(name);
         }
     }
 
     fn abandon_transaction(&mut self, database: FileName) {
+        self.stop_postponing(&database);
         if self.transactions.writing(&database).is_some() {
             self.transactions.rolled_back(database);
         }
@@ -201,6 +240,22 @@ impl Files {
     /// This must come before whatever could carry a lost write further: output, a commit or a poll.
     fn conclude_transactions(&mut self) {
         self.transactions.conclude(&mut self.ring, |database| self.removals.lost_writes(database));
+    }
+
+    /// Returns the reply.
+    pub fn hear(&mut self, message: Message) -> u32 {
+        let transactions = &mut self.transactions;
+        match (message, Context::running()) {
+            (Message::Entrypoint, _) => transactions.listeners.add_entrypoints(),
+            (Message::Chunk, Some(context)) => transactions.told(context),
+            (Message::HiddenSource, Some(context)) => {
+                transactions.listeners.add_hidden_source(context, self.last_inode);
+                transactions.told(context);
+            }
+            (Message::WhichTransaction, Some(context)) => return transactions.number(context).unwrap_or(0),
+            (_, None) => {}
+        }
+        0
     }
 
     pub fn polls(&self) -> &'static AtomicU32 {
@@ -300,7 +355,9 @@ impl Files {
         self.conclude_transactions();
         self.transactions.unlocked(connection.name);
         let object = connection.name.root();
-        if has_edits && self.removals.finish(&object, &self.transactions) {
+        if has_edits && self.transactions.may_have_heard(&object) {
+            self.uncommitted.insert(object);
+        } else if has_edits && self.removals.finish(&object, &self.transactions) {
             self.uncommitted.remove(&object);
             self.ring.publish(Tag::Commit, &object, 0, &[]);
         }
@@ -345,6 +402,7 @@ impl Files {
 
     /// workerd takes a facet with no file for an empty one, so the node must agree that it has none.
     fn missed(&mut self, name: &FileName) -> Errno {
+        self.reveal(name);
         if name.file != 0 && name.file != ALARM_LIST {
             self.ring.publish(Tag::Found, name, 0, &[]);
         }
@@ -353,6 +411,7 @@ impl Files {
 
     pub fn remove(&mut self, place: Place) -> Result<()> {
         let name = place.name;
+        self.stop_postponing(&name);
         let held = self.databases.remove(&name).map(|(database, _)| database);
         if held.is_some() {
             self.closed.insert(name);
@@ -368,11 +427,15 @@ impl Files {
             (Ok(()) | Err(ENOENT), _) => {}
             (Err(error), _) => sys::die("removing a file", error),
         }
-        self.publish_removal(place);
+        let removal = self.removal_of(place);
+        if let Some(removal) = self.postponed.keep(removal) {
+            self.publish_removal(removal);
+        }
+        self.transactions.end(name, &mut self.ring);
         Ok(())
     }
 
-    fn publish_removal(&mut self, place: Place) {
+    fn removal_of(&mut self, place: Place) -> Removal {
         let name = place.name;
         let mut parent_of = |name| {
             let parent = self.parents.of(Place { name, ..place });
@@ -380,15 +443,19 @@ impl Files {
         };
         let parent = parent_of(name);
         // A facet with no file is removed unseen, so this may be a part of its own removal.
-        let mut above = parent;
-        while above.file != 0 && sys::File::open(place.folder_fd, &above.path(), 0).is_err() {
-            above = parent_of(above);
-            self.removals.add_author(above);
+        let (mut highest, mut above) = (parent, Vec::new());
+        while highest.file != 0 && sys::File::open(place.folder_fd, &highest.path(), 0).is_err() {
+            highest = parent_of(highest);
+            above.push(highest);
         }
+        Removal { name, parent, above }
+    }
+
+    fn publish_removal(&mut self, Removal { name, parent, above }: Removal) {
+        above.into_iter().for_each(|ancestor| self.removals.add_author(ancestor));
         self.ring.publish(Tag::Removed, &name, 0, &[]);
         self.uncommitted.insert(name.root());
         self.removals.removed(name, Some(parent));
-        self.transactions.end(name, &mut self.ring);
     }
 
     pub fn watch(&mut self, fd: c_int, place: Place, role: Role) {
@@ -441,7 +508,10 @@ impl Files {
 
     fn publish_whole(&mut self, place: Place) -> Result<()> {
         let file = File::open(place.folder_fd, &place.name.path(), 0)?;
-        self.publish_removal(place);
+        self.reveal(&place.name);
+        let removal = self.removal_of(place);
+        self.publish_removal(removal);
+        self.transactions.end(place.name, &mut self.ring);
         let sum = self.publish_pages(Tag::Added, &place.name, &file)?;
         if !self.originals.contains(&sum) {
             sys::die("the disk altered a facet's copy", EIO);
@@ -452,6 +522,7 @@ impl Files {
     /// Has the node check a file that workerd is about to read without SQLite: the facets' index,
     /// or the source of a copy.
     pub fn check_whole(&mut self, Place { folder_fd, name }: Place) -> Result<()> {
+        self.reveal(&name);
         let file = match File::open(folder_fd, &name.path(), 0) {
             Err(ENOENT) => None,
             opened => Some(opened?),
@@ -484,7 +555,10 @@ impl Files {
             self.uncommitted.remove(&object);
             self.ring.publish(Tag::BareRemoval, &object, 0, &[]);
         }
-        for object in self.uncommitted.extract_if(|object| !self.removals.is_pending(object)) {
+        let is_whole = |object: &FileName| {
+            !self.removals.is_pending(object) && !self.transactions.may_have_heard(object)
+        };
+        for object in self.uncommitted.extract_if(is_whole) {
             self.ring.publish(Tag::Commit, &object, 0, &[]);
         }
         // The node takes an object that has closed for one whose commits are whole.

@@ -18,6 +18,7 @@ use std::{
 
 use crate::{
     files::{FIRST_VIRTUAL, Files},
+    mailbox::{MAILBOX_BYTES, Mailbox},
     name::{self, Place, Role},
     spill, sqlite,
     sys::{self, ENOENT, Result, Stat, check, report, syscall},
@@ -290,6 +291,20 @@ unsafe extern "C" fn mmap64(
     offset: u64,
 ) -> c_long {
     mmap(at, length, access, flags, fd, offset)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mprotect(at: *mut Mailbox, length: usize, access: c_int) -> c_int {
+    const READ_AND_WRITE: c_int = 3;
+    let outcome = syscall(sys::MPROTECT, at, length, c_long::from(access)) as c_int;
+    // Whatever this memory is, it has just been made readable, by the thread that runs JavaScript.
+    if (outcome, length, access) == (0, MAILBOX_BYTES, READ_AND_WRITE)
+        && POLLS.get().is_some()
+        && let Some(message) = (*at).message()
+    {
+        (*at).answer(with_files(|files| files.hear(message)));
+    }
+    outcome
 }
 
 /// Logs are exempt from the gate, and this library's own are written with [`FILES`] locked.

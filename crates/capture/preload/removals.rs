@@ -97,8 +97,8 @@ impl Removals {
 
     /// Gives the objects whose removals have no more writes to wait for.
     ///
-    /// An explicit transaction that is open in an idle loop may be awaiting what the gate holds for this very
-    /// removal. One that only follows the removal is a turn of its own, so it needn't be waited for that long.
+    /// An explicit transaction that is open in an idle loop may be awaiting what the gate holds for a removal that
+    /// couldn't be [postponed](crate::postponed). One that only follows the removal is a turn of its own, so it needn't be waited for that long.
     pub fn poll(&mut self, is_idle: bool, transactions: &Transactions) -> HashSet<FileName> {
         self.last_removed = None;
         self.authors.retain(|author, since| {
@@ -109,6 +109,8 @@ impl Removals {
                 })
         });
         let waiting = HashSet::<_>::from_iter(self.authors.keys().map(FileName::root));
-        self.objects.extract_if(|object| !waiting.contains(object)).collect()
+        self.objects
+            .extract_if(|object| !waiting.contains(object) && !transactions.may_have_heard(object))
+            .collect()
     }
 }

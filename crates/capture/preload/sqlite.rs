@@ -8,53 +8,21 @@
 
 use std::{
     cell::Cell,
-    ffi::{CStr, c_char, c_int, c_uint, c_ulong, c_void},
+    ffi::{CStr, c_char, c_int, c_uint},
     ptr::null_mut,
-    sync::LazyLock,
+    sync::Once,
 };
 
 use crate::{
     hooks::with_files,
+    program::{Opaque, PROGRAM},
     sys::{self, ENOENT},
     transactions::Kind,
-    wire::{SQLITE_FUNCTIONS, SQLITE_VARIABLE},
 };
-
-type Opaque = *mut c_void;
-type OnRow = unsafe extern "C" fn(Opaque, c_int, *mut *mut c_char, Opaque) -> c_int;
-type OnTrace = unsafe extern "C" fn(c_uint, Opaque, Opaque, Opaque) -> c_int;
 
 const OK: c_int = 0;
 const TRACE_STATEMENT: c_uint = 1;
 const TRACE_CLOSE: c_uint = 8;
-
-/// In the order of [`SQLITE_FUNCTIONS`].
-#[repr(C)]
-struct Functions {
-    auto_extension: unsafe extern "C" fn(unsafe extern "C" fn(Opaque, Opaque, Opaque) -> c_int) -> c_int,
-    cache_flush: unsafe extern "C" fn(Opaque) -> c_int,
-    exec: unsafe extern "C" fn(Opaque, *const c_char, Option<OnRow>, Opaque, Opaque) -> c_int,
-    rollback_hook: unsafe extern "C" fn(Opaque, Option<unsafe extern "C" fn(Opaque)>, Opaque) -> Opaque,
-    set_authorizer: unsafe extern "C" fn(Opaque, Opaque, Opaque) -> c_int,
-    total_changes: unsafe extern "C" fn(Opaque) -> i64,
-    trace: unsafe extern "C" fn(Opaque, c_uint, Option<OnTrace>, Opaque) -> c_int,
-}
-
-static SQLITE: LazyLock<Functions> = LazyLock::new(|| {
-    const AT_ENTRY: c_ulong = 9;
-    let entry = sys::getauxval(AT_ENTRY) as usize;
-    let distances = std::env::var(SQLITE_VARIABLE).unwrap_or_default();
-    let found = distances.split(',').filter_map(|it| Some(entry.wrapping_add(it.parse().ok()?)));
-    let addresses: [usize; SQLITE_FUNCTIONS.len()] =
-        Vec::from_iter(found).try_into().unwrap_or_else(|_| sys::die("finding SQLite", ENOENT));
-    // SAFETY: the node read them from this program's symbols, and the signatures are SQLite's public ones.
-    let functions: Functions = unsafe { std::mem::transmute(addresses) };
-    // SAFETY: SQLite is opening a file, so it is initialized, and holds no mutex that this takes.
-    if unsafe { (functions.auto_extension)(connected) } != OK {
-        sys::die("extending SQLite", ENOENT);
-    }
-    functions
-});
 
 thread_local! {
     /// The descriptor of the database that SQLite is opening.
@@ -70,7 +38,13 @@ struct Watched {
 
 /// Watches the connection that SQLite is making, whose database has just been given this descriptor.
 pub fn watch(fd: c_int) {
-    LazyLock::force(&SQLITE);
+    static EXTENDED: Once = Once::new();
+    EXTENDED.call_once(|| {
+        // SAFETY: SQLite is opening a file, so it is initialized, and holds no mutex that this takes.
+        if unsafe { (PROGRAM.auto_extension)(connected) } != OK {
+            sys::die("extending SQLite", ENOENT);
+        }
+    });
     OPENING.set(Some(fd));
 }
 
@@ -78,8 +52,8 @@ unsafe extern "C" fn connected(connection: Opaque, _error: Opaque, _routines: Op
     let Some(fd) = OPENING.take() else { return OK };
     let watched =
         Box::into_raw(Box::new(Watched { fd, connection, changes_before_transaction: Cell::new(0) })).cast();
-    (SQLITE.rollback_hook)(connection, Some(rolled_back), watched);
-    (SQLITE.trace)(connection, TRACE_STATEMENT | TRACE_CLOSE, Some(traced), watched)
+    (PROGRAM.rollback_hook)(connection, Some(rolled_back), watched);
+    (PROGRAM.trace)(connection, TRACE_STATEMENT | TRACE_CLOSE, Some(traced), watched)
 }
 
 unsafe extern "C" fn rolled_back(watched: Opaque) {
@@ -96,9 +70,13 @@ unsafe extern "C" fn traced(event: c_uint, watched: Opaque, _subject: Opaque, te
     let kind = match CStr::from_ptr(text.cast()).to_bytes() {
         b"BEGIN TRANSACTION" => Kind::Turn,
         b"SAVEPOINT _cf_savepoint_0" => Kind::Explicit,
+        b"RELEASE _cf_savepoint_0" => {
+            with_files(|files| files.closing_explicit_transaction(watched.fd));
+            return OK;
+        }
         _ => return OK,
     };
-    watched.changes_before_transaction.set((SQLITE.total_changes)(watched.connection));
+    watched.changes_before_transaction.set((PROGRAM.total_changes)(watched.connection));
     with_files(|files| files.opening_transaction(watched.fd, kind));
     OK
 }
@@ -106,8 +84,8 @@ unsafe extern "C" fn traced(event: c_uint, watched: Opaque, _subject: Opaque, te
 /// An instance that is reset closes with its transaction open. That is a loss only if there was something in it.
 unsafe fn closing(watched: &Watched) {
     let connection = watched.connection;
-    (SQLITE.rollback_hook)(connection, None, null_mut());
-    (SQLITE.trace)(connection, 0, None, null_mut());
+    (PROGRAM.rollback_hook)(connection, None, null_mut());
+    (PROGRAM.trace)(connection, 0, None, null_mut());
     if with_files(|files| files.is_writing(watched.fd)) && roll_back(watched) != Some(false) {
         with_files(|files| files.rolled_back(watched.fd));
     }
@@ -119,12 +97,12 @@ unsafe fn roll_back(&Watched { fd, connection, ref changes_before_transaction }:
     const SCHEMA: &CStr =
         c"PRAGMA schema_version; SELECT -count(*) FROM sqlite_master WHERE name IN ('_cf_KV', '_cf_METADATA')";
     // workerd's refuses any statement that it didn't start itself.
-    (SQLITE.set_authorizer)(connection, null_mut(), null_mut());
+    (PROGRAM.set_authorizer)(connection, null_mut(), null_mut());
     // It fails if a statement is still writing, and so has yet to count its rows.
     sum(connection, c"SAVEPOINT leasehold")?;
     // A row that is given the value it had is counted, but leaves no page to write.
-    let has_changed_rows = (SQLITE.total_changes)(connection) != changes_before_transaction.get()
-        && ((SQLITE.cache_flush)(connection) != OK || with_files(|files| files.has_uncommitted_pages(fd)));
+    let has_changed_rows = (PROGRAM.total_changes)(connection) != changes_before_transaction.get()
+        && ((PROGRAM.cache_flush)(connection) != OK || with_files(|files| files.has_uncommitted_pages(fd)));
     let schema = sum(connection, SCHEMA)?;
     sum(connection, c"ROLLBACK")?;
     Some(has_changed_rows || sum(connection, SCHEMA)? != schema)
@@ -137,6 +115,6 @@ unsafe fn sum(connection: Opaque, statements: &CStr) -> Option<i64> {
         number.map(|number| *sum.cast::<i64>() += number).is_none().into()
     }
     let mut sum = 0_i64;
-    ((SQLITE.exec)(connection, statements.as_ptr(), Some(add), (&raw mut sum).cast(), null_mut()) == OK)
+    ((PROGRAM.exec)(connection, statements.as_ptr(), Some(add), (&raw mut sum).cast(), null_mut()) == OK)
         .then_some(sum)
 }

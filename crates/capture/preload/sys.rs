@@ -20,6 +20,7 @@ mod arch {
     pub const CLOSE: i64 = 3;
     pub const FSTAT: i64 = 5;
     pub const MMAP: i64 = 9;
+    pub const MPROTECT: i64 = 10;
     pub const PREAD: i64 = 17;
     pub const PWRITE: i64 = 18;
     pub const WRITEV: i64 = 20;
@@ -70,6 +71,7 @@ mod arch {
     pub const SENDTO: i64 = 206;
     pub const SENDMSG: i64 = 211;
     pub const MMAP: i64 = 222;
+    pub const MPROTECT: i64 = 226;
     pub const O_DIRECTORY: i32 = 0o40000;
     pub const O_NOFOLLOW: i32 = 0o100000;
 

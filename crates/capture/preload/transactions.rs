@@ -12,14 +12,22 @@
 //! transaction. That covers every socket, whichever of workerd's paths wrote to it.
 //!
 //! A turn's writes may also be lost, as after `ctx.abort()`, with such bytes sent or still queued. The
-//! node hears of that before any more are sent, and breaks off the streams that they may be part of.
+//! node hears of that before any more are sent, and breaks off the streams that they may be part of. Streams
+//! that stay in the process need more: see [`Listeners`].
 
 use std::{
     collections::{HashMap, HashSet},
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use crate::{name::FileName, ring::Ring, wire::Tag};
+use crate::{
+    listeners::Listeners,
+    name::FileName,
+    program::Context,
+    ring::Ring,
+    sys,
+    wire::{LOST_TURN, Tag},
+};
 
 /// How long an explicit transaction is waited for in a process that is never idle.
 pub const LONGEST_PASSED_OVER: Duration = Duration::from_secs(2);
@@ -57,10 +65,22 @@ impl Stage {
 }
 
 struct Open {
+    /// Never 0.
+    number: u32,
+    /// Its instance's, unless workerd began it for a write of its own. JavaScript may still join it then.
+    context: Option<Context>,
+    /// Whether a stream may have been told of its writes.
+    has_told: bool,
     kind: Kind,
     stage: Stage,
     /// When a poll first found it open.
     polled: Option<Instant>,
+}
+
+impl Open {
+    fn is_writing(&self) -> bool {
+        matches!(self.stage, Stage::Writing | Stage::PassedOver)
+    }
 }
 
 #[derive(Default)]
@@ -69,11 +89,46 @@ pub struct Transactions {
     open: HashMap<FileName, Open>,
     /// The objects whose output the node has been told to hold.
     held: HashSet<FileName>,
+    last_number: u32,
+    pub listeners: Listeners,
 }
 
 impl Transactions {
-    pub fn begin(&mut self, database: FileName, kind: Kind) {
-        self.open.insert(database, Open { kind, stage: Stage::Writing, polled: None });
+    pub fn begin(&mut self, database: FileName, inode: u64, kind: Kind) {
+        self.last_number = self.last_number % u32::MAX + 1;
+        let (number, context) = (self.last_number, Context::running());
+        let has_told = self.listeners.has_hidden_source(context, inode);
+        self.open
+            .insert(database, Open { number, context, has_told, kind, stage: Stage::Writing, polled: None });
+    }
+
+    /// The number of the one that an instance is writing in.
+    pub fn number(&self, context: Context) -> Option<u32> {
+        self.open
+            .values()
+            .find(|open| open.is_writing() && open.context == Some(context))
+            .map(|open| open.number)
+    }
+
+    /// An instance has put something in a stream.
+    pub fn told(&mut self, context: Context) {
+        let may_be_its = |open: &&mut Open| open.is_writing() && open.context.is_none_or(|it| it == context);
+        for open in self.open.values_mut().filter(may_be_its) {
+            open.has_told = true;
+            if open.stage == Stage::PassedOver {
+                (open.stage, open.polled) = (Stage::Writing, None);
+            }
+        }
+    }
+
+    /// Whether the object, or a facet of it, may have acted on writes that another of them can still lose.
+    pub fn may_have_heard(&self, object: &FileName) -> bool {
+        self.open.iter().any(|(database, open)| {
+            open.has_told
+                && open.stage == Stage::Writing
+                && database.root() == *object
+                && self.listeners.may_hear(database)
+        })
     }
 
     /// It was committed, or its database was removed.
@@ -99,8 +154,7 @@ impl Transactions {
 
     /// The kind of a database's transaction, while it has the write lock.
     pub fn writing(&self, database: &FileName) -> Option<Kind> {
-        let open = self.open.get(database)?;
-        matches!(open.stage, Stage::Writing | Stage::PassedOver).then_some(open.kind)
+        self.open.get(database).filter(|open| open.is_writing()).map(|open| open.kind)
     }
 
     /// Ends those that are over. `lost` hears of each that was rolled back, before any of its output is let go.
@@ -110,9 +164,13 @@ impl Transactions {
         for (database, open) in &over {
             if let Stage::RolledBack { at_ms } = open.stage {
                 lost(database);
-                // The glue holds a facet's chunks for a turn's commit alone. Others may be in its object's streams.
-                let teller = if open.kind == Kind::Explicit { database.root() } else { *database };
-                ring.publish(Tag::Undone, &teller, at_ms, &[]);
+                if open.has_told && self.listeners.may_hear(database) {
+                    sys::exit(
+                        "an object was reset between putting a chunk in a stream and committing the writes before it",
+                        LOST_TURN,
+                    );
+                }
+                ring.publish(Tag::Undone, database, at_ms, &[]);
             }
         }
         over.iter().for_each(|(database, _)| self.release(database.root(), ring));

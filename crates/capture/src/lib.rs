@@ -15,11 +15,11 @@ mod wire;
 
 pub use record::{Edit, Event, FileId, Page, Record};
 pub use ring::{Answer, Answerer, Doorbell, Malformed, Ring};
-pub use symbols::locate_sqlite;
+pub use symbols::locate_functions;
 pub use wire::{FILES_FAILED, LOST_TURN, ON_DEMAND_BYTES};
 
 /// The shared library to preload. It expects [`Ring::new`]'s descriptors as numbers 3 and 4, and
-/// [`locate_sqlite`]'s variable.
+/// [`locate_functions`]'s variable.
 pub const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/capture.so"));
 
 const _: () = assert!(wire::MEMORY_FD == 3 && wire::DOORBELL_FD == 4);

@@ -47,7 +47,7 @@ pub enum Event<'a> {
     BareRemoval,
     /// While this is true, the object's output may be ahead of a commit that it depends on.
     Held(bool),
-    /// An instance has lost changes that it had not committed. The streams of this one may have told of them.
+    /// An instance has lost changes that it had not committed. Its streams may have told of them.
     Undone {
         file: FileId,
         at_ms: u64,

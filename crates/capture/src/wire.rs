@@ -33,12 +33,12 @@ pub const DOORBELL_FD: i32 = 4;
 
 /// The codes with which the library ends its process. The first is no fault of the tenant's code.
 pub const FILES_FAILED: i32 = 74;
-/// An instance was reset with a removal made, and the writes of its turn not committed.
+/// An instance was reset with writes uncommitted, after a removal or a chunk that can't be taken back.
 pub const LOST_TURN: i32 = 75;
 
 /// The library finds these functions of workerd's in an environment variable. That has each one's distance
 /// from the program's entry point, with commas between.
-pub const SQLITE_FUNCTIONS: [&str; 7] = [
+pub const FUNCTIONS: [&str; 9] = [
     "sqlite3_auto_extension",
     "sqlite3_db_cacheflush",
     "sqlite3_exec",
@@ -46,8 +46,10 @@ pub const SQLITE_FUNCTIONS: [&str; 7] = [
     "sqlite3_set_authorizer",
     "sqlite3_total_changes64",
     "sqlite3_trace_v2",
+    "_ZN7workerd9IoContext10hasCurrentEv",
+    "_ZN7workerd9IoContext7currentEv",
 ];
-pub const SQLITE_VARIABLE: &str = "LEASEHOLD_SQLITE";
+pub const FUNCTIONS_VARIABLE: &str = "LEASEHOLD_FUNCTIONS";
 
 #[repr(C)]
 pub struct Header {

@@ -9,7 +9,8 @@ use std::{
 };
 
 use leasehold_capture::{
-    Answer, Doorbell, Edit, Event, FileId, LIBRARY, LOST_TURN, Malformed, Page, Record, Ring, locate_sqlite,
+    Answer, Doorbell, Edit, Event, FileId, LIBRARY, LOST_TURN, Malformed, Page, Record, Ring,
+    locate_functions,
 };
 use leasehold_model::ObjectId;
 use leasehold_runtime::Tools;
@@ -132,7 +133,7 @@ impl Workerd {
         let process = Command::new("sh")
             .args(["-c", &format!("{setup} LD_PRELOAD=./capture.so exec \"$0\" {serve} 3<&0 4>&1 <&2 >&2")])
             .arg(&program)
-            .envs([locate_sqlite(&program).unwrap()])
+            .envs([locate_functions(&program).unwrap()])
             .current_dir(&folder)
             .stdin(Stdio::from(memory))
             .stdout(Stdio::from(bell))

@@ -19,8 +19,8 @@ pub struct Hosts {
     pub runtimes: Runtimes,
     pub dir: PathBuf,
     pub library: PathBuf,
-    /// The variable that tells the library where SQLite is.
-    sqlite: (String, String),
+    /// The variable that tells the library where workerd's functions are.
+    functions: (String, String),
 }
 
 /// A process's folder, with one inside it for each namespace.
@@ -38,8 +38,8 @@ impl Hosts {
         fs::create_dir_all(dir)?;
         let dir = dir.canonicalize()?;
         let library = library::install(&dir)?;
-        let sqlite = leasehold_capture::locate_sqlite(runtimes.workerd())?;
-        Ok(Self { runtimes, dir, library, sqlite })
+        let functions = leasehold_capture::locate_functions(runtimes.workerd())?;
+        Ok(Self { runtimes, dir, library, functions })
     }
 
     pub fn folder(&self, version: &Version) -> io::Result<Folder> {
@@ -58,7 +58,7 @@ impl Hosts {
             dir: dir.to_owned(),
             preload: self.library.clone(),
             fds: ring.into(),
-            env: vec![self.sqlite.clone()],
+            env: vec![self.functions.clone()],
             gate,
         }
     }

@@ -355,7 +355,7 @@ impl Residents {
             }
             Event::Undone { file, at_ms } => {
                 self.undone_at_ms = Some(at_ms);
-                // The glue holds a facet's chunks for their commit, so its object's streams have none of them.
+                // Had a facet told a stream of them, its process would have ended.
                 let holding = self.by_key.get_mut(&key).and_then(|r| r.holding.as_mut());
                 if let Some(holding) = holding.filter(|_| file == FileId::DATABASE) {
                     holding.undone_turns += 1;

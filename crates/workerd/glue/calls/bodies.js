@@ -106,7 +106,7 @@ function sendWatched(args, isGlobal, send) {
 }
 
 /** @param {any} body */
-function mayBeIterated(body) {
+export function mayBeIterated(body) {
   if (typeof body !== "object" || !body || body instanceof BodyStream || ArrayBuffer.isView(body)) return false;
   return !(body instanceof Fields || body instanceof Parameters) && (Symbol.asyncIterator in body || Symbol.iterator in body);
 }

@@ -3,7 +3,7 @@
 
 import { namedId } from "leasehold:namespaces";
 import { apply, defineProperty, deleteProperty, getPrototypeOf, ownKeys } from "leasehold:primordials";
-import { gateStreamsOfFacets } from "leasehold:streams";
+import { watchStreamsOfFacets } from "leasehold:streams";
 
 const MARK = "__leasehold_facet";
 
@@ -27,7 +27,7 @@ export function markFacets({ facets }) {
   const prototype = getPrototypeOf(facets);
   // Only a class that has a namespace is wrapped by the glue, which takes the mark off again.
   prototype.get = changing(prototype.get, (options) => {
-    gateStreamsOfFacets();
+    watchStreamsOfFacets();
     const isWrapped = typeof options?.class === "function" && options.class.idFromName;
     return isWrapped ? { class: options.class({ props: { [MARK]: true } }), id: options.id } : options;
   });

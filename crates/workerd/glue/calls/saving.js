@@ -1,15 +1,16 @@
 // Waits for saving where workerd doesn't: in `storage.sync()` and in a pipe to a socket.
 
+import { WHICH_TRANSACTION, say } from "leasehold:library";
 import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf } from "leasehold:primordials";
-import { EXPECTS_BYTES, hasStreamConstructors } from "leasehold:streams";
+import { EXPECTS_BYTES } from "leasehold:streams";
 
 /** Any request that the node answers itself will do, since it passes the gate first. This one asks nothing. */
 const SAVED = "http://failures.leasehold.invalid/";
 
-const REMEMBERED_MICROTASKS = 200;
-
 const send = globalThis.fetch.bind(globalThis);
 let isInstalled = false;
+/** @type {WeakMap<object, number>} Each storage that was emptied, and has been given no key or alarm since, with the transaction that was in. */
+const emptied = new WeakMap();
 
 const [Readable, Transform, Writable] = [ReadableStream, TransformStream, WritableStream];
 
@@ -102,34 +103,31 @@ function gatePipes() {
 function letObjectsDestroyThemselves(storagePrototype, contextPrototype) {
   const { deleteAlarm, deleteAll } = storagePrototype;
   const { abort, blockConcurrencyWhile } = contextPrototype;
-  /** @type {any} A storage that was emptied in this turn, and has been given no key or alarm since. */
-  let emptied;
 
-  /** Microtasks never outlast their turn, so an abort can't delete what a later one has committed. */
-  async function rememberForTheTurn(/** @type {object} */ storage) {
-    emptied = storage;
-    for (let step = 0; step < REMEMBERED_MICROTASKS; step++) await undefined;
-    emptied = undefined;
-  }
-
-  function hasData() {
+  /** @param {DurableObjectStorage} storage */
+  function hasData({ sql, kv }) {
     try {
-      const tables = emptied.sql.exec("SELECT 1 FROM sqlite_master WHERE name NOT IN ('_cf_METADATA', '_cf_KV') LIMIT 1");
-      return tables.toArray().length > 0 || [...emptied.kv.list({ limit: 1 })].length > 0;
+      const tables = sql.exec("SELECT 1 FROM sqlite_master WHERE name NOT IN ('_cf_METADATA', '_cf_KV') LIMIT 1");
+      return tables.toArray().length > 0 || [...kv.list({ limit: 1 })].length > 0;
     } catch {
       // Its class has no SQL.
       return false;
     }
   }
 
-  /** @param {DurableObjectState} ctx It is about to be reset. */
+  /**
+   * It acts only while that transaction is open, so it can't delete what has been committed since.
+   * @param {DurableObjectState} ctx It is about to be reset.
+   */
   function finishDeleting(ctx) {
     try {
-      if (emptied === ctx.storage && !hasData()) for (const remove of [deleteAlarm, deleteAll]) apply(remove, emptied, []);
+      const { storage } = ctx;
+      const transaction = emptied.get(storage);
+      if (!transaction || transaction !== say(WHICH_TRANSACTION) || hasData(storage)) return;
+      for (const remove of [deleteAlarm, deleteAll]) apply(remove, storage, []);
     } catch {
       // The storage is broken already.
     }
-    emptied = undefined;
   }
 
   for (const name of ["put", "setAlarm", "transaction"]) {
@@ -137,7 +135,7 @@ function letObjectsDestroyThemselves(storagePrototype, contextPrototype) {
     Object.assign(storagePrototype, {
       /** @param {unknown[]} args */
       [name](...args) {
-        emptied = undefined;
+        emptied.delete(this);
         return apply(native, this, args);
       },
     });
@@ -146,7 +144,7 @@ function letObjectsDestroyThemselves(storagePrototype, contextPrototype) {
     /** @param {unknown[]} args */
     deleteAll(...args) {
       const deleted = apply(deleteAll, this, args);
-      void rememberForTheTurn(this);
+      emptied.set(this, say(WHICH_TRANSACTION));
       return deleted;
     },
   });
@@ -179,11 +177,21 @@ function letObjectsDestroyThemselves(storagePrototype, contextPrototype) {
   });
 }
 
+/**
+ * A reset that the object didn't ask for keeps its alarm.
+ * @param {DurableObjectState} ctx
+ * @param {string} reason
+ */
+export function abortByOrder(ctx, reason) {
+  emptied.delete(ctx.storage);
+  ctx.abort(reason);
+}
+
 /** @param {DurableObjectState} anyContext */
 export function waitForSaving(anyContext) {
   if (isInstalled) return;
   isInstalled = true;
-  if (hasStreamConstructors) gatePipes();
+  if (Cloudflare.compatibilityFlags.streams_enable_constructors) gatePipes();
   const prototype = getPrototypeOf(anyContext.storage);
   if (!Cloudflare.compatibilityFlags.delete_all_deletes_alarm) letObjectsDestroyThemselves(prototype, getPrototypeOf(anyContext));
   const native = prototype.sync;

@@ -76,6 +76,16 @@ class Store extends DurableObject {
     if (way === "busyAround") return busily(() => facets.delete("copy"));
   }
 
+  waitAndAbort(isDeletionFirst) {
+    const steps = [() => this.fill(10), () => this.ctx.facets.delete("copy")];
+    return this.ctx.storage.transaction(async () => {
+      for (const step of isDeletionFirst ? steps.reverse() : steps) step();
+      await scheduler.wait(20);
+      await this.env.ROOTS.getByName("another").version();
+      this.ctx.abort();
+    });
+  }
+
   // While it runs, the loop is never idle.
   async spin() {
     for (this.isSpinning = true; this.isSpinning; ) await scheduler.wait(0);
@@ -146,10 +156,24 @@ export class Root extends Store {
 
   alarm() {}
 
-  async destroy() {
+  // Its alarm is an earlier turn's, and so is the data of the facet that it has made since.
+  async emptyThenAbort() {
+    await this.ctx.storage.setAlarm(Date.now() + 3_600_000);
+    await this.ctx.storage.deleteAll();
+    await this.store("left").fill(7);
+    await this.ctx.storage.delete("no such key");
+    this.ctx.abort();
+  }
+
+  async hasAlarm() {
+    return (await this.ctx.storage.getAlarm()) !== null;
+  }
+
+  async destroy(awaits) {
     await this.ctx.storage.setAlarm(Date.now() + 3_600_000);
     await this.ctx.storage.sync();
     await this.ctx.storage.deleteAll();
+    for (let step = 0; step < awaits; step++) await undefined;
     this.ctx.abort();
   }
 }

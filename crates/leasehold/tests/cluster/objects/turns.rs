@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use leasehold_testbed::{Reply, expected_failure_at_times};
+use leasehold_testbed::Reply;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use reqwest::Method;
 use serde::Serialize;
@@ -186,8 +186,19 @@ async fn a_transaction_that_deletes_a_facet_may_await_a_call_in_a_busy_process()
     assert!(rig.try_to(json!(["wait", "busy", 10])).await.is_some(), "it failed with no deletion");
     let answer = rig.try_to(json!(["wait", "busyAround", 20]));
     let answer = tokio::time::timeout(Duration::from_secs(15), answer).await;
-    let check = async { assert!(answer.expect("the deletion stalled it").is_some()) };
-    expected_failure_at_times("the deletion stalled it", check).await;
+    assert!(answer.expect("the deletion stalled it").is_some());
+    let state = rig.state().await;
+    assert_eq!((state["root"], state["copy"]), (20, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_deletes_a_facet_and_awaits_is_whole_or_absent() {
+    let rig = Rig::start().await;
+    for is_deletion_first in [false, true] {
+        let before = rig.fill(1).await;
+        assert!(rig.try_to(json!(["waitAndAbort", is_deletion_first])).await.is_none());
+        assert_eq!(rig.state().await, before);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -195,9 +206,12 @@ async fn an_object_may_delete_itself_and_abort() {
     // At the first date, `deleteAll()` keeps the alarm.
     for date in ["2026-01-01", "2026-12-01"] {
         let rig = Rig::at(date).await;
-        rig.fill(1).await;
-        rig.try_to(json!(["destroy"])).await;
-        assert!(rig.state().await.values().all(|version| *version == 0), "{date}");
+        for awaits in [0, 100_000] {
+            rig.fill(1).await;
+            rig.try_to(json!(["destroy", awaits])).await;
+            assert!(rig.state().await.values().all(|version| *version == 0), "{date}, {awaits} awaits");
+            assert_eq!(rig.insist(json!(["hasAlarm"])).await, false);
+        }
         let turn = Turn {
             store: "root",
             change: Change::Replace,
@@ -207,6 +221,14 @@ async fn an_object_may_delete_itself_and_abort() {
         };
         rig.check(10, &[turn], false, None).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_abort_in_a_later_turn_than_a_deletion_deletes_nothing() {
+    let rig = Rig::at("2026-01-01").await;
+    rig.try_to(json!(["emptyThenAbort"])).await;
+    assert_eq!(rig.state().await["left"], 7);
+    assert_eq!(rig.insist(json!(["hasAlarm"])).await, true);
 }
 
 #[tokio::test(flavor = "multi_thread")]

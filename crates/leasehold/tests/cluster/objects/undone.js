@@ -4,6 +4,20 @@ import { DurableObject, WorkerEntrypoint } from "cloudflare:workers";
 
 const bytes = (text) => new TextEncoder().encode(text);
 
+/** One that must outlive the seller's process is another function's. */
+const hearerOf = (env, name) => (name.startsWith("far") ? env.FAR_HEARERS : env.HEARERS).getByName(name);
+let processLife;
+
+async function insist(call) {
+  for (;;) {
+    try {
+      return await call();
+    } catch (error) {
+      if (!error.retryable) throw error;
+    }
+  }
+}
+
 /** The ways for JavaScript to make a stream. Each gives one that begins with "open", and how to add a last chunk. */
 const KINDS = {
   source(type) {
@@ -78,7 +92,9 @@ export class Hearer extends DurableObject {
   }
 
   async until(what) {
-    while (what === "over" ? !this.isOver : !this.heard) await scheduler.wait(1);
+    // A call that had passed the gate of a process that has ended may still be on its way.
+    if (what === "now") await scheduler.wait(10);
+    else while (what === "over" ? !this.isOver : !this.heard) await scheduler.wait(1);
     return this.heard;
   }
 
@@ -89,7 +105,7 @@ export class Hearer extends DurableObject {
 
 export class Service extends WorkerEntrypoint {
   listen(stream, name) {
-    return this.env.HEARERS.getByName(name).listen(stream.pipeThrough(new TransformStream()));
+    return hearerOf(this.env, name).listen(stream.pipeThrough(new TransformStream()));
   }
 
   async fetch({ body, url }) {
@@ -100,7 +116,7 @@ export class Service extends WorkerEntrypoint {
 
   // It outlives its caller, and passes on what it reads in calls of its own.
   listenLater(stream, name) {
-    const hearer = this.env.HEARERS.getByName(name);
+    const hearer = hearerOf(this.env, name);
     const read = async () => {
       for await (const chunk of stream) await hearer.hear(chunk);
     };
@@ -111,8 +127,8 @@ export class Service extends WorkerEntrypoint {
 
 export class Part extends DurableObject {
   async open({ way, kind = "source", isSized, name }) {
-    const { HEARERS, SERVICE, KV, R2 } = this.env;
-    const hearer = HEARERS.getByName(name);
+    const { SERVICE, KV, R2 } = this.env;
+    const hearer = hearerOf(this.env, name);
     const [stream, finish] = await KINDS[kind]();
     this.finish = finish;
     const body = isSized || way === "r2" ? stream.pipeThrough(new FixedLengthStream("openSOLD".length)) : stream;
@@ -135,7 +151,7 @@ export class Part extends DurableObject {
     this.sent = ways[way]().catch(() => {});
   }
 
-  async sell(ending) {
+  async sell(ending, isSilent) {
     const { storage } = this.ctx;
     const work = async () => {
       storage.kv.put("sold", true);
@@ -143,7 +159,7 @@ export class Part extends DurableObject {
         storage.sql.exec(`CREATE TABLE parent (id INTEGER PRIMARY KEY);
           CREATE TABLE child (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED); INSERT INTO child VALUES (1)`);
       }
-      this.finish?.("SOLD");
+      if (!isSilent) this.finish?.("SOLD");
       for (let step = 0; step < 100; step++) await Promise.resolve();
       if (ending === "abort" || ending === "transaction") this.ctx.abort();
       if (ending === "throw") throw new Error("thrown");
@@ -160,8 +176,21 @@ export class Part extends DurableObject {
     return new Response(body.pipeThrough(new FixedLengthStream("SOLD".length)));
   }
 
+  sellSilently(ending) {
+    return this.sell(ending, true);
+  }
+
+  // The transaction has been idle before it sells.
+  sellLate() {
+    return this.ctx.storage.transaction(async () => {
+      this.ctx.storage.kv.put("begun", true);
+      await scheduler.wait(20);
+      await this.sell("abort");
+    });
+  }
+
   listenLater([stream, name]) {
-    const hearer = this.env.HEARERS.getByName(name);
+    const hearer = hearerOf(this.env, name);
     const read = async () => {
       for await (const chunk of stream) {
         this.ctx.storage.kv.put("heard", new TextDecoder().decode(chunk));
@@ -169,6 +198,12 @@ export class Part extends DurableObject {
       }
     };
     read().catch(() => {}).then(() => hearer.listen([]));
+  }
+
+  // A pump asks for the next chunk before its reader has the last.
+  count() {
+    let count = 0;
+    return new ReadableStream({ pull: (news) => (this.ctx.storage.kv.put("count", ++count), news.enqueue(bytes("more"))) });
   }
 
   rewriteTwice() {
@@ -191,18 +226,22 @@ export class Seller extends Part {
     return (isFacet ? this.ctx.facets.get("part", () => ({ class: this.ctx.exports.Part })) : this)[method](argument);
   }
 
-  // What it reads from its facet goes on in a call of its own.
+  // What it reads from its facet is stored, or goes on in calls of its own.
   async relay(plan) {
     const request = new Request("http://part/", { method: "POST", body: JSON.stringify(plan) });
     const stream = plan.way === "fetched" ? (await this.on(true, "fetch", request)).body : await this.on(true, "open", plan);
-    const hearer = this.env.HEARERS.getByName(plan.name);
+    const hearer = hearerOf(this.env, plan.name);
     let heard = "";
     const read = async () => {
-      for await (const chunk of stream) heard += new TextDecoder().decode(chunk);
+      for await (const chunk of stream) {
+        heard += new TextDecoder().decode(chunk);
+        if (plan.isStored) this.ctx.storage.kv.put("heard", heard);
+        else hearer.hear(chunk);
+      }
     };
     const reading = read().catch(() => {});
     while (!heard) await scheduler.wait(1);
-    await this.on(true, "sell", plan.ending).catch(() => {});
+    await this.on(true, plan.method ?? "sell", plan.ending).catch(() => {});
     await reading;
     await hearer.listen([bytes(heard)]);
   }
@@ -215,6 +254,13 @@ export class Seller extends Part {
     storage.sql.exec("CREATE TABLE seats (id PRIMARY KEY); INSERT OR ROLLBACK INTO seats VALUES (1), (1)");
   }
 
+  async stopCounting() {
+    const reader = (await this.on(true, "count")).getReader();
+    for (let chunk = 0; chunk < 3; chunk++) await reader.read();
+    this.ctx.facets.abort("part", "enough");
+    return "stopped";
+  }
+
   async reportFailures() {
     const hearer = this.env.HEARERS.getByName("reports");
     for (let round = 0; round < 20; round++) {
@@ -225,6 +271,10 @@ export class Seller extends Part {
 
   rewriteTwiceInFacet() {
     return this.on(true, "rewriteTwice");
+  }
+
+  processLife() {
+    return (processLife ??= crypto.randomUUID());
   }
 
   life() {
@@ -253,27 +303,31 @@ export default {
       return new Response(await answer.then((it) => it.text()).catch(() => "no answer"));
     }
     if (request.method === "GET") return Response.json(await env.SELLERS.getByName(pathname)[pathname.slice(1)]());
-    const plan = { ...(await request.json()), name: crypto.randomUUID() };
+    const plan = await request.json();
+    plan.name = (plan.mayRestart ? "far-" : "") + crypto.randomUUID();
     const { way, name, isFacet, ending, meanwhile } = plan;
-    const [seller, hearer] = [() => env.SELLERS.getByName(name), env.HEARERS.getByName(name)];
+    const [seller, hearer] = [() => env.SELLERS.getByName(name), hearerOf(env, name)];
+    const life = await seller().processLife();
     const stored = {
       kv: () => env.KV.get(name),
       r2: async () => (await env.R2.get(name))?.text(),
       cache: async () => (await caches.default.match(`http://cache.test/${name}`))?.text(),
     }[way];
     if (way === "parent" || way === "fetched") {
-      await seller().relay(plan);
+      await seller().relay(plan).catch(() => {});
     } else {
       const returned = await seller().on(isFacet, "open", plan);
       if (returned) hearer.listen(returned).catch(() => {});
       await (stored ? scheduler.wait(20) : hearer.until("open"));
       if (meanwhile) await env.SELLERS.getByName(meanwhile === "its facet" ? name : "another").on(true, "sell", plan.loss ?? "abort").catch(() => {});
-      await seller().on(isFacet, "sell", ending).catch(() => {});
+      await seller().on(isFacet, plan.method ?? "sell", ending).catch(() => {});
     }
-    const isSold = await seller().on(isFacet, "isSold");
+    const isSold = await insist(() => seller().on(isFacet, "isSold"));
+    const hasRestarted = life !== (await seller().processLife());
     // A facet that was listening is reset with its parent, and may have stored what it heard.
-    const isOver = way === "facet" && !isSold;
-    const heard = await (stored ? stored() : isOver ? `${await seller().on(true, "heard")} ${await hearer.until("open")}` : hearer.until("over"));
-    return Response.json({ hasHeard: heard?.includes("SOLD") ?? false, isSold });
+    const isOver = hasRestarted || (way === "facet" && !isSold);
+    const kept = await seller().on(way === "facet", "heard");
+    const heard = `${kept} ${await (stored ? stored() : hearer.until(isOver ? "now" : "over"))}`;
+    return Response.json({ hasHeard: heard.includes("SOLD"), isSold, hasRestarted });
   },
 };

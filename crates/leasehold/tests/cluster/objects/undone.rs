@@ -1,6 +1,6 @@
 //! No stream tells of a write that is then lost, however it leaves its object. Other output goes on.
 
-use leasehold_testbed::{api_result, client, expected_failure, expected_failure_at_times};
+use leasehold_testbed::{api_result, client, expected_failure};
 use reqwest::Method;
 
 use super::*;
@@ -15,8 +15,12 @@ async fn start() -> (Fleet, App) {
     };
     let kv = create("/storage/kv/namespaces", json!({"title": "news"})).await;
     create("/r2/buckets", json!({"name": "news"})).await;
-    let script = Script::new("undone", include_str!("undone.js"))
-        .set("compatibility_date", json!("2026-12-01"))
+    let script =
+        |name| Script::new(name, include_str!("undone.js")).set("compatibility_date", json!("2026-12-01"));
+    fleet.deploy(script("far").object("HEARERS", "Hearer")).await;
+    let far = json!({"type": "durable_object_namespace", "name": "FAR_HEARERS", "class_name": "Hearer", "script_name": "far"});
+    let script = script("undone")
+        .binding(far)
         .object("SELLERS", "Seller")
         .object("HEARERS", "Hearer")
         .binding(json!({"type": "service", "name": "SERVICE", "service": "undone", "entrypoint": "Service"}))
@@ -26,13 +30,17 @@ async fn start() -> (Fleet, App) {
     (fleet, app)
 }
 
-/// The sale is heard of if it is saved, and only then.
-async fn check(app: &App, plan: Value) {
+/// The sale is heard of if it is saved, and only then. The process goes on, unless it may have been heard of there.
+async fn check(app: &App, mut plan: Value) {
     let is_sold = plan["ending"] == "return";
+    let may_stay_inside = plan["isFacet"] == true || plan["way"] == "loopback" || plan["way"] == "generator";
+    let may_restart = !is_sold && may_stay_inside && plan["method"] != "sellSilently";
+    plan["mayRestart"] = may_restart.into();
     let seen = app.post("/", plan.to_string()).await.ok().json();
     assert_eq!(seen["isSold"], is_sold, "{plan}");
     assert!(is_sold || seen["hasHeard"] == false, "an undone write was heard of: {plan}");
     assert!(!is_sold || seen["hasHeard"] == true, "the stream was broken off: {plan}");
+    assert!(may_restart || seen["hasRestarted"] == false, "the process was restarted: {plan}");
 }
 
 async fn check_ways(ways: &[&str]) {
@@ -110,7 +118,7 @@ async fn a_facets_lost_write_breaks_no_stream_of_its_parent() {
 async fn a_facets_lost_transaction_breaks_no_stream_of_its_parent() {
     let (_fleet, app) = start().await;
     let plan = json!({"way": "result", "ending": "return", "meanwhile": "its facet", "loss": "transaction"});
-    expected_failure("the stream was broken off", check(&app, plan)).await;
+    check(&app, plan).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -137,13 +145,11 @@ async fn a_facets_stream_that_a_pipe_has_let_go_tells_of_no_lost_write() {
     }
 }
 
-/// An object's streams have no fronts, and so are stock workerd's.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_facet_may_chain_rewriters_in_a_block() {
     let (_fleet, app) = start().await;
     assert_eq!(app.get_when_served("/rewriteTwice").await.json(), "");
-    let text = app.get("/rewriteTwiceInFacet").await.ok().json();
-    expected_failure("stalled", async { assert_eq!(text, "") }).await;
+    assert_eq!(app.get("/rewriteTwiceInFacet").await.ok().json(), "");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -165,6 +171,16 @@ async fn a_turn_that_is_lost_after_a_removal_resets_no_other_object() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn aborting_a_facet_that_streams_its_writes_resets_no_other_object() {
+    let (_fleet, app) = start().await;
+    let life = app.get_when_served("/life").await.json();
+    app.get("/stopCounting").await;
+    let later = app.get_when_served("/life").await.json();
+    expected_failure("a neighbour was reset", async { assert!(later == life, "a neighbour was reset") })
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_parent_may_pass_a_stream_as_soon_as_it_has_caught_a_facets_failure() {
     let (_fleet, app) = start().await;
     assert_eq!(app.get("/reportFailures").await.ok().json(), "!".repeat(20));
@@ -174,8 +190,36 @@ async fn a_parent_may_pass_a_stream_as_soon_as_it_has_caught_a_facets_failure() 
 async fn a_stream_tells_an_entrypoint_in_its_own_process_of_no_lost_write() {
     let (_fleet, app) = start().await;
     check_kinds(&app, json!({"way": "loopback", "isFacet": true})).await;
-    let plan = json!({"way": "loopback", "ending": "abort"});
-    expected_failure_at_times("an undone write was heard of", check(&app, plan)).await;
+    check_kinds(&app, json!({"way": "loopback"})).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_parent_stores_nothing_of_its_facets_lost_write() {
+    let (_fleet, app) = start().await;
+    for way in ["parent", "fetched"] {
+        for ending in ENDINGS {
+            check(&app, json!({"way": way, "isFacet": true, "isStored": true, "ending": ending})).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_has_waited_tells_of_no_write_that_it_loses_at_once() {
+    let (_fleet, app) = start().await;
+    for (way, is_facet) in [("parent", true), ("result", true), ("loopback", false)] {
+        check(&app, json!({"way": way, "isFacet": is_facet, "method": "sellLate", "ending": "abort"})).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_turn_that_put_nothing_in_its_open_stream_restarts_no_process() {
+    let (_fleet, app) = start().await;
+    for (way, is_facet) in [("parent", true), ("loopback", true), ("loopback", false)] {
+        for ending in ["abort", "throw", "violate"] {
+            check(&app, json!({"way": way, "isFacet": is_facet, "method": "sellSilently", "ending": ending}))
+                .await;
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 import { suite } from "../runner.js";
 import fetches from "./fetch.js";
-import fronts from "./fronts.js";
+import facetStreams from "./facet-streams.js";
 import handlers from "./handlers.js";
 import ids from "./ids.js";
 import lifecycle from "./lifecycle.js";
@@ -19,4 +19,4 @@ export { Baseless, Bound, Field, Frozen, FrozenField, FrozenGetter, Getter, Hidd
 export { Desk } from "./properties.js";
 export { Sockets } from "./sockets.js";
 
-export default suite({ ...fetches, ...fronts, ...handlers, ...ids, ...lifecycle, ...order, ...packed, ...passing, ...pipes, ...properties, ...rpc, ...sockets, ...streams, ...stubs });
+export default suite({ ...fetches, ...facetStreams, ...handlers, ...ids, ...lifecycle, ...order, ...packed, ...passing, ...pipes, ...properties, ...rpc, ...sockets, ...streams, ...stubs });

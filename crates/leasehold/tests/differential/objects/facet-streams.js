@@ -1,4 +1,4 @@
-// A facet's streams are behind the glue's fronts.
+// A facet's streams, which the glue watches.
 
 import { outcome, outcomes } from "../runner.js";
 import { chunks, digest, inFacet, until } from "./classes.js";

@@ -1,0 +1,47 @@
+//! What the glue says to this library in the middle of a turn. `workerd/glue/calls/library.js` is the other end.
+//!
+//! JavaScript can make no call of its own. But V8 calls `mprotect` on a resizable buffer each time that it grows,
+//! so the glue leaves a message at the start of one, and grows it by a byte.
+
+/// A whole number of pages on any machine.
+pub const MAILBOX_BYTES: usize = 64 << 10;
+const LABEL: [u8; 16] = *b"leasehold's mail";
+
+pub enum Message {
+    /// The running instance is putting something in a stream.
+    Chunk,
+    /// It has made a stream whose chunks the glue can't see.
+    HiddenSource,
+    /// An entrypoint of this process may be called from now on.
+    Entrypoint,
+    /// Asks for the number of the transaction that it is writing in, or 0.
+    WhichTransaction,
+}
+
+#[repr(C)]
+pub struct Mailbox {
+    label: [u8; 16],
+    /// It is cleared to show that it was heard.
+    message: u32,
+    reply: u32,
+}
+
+impl Mailbox {
+    /// Nothing, if this is some other memory.
+    pub fn message(&self) -> Option<Message> {
+        if self.label != LABEL {
+            return None;
+        }
+        match self.message {
+            1 => Some(Message::Chunk),
+            2 => Some(Message::HiddenSource),
+            3 => Some(Message::Entrypoint),
+            4 => Some(Message::WhichTransaction),
+            _ => None,
+        }
+    }
+
+    pub fn answer(&mut self, reply: u32) {
+        (self.message, self.reply) = (0, reply);
+    }
+}
