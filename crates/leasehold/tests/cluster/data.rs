@@ -3,6 +3,7 @@
 pub mod backups;
 mod damaged;
 mod files;
+mod golden;
 mod in_place;
 mod late;
 mod lost_bucket;
@@ -17,7 +18,7 @@ use std::{
 };
 
 use leasehold_testbed::{
-    Account, App, Child, Cluster, Process, Scratch, Script, client, eventually, fails, succeeds, tools,
+    App, Child, Cluster, Process, Scratch, Script, client, eventually, fails, succeeds, tools,
 };
 use rusqlite::Connection;
 use serde_json::{Value, json};
@@ -213,30 +214,8 @@ fn copy_folder(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
 }
 
+/// It has an estate, packs from two nodes, a checkpoint, and commits that are only in a log. [`golden`] has later ones.
 const GOLDEN_BUCKET: &str = "crates/leasehold/tests/golden-bucket-v1";
-
-/// The bucket has an estate, packs from two nodes, a checkpoint, and commits that are only in a log.
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "run it once for each new stored format, and keep the older buckets"]
-async fn make_the_golden_bucket() {
-    let scratch = Scratch::default();
-    let (dev, file, app) = dev_on_folder(&scratch).await;
-    let account: Account = serde_json::from_value(file.clone()).unwrap();
-    account.upload(&client(), &notes("notes")).await.unwrap();
-    let write = async |note: &'static str| {
-        for user in 0..6 {
-            read(&app, &format!("user{user}")).await;
-            app.post(&format!("/user{user}"), note).await.ok();
-        }
-    };
-    write("first").await;
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-    write("second").await;
-    Process::with_pid(file["nodes"][1]["pid"].as_u64().unwrap() as u32).kill();
-    write("third").await;
-    dev.process.family().into_iter().for_each(Process::kill);
-    copy_folder(&scratch.join("bucket"), &tools::repository(GOLDEN_BUCKET));
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_bucket_of_the_first_format_is_verified_exported_and_served() {

@@ -50,7 +50,7 @@ pub fn all(ids: std::ops::Range<u64>) -> [Vec<u64>; 3] {
 }
 
 /// A function `site` whose asset `/a.txt` says "hi".
-async fn deploy_site(shop: &Shop) {
+pub async fn deploy_site(shop: &Shop) {
     let manifest = json!({"manifest": {"/a.txt": {"hash": "aa", "size": 2}}});
     let session = shop.api(Method::POST, "/workers/scripts/site/assets-upload-session", manifest).await;
     let mut uploader = shop.account.clone();

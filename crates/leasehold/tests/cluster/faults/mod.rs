@@ -19,7 +19,7 @@ mod overload;
 mod regions;
 mod restarts;
 mod saturation;
-mod scribes;
+pub mod scribes;
 mod services;
 mod stale;
 mod store;

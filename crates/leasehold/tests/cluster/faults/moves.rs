@@ -11,12 +11,19 @@ async fn redirects(fleet: &Fleet, node: &Member) -> [f64; 2] {
     [all, fleet.metric(node, "leasehold_calls_redirected_twice_total").await]
 }
 
-/// `LEASEHOLD_UPGRADE_FROM` is the path of the `leasehold` that the cluster starts on, if not this build.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fifth_more_nodes_are_added_and_then_every_process_is_upgraded_in_turn() {
-    let old = std::env::var_os("LEASEHOLD_UPGRADE_FROM").map(PathBuf::from);
+    grow_and_roll(tools::last_release()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fifth_more_nodes_are_added_and_then_every_process_is_restarted_in_turn() {
+    grow_and_roll(tools::leasehold()).await;
+}
+
+async fn grow_and_roll(from: PathBuf) {
     let mut fleet = Fleet::empty(Minio::steady().await);
-    fleet.binary = old.unwrap_or_else(tools::leasehold);
+    fleet.binary = from;
     fleet.replenish(3, 5).await;
     let mut trial = Trial::on(fleet, 400.0).await;
     let (from, before) = (trial.second(), trial.fleet.status().await);

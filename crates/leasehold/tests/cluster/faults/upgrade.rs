@@ -1,12 +1,31 @@
 //! A cluster rolls from the last release to this build under load, and loses a node while both run.
 
-use leasehold_testbed::{EVERY_NODE, Fleet, Launch, Minio, Trial, succeeds, tools};
+use leasehold_model::Format;
+use leasehold_testbed::{
+    EVERY_NODE, Fleet, Launch, Member, Minio, Trial, eventually, fails, succeeds, tools,
+};
 
-use super::scribes::{scribes, scribes_in_bucket};
+use super::scribes::scribes;
 use crate::{
     data::backups::{all, offline, stock, stocked},
     services::Shop,
 };
+
+const UPGRADE_WAIT: f64 = 3.0;
+
+fn raising_soon() -> Launch {
+    Launch::default().env("LEASEHOLD_UPGRADE_WAIT", UPGRADE_WAIT)
+}
+
+async fn format_rises(fleet: &Fleet) {
+    let has_risen = async || fleet.status().await["format"]["current"] == Format::NEWEST.0;
+    eventually("the format rises", async || has_risen().await.then_some(())).await;
+}
+
+async fn logs(member: &Member, words: &str) {
+    eventually(words, async || std::fs::read_to_string(&member.log).ok()?.contains(words).then_some(()))
+        .await;
+}
 
 async fn upgrade_node(trial: &mut Trial, node: usize) {
     trial.shun(trial.fleet.nodes[node].address).await;
@@ -32,16 +51,16 @@ async fn upgrade_coordinators(trial: &mut Trial) {
     for coordinator in 0..3 {
         trial.note(&format!("coordinator {coordinator} is upgraded"));
         trial.fleet.coordinators[coordinator].terminate().await;
-        trial.fleet.add_coordinator(Launch::default()).await.ready().await;
+        trial.fleet.add_coordinator(raising_soon()).await.ready().await;
         trial.run_for(2.0).await;
     }
 }
 
 /// A stocked cluster of the last release under load. Processes that start from now on are of this build.
 async fn last_release(nodes: usize) -> Trial {
-    // Release 0.2.1 deals every group to every node.
+    let release = tools::last_release();
     let mut fleet = Fleet::empty(Minio::steady().await).with_group_width(EVERY_NODE);
-    fleet.binary = std::env::var_os("LEASEHOLD_UPGRADE_FROM").expect("LEASEHOLD_UPGRADE_FROM").into();
+    fleet.binary = release;
     fleet.replenish(3, nodes).await;
     let shop = Shop::on(fleet).await;
     stock(&shop, 0..11).await;
@@ -51,7 +70,6 @@ async fn last_release(nodes: usize) -> Trial {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs LEASEHOLD_UPGRADE_FROM, the path of the last release's `leasehold`"]
 async fn nodes_and_then_coordinators_are_upgraded_and_nodes_die_halfway() {
     let mut trial = last_release(4).await;
     upgrade_node(&mut trial, 0).await;
@@ -63,6 +81,7 @@ async fn nodes_and_then_coordinators_are_upgraded_and_nodes_die_halfway() {
     let healed = trial.second() + 1;
     upgrade_node(&mut trial, 3).await;
     upgrade_coordinators(&mut trial).await;
+    format_rises(&trial.fleet).await;
 
     let verdict = trial.finish().await;
     verdict.is_correct();
@@ -72,10 +91,10 @@ async fn nodes_and_then_coordinators_are_upgraded_and_nodes_die_halfway() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs LEASEHOLD_UPGRADE_FROM, and waits ten minutes for the leader to allow scribes"]
-async fn a_large_region_takes_up_scribes_after_a_roll_and_nodes_die_before_and_after() {
+async fn a_region_with_scribes_is_upgraded_and_nodes_die_before_and_after() {
     const NODES: usize = 13;
     let mut trial = last_release(NODES).await;
+    scribes(&trial.fleet).await;
     for node in 0..NODES {
         match node == NODES / 2 {
             true => kill(&mut trial, node).await,
@@ -83,15 +102,8 @@ async fn a_large_region_takes_up_scribes_after_a_roll_and_nodes_die_before_and_a
         }
     }
     upgrade_coordinators(&mut trial).await;
+    format_rises(&trial.fleet).await;
 
-    let rolled = trial.second();
-    while scribes_in_bucket(&trial.fleet).await.is_empty() {
-        assert!(trial.second() < rolled + 700, "no scribe has started");
-        trial.run_for(2.0).await;
-    }
-    trial.note("scribes have started");
-    assert!(trial.second() > rolled + 540, "old standbys were not given their ten minutes");
-    // The owner's log now ends in segments of both kinds.
     let ([scribe, _], owner) = (scribes(&trial.fleet).await, trial.busiest());
     assert_eq!(trial.fleet.metric(owner, "leasehold_storage_scribes").await, 2.0);
     trial.note("an owner and a scribe are killed");
@@ -103,4 +115,62 @@ async fn a_large_region_takes_up_scribes_after_a_roll_and_nodes_die_before_and_a
     assert_eq!(stocked(&verdict.fleet.app("shop")).await, all(0..11));
     succeeds(offline(&verdict.fleet.minio, &["verify"]).await, "Sound");
     verdict.answers_within(15);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_roll_can_be_taken_back_until_the_format_rises_and_then_the_last_release_is_shut_out() {
+    let (old, new) = (tools::last_release(), tools::leasehold());
+    let mut fleet = Fleet::empty(Minio::steady().await).with_group_width(EVERY_NODE);
+    fleet.binary = old.clone();
+    fleet.replenish(1, 2).await;
+    let shop = Shop::on(fleet).await;
+    stock(&shop, 0..11).await;
+    let mut trial = Trial::on(shop.fleet, 100.0).await;
+
+    // Everything is upgraded but one standby.
+    trial.fleet.binary = new.clone();
+    upgrade_node(&mut trial, 0).await;
+    upgrade_node(&mut trial, 1).await;
+    trial.fleet.add_coordinator(raising_soon()).await.ready().await;
+    trial.fleet.coordinators[0].terminate().await;
+    logs(&trial.fleet.coordinators[1], "leading").await;
+    trial.fleet.coordinators[0].restart();
+    trial.run_for(2.0 * UPGRADE_WAIT).await;
+    succeeds(trial.fleet.run(&["status"]).await, "2; it rises to 3 once these are upgraded: 127.");
+
+    trial.note("the old standby leads again, and a node goes back");
+    trial.fleet.coordinators[1].terminate().await;
+    trial.fleet.binary = old.clone();
+    upgrade_node(&mut trial, 2).await;
+    trial.fleet.binary = new.clone();
+    upgrade_node(&mut trial, 4).await;
+
+    trial.note("the old leader is paused until the format has risen");
+    trial.fleet.coordinators[1].restart();
+    trial.fleet.coordinators[0].process.pause();
+    format_rises(&trial.fleet).await;
+    trial.fleet.coordinators[0].process.resume();
+    logs(&trial.fleet.coordinators[1], "a standby can't read the cluster's format").await;
+    succeeds(trial.fleet.run(&["status"]).await, "3; these standbys can't take over");
+
+    trial.note("it wins a term, and is passed over");
+    trial.fleet.coordinators[1].terminate().await;
+    logs(&trial.fleet.coordinators[0], "it is in format 3, from a newer release").await;
+    trial.fleet.coordinators[1].restart();
+    // Left alone, it would keep its term for a minute.
+    let status = tokio::time::timeout(std::time::Duration::from_secs(15), trial.fleet.status()).await;
+    assert_eq!(status.expect("a coordinator leads")["format"]["current"], 3);
+
+    trial.fleet.binary = old.clone();
+    let refused = trial.fleet.add_node(Launch::default()).await;
+    logs(refused, "the cluster is in format 3, and this process reads only up to format 2; upgrade it").await;
+    refused.destroy();
+    trial.fleet.binary = new;
+    let mut verify = std::process::Command::new(old);
+    verify.args(["verify", "--bucket", &trial.fleet.minio.url()]).envs(trial.fleet.minio.variables());
+    fails(verify.output().unwrap(), "from a newer release");
+
+    let verdict = trial.finish().await;
+    verdict.is_correct().answers_within(15);
+    assert_eq!(stocked(&verdict.fleet.app("shop")).await, all(0..11));
 }

@@ -186,9 +186,8 @@ async fn a_missing_page_is_an_error_and_loses_no_later_write() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs LEASEHOLD_UPGRADE_FROM, the path of the last release's `leasehold`"]
 async fn an_object_of_the_last_release_opens_on_demand_and_can_go_back() {
-    let release = PathBuf::from(std::env::var_os("LEASEHOLD_UPGRADE_FROM").expect("LEASEHOLD_UPGRADE_FROM"));
+    let release = tools::last_release();
     let mut fleet = Fleet::empty(Minio::start().await).with_group_width(EVERY_NODE);
     fleet.binary = release.clone();
     fleet.replenish(1, 1).await;
@@ -199,7 +198,7 @@ async fn an_object_of_the_last_release_opens_on_demand_and_can_go_back() {
         large.fleet.nodes[node].terminate().await;
         large.app = large.fleet.app("large");
         large.write("root", 300 + node..320).await;
-        assert_eq!(large.is_arriving().await, node == 0);
+        assert!(large.is_arriving().await);
     }
     large.check_all().await;
 }
