@@ -6,6 +6,6 @@
 
 **Cause.** A backup does not record that scribes were allowed, and that flag is also what allows later groups.
 
-**Fix.** `restore` sets the flag if the backup has such a group. Any other cluster decides afresh, ten minutes after it starts. No format changed.
+**Fix.** `restore` first set the flag if the backup had such a group. Now a restored cluster starts in the [highest format](../cluster-format.md), as a new one does.
 
-**Test.** `a_restored_cluster_shuts_the_last_release_out_only_if_it_has_later_groups`.
+**Test.** `a_restored_cluster_starts_in_the_highest_format`.
