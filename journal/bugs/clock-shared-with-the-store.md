@@ -14,20 +14,23 @@ Up to five nodes are asked once a node has joined, and when the store's clock ju
 
 | Case | What happens |
 | --- | --- |
-| One peer is far behind | Nothing. It takes two answers, and a majority of those that answer |
+| One peer is far behind | Nothing, unless no other answers. It takes a majority of those that answer |
 | Most peers are wrong together | This node is late by as much. Answers over 15 minutes from its clock and the store's are ignored, as S3 refuses such a node |
 | A node is set right among wrong peers | The store's clock hasn't jumped, so they aren't asked |
 | Peers are dead or slow | Their last reading stands for 15 minutes. With none, the store alone decides |
 | Peers run 0.2.1 | The question is the check-up's `/console/clock`, which that release has. This was read in its source, and not run |
-| A node starts | Nothing waits for peers |
+| A node starts | Its services wait for the first answers, 1 s at most |
 
 **Tests.** `services::clock::a_wrong_clock_that_a_node_shares_with_its_store_expires_no_key` failed 3 runs of 3 before the fix. It used to wait for a second check against the store,
 which a node that agrees with the store never makes. It now lists the keys for 6 s after the first, which is longer than the pause between checks. A second reader called that slightly weaker.
 `a_right_node_among_nodes_that_are_ahead_expires_no_key` has the case that broke the first fix, and `witnessed::tests` has the table's other cases, but for 0.2.1.
 
-**Cost.** Up to five messages at a node's start, and as many every 5 s while most peers differ or too few answer. A right node that starts among wrong ones is now late too.
+**Cost.** Up to five messages at a node's start, and as many every 5 s while most peers differ or none answers. A right node that starts among wrong ones is now late too.
 If they are behind, so are the times that it gives to R2 objects and messages.
 
-**What is left.** With fewer than two answers there is no third reading. That is so in a cluster of two nodes, and for a node that starts with a wrong clock, until two others have answered.
-Believing one peer would let one wrong clock make every node late, and waiting would let a dead peer hold up a start.
-`one_of_two_nodes_that_shares_a_wrong_clock_with_its_store_expires_no_key` is expected to fail.
+**One peer counts too.** Release 0.3.0 needed two answers, lest one wrong clock make every node late, and didn't wait for them. So keys still expired early in a cluster of two, and just after a start.
+But one of two nodes can't tell which is wrong, and late is the lesser harm. `one_of_two_nodes_that_shares_a_wrong_clock_with_its_store_expires_no_key` is the test.
+
+**A schedule's first occurrence** was the next by the earliest clock, so a node that was behind ran occurrences from before the schedule existed. A model tester found that. It is now the next by the latest, within 15 minutes,
+which is also how long a change of triggers is reported to take on Cloudflare. If it is the later clock that is wrong, occurrences in that time are skipped.
+The test is `a_node_that_is_behind_runs_no_occurrence_from_before_the_schedule_existed`.

@@ -36,4 +36,8 @@ a function by its hostname, is that receiver's own work.
 **No fix is possible for those.** A request that has left the node can be delayed for any time: by the kernel's retransmissions, a proxy, or the receiver's own queue. The receiver is the
 tenant's choice and checks no epoch, and a paused node can't withdraw anything. The heir sees the same in two cases: the old node is dead with nothing on its way, or is paused with a request on its way. It must repeat the run in
 the first, after some finite wait, so it does in the second, and the request can arrive later than that. Only never repeating a run avoids it, and that loses runs. `TCP_USER_TIMEOUT` would bound the kernel's part alone, and
-under the heir's 3.75 s it would cut honest uploads to a server that stops reading for that long. `bytes_that_a_paused_run_had_sent_do_not_arrive_beside_its_heir` shows it, as an expected failure.
+under the heir's 3.75 s it would cut honest uploads to a server that stops reading for that long.
+
+A second model, which wrote none of this, tried to refute that, and could not. A watchdog outside the node could reset its sockets, but is paused with its machine, and can't recall what the receiver has read. Sending every request through a
+second node moves the same race there. A header with the run's attempt helps only a receiver that checks it, and tenants' programs are unchanged. The test, in which the receiver simply read late, could never pass. It is gone, and the limit is among the
+[assumptions](../../docs/promises.md#clocks).

@@ -6,7 +6,7 @@
 
 **Cause.** Such a node serves its region's tenants while its log is unsealed, so their changes wait for the seal. To seal a log is to read it, which only a node of its jurisdictions may do.
 
-**The fix.** If the seal takes over 0.6 s, the leader puts an empty `changes/expired-<incarnation>` in that bucket, and then waits no more on the region's account. A node with a jurisdiction looks for that file before it takes its log
+**The fix.** If the seal takes over 0.6 s, the leader puts an empty `changes/expired-<incarnation>` in that bucket, and then waits no more on the region's account. A node with a jurisdiction makes that file with some content, and reads that it is not yet empty before it takes its log
 for a witness. The file is deleted after the seal, so the node looks first and writes second.
 
 **Rejected.** We had planned to excuse a node that had applied a map in which it was the only one. The leader forgets what an expired node applied, and it would not have covered two such nodes that die together.

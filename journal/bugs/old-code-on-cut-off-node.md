@@ -36,3 +36,10 @@ Each change costs a put, a listing and a delete. While a node has no lease, each
 cut-off node refuses every tenant once any has changed. A change made through a node of 0.2.1 leaves no file.
 
 That fix took a silent store for an outage unless the node had lost its neighbours too. [A second one](cut-off-together.md) asks for evidence.
+The listing has since given way to [a key that is read](../vouchers.md), since a blank or late one hid changes.
+
+## Only the front door asked
+
+A model tester found that a handler which was already running on a cut-off node went on reaching replaced code through a service binding, until the node stopped its processes.
+Our test for it also caught a `fetch` within the sender's own zone. Both now ask, and so does a cron run, which we only read to have the same gap.
+`faults::stale::work_that_was_running_on_it_reaches_no_old_code` tries six ways. On 0.3.0 it fails for a binding's `fetch`, its RPC and the zone. Calls to objects, alarms and socket messages were already held by the gate.

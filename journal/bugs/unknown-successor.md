@@ -19,7 +19,7 @@ could find at the end of its log. The successor confirms no change until the quo
 | One of its coordinators' machines runs another, and nothing listens at the old port | A restart with the default port, which the system picks |
 | Every node of the old map has been heard, by name | New coordinators on new addresses |
 | Too few are unheard, for 3.2 s | The loss of a lone coordinator with a few nodes |
-| No node here has been running since that term, for 3.2 s | A loss of power, with new addresses and names; or an operator's restart of the survivors |
+| The operator declares one of its coordinators dead | A loss of power, with new hosts for the coordinators and a node's name missing |
 
 **Rejected.**
 
@@ -27,7 +27,7 @@ could find at the end of its log. The successor confirms no change until the quo
 | --- | --- |
 | An unknown coordinator may not lead | Dead nodes' objects would wait with it, though the store and a coordinator are up |
 | The old leader speaks for a fixed time, and the new one waits it out | Every function would stop in any longer outage of the store, and each cold start would hold deploys up for as long |
-| Telling a survivor by its incarnation | In the tester's case the node beyond the cut had been expired first, so it joined as a new one. Renewals name the process's first term instead |
+| Telling a survivor by its incarnation | In the tester's case the node beyond the cut had been expired first, so it joined as a new one. |
 
 **A wrong first version** waited 3.2 s even when every node had been heard, for the sake of an expired node that asks the old leader. `a_restarted_coordinator_finds_the_end_of_a_long_log_at_once` caught the delay.
 Such a node now waits for a renewal from one that is in the map.
@@ -39,10 +39,14 @@ Hence the row for machines. The test is `a_coordinator_that_restarts_on_another_
 
 **Cost.**
 
-- If every coordinator and a node are lost for good, and the new coordinators are on other machines, changes take effect but answer 503 until the other nodes are restarted. The leader's log says so, and so do [`status` and `doctor`](status-blind-to-unconfirmed-changes.md).
-- The first change after a cold start on new addresses and names waits 3.2 s.
+- If every coordinator and a node are lost for good, and the new coordinators are on other machines, changes take effect but answer 503 until the operator runs `leasehold declare-dead`. The leader's log says so, and so do [`status` and `doctor`](status-blind-to-unconfirmed-changes.md).
 - In an outage of the store, each request on an expired node waits 1 s. A coordinator with no standby still needs half of the nodes.
 - Entries have two new fields and renewals one, which 0.2.1 ignores. A successor of 0.2.1 waits for nobody.
 
-**Still open.** Every node beyond the cut was started after it began. That side sees just what it sees after a loss of power, and the other just an outage of the store. Closing it means stopping every function in such an outage, or
-confirming no change after a cold start on new machines. The test is `expected_failure_a_cluster_that_is_cut_off_from_its_store_refuses_once_another_is_started_there`.
+**A rule that was wrong.** Release 0.3.0 also took the old side for dead once no node beside the successor had been running since that term, so that a cold start would confirm changes unaided. But a cluster that is cut from its store,
+with only new processes beyond the cut, looks the same, and its nodes went on running old code. That side sees just a loss of power, and the other just an outage of the store. So either every function stops in such an outage, or
+somebody who knows says which it is. The operator now does. One stopped coordinator is enough to break the quorum, so that is all that they need to know.
+A cluster still starts, serves and fails over unaided, and confirms changes too if any coordinator's host or every node's name is back.
+The tests are `a_cluster_that_is_cut_off_from_its_store_misses_no_change_of_another_that_is_started_there` and `after_a_loss_of_power_a_cluster_serves_by_itself…`.
+
+We also weighed deleting the leader as a witness, and the quorums with it, as a model reviewer of the design proposed. That is about 350 lines, but stateless functions would stop in every outage of the store, which the promises rule out.

@@ -39,3 +39,6 @@ Another tester left one request of the check unanswered, and the new node's KV h
 clock and every file that either can read is the same, since the steady clock begins anew. The second must treat a key with half an hour left as expired, so the first does too. The same holds for a
 jump while it runs, which is what a frozen machine sees when it is set right; there deletion can wait, and does, but reads can't. More witnesses only move the question to a clock that they all share.
 No test is kept for this, as it would have to fail on a cluster whose clock is right.
+
+A second model, which wrote none of this, tried to refute that, and could not. Within one boot the steady clock does not begin anew, so a step made while the cluster was stopped could be seen. But seeing a step doesn't say whether it
+was a mistake or a correction. The kernel's flag for a synchronised clock says only that some daemon is content, and an outside time server is one more clock that may be the wrong one. It is now among the [assumptions](../../docs/promises.md#clocks).

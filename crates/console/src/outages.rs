@@ -21,8 +21,8 @@ fn unconfirmed_changes(Awaited { coordinators, nodes, waited_ms }: &Awaited) -> 
          cut off and still serving",
         named.join(", ")
     );
-    let fix = "bring back one of those coordinators or all of those nodes; if they are down for good, restart \
-               each node that still runs, one at a time";
+    let fix = "bring back one of those coordinators or all of those nodes; if you know that one of the coordinators \
+               has stopped, and is not just out of reach, run `leasehold declare-dead ADDRESS`";
     (waited_ms / 1000 >= LASTING_SECONDS).then(|| Finding::failure("changes", detail, fix))
 }
 

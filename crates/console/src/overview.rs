@@ -3,11 +3,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use axum::extract::{Query, State};
-use leasehold_api::{Reply, ok};
+use axum::extract::{Path, Query, State};
+use leasehold_api::{ApiError, Reply, ok};
 use leasehold_control::{Node, Status};
 use leasehold_model::{
-    GroupId,
+    Address, GroupId,
     catalog::{Catalog, Detail},
 };
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,17 @@ pub async fn status(State(console): State<Console>) -> Reply {
     let coordinator = console.env.timeout(COORDINATOR_PATIENCE, console.member.status()).await;
     let nodes = console.member.nodes().iter().map(|node| Node::clone(node)).collect();
     ok(Cluster { coordinator: coordinator.ok().and_then(Result::ok), nodes, group_shards: GroupId::SHARDS })
+}
+
+/// Takes the operator's word that a coordinator for which changes wait has stopped.
+pub async fn declare_dead(State(console): State<Console>, Path(coordinator): Path<Address>) -> Reply {
+    let status = console.member.status().await.map_err(ApiError::unavailable)?;
+    let awaited = status.awaited.ok_or_else(|| ApiError::invalid("changes wait for no coordinator"))?;
+    if !awaited.coordinators.contains(&coordinator) {
+        let awaited = Vec::from_iter(awaited.coordinators.iter().map(ToString::to_string)).join(", ");
+        return Err(ApiError::invalid(format!("changes don't wait for {coordinator}, but for {awaited}")));
+    }
+    ok(console.member.declare_dead(coordinator).await.map_err(ApiError::unavailable)?)
 }
 
 #[derive(Serialize, Deserialize)]

@@ -9,6 +9,7 @@
 //! | [`wire`] | Requests and replies |
 //! | [`term`] | The claims that say who leads |
 //! | [`timing`] | The lease, and the times that depend on it |
+//! | [`voucher`] | How a node with no lease learns that it has missed no change |
 //! | [`settlement`] | Sealing and folding a dead node's log, which either side may do |
 
 pub mod settlement;
@@ -16,6 +17,7 @@ pub mod state;
 mod status;
 pub mod term;
 pub mod timing;
+pub mod voucher;
 pub mod watch;
 pub mod wire;
 mod write_test;

@@ -12,8 +12,8 @@ use crate::{Span, wire::Handover};
 /// How far each scribe has said that its shared logs are saved, by their numbers.
 pub type SharedLengths = BTreeMap<Incarnation, BTreeMap<u64, Slot>>;
 
-/// An empty file in the log bucket of an expired node whose log the leader may not read, and so can't seal. A node
-/// that finds it no longer takes its unsealed log for a sign that it has missed no change. It goes after the seal.
+/// A file in the log bucket of a node whose log the leader may not read, and so can't seal. The node makes it, and takes
+/// its unsealed log for a sign that it has missed no change only until the leader empties it. It goes after the seal.
 pub fn notice_key(node: Incarnation) -> String {
     format!("changes/expired-{node}")
 }

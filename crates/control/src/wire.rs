@@ -53,7 +53,7 @@ pub enum Request {
     Settle(Settlement),
     /// From the leader to a node, which says `Done` once its log bucket has taken a write.
     Probe,
-    /// From a node that has no lease, and can't list the control bucket.
+    /// From a node that has no lease, and can't read its voucher.
     LastChange(Option<Incarnation>),
     /// From a standby to the leader, with the highest format that it reads.
     Standby(Address, Format),
@@ -61,6 +61,8 @@ pub enum Request {
     StandsBy(Address),
     /// From the leader to a standby, which says `Done` if this is the last term that it has seen.
     IsLatest(Term),
+    /// The operator's word that the coordinator of an earlier term at this address has stopped.
+    DeclareDead(Address),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,7 +112,7 @@ pub struct Renewal {
     /// The highest format that the node reads.
     #[serde(default = "Format::unsaid")]
     pub reads: Format,
-    /// The term in which this process first joined, as any incarnation.
+    /// The term in which this process first joined. A leader of 0.3.0 would take a node that doesn't say for a new one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_term: Option<Term>,
     /// The age of the oldest write that the node's log has yet to save.

@@ -33,6 +33,14 @@ impl Leadership {
             Request::LastChange(node) => self.last_change(transport, node).await,
             Request::Standby(standby, reads) => self.hear_standby(standby, reads),
             Request::StandsBy(standby) => self.hear_standby(standby, Format::unsaid()),
+            Request::DeclareDead(coordinator) => {
+                tracing::warn!(%coordinator, "the operator has declared an earlier coordinator dead");
+                self.promptly(|leader, _| {
+                    leader.note_coordinator(&coordinator);
+                    Reply::Done
+                })
+                .await
+            }
             Request::IsLatest(_) => Reply::NotLeader,
             // This address was a node's once.
             Request::Leads(_) | Request::Settle(_) | Request::Probe => Reply::NotLeader,
@@ -97,6 +105,7 @@ impl Leadership {
     async fn applied_by_all(&self, version: StateVersion) -> Reply {
         self.note_applied();
         self.core.lock().leader.warn_of_rivals();
+        self.void_vouchers_before(version).await;
         until(&self.everywhere, |applied| *applied >= version).await;
         // To a deposed leader, every node looks as if its lease had run out.
         self.promptly(|leader, _| match leader.groups_behind(version) {

@@ -27,6 +27,7 @@ use super::{
     settling::settle_node,
     stamp,
     stored::{Base, SNAPSHOTS, snapshot_keys},
+    vouching,
 };
 use crate::leader::{Effect, LONGEST_KNOCK, STEADY};
 
@@ -53,6 +54,7 @@ pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: V
     let _knocker = leadership.env.task(knock(leadership.clone(), shared.transport.clone()));
     let _restart_finder = leadership.env.task(find_restarted(leadership.clone(), shared.transport.clone()));
     let _marker = leadership.env.task(mark_progress(leadership.clone()));
+    let _voucher = leadership.env.task(vouching::run(leadership.clone()));
     let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, sealed));
     let _sweeper =
         leadership.env.task(sweep_forever(leadership.clone(), shared.transport.clone(), config.sweep_every));

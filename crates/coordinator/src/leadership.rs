@@ -25,6 +25,7 @@ use super::{
     recover::{self, Recovered},
     standbys::Standbys,
     stored::{Base, Entry, log_of, snapshot_keys},
+    vouching::Vouching,
 };
 use crate::leader::{LONGEST_MOVE, Leader};
 
@@ -40,6 +41,7 @@ pub(super) struct Leadership {
     pub feed: watch::Sender<Feed>,
     /// The newest version that every node has applied. It stays at nothing while there is a rival.
     pub everywhere: watch::Sender<StateVersion>,
+    pub vouching: Vouching,
     pub is_over: watch::Sender<bool>,
     /// A version that a node has applied and this leader doesn't have.
     pub missed: watch::Sender<Option<StateVersion>>,
@@ -103,6 +105,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
         }),
         feed: watch::Sender::new(feed),
         everywhere: watch::Sender::default(),
+        vouching: Vouching::default(),
         is_over: watch::Sender::default(),
         missed: watch::Sender::default(),
         wanted: Notify::new(),

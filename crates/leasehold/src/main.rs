@@ -8,6 +8,7 @@ mod cluster_file;
 mod config_file;
 mod coordinator;
 mod data;
+mod declare_dead;
 mod deploy;
 mod dev;
 mod doctor;
@@ -52,6 +53,8 @@ enum Command {
     Object(data::locate::Arguments),
     /// Check the bucket, sandbox, limits and peers, and say how to fix what is wrong
     Doctor(doctor::Arguments),
+    /// Say that a coordinator for which changes wait has stopped, and is not just out of reach
+    DeclareDead(declare_dead::Arguments),
     /// Manage tenants, their limits and their tokens
     Tenant(tenant::Arguments),
     /// Check the objects, bodies, code and assets in a bucket or a backup; no cluster need be running
@@ -86,6 +89,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => status::run(arguments).await,
         Command::Object(arguments) => data::locate::run(arguments).await,
         Command::Doctor(arguments) => doctor::run(arguments).await,
+        Command::DeclareDead(arguments) => declare_dead::run(arguments).await,
         Command::Tenant(arguments) => tenant::run(arguments).await,
         Command::Verify(arguments) => data::verify::run(arguments).await,
         Command::Backup(arguments) => data::backup::take(arguments).await,

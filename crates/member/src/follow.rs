@@ -125,5 +125,6 @@ fn publish(shared: &Shared, state: &State) {
     if state.map.version > applied {
         shared.publish_view(&mut shared.holder.lock(), state.map.clone());
     }
+    *shared.voucher.lock() = state.voucher.as_ref().map(|voucher| voucher.key.clone());
     shared.applied.send_replace(state.version);
 }

@@ -8,6 +8,7 @@ mod catch_up;
 mod follow;
 mod life;
 mod link;
+mod marks;
 mod missed;
 mod pauses;
 mod peers;
@@ -46,7 +47,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::{
-    catch_up::Awaited, link::Link, missed::Marks, pauses::PauseCounter, peers::Peers, shards::Holder,
+    catch_up::Awaited, link::Link, missed::Looks, pauses::PauseCounter, peers::Peers, shards::Holder,
     workload::StorageOnly,
 };
 pub use self::{
@@ -118,7 +119,9 @@ struct Shared {
     /// The view and the catalog are at least this new.
     applied: watch::Sender<StateVersion>,
     awaited: watch::Sender<Awaited>,
-    marks: Marks,
+    /// The key of the state's voucher. It is set after the catalog.
+    voucher: Mutex<Option<String>>,
+    looks: Looks,
     storage: watch::Sender<Option<Storage>>,
     inheriting: watch::Sender<BTreeSet<GroupId>>,
     /// Whether the node should go on serving, or drain.
@@ -164,7 +167,8 @@ impl Member {
             catalog_version: Mutex::default(),
             applied: watch::Sender::default(),
             awaited: watch::Sender::default(),
-            marks: Marks::default(),
+            voucher: Mutex::default(),
+            looks: Looks::default(),
             storage: watch::Sender::default(),
             inheriting: watch::Sender::default(),
             wish: watch::Sender::new(Intent::Serve),

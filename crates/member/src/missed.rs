@@ -8,19 +8,16 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError, persist};
+use leasehold_bucket::BucketError;
 use leasehold_control::{
-    LEASE, settlement::notice_key, state::StateVersion, timing::LONG_POLL, watch::until,
+    LEASE, settlement::notice_key, state::StateVersion, timing::LONG_POLL, voucher::Validity, watch::until,
 };
-use leasehold_model::{TenantId, Tick};
+use leasehold_model::{Incarnation, TenantId, Tick, record::Record};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{Member, Shared, Unavailable, requests::PATIENCE};
+use super::{Member, Shared, marks};
 
-const FOLDER: &str = "changes/";
-/// More than one stay, as a listing may miss both a file that comes and one that goes while it runs.
-const KEPT_MARKS: usize = 4;
 /// With every coordinator dead, the whole fleet looks. Requests that arrive meanwhile share the next look.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Once a look has taken this long, the next begins beside it.
@@ -40,7 +37,7 @@ pub enum OutOfDate {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Witness {
-    /// A change leaves an empty file, `changes/<state version>`, before it is confirmed.
+    /// It speaks by a [voucher](leasehold_control::voucher) that is still good.
     ControlBucket,
     /// It speaks if it can show that it has no successor. It is asked only while the control bucket is
     /// silent, since it can't know of a successor that never stood by.
@@ -50,9 +47,9 @@ enum Witness {
 }
 
 #[derive(Default)]
-pub(super) struct Marks {
-    /// The newest that this node has left.
-    left: Mutex<StateVersion>,
+pub(super) struct Looks {
+    /// The last incarnation whose [notice](notice_key) is known to have been made.
+    has_notice: Mutex<Option<Incarnation>>,
     seen: watch::Sender<Seen>,
 }
 
@@ -62,6 +59,8 @@ struct Seen {
     asked: u64,
     /// The last turn that each witness has spoken for.
     turns: [u64; 3],
+    /// The last turn for which this node's voucher was void.
+    void_turn: u64,
     newest: StateVersion,
     /// When a witness that speaks for all tenants last answered, however late.
     answered_at: Option<Tick>,
@@ -86,38 +85,7 @@ impl Seen {
     }
 }
 
-fn key(version: StateVersion) -> String {
-    format!("{FOLDER}{:020}", version.0)
-}
-
-/// The oldest first.
-async fn list(bucket: &Bucket) -> Result<Vec<StateVersion>, BucketError> {
-    let version = |key: &str| Some(StateVersion(key.strip_prefix(FOLDER)?.parse().ok()?));
-    Ok(bucket.list(FOLDER).await?.iter().filter_map(|file| version(&file.key)).collect())
-}
-
-async fn delete_old(bucket: &Bucket) -> Result<(), BucketError> {
-    let old = Vec::from_iter(list(bucket).await?.into_iter().rev().skip(KEPT_MARKS).map(key));
-    if old.is_empty() { Ok(()) } else { bucket.delete(old).await }
-}
-
 impl Member {
-    /// Tells the nodes that [`Self::everywhere`] does not wait for that there is a change.
-    pub async fn mark(&self, version: StateVersion) -> Result<(), Unavailable> {
-        let Shared { env, buckets, marks, .. } = &*self.shared;
-        if version <= *marks.left.lock() {
-            return Ok(());
-        }
-        let (bucket, key) = (buckets.control().clone(), key(version));
-        let put = env.timeout(PATIENCE, persist(env, || bucket.put(&key, Bytes::new()))).await;
-        put.ok().and_then(Result::ok).ok_or(Unavailable)?;
-        let mut left = marks.left.lock();
-        *left = version.max(*left);
-        // What fails here is left to the next change.
-        env.spawn(async move { _ = delete_old(&bucket).await });
-        Ok(())
-    }
-
     /// Whether a request that has just arrived may run on [`Self::catalog`]. While the lease holds, it costs
     /// nothing, and `tenant` is not called.
     pub async fn check_up_to_date(&self, tenant: impl FnOnce() -> Option<TenantId>) -> Result<(), OutOfDate> {
@@ -130,25 +98,25 @@ impl Member {
 
     /// Says for each tenant whether work that is already running should end too.
     pub async fn left_behind(&self) -> Option<impl Fn(TenantId) -> bool> {
-        let Shared { env, link, marks, applied, .. } = &*self.shared;
+        let Shared { env, link, looks, applied, .. } = &*self.shared;
         let turn = (!self.is_caught_up()).then(|| self.take_turn())?;
         let lost_for = match self.hear_a_witness(turn, None).await.err()? {
             // A node that hears its leader is only slow.
             OutOfDate::Behind => link.unheard_for(),
             // So is a witness that answers too late for a request, and names no change that this node lacks.
             OutOfDate::NoWitness => {
-                let Seen { answered_at, newest, .. } = *marks.seen.borrow();
+                let Seen { answered_at, newest, .. } = *looks.seen.borrow();
                 let answered_at = answered_at.filter(|_| *applied.borrow() >= newest);
                 link.unanswered_for().min(answered_at.map_or(Duration::MAX, |at| env.now() - at))
             }
         };
-        let is_unsealed = marks.seen.borrow().answers(turn, Witness::OwnLog);
+        let is_unsealed = looks.seen.borrow().answers(turn, Witness::OwnLog);
         (lost_for >= LONG_POLL + LEASE).then_some(move |tenant| !is_unsealed || !self.is_awaited_by(tenant))
     }
 
     /// Whether requests are being refused for want of a witness.
     pub(super) fn has_no_witness(&self) -> bool {
-        self.shared.marks.seen.borrow().has_no_witness && !self.is_caught_up()
+        self.shared.looks.seen.borrow().has_no_witness && !self.is_caught_up()
     }
 
     /// Whether no change to the tenant is confirmed without this node, while its log is unsealed.
@@ -159,9 +127,9 @@ impl Member {
     }
 
     fn take_turn(&self) -> u64 {
-        let Shared { env, marks, config, .. } = &*self.shared;
+        let Shared { env, looks, config, .. } = &*self.shared;
         let mut turn = 0;
-        marks.seen.send_modify(|seen| (seen.asked, turn) = (seen.asked + 1, seen.asked + 1));
+        looks.seen.send_modify(|seen| (seen.asked, turn) = (seen.asked + 1, seen.asked + 1));
         if turn == 1 {
             let own_log = config.log_bucket.is_some().then_some(Witness::OwnLog);
             let witnesses = [Witness::ControlBucket, Witness::Leader].into_iter().chain(own_log);
@@ -171,8 +139,8 @@ impl Member {
     }
 
     async fn hear_a_witness(&self, turn: u64, tenant: Option<TenantId>) -> Result<(), OutOfDate> {
-        let Shared { env, marks, applied, .. } = &*self.shared;
-        let mut seen = marks.seen.subscribe();
+        let Shared { env, looks, applied, .. } = &*self.shared;
+        let mut seen = looks.seen.subscribe();
         let has_spoken = async {
             loop {
                 let now = *seen.borrow_and_update();
@@ -188,19 +156,22 @@ impl Member {
         // In two steps, so that witnesses have time to speak after a pause of this process.
         let patience = async {
             env.sleep(CATCH_UP).await;
+            let Seen { void_turn, newest, .. } = *looks.seen.borrow();
+            if void_turn >= turn && *applied.borrow() < newest {
+                return OutOfDate::Behind;
+            }
             env.sleep(CATCH_UP).await;
+            looks.seen.send_if_modified(|seen| {
+                seen.has_no_witness = seen.turns.iter().all(|last| *last < turn);
+                false
+            });
+            OutOfDate::NoWitness
         };
         let newest = tokio::select! {
             biased;
             Ok(()) = self.catch_up() => return Ok(()),
             newest = has_spoken => newest,
-            () = patience => {
-                marks.seen.send_if_modified(|seen| {
-                    seen.has_no_witness = seen.turns.iter().all(|last| *last < turn);
-                    false
-                });
-                return Err(OutOfDate::NoWitness);
-            }
+            refusal = patience => return Err(refusal),
         };
         let caught_up = until(applied, |applied| *applied >= newest);
         env.timeout(CATCH_UP, caught_up).await.map_err(|_| OutOfDate::Behind)
@@ -208,7 +179,7 @@ impl Member {
 }
 
 async fn look_when_needed(shared: Arc<Shared>, witness: Witness) {
-    let Shared { env, marks: Marks { seen, .. }, .. } = &*shared;
+    let Shared { env, looks: Looks { seen, .. }, .. } = &*shared;
     let mut slow_looks = VecDeque::new();
     loop {
         until(seen, |seen| seen.needs(witness)).await;
@@ -227,10 +198,10 @@ async fn look_when_needed(shared: Arc<Shared>, witness: Witness) {
 }
 
 async fn look(shared: Arc<Shared>, witness: Witness, turn: u64) -> Option<()> {
-    let Shared { env, buckets, config, link, marks, view, .. } = &*shared;
+    let Shared { env, config, link, looks, view, .. } = &*shared;
     let ask = async {
         match witness {
-            Witness::ControlBucket => Some(list(buckets.control()).await.ok()?.pop().unwrap_or_default()),
+            Witness::ControlBucket => read_voucher(&shared, turn).await,
             Witness::Leader => {
                 let me = view.borrow().local.as_ref().map(|(me, _)| *me);
                 link.last_change(me).await
@@ -238,16 +209,15 @@ async fn look(shared: Arc<Shared>, witness: Witness, turn: u64) -> Option<()> {
             Witness::OwnLog => {
                 let (me, storage) = view.borrow().local.clone()?;
                 // Before the put, since the notice is deleted once the log is sealed.
-                if !config.jurisdictions.is_empty() {
-                    let notice = buckets.named(config.log_bucket.as_ref()).ok()?.get(&notice_key(me)).await;
-                    (notice == Err(BucketError::NotFound)).then_some(())?;
+                if !config.jurisdictions.is_empty() && !is_without_notice(&shared, me).await.ok()? {
+                    return None;
                 }
                 storage.gate().pass().await.ok().map(|()| StateVersion::default())
             }
         }
     };
     let newest = env.timeout(LONG_POLL, ask).await.ok()??;
-    marks.seen.send_modify(|seen| {
+    looks.seen.send_modify(|seen| {
         seen.turns[witness as usize] = turn.max(seen.turns[witness as usize]);
         (seen.newest, seen.has_no_witness) = (newest.max(seen.newest), false);
         if witness != Witness::OwnLog {
@@ -255,4 +225,33 @@ async fn look(shared: Arc<Shared>, witness: Witness, turn: u64) -> Option<()> {
         }
     });
     Some(())
+}
+
+/// The version that this node needs, if the bucket shows that.
+async fn read_voucher(shared: &Shared, turn: u64) -> Option<StateVersion> {
+    let bucket = shared.buckets.control();
+    let Some(key) = shared.voucher.lock().clone() else { return marks::newest(bucket).await };
+    match Validity::decode(&bucket.get(&key).await.ok()?).ok()? {
+        Validity::Good => Some(StateVersion::default()),
+        // Reaching that version won't do, as the next may be void too.
+        Validity::Void(next) => {
+            let note = |seen: &mut Seen| {
+                (seen.void_turn, seen.newest) = (turn.max(seen.void_turn), next.max(seen.newest))
+            };
+            shared.looks.seen.send_modify(note);
+            None
+        }
+    }
+}
+
+async fn is_without_notice(shared: &Shared, me: Incarnation) -> Result<bool, BucketError> {
+    let Ok(bucket) = shared.buckets.named(shared.config.log_bucket.as_ref()) else { return Ok(false) };
+    let key = notice_key(me);
+    if *shared.looks.has_notice.lock() != Some(me) {
+        match bucket.create(&key, Bytes::from_static(b"not yet")).await {
+            Ok(()) | Err(BucketError::Exists) => *shared.looks.has_notice.lock() = Some(me),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(!bucket.get(&key).await?.is_empty())
 }

@@ -10,7 +10,7 @@ use leasehold_control::{
     wire::{Reply, Request},
 };
 use leasehold_model::{
-    GroupId,
+    Address, GroupId,
     catalog::{Conflict, Transaction},
 };
 
@@ -79,6 +79,11 @@ impl Member {
             Ok(Reply::Group(group)) => group,
             _ => Err(ChooseError::Unavailable),
         }
+    }
+
+    /// Passes on the operator's word that an earlier leader's coordinator has stopped.
+    pub async fn declare_dead(&self, coordinator: Address) -> Result<(), Unavailable> {
+        self.insist(&Request::DeclareDead(coordinator), &mut false).await.map(drop)
     }
 
     pub async fn status(&self) -> Result<Status, Unavailable> {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use leasehold_bucket::{BucketError, Listed};
 
-use crate::dice::Dice;
+use crate::{Cluster, dice::Dice};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Lie {
@@ -15,6 +15,16 @@ pub enum Lie {
     LateListings(Duration),
     /// A node's segment replaces whatever is in its slot.
     IgnoresConditions,
+}
+
+impl Cluster {
+    pub const WAYS_TO_HIDE: [Lie; 3] =
+        [Lie::BlankListings, Lie::LateListings(Duration::from_secs(600)), Lie::NotFound(1000)];
+
+    /// Every store tells it for so long.
+    pub fn lie(&self, lie: Lie, time: Duration) {
+        self.stores.iter().for_each(|store| store.lies.lock().tell(lie, self.sim.now() + time));
+    }
 }
 
 #[derive(Default)]

@@ -9,7 +9,7 @@ use leasehold_model::{
     GroupId, TenantId,
     catalog::{Edit, Tenant, Transaction},
 };
-use leasehold_sim::{Cluster, CutKind, ProcessId, Shape, Side, Sim};
+use leasehold_sim::{Cluster, CutKind, ProcessId, Shape, Side, Sim, Weather};
 
 const SEEDS: u64 = 6;
 const CUT: Duration = Duration::from_secs(120);
@@ -222,36 +222,138 @@ fn a_lone_coordinator_is_replaced_though_a_node_is_lost_with_it() {
     });
 }
 
+/// Gives the operator's word on one of the coordinators for which changes wait.
+async fn declare_dead(cluster: &Cluster, via: ProcessId) {
+    let declare = cluster.on(via, async |member| {
+        let awaited = member.status().await.unwrap().awaited.unwrap();
+        member.declare_dead(awaited.coordinators.first().unwrap().clone()).await.unwrap();
+    });
+    declare.await.unwrap();
+}
+
 #[test]
-fn after_every_coordinator_and_a_node_are_lost_changes_wait_until_the_other_nodes_restart() {
+fn after_every_coordinator_and_a_node_are_lost_changes_wait_for_the_operators_word() {
     play(Shape::default(), |cluster, _| async move {
         let nodes = cluster.nodes();
         cluster.coordinators().into_iter().chain([nodes[0]]).for_each(|it| cluster.sim.kill(it));
         cluster.start_coordinator(0);
         cluster.sim.sleep(2 * LAPSE).await;
-        for seat in [1, 2] {
-            assert!(!change(&cluster, nodes[2], TENANT, GroupId(0)).await);
-            cluster.terminate(nodes[seat]).await;
-            cluster.start_node(seat);
-            cluster.sim.sleep(LAPSE).await;
-        }
-        assert!(change(&cluster, cluster.nodes()[0], TENANT, GroupId(0)).await);
+        assert!(!change(&cluster, nodes[2], TENANT, GroupId(0)).await);
+        declare_dead(&cluster, nodes[2]).await;
+        // The word outlasts its leader.
+        cluster.start_coordinator(1);
+        cluster.sim.sleep(LAPSE).await;
+        cluster.sim.kill(cluster.leaders()[0]);
+        assert!(change(&cluster, nodes[2], TENANT, GroupId(0)).await);
     });
 }
 
-/// An open bug. To the old side this is exactly an outage of the store, and to the new side a loss of power.
+/// To the old side this is exactly an outage of the store, and to the new side a loss of power.
 #[test]
-#[should_panic(expected = "a node served after it had missed a change")]
-fn expected_failure_a_cluster_that_is_cut_off_from_its_store_refuses_once_another_is_started_there() {
-    let run = async |sim: Sim| {
-        let cluster = Cluster::start(sim.clone(), Shape::default()).await;
+fn a_cluster_that_is_cut_off_from_its_store_misses_no_change_of_another_that_is_started_there() {
+    play(Shape::default(), |cluster, kind| async move {
         let (nodes, old) = (cluster.nodes(), cluster.coordinators());
         cluster.start_coordinator(3);
         cluster.start_node(3);
         let beyond = [cluster.nodes()[3], cluster.coordinators()[3], cluster.store(0)];
-        part(&cluster, CutKind::Drop, &[nodes.clone(), old].concat(), &beyond);
-        sim.sleep(3 * LAPSE).await;
-        change(&cluster, beyond[0], TENANT, GroupId(0)).await && serves(&cluster, nodes[0], TENANT).await
-    };
-    assert!(!Sim::run(0, run).unwrap(), "a node served after it had missed a change");
+        part(&cluster, kind, &[nodes.clone(), old].concat(), &beyond);
+        cluster.sim.sleep(3 * LAPSE).await;
+        assert!(!change(&cluster, beyond[0], TENANT, GroupId(0)).await);
+        assert!(serves(&cluster, nodes[0], TENANT).await);
+    });
+}
+
+#[test]
+fn after_a_loss_of_power_a_cluster_serves_by_itself_and_confirms_changes_if_it_knows_its_nodes() {
+    async fn test(cluster: Arc<Cluster>, first_seat: usize) {
+        [cluster.nodes(), cluster.coordinators()].concat().into_iter().for_each(|it| cluster.sim.kill(it));
+        cluster.start_coordinator(0);
+        (first_seat..first_seat + 3).for_each(|seat| cluster.start_node(seat));
+        cluster.sim.sleep(2 * LAPSE).await;
+        let node = cluster.nodes()[0];
+        assert!(serves(&cluster, node, TENANT).await && !cluster.member(node).has_orphans());
+        if first_seat > 0 {
+            declare_dead(&cluster, node).await;
+        }
+        assert!(change(&cluster, node, TENANT, GroupId(0)).await);
+    }
+    play(Shape::default(), |cluster, _| test(cluster, 0));
+    play(Shape::default(), |cluster, _| test(cluster, 3));
+}
+
+#[test]
+fn a_store_that_hides_files_does_not_hide_a_change() {
+    async fn test(cluster: Arc<Cluster>, kind: CutKind, way: usize) {
+        let (nodes, lie) = (cluster.nodes(), Cluster::WAYS_TO_HIDE[way]);
+        part(&cluster, kind, &nodes[..1], &[&nodes[1..], &cluster.coordinators()].concat());
+        cluster.sim.sleep(2 * LAPSE).await;
+        assert!(serves(&cluster, nodes[0], TENANT).await);
+        for _ in 0..4 {
+            assert!(change(&cluster, nodes[1], TENANT, GroupId(0)).await);
+            cluster.lie(lie, LAPSE);
+            assert!(!serves(&cluster, nodes[0], TENANT).await, "{lie:?}");
+            cluster.sim.sleep(LAPSE).await;
+        }
+    }
+    play(Shape::default(), |cluster, kind| test(cluster, kind, 0));
+    play(Shape::default(), |cluster, kind| test(cluster, kind, 1));
+    play(Shape::default(), |cluster, kind| test(cluster, kind, 2));
+}
+
+/// Each puts the voucher's round in doubt: late and lost requests, lies, and leaders that stop at any step.
+#[test]
+fn whatever_befalls_the_store_and_the_leaders_a_node_that_passes_its_check_has_every_confirmed_change() {
+    let weather = Weather { latency_ms: 5..80, mishaps: 50 };
+    play(Shape { nodes: 4, weather, ..Shape::default() }, |cluster, kind| async move {
+        let (sim, mut passed) = (&cluster.sim, 0);
+        for number in 1..=30 {
+            let (nodes, id) = (cluster.nodes(), TenantId([number; 16]));
+            let (cut_off, time) = (Side::One(cluster.any(&nodes[1..]).unwrap()), sim.dice.millis(0..12_000));
+            for side in [Side::Nodes, Side::Coordinators] {
+                cluster.cut_both_ways(cut_off, side, kind, time);
+            }
+            if let Some(leader) = cluster.any(&cluster.leaders()).filter(|_| sim.dice.per_mille(300)) {
+                sim.pause(leader, sim.dice.within(0..400), sim.dice.millis(0..4000));
+            }
+            cluster.lie(sim.dice.pick(&Cluster::WAYS_TO_HIDE[..2]), time);
+            let change = cluster.on(nodes[0], async move |member| {
+                let edits = vec![Edit::PutTenant(Tenant::new(id, format!("tenant{number}"), GroupId(0)))];
+                let version = member.commit(Transaction { tenant: id, revision: 0, edits }).await.ok()?;
+                member.everywhere(version, [GroupId(0)]).await.ok()
+            });
+            if change.await.flatten().is_some() {
+                for node in nodes {
+                    if serves(&cluster, node, TENANT).await {
+                        assert!(
+                            cluster.member(node).catalog().tenant(id).is_some(),
+                            "it missed change {number}"
+                        );
+                        passed += 1;
+                    }
+                }
+            }
+            sim.sleep(time).await;
+        }
+        assert!(passed > 60, "only {passed} checks passed");
+    });
+}
+
+#[test]
+fn nodes_serve_without_coordinators_that_die_at_any_step_of_a_change() {
+    play(Shape::default(), |cluster, _| async move {
+        let nodes = cluster.nodes();
+        for number in 1..=10 {
+            let change = cluster.add_tenant(number);
+            let die = async {
+                cluster.sim.sleep(cluster.sim.dice.millis(0..400)).await;
+                cluster.coordinators().into_iter().for_each(|it| cluster.sim.kill(it));
+            };
+            futures::join!(change, die, cluster.sim.sleep(LAPSE));
+            for node in &nodes {
+                assert!(serves(&cluster, *node, TENANT).await);
+            }
+            cluster.fill_seats();
+            cluster.sim.sleep(2 * LAPSE).await;
+        }
+    });
 }

@@ -125,7 +125,7 @@ impl Map {
             }
             Change::AllowScribes => self.allows_scribes = true,
             Change::Raise(format) => self.raised_to = Some(format),
-            Change::Commit(..) => {}
+            Change::Commit(..) | Change::Vouch(_) => {}
         }
     }
 

@@ -20,6 +20,7 @@ pub use self::{
     map::{Node, Standing},
     ranges::Span,
 };
+use crate::voucher::Voucher;
 use leasehold_model::record::Record;
 
 /// How many changes the cluster has had, to the catalog and the map together.
@@ -47,6 +48,8 @@ pub enum Change {
     AllowScribes,
     /// The cluster is in this higher format from now on.
     Raise(Format),
+    /// The file at this key is the [`Voucher`] from now on.
+    Vouch(String),
 }
 
 impl Change {
@@ -58,6 +61,7 @@ impl Change {
         match *self {
             Self::AllowScribes => Format::V0_3,
             Self::Raise(format) => format,
+            Self::Vouch(_) => Format::V0_4,
             _ => Format::FIRST,
         }
     }
@@ -87,6 +91,8 @@ pub struct State {
     /// The last version that changed the catalog.
     pub catalog_version: StateVersion,
     pub last_commits: OrdMap<TenantId, u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub voucher: Option<Voucher>,
 }
 
 impl Record for State {
@@ -112,6 +118,9 @@ impl State {
             self.catalog.commit(transaction)?;
             self.last_commits.insert(transaction.tenant, *id);
             self.catalog_version = version;
+        } else if let Change::Vouch(key) = change {
+            let former = self.voucher.take().map(|former| former.key);
+            self.voucher = Some(Voucher { key: key.clone(), since: version, former });
         } else {
             self.map.apply(change);
             self.map.version = version;

@@ -33,8 +33,6 @@ pub(super) struct Lease {
     pub applied: StateVersion,
     /// The highest format that it reads, once it has said so in this term.
     pub reads: Option<Format>,
-    /// The term in which its process first joined, if it has said.
-    pub first_term: Option<Term>,
     pub health: Health,
     /// The nodes that were there before it are not yet known to reach it, or to reach it again.
     pub is_newcomer: bool,
@@ -97,7 +95,6 @@ impl Leader {
             intent,
             applied,
             reads,
-            first_term,
             log_lag_ms,
             log_crawls,
             unreachable,
@@ -121,7 +118,7 @@ impl Leader {
         // If a node finds a new leader at once, its silence was the last leader's fault.
         let earlier = std::mem::take(&mut lease.earlier_silence);
         let silence = if gap > SUSPICION { gap + earlier } else { gap };
-        (lease.has_spoken, lease.reads, lease.first_term) = (true, Some(reads), first_term);
+        (lease.has_spoken, lease.reads) = (true, Some(reads));
         lease.health.note_silence(silence, pauses);
         lease.applied = lease.applied.max(applied);
         let is_excused = log_crawls && !self.crawlers.is_alone(now, &self.state.map.nodes[&node].name);

@@ -256,6 +256,10 @@ impl Leader {
         (self.state.version, outcome)
     }
 
+    pub fn vouch(&mut self, key: String) {
+        self.record(Change::Vouch(key));
+    }
+
     fn record(&mut self, change: Change) {
         if matches!(change, Change::Recall(..) | Change::Vacate(..)) {
             self.moving_until = self.last_tick + LONGEST_MOVE;

@@ -3,8 +3,8 @@
 //! A leader that has lost the store speaks for the catalog if it hears the [`Quorum`] that its log names. To its
 //! successor it is a [`Rival`] until that quorum is known to be broken. Usually the successor is one of its coordinators.
 //!
-//! A loss of power to every machine looks just like a cut with every machine beyond it, and must not end changes for
-//! good. So a rival is also taken for dead if nodes serve here and none of them has been running since its term.
+//! A loss of power to every machine looks just like a cut with every machine beyond it. If none of the old coordinators'
+//! hosts comes back, and some of the nodes' names don't, only the operator can say which it was.
 
 use std::collections::BTreeSet;
 
@@ -29,7 +29,7 @@ pub(crate) struct Rival {
     quorum: Quorum,
     /// The names in its map that no later leader has heard.
     unheard: BTreeSet<String>,
-    /// Since when it has had too few nodes, or has been taken for dead.
+    /// Since when it has had too few nodes.
     #[serde(skip)]
     beaten_at: Option<Tick>,
 }
@@ -84,9 +84,7 @@ impl Leader {
         let heard = self.leases.iter().filter(|(_, lease)| lease.has_spoken);
         self.rivals.retain_mut(|Rival { quorum, unheard, beaten_at }| {
             heard.clone().for_each(|(node, _)| _ = unheard.remove(&self.state.map.nodes[node].name));
-            let is_all_new = heard.clone().next().is_some()
-                && heard.clone().all(|(_, lease)| lease.first_term.is_none_or(|first| first > quorum.term));
-            *beaten_at = (unheard.len() < quorum.nodes || is_all_new).then(|| beaten_at.unwrap_or(now));
+            *beaten_at = (unheard.len() < quorum.nodes).then(|| beaten_at.unwrap_or(now));
             // It goes on counting a node for a lease after it last heard it.
             !unheard.is_empty() && beaten_at.is_none_or(|at| now - at < EXPIRY)
         });
@@ -110,7 +108,7 @@ impl Leader {
                 coordinators = ?quorum.coordinators,
                 nodes = ?Vec::from_iter(unheard.iter().take(10)),
                 "no change is confirmed, since these may be cut off and still serving; bring back one of the \
-                 coordinators or all of the nodes, or if they are gone for good, restart every other node"
+                 coordinators or all of the nodes, or name a coordinator that has stopped to `leasehold declare-dead`"
             );
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use leasehold_testbed::{
-    Cut, Fleet, Launch, Minio, Script, Treatment, client, eventually, expected_failure, fails, printed,
+    Cut, Fleet, Launch, Minio, Script, Treatment, client, eventually, fails, printed, succeeds,
 };
 use tokio::{net::TcpStream, time::timeout};
 
@@ -106,6 +106,7 @@ async fn changes_that_wait_for_a_lost_coordinator_and_node_show_as_an_outage_unt
     let mut fleet = Fleet::start(1, 2).await;
     fleet.deploy(chat()).await.post("/", "lobby").await.ok();
     let account = fleet.account().await;
+    let dead = fleet.status().await["leader"].as_str().unwrap().to_owned();
     fleet.coordinators[0].kill();
     fleet.nodes[0].destroy();
     fleet.add_coordinator(Launch::default()).await.ready().await;
@@ -119,11 +120,10 @@ async fn changes_that_wait_for_a_lost_coordinator_and_node_show_as_an_outage_unt
     let refusal = account.upload(&client(), &chat().var("ROUND", "late")).await.unwrap_err();
     assert!(format!("{refusal:#}").contains("the change is saved"), "{refusal:#}");
     fails(fleet.run(&["doctor"]).await, reason);
-    fails(fleet.run(&["doctor"]).await, "restart each node that still runs");
+    fails(fleet.run(&["doctor"]).await, "leasehold declare-dead");
 
-    fleet.nodes[1].process.terminate().await;
-    fleet.nodes[1].restart();
-    fleet.ready().await;
+    fails(fleet.run(&["declare-dead", "127.0.0.1:1"]).await, &format!("but for {dead}"));
+    succeeds(fleet.run(&["declare-dead", &dead]).await, "no longer wait");
     eventually("all is well again", async || fleet.run(&["status"]).await.status.success().then_some(()))
         .await;
     fleet.deploy(chat().var("ROUND", "last")).await;
@@ -139,9 +139,9 @@ async fn a_node_that_has_not_joined_says_that_it_is_not_ready() {
     fleet.nodes[0].restart();
     let admin = fleet.nodes[0].admin;
     eventually("it listens", async || TcpStream::connect(admin).await.ok()).await;
-    expected_failure("/ready gave no answer", async {
-        let answer = timeout(Duration::from_secs(5), client().get(format!("http://{admin}/ready")).send());
-        assert_eq!(answer.await.expect("/ready gave no answer").unwrap().status(), 503);
-    })
-    .await;
+    let answer = timeout(Duration::from_secs(5), client().get(format!("http://{admin}/ready")).send());
+    assert_eq!(answer.await.expect("/ready gave no answer").unwrap().status(), 503);
+    let says_why =
+        async || printed(&fleet.run(&["status"]).await).contains("waiting for a coordinator").then_some(());
+    eventually("status says why", says_why).await;
 }
