@@ -141,6 +141,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         calls.serve_peer(stream)
     }));
 
+    // A node can be ready a moment before its ports are served.
+    ports.serve_while_joining(admin_router(&secret, metrics.clone(), || Err("joining")));
     while tokio::time::timeout(JOIN_PATIENCE, member.ready()).await.is_err() {
         tracing::warn!("waiting for a coordinator; `leasehold coordinator` starts one on the same bucket");
     }

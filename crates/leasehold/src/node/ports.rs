@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 
 use anyhow::Context;
 use axum::{Router, http::HeaderValue};
+use leasehold_api::ApiError;
 use leasehold_ingress::{Ingress, Listeners, Tls};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::watch};
 use tower::ServiceExt;
 
 use super::Arguments;
@@ -14,21 +15,31 @@ use crate::process::{Announcement, listen};
 pub struct Ports {
     plain: TcpListener,
     secure: Option<(TcpListener, Tls)>,
-    admin: TcpListener,
-    admin_tls: Option<Tls>,
+    admin_address: SocketAddr,
+    admin: watch::Sender<Router>,
 }
 
 impl Ports {
+    /// The admin port answers from now on. It has listeners of its own, which a flood can't fill and which stay
+    /// open to the end, to say that the node is not ready.
     pub fn bind(settings: &Arguments) -> anyhow::Result<Self> {
         let certificates = settings.certificates.as_deref().map(Tls::follow).transpose()?;
         let tls = || certificates.clone().context("HTTPS needs --certificates");
         let secure = |address| anyhow::Ok((listen(address, "HTTPS clients")?, tls()?));
-        Ok(Self {
-            plain: listen(settings.listen, "clients")?,
-            secure: settings.tls_listen.map(secure).transpose()?,
-            admin: listen(settings.admin_listen, "the API")?,
-            admin_tls: settings.admin_tls.then(tls).transpose()?,
-        })
+        let (plain, secure) =
+            (listen(settings.listen, "clients")?, settings.tls_listen.map(secure).transpose()?);
+        let listener = listen(settings.admin_listen, "the API")?;
+        let (admin_address, is_secure) = (listener.local_addr()?, settings.admin_tls);
+        let (admin, routes) = watch::channel(waiting_for("its bucket", Router::new()));
+        Listeners::default().serve(listener, is_secure.then(tls).transpose()?, move |_, mut request| {
+            // The API hands out URLs that lead back to it.
+            if is_secure {
+                request.headers_mut().insert("x-forwarded-proto", HeaderValue::from_static("https"));
+            }
+            let answer = routes.borrow().clone().oneshot(request);
+            async move { answer.await.unwrap_or_else(|never| match never {}) }
+        });
+        Ok(Self { plain, secure, admin_address, admin })
     }
 
     pub fn addresses(&self, peer_listen: SocketAddr) -> std::io::Result<Announcement> {
@@ -36,12 +47,15 @@ impl Ports {
             peer_listen,
             listen: Some(self.plain.local_addr()?),
             tls_listen: self.secure.as_ref().map(|(listener, _)| listener.local_addr()).transpose()?,
-            admin_listen: Some(self.admin.local_addr()?),
+            admin_listen: Some(self.admin_address),
         })
     }
 
-    /// Returns the listeners for functions. The admin port has its own, which a flood can't fill
-    /// and which stay open to the end, to say that the node is not ready.
+    pub fn serve_while_joining(&self, admin: Router) {
+        _ = self.admin.send_replace(waiting_for("a coordinator", admin));
+    }
+
+    /// Returns the listeners for functions.
     pub fn serve(self, ingress: std::sync::Arc<Ingress>, admin: Router) -> Listeners {
         let clients = Listeners::default();
         let handle = move |connection, request| ingress.clone().handle(connection, request);
@@ -49,15 +63,13 @@ impl Ports {
         if let Some((listener, tls)) = self.secure {
             clients.serve(listener, Some(tls), handle);
         }
-        let secure = self.admin_tls.is_some();
-        Listeners::default().serve(self.admin, self.admin_tls, move |_, mut request| {
-            // The API hands out URLs that lead back to it.
-            if secure {
-                request.headers_mut().insert("x-forwarded-proto", HeaderValue::from_static("https"));
-            }
-            let answer = admin.clone().oneshot(request);
-            async move { answer.await.unwrap_or_else(|never| match never {}) }
-        });
+        _ = self.admin.send_replace(admin);
         clients
     }
+}
+
+fn waiting_for(what: &'static str, routes: Router) -> Router {
+    routes.fallback(async move || {
+        ApiError::unavailable(format!("this node is starting, and is waiting for {what}"))
+    })
 }
