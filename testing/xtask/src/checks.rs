@@ -17,7 +17,7 @@ pub fn test(nextest: &[String]) -> Result<()> {
     }
     let beside =
         |work: fn() -> Result<()>| thread::spawn(move || lane::yield_to_tests().and_then(|()| work()));
-    let chores = [beside(lint), beside(|| Ok(drop(tools::last_release()))), beside(run_examples_in_docs)];
+    let chores = [beside(lint), beside(build_last_release), beside(run_examples_in_docs)];
     let tested = run_tests(&[]);
     let results = chores.map(|chore| chore.join().unwrap_or_else(|_| Err(anyhow!("an install failed"))));
     all(results.into_iter().chain([tested]))
@@ -32,6 +32,11 @@ fn run_tests(nextest: &[String]) -> Result<()> {
     let path = env::join_paths(env::split_paths(&path).chain([tools::repository(".tools/bin")]))?;
     let runner = format!("target.'cfg(unix)'.runner = [{:?}, 'lane']", this_program()?);
     run(cargo("nextest run --workspace --all-features --config").arg(runner).args(nextest).env("PATH", path))
+}
+
+fn build_last_release() -> Result<()> {
+    tools::last_release();
+    Ok(())
 }
 
 fn run_examples_in_docs() -> Result<()> {
