@@ -76,10 +76,11 @@ class Store extends DurableObject {
     if (way === "busyAround") return busily(() => facets.delete("copy"));
   }
 
-  waitAndAbort(isDeletionFirst) {
-    const steps = [() => this.fill(10), () => this.ctx.facets.delete("copy")];
+  waitAndAbort(acts) {
+    const { facets } = this.ctx;
+    const steps = { write: () => this.fill(10), delete: () => facets.delete("copy"), clone: () => facets.clone("original", "copy") };
     return this.ctx.storage.transaction(async () => {
-      for (const step of isDeletionFirst ? steps.reverse() : steps) step();
+      for (const act of acts) steps[act]();
       await scheduler.wait(20);
       await this.env.ROOTS.getByName("another").version();
       this.ctx.abort();

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use leasehold_testbed::Reply;
+use leasehold_testbed::{Reply, expected_failure};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use reqwest::Method;
 use serde::Serialize;
@@ -194,11 +194,24 @@ async fn a_transaction_that_deletes_a_facet_may_await_a_call_in_a_busy_process()
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_that_deletes_a_facet_and_awaits_is_whole_or_absent() {
     let rig = Rig::start().await;
-    for is_deletion_first in [false, true] {
+    for acts in [["write", "delete"], ["delete", "write"]] {
         let before = rig.fill(1).await;
-        assert!(rig.try_to(json!(["waitAndAbort", is_deletion_first])).await.is_none());
+        assert!(rig.try_to(json!(["waitAndAbort", acts])).await.is_none());
         assert_eq!(rig.state().await, before);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_clones_a_facet_and_awaits_is_whole_or_absent() {
+    let rig = Rig::start().await;
+    let before = rig.fill(1).await;
+    assert!(rig.try_to(json!(["waitAndAbort", ["write", "clone"]])).await.is_none());
+    let after = rig.state().await;
+    assert_eq!(after["root"], before["root"]);
+    expected_failure("the clone was saved alone", async {
+        assert!(after == before, "the clone was saved alone")
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
