@@ -180,6 +180,15 @@ export class Part extends DurableObject {
     return this.sell(ending, true);
   }
 
+  // Each `fetch` takes a turn of the loop but no I/O, so its reader has time to commit and the loop is never idle.
+  sellSlowly(ending) {
+    return this.ctx.storage.transaction(async () => {
+      await this.sell("return");
+      for (let turn = 0; turn < 100; turn++) await fetch("data:,");
+      if (ending === "abort") this.ctx.abort();
+    });
+  }
+
   // The transaction has been idle before it sells.
   sellLate() {
     return this.ctx.storage.transaction(async () => {

@@ -200,6 +200,9 @@ async fn a_parent_stores_nothing_of_its_facets_lost_write() {
         for ending in ENDINGS {
             check(&app, json!({"way": way, "isFacet": true, "isStored": true, "ending": ending})).await;
         }
+        for ending in ["return", "abort"] {
+            check(&app, json!({"way": way, "isFacet": true, "isStored": true, "method": "sellSlowly", "ending": ending})).await;
+        }
     }
 }
 
