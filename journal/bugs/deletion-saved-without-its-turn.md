@@ -43,4 +43,4 @@ like any that ends its process. A bare removal waits for one more round trip to 
 - We first told `facets.delete()` from `deleteAll()` by the removal of the facet's log, as an earlier workerd's source has it. The pinned build doesn't remove that, so a facet that was
   deleted and made again ended its process in its first slow transaction. The test of honest patterns caught it. The sign is now the closing of the facets' index.
 
-**Still open.** In a process that is never idle, [a transaction with a removal inside it can stall](facet-deleted-inside-a-transaction.md).
+**Later.** [A transaction with a removal inside it could stall, or be split](facet-deleted-inside-a-transaction.md).

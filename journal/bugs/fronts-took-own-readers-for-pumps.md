@@ -19,7 +19,7 @@ Facets keep them: few programs have any, their leak was wide, and without fronts
 
 **Cost.** Wherever objects run, those methods are proxies, whose `toString()` lacks their name.
 
-**Still open.** In a facet, one `HTMLRewriter`'s output that is given to another stalls inside `blockConcurrencyWhile` or `storage.transaction()` (`a_facet_may_chain_rewriters_in_a_block`, an expected failure).
+**Open until [the fronts were removed](../streams-inside-a-process.md).** In a facet, one `HTMLRewriter`'s output that is given to another stalls inside `blockConcurrencyWhile` or `storage.transaction()` (`a_facet_may_chain_rewriters_in_a_block`).
 A model tester reported this of empty output. We read one rewriter's empty output there in eleven ways with no stall. The chain stalls whether it is empty or not.
 
 A rewriter's input is pumped. Stock workerd stalls in a block too if that input is a JavaScript stream with chunks, or if any handler is called. The front turns the first rewriter's output into such a stream.

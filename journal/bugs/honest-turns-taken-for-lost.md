@@ -10,8 +10,8 @@
 
 Each failed every time, reset the process's other objects, and left the data undeleted.
 
-The third fix deletes data inside `abort`, so it must never act on what an earlier turn deleted. Its flag is cleared by a chain of 200 microtasks, which can't outlast the turn. A timer or `sync()` could be held up behind
-`blockConcurrencyWhile`. Code that aborts later than that in the same turn has its deletion undone.
+The third fix deletes data inside `abort`, so it must never act on what an earlier turn deleted. Its flag was cleared by a chain of 200 microtasks, which can't outlast the turn. A timer or `sync()` could be held up behind
+`blockConcurrencyWhile`. Code that aborted later than that in the same turn [had its deletion undone](late-abort-undoes-deletion.md).
 
 **Tests.** `a_read_or_a_write_that_changes_nothing_is_no_lost_turn` and `an_object_may_delete_itself_and_abort`.
 

@@ -42,4 +42,4 @@ and keeps the deletion without the writes. A facet's real loss also broke off it
 [the glue held a facet's chunks](stream-inside-a-process-tells-of-undone-write.md). We first let a response of known length pass if its head came after the loss. A model tester
 showed that a head may wait at the gate from before it, and a client got "SOLD" 20 times of 20 (`a_facets_response_of_known_length_tells_of_no_lost_write`).
 A row that is replaced by its equal, or inserted and rolled back by `transactionSync`, leaves a dirty page, and counts as a change.
-An explicit transaction with `facets.delete()` *inside* it has no timer: one would split it when its commit is only queued. If it awaits its own request in a process that is never idle, workerd resets it after 30 s.
+An explicit transaction with `facets.delete()` *inside* it has no timer, since one would split it when its commit is only queued. It has [a rule of its own](facet-deleted-inside-a-transaction.md).

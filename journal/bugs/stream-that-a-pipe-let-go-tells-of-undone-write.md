@@ -6,7 +6,7 @@
 
 **Cause.** The glue notes that a facet's own JavaScript reads a stream, and then holds none of its chunks. `pipeThrough` doesn't say when it lets its source go, so that note stayed for good.
 
-**Fix** (`glue/calls/streams.js`). In a facet, such a `pipeThrough` is made with `pipeTo`, whose promise ends the note.
+**Fix,** until [the fronts were removed](../streams-inside-a-process.md). In a facet, such a `pipeThrough` is made with `pipeTo`, whose promise ends the note.
 
 **Wrong guess.** We took that promise to settle when the source is let go. After a signal it first waits for the pipe's end to abort, so with a slow `abort` the leak stayed, for `pipeTo` too.
 The glue now tells workerd not to abort the end, and does that itself once the note is gone.
