@@ -14,6 +14,7 @@ A model tester of that fix then showed the same with `storage.transaction`, whos
 
 **Cost.** One such `fetch` for each that an object makes and that is not plain. RPCs that follow a `fetch` which a call in a block has passed may pass it too.
 
-**Left.** A call that is made before the block, and waits behind such a `fetch`, still gives it up if the block lasts over 5 s and makes no call on that stub. The `fetch` then fails as retryable: `a_fetch_survives_a_later_call_and_a_long_block` is expected to fail.
+**A call before the block.** An RPC that already waited behind such a `fetch` still gave it up, if the block lasted over 5 s and made no call on that stub. The glue now notes the stubs on which an RPC waits like that,
+and ends their fetches' lanes as a block of that object begins. Test: `a_fetch_survives_a_later_call_and_a_long_block`.
 
 **Tests.** `calls::stubs::a_fetch_survives_a_call_on_its_stub_that_blocks_their_sender` and `only_a_call_in_a_block_passes_the_fetches_that_the_block_holds_up`.

@@ -14,7 +14,9 @@
 workerd's globals are inherited, so a hoisted `var` hides the property as well as the name. And `const Map` had never worked beside a stub. Now every capitalised word in the glue is a parameter of the function
 around it, and `glue/shield.js` puts the inherited values back on the global object while that function runs. Test: `calls::scripts::a_script_may_declare_the_name_of_any_built_in`.
 
-**Left.** A top-level `function` with the name of one of the language's own globals, such as `function Map() {}`, replaces it before any glue can run, and the glue then uses the script's. No syntax leads back to the real one, and
-putting the script in a block would take its functions off the global object. `calls::scripts::a_script_may_declare_a_function_named_map` is expected to fail.
+**The language's own globals.** A top-level `function Map() {}` replaces the real one before any glue can run, and no syntax leads back to it. So a script with such a line is put in a block, where the declaration takes effect only
+after the glue has run. In strict code that takes its functions off the global object, which is why other scripts are left alone. Test: `calls::scripts::a_script_may_declare_a_function_named_map`.
+
+**Left.** The script is not parsed, so the declaration must begin a line.
 
 **Cost.** None. A script that declares `function Cloudflare` hides the compatibility flags from the glue, which then takes them for off. Beside a stub it was refused at deploy, until the last of those reads allowed for that.

@@ -3,17 +3,26 @@
 **Found by** a model tester of release 0.2.1. Of 10 such fetches with a body, stock workerd delivered 10 and the cluster none. With no body it was 9 and none.
 Under `waitUntil`, or from an object, both delivered all. Neither delivered an RPC, or a call on a service binding.
 
-**Cause.** A request's end cancels its calls. Stock workerd has handed the `fetch` over by then. Here a packed `fetch` reached the object's process together with its cancellation, and any other never left the caller's, whose connection
-for it was still being made.
+**Cause.** A request's end cancels its calls. Stock workerd keeps the request until the object has read the body, since it gives the body's pump to `waitUntil` (`api/http.c++`). With no body it is a race there too: in one run it delivered none of 4.
+Here a body gets only as far as the node before that pump ends.
 
-**Fix.** The glue keeps the request until its fetches on objects are answered, for 1 s at most (`glue/calls/unawaited.js`).
+**Fix.** The glue keeps the request until its fetches on objects are answered (`glue/calls/unawaited.js`): for 1 s, or 30 s if they have a body. A service-worker script does so through the first event that it was given, whose `waitUntil` acts
+on whichever request is running. A passed stub's proxy does the same for a `fetch` with a body.
 
-**Options that lost.** The node could hold the cancellation back, but it never sees the second kind. Waiting for the answer without a limit would keep every call whose client has left, in a failover or an overload too.
+**The first fix kept every request for 1 s at most,** and only in modules. An object that was slow to open still lost its `fetch`. A longer time would also keep the calls of clients that have left, which in a failover or an overload
+fill an object's queue with work that has been retried already. So the node now tells a process when a client leaves, and the process lets go of the requests that it has kept for over 1 s.
 
-**Cost.** A timer and a `waitUntil` for each turn in which a handler makes such fetches. A handler whose client leaves goes on for up to 1 s after its last `fetch` began, so the object hears of that later.
+**Left.** It lets go of all of them, so a `fetch` that needs over 1 s is still lost if another client of that process leaves meanwhile. We found no way to tell whose client it was:
 
-**Left.** A `fetch` whose object takes over 1 s to open, or to read its body, is still cancelled, and so are those of a service-worker script and those on a stub that was passed on. Cloudflare promises none of these without `waitUntil`.
+| Way | Why not |
+| --- | --- |
+| Ask workerd | A request that was answered and one that was cancelled are drained alike. Only the reason in their body's error and `request.signal` differ, and the glue has neither the request nor, without a flag, its signal |
+| Wrap every handler, to see it settle | Every request would pay, and an entrypoint's RPC methods can't be wrapped |
+| The node holds a cancellation back until the body has been read | It would have to do so for a call that has not started, which is the very call that it must drop in an overload |
 
-On the pinned stock workerd, each of the three delivered 4 of 4 fetches with a text body. With no body it delivered none of 4 in that run, even from a plain handler, so there it is a race in stock workerd too.
+Cloudflare promises no such `fetch` without `waitUntil`.
 
-**Tests.** `calls::stubs::a_fetch_that_nobody_awaits_reaches_its_object`. The three that are left are expected failures, named `an_unawaited_fetch_reaches_an_object_…`. Each first checks that all arrive under `waitUntil`. The passed stub seldom loses its race: in one run of five, on a busy machine.
+**Cost.** A timer and a `waitUntil` for each turn in which a handler makes such fetches, and up to five requests a second to a process whose clients are leaving. An object hears up to 1 s later that a client has left,
+and up to 30 s later that a `fetch` with a body on a passed stub was aborted.
+
+**Tests.** `calls::stubs::a_fetch_that_nobody_awaits_reaches_its_object`, and the three named `an_unawaited_fetch_reaches_an_object_…`. `an_unawaited_fetch_outlasts_another_client_that_leaves` is expected to fail.

@@ -95,7 +95,14 @@ pub async fn call(
     let switch = node.switches.to(node, booking.process().id(), booking.process().version());
     let callee = switch.dial(recipient, cf.as_deref(), &mut switch.import(&first.frames).await?, None)?;
     drop((turn, first));
-    Ok(line.join(&callee, |progress| drop(counted.take_if(|_| progress > Progress::Running))).await)
+    let mut awaited = Some(booking.await_answer());
+    let note = |progress| {
+        if progress > Progress::Running {
+            drop(counted.take());
+            awaited.take().into_iter().for_each(|awaited| awaited.answered());
+        }
+    };
+    Ok(line.join(&callee, note).await)
 }
 
 /// Whether the asset router passes this `fetch` on. It is then called like any other, so that it keeps

@@ -8,7 +8,7 @@ use leasehold_control::{
     Span, Standing,
     state::{Map, RangeMap},
     watch::{until, update},
-    wire::{Handover, Request},
+    wire::{Handover, Intent, Request},
 };
 use leasehold_model::{Epoch, GroupId, Incarnation, ShardId};
 use leasehold_storage::{Assignment, Storage};
@@ -129,8 +129,20 @@ pub(super) async fn release_recalled(
     };
     loop {
         until(&shared.view, |view| !recalled(view).is_empty()).await;
+        let shards = Vec::from_iter(recalled(&shared.view.borrow()).into_iter().map(|(shard, _)| shard));
+        tokio::select! {
+            biased;
+            () = until(&shared.view, |view| view.map.standing(node) == Some(Standing::Sidelined)) => {}
+            () = until(&shared.has_bad_disk, |is_bad| *is_bad) => {}
+            // A node that stops has waited already.
+            () = until(&shared.wish, |wish| *wish == Intent::Drain) => {}
+            () = workload.finish_work(shards) => {}
+        }
         let view = shared.view.borrow().clone();
         let held = recalled(&view);
+        if held.is_empty() {
+            continue;
+        }
         let shards: Vec<_> = held.iter().map(|(shard, _)| *shard).collect();
         if view.map.standing(node) != Some(Standing::Sidelined) {
             let can_serve = !shared.is_hurried.load(Ordering::Relaxed) && !*shared.has_bad_disk.borrow();

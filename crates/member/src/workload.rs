@@ -16,7 +16,12 @@ pub trait Workload: Send + Sync + 'static {
         Usage::default()
     }
 
-    /// Runs as shards are recalled, if they can serve meanwhile and have an heir. It must end within three seconds.
+    /// Runs first when shards are recalled, for as long as it likes. It is dropped if the node comes to be in a hurry.
+    fn finish_work(&self, _shards: Vec<ShardId>) -> BoxFuture<'_, ()> {
+        async {}.boxed()
+    }
+
+    /// Runs next, if they can serve meanwhile and have an heir. It must end within three seconds.
     fn on_recall(&self, _shards: Vec<ShardId>, _heirs: Heirs) -> BoxFuture<'_, ()> {
         async {}.boxed()
     }

@@ -24,7 +24,7 @@ use metrics::{counter, gauge};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::{RwLock, SetOnce},
-    time::{sleep, sleep_until},
+    time::{sleep, sleep_until, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -42,6 +42,8 @@ use crate::{
 /// How long the ring is left to the gates after the doorbell has been answered. They drain it
 /// anyway, so a busy process is spared a system call for each commit.
 const DOORBELL_REST: Duration = Duration::from_millis(4);
+/// A process that doesn't say this soon whether its objects have work is left to their hand-overs, which can tell if it is stuck.
+const ASK_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Host {
     pub runner: Arc<Runner>,
@@ -63,7 +65,7 @@ pub struct Host {
     pub fault: OnceLock<Fault>,
     intake: Mutex<Intake>,
     process: SetOnce<Result<Process, Refusal>>,
-    /// It is retired, and goes on only for its objects' `waitUntil` work or for files. Its objects must leave one by one.
+    /// It is retired, and goes on only for its objects' work or for files. Its objects must leave one by one.
     emptying: CancellationToken,
     ended: CancellationToken,
 }
@@ -229,7 +231,12 @@ impl Host {
                 Step::Wait(until) => sleep_until(until.into()).await,
                 Step::Retire => self.runner.retire(),
                 Step::Empty => self.emptying.cancel(),
-                Step::End => return,
+                Step::End if timeout(ASK_PATIENCE, self.has_work()).await == Ok(false) => return,
+                // Each object then waits for its own work.
+                Step::End => {
+                    self.emptying.cancel();
+                    sleep(ASK_PATIENCE / 4).await;
+                }
             }
         }
     }

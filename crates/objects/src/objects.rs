@@ -5,7 +5,7 @@ use std::{
     io,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::future::{OptionFuture, join_all};
@@ -16,7 +16,7 @@ use leasehold_model::{
 use leasehold_runtime::Runtimes;
 use metrics::counter;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -25,7 +25,7 @@ use crate::{
     doors::Doors,
     follow, gate,
     grant::{self, Busy, Grant},
-    handover::LONGEST_STALL,
+    handover::{Grace, LONGEST_STALL, WORK_BEFORE_MOVE, WORK_PATIENCE, Work},
     host::Host,
     hosts::Hosts,
     probe,
@@ -109,9 +109,22 @@ impl Objects {
         Ok(Self { node, _following: following.into() })
     }
 
-    /// Drops the idle objects of shards that are about to move.
+    /// Drops the idle objects of shards that are about to move, and gives the others a moment for their work.
     pub async fn thin_out(&self, shards: Vec<ShardId>) {
-        thin_out(&self.node, shards).await;
+        let work = timeout(WORK_BEFORE_MOVE, self.node.until_work_is_done(&shards, Work::Background));
+        _ = tokio::join!(work, thin_out(&self.node, &shards));
+    }
+
+    /// Waits for the work that the objects of these shards have now, before a move that is in no hurry.
+    pub async fn finish_work_in(&self, shards: &[ShardId]) {
+        _ = timeout(WORK_PATIENCE, self.node.until_work_is_done(shards, Work::Background)).await;
+    }
+
+    /// Waits for the work that all objects have now, before the node hands them over.
+    pub async fn finish_work(&self) {
+        let hosts = self.node.hosts.all();
+        let done = join_all(hosts.iter().map(|host| host.until_work_is_done(|_| true, Work::Background)));
+        _ = timeout(WORK_PATIENCE, done).await;
     }
 
     /// Starts the processes of groups that are about to come here, and waits until they are ready.
@@ -119,12 +132,16 @@ impl Objects {
         follow::warm_groups(&self.node, groups).await;
     }
 
-    /// Holds new calls to these shards until the result is dropped, and waits for those in progress.
+    /// Holds new calls to these shards until the result is dropped, and waits for those in progress and for promised work.
     pub async fn hold_calls(&self, shards: Vec<ShardId>) -> impl Send + use<> {
         let (node, groups) =
             (Arc::downgrade(&self.node), BTreeSet::from_iter(shards.iter().map(|it| it.group())));
         let probe = move || OptionFuture::from(node.upgrade().map(|node| node.probe(&groups)));
-        self.node.doors.clone().hold(shards, probe).await
+        let ends = Grace::end_of_hold(Instant::now());
+        let shut = self.node.doors.clone().hold(shards.clone(), probe).await;
+        // That work may call other objects of these shards, which answer only until the release begins.
+        _ = timeout_at(ends.into(), self.node.until_work_is_done(&shards, Work::Promised)).await;
+        shut
     }
 
     /// The file without which no process for objects can start.
@@ -164,14 +181,13 @@ impl Objects {
         busy
     }
 
-    /// For each shard that has any, the calls that have become WebSockets or streams, which a move
+    /// For each shard that has any, the WebSockets, streams and lasting work that a move
     /// would cut. It walks all the open objects.
     pub fn sockets_by_shard(&self) -> Vec<(ShardId, u32)> {
         let grants = Vec::from_iter(self.node.grants.lock().values().cloned());
         let mut counts = BTreeMap::<ShardId, u32>::new();
-        for (shard, sockets) in
-            grants.iter().map(|grant| (grant.shard, grant.sockets())).filter(|of| of.1 > 0)
-        {
+        let count = |grant: &Grant| grant.sockets() + u32::from(grant.found_working().is_some());
+        for (shard, sockets) in grants.iter().map(|grant| (grant.shard, count(grant))).filter(|of| of.1 > 0) {
             *counts.entry(shard).or_default() += sockets;
         }
         counts.into_iter().collect()
@@ -254,6 +270,13 @@ impl ObjectsNode {
             drop(host.unstarted_calls.write().await);
             gate::probe(&host).await
         }))
+    }
+
+    async fn until_work_is_done(&self, shards: &[ShardId], least: Work) {
+        let hosts = self.hosts_of(&BTreeSet::from_iter(shards.iter().map(|shard| shard.group())));
+        let shards = BTreeSet::from_iter(shards);
+        let is_moving = |grant: &Grant| shards.contains(&grant.shard);
+        join_all(hosts.iter().map(|host| host.until_work_is_done(is_moving, least))).await;
     }
 
     pub fn hosts_of(&self, groups: &BTreeSet<GroupId>) -> Vec<Arc<Host>> {

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::pending;
+use futures::{FutureExt, future::pending};
 use leasehold_runtime::{Answer, Order, Process, RunError};
 use parking_lot::Mutex;
 use tokio::{
@@ -26,9 +26,12 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Orders that start or stop an instance each take about a millisecond of the process's time.
 const MAX_INSTANCE_ORDERS: usize = 64;
 
+/// What went wrong with an order, if anything.
+type Outcome = Result<(), String>;
+
 pub struct Orders {
-    /// At most two for each grant.
-    queue: Mutex<Vec<(Order, oneshot::Sender<bool>)>>,
+    /// At most a few for each grant.
+    queue: Mutex<Vec<(Order, oneshot::Sender<Outcome>)>>,
     queued: Notify,
     pub aborts: Semaphore,
     /// Whether a check has failed, which means that the code ran out of memory.
@@ -71,12 +74,17 @@ impl Orders {
     /// Queues an order that must keep its place at once, and says when the glue has applied it whether it
     /// succeeded. If the process ends first, it never resolves.
     pub fn change_grant(&self, order: Order) -> impl Future<Output = bool> + use<> {
+        self.ask(order).map(|outcome| outcome.is_ok())
+    }
+
+    /// The same, with the glue's words for a failure.
+    pub fn ask(&self, order: Order) -> impl Future<Output = Outcome> + use<> {
         let (done, applied) = oneshot::channel();
         self.queue.lock().push((order, done));
         self.queued.notify_one();
         async {
             match applied.await {
-                Ok(has_succeeded) => has_succeeded,
+                Ok(outcome) => outcome,
                 Err(_) => pending().await,
             }
         }
@@ -135,7 +143,7 @@ impl Orders {
             answered = Instant::now();
             self.count_answer(is_time);
             for (waiter, outcome) in waiters.into_iter().zip(answer) {
-                _ = waiter.send(outcome.is_ok());
+                _ = waiter.send(outcome);
             }
         }
     }

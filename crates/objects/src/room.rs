@@ -7,8 +7,8 @@
 //!
 //! | When | What happens |
 //! | --- | --- |
-//! | Few places are free | The objects that have been idle longest leave |
-//! | None is | An object waits to be opened, and is then refused as overloaded |
+//! | Few places are free | The objects that have been idle longest leave, unless they have work |
+//! | None is | An object waits to be opened, and is then refused as overloaded. Work that has had its time is cut |
 //! | A call has waited a second | It may overdraw the budget a little, since those that hold the places may be waiting for it |
 //! | The budget is used up | Vacant places count for nothing, since each use of one leaves some memory behind |
 //! | More alarms are about to fire than there are places | Their process ends first, and the node wakes them in turn |
@@ -27,7 +27,7 @@ use metrics::counter;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{Refusal, host::Host, objects::ObjectsNode, timers::now_ms};
+use crate::{Refusal, handover::WORK_PATIENCE, host::Host, objects::ObjectsNode, timers::now_ms};
 
 /// A little over what an instance with a small database takes. Larger ones show in the tenant's room.
 const INSTANCE_BYTES: i64 = 512 << 10;
@@ -206,14 +206,15 @@ async fn free_places(node: &ObjectsNode) {
         }
         let evictions = by_version
             .iter()
-            .map(|(&(tenant, version), hosts)| evict(hosts, Places::of(node, tenant, version).shortfall()));
+            .map(|(&(tenant, version), hosts)| evict(hosts, Places::of(node, tenant, version)));
         if is_tight {
             join_all(evictions).await;
         }
     }
 }
 
-async fn evict(hosts: &[Arc<Host>], count: usize) {
+async fn evict(hosts: &[Arc<Host>], places: Places) {
+    let count = places.shortfall();
     if count == 0 {
         return;
     }
@@ -222,10 +223,16 @@ async fn evict(hosts: &[Arc<Host>], count: usize) {
         Vec::from_iter(resting.filter_map(|(grant, worked)| Some((Weak::upgrade(&grant)?, worked))));
     let leaving = resting.iter().filter(|(grant, _)| grant.is_leaving()).count();
     let mut idle = Vec::from_iter(resting.iter().filter_map(|(grant, worked)| {
-        Some((grant.idle_since()?.max(*worked), grant)).filter(|(since, _)| since.elapsed() >= LEAST_IDLE)
+        let (called, working) = (grant.idle_since()?, grant.found_working());
+        let is_cut = working.is_some() && places.free <= 0 && called.elapsed() >= WORK_PATIENCE;
+        let since = if is_cut { called } else { called.max(working.unwrap_or(called)).max(*worked) };
+        (since.elapsed() >= LEAST_IDLE).then_some(((is_cut, since), grant))
     }));
-    idle.sort_unstable_by_key(|(since, _)| *since);
-    let evicted = idle.iter().filter(|(_, grant)| grant.leave_if_idle_for(LEAST_IDLE));
+    idle.sort_unstable_by_key(|(order, _)| *order);
+    let evicted = idle.iter().filter(|((is_cut, _), grant)| match is_cut {
+        true => grant.leave_if_idle_for(LEAST_IDLE),
+        false => grant.try_leaving_if_idle_for(LEAST_IDLE),
+    });
     let evicted = evicted.take(count.saturating_sub(leaving)).count();
     counter!("leasehold_object_evictions_total").increment(evicted as u64);
 }
@@ -268,7 +275,7 @@ fn forestall_alarms(
     claims
 }
 
-/// Spares any process with a socket, which would be closed.
+/// Spares any process with a socket or lasting work, which would be cut.
 fn end_most_wasteful(node: &ObjectsNode) -> Option<Arc<Host>> {
     let memory_bytes = |host: &Host| host.started().map_or(0, Process::memory_bytes);
     // Many small processes can use up the budget between them.

@@ -25,10 +25,10 @@ const STEP: Duration = Duration::from_millis(5);
 /// The leader expects a release soon, so more objects than this share steps.
 const MOST_STEPS: usize = 300;
 
-pub async fn thin_out(node: &ObjectsNode, shards: Vec<ShardId>) {
+pub async fn thin_out(node: &ObjectsNode, shards: &[ShardId]) {
     let hosts = node.hosts_of(&BTreeSet::from_iter(shards.iter().map(|shard| shard.group())));
     let resting = hosts.iter().flat_map(|host| host.intake().resting(now_ms() + ALARM_HORIZON_MS));
-    let shards = HashSet::<ShardId>::from_iter(shards);
+    let shards = HashSet::<&ShardId>::from_iter(shards);
     let grants = resting.filter_map(|(grant, _)| grant.upgrade());
     let grants = Vec::from_iter(grants.filter(|grant| shards.contains(&grant.shard)));
     let mut steps = interval(STEP);

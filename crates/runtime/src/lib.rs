@@ -51,7 +51,7 @@ pub use life::{EventCount, Exit, ProcessId};
 pub use meter::{Meter, ProcessUse};
 pub use nesting::Hop;
 pub use options::Options;
-pub use orders::{Answer, Order};
+pub use orders::{Answer, Look, Order};
 pub use output::{Collector, Point, Report};
 pub use pool::{Booking, Claim, HostStart, Mark, Purpose, Runner, Seat};
 pub use process::{ObjectHost, Process};

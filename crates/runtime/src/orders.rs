@@ -1,6 +1,6 @@
 //! What a node tells a process about the objects that it hosts. `glue/calls/objects.js` obeys.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use leasehold_model::ObjectKey;
 use serde_json::json;
@@ -19,7 +19,7 @@ pub enum Order {
     Confirm(ObjectKey),
     /// From now on it is constructed inert: it runs no user code and writes nothing.
     Revoke(ObjectKey),
-    /// Constructs the object if it is asleep, which arms its alarm.
+    /// Constructs the object if it is asleep, which arms its alarm. workerd counts it as a use.
     Wake(ObjectKey),
     /// Until the object is revoked, the alarm for this time counts as having failed so often already.
     CountFailures { key: ObjectKey, alarm_ms: u64, failures: u32 },
@@ -27,6 +27,20 @@ pub enum Order {
     Disarm(ObjectKey),
     /// Ends the object's instance, be it real or inert.
     Abort(ObjectKey),
+    /// Fails with the kind of work that the object has pending, if it may have any. It wakes no object.
+    Look(Look),
+    /// Until the object is revoked, its alarms fail without running, and so are left for its next process.
+    StopAlarms(ObjectKey),
+    /// Fails unless Cloudflare would keep the object for its work, at its compatibility date.
+    MayStay(Look),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Look {
+    pub key: ObjectKey,
+    pub has_facets: bool,
+    /// Work that has been promised within this time doesn't count as such.
+    pub ago: Duration,
 }
 
 /// For each order, what went wrong.
@@ -55,7 +69,14 @@ impl Process {
                     let failed = json!({ "time": alarm_ms, "count": failures });
                     return json!({ "do": "count", "namespace": namespace, "id": id, "failed": failed });
                 }
+                Order::Look(look) | Order::MayStay(look) => {
+                    let verb = if matches!(order, Order::Look(_)) { "look" } else { "stay" };
+                    let asked = json!({ "hasFacets": look.has_facets, "agoMs": look.ago.as_millis() });
+                    let ObjectKey { namespace, id, .. } = look.key;
+                    return json!({ "do": verb, "namespace": namespace, "id": id, "asked": asked });
+                }
                 Order::Confirm(key) => ("confirm", key, None),
+                Order::StopAlarms(key) => ("leaving", key, None),
                 Order::Disarm(key) => ("disarm", key, None),
                 Order::Revoke(key) => ("revoke", key, None),
                 Order::Wake(key) => ("wake", key, None),

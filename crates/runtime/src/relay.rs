@@ -5,7 +5,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use axum::body::Body;
+use axum::{body::Body, response::IntoResponse};
 use bytes::Bytes;
 use http::{
     HeaderName, HeaderValue, StatusCode, Uri,
@@ -17,10 +17,11 @@ use hyper::{body::Incoming, upgrade::OnUpgrade};
 use leasehold_streams::{drained, websocket::splice};
 
 use crate::{
-    Booking, Download, Request, Response, RunError,
+    Booking, Download, Process, Request, Response, RunError,
     buffers::{Allowance, SMALL_BODY_BYTES},
     config::CF_HEADER,
     connections::Connection,
+    error::UNFIT_HEADERS,
     output::Exceptions,
 };
 
@@ -43,8 +44,14 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
     let visitor = request.extensions_mut().remove::<OnUpgrade>();
     let ray = request.headers().get(RAY).cloned();
     let upload = count_upload(&booking, &request);
-    let (mut response, connection) = booking.process().send(request.map(drained)).await?;
+    let awaited = booking.await_answer();
+    let sent = booking.process().send(request.map(drained)).await;
+    awaited.answered();
     drop(upload);
+    let (mut response, connection) = match sent {
+        Ok(sent) => sent,
+        Err(error) => return unanswered(booking.process(), error, ray).await,
+    };
     if response.status() == StatusCode::SWITCHING_PROTOCOLS {
         let visitor = visitor.ok_or(RunError::failed("this connection can't be upgraded"))?;
         let life = booking.process().life();
@@ -64,6 +71,27 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
     response.headers_mut().remove(CONNECTION);
     let download = Download::default();
     Ok(response.map(|body| Body::new(Booked { body, download, connection: Some(connection), booking })))
+}
+
+/// A handler that throws a retryable error gets the same answer as one that throws any other.
+async fn unanswered(
+    process: &Process,
+    error: RunError,
+    ray: Option<HeaderValue>,
+) -> Result<Response, RunError> {
+    let may_have_thrown = matches!(&error, RunError::Failed(cause) if cause != UNFIT_HEADERS);
+    let Some(exceptions) = process.life().exceptions.get().filter(|_| may_have_thrown) else {
+        return Err(error);
+    };
+    tokio::select! {
+        biased;
+        _ = process.exited() => Err(error),
+        has_thrown = exceptions.explain_closing() => {
+            has_thrown.then_some(()).ok_or(error)?;
+            ray.inspect(|ray| exceptions.failed(ray));
+            Ok((StatusCode::INTERNAL_SERVER_ERROR, Body::from("Internal Server Error")).into_response())
+        }
+    }
 }
 
 /// Lets the watchdog allow for the buffers of a large body, which are not the function's own.

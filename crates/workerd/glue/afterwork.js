@@ -3,12 +3,14 @@
 //
 // A service-worker script gets this on its first line, so comments here have lines to themselves.
 
+import { keepThrough, noteClientLeft } from "leasehold:unawaited";
+import { intercept, watched } from "leasehold:watching";
+
 const QUESTION = "http://afterwork.leasehold.invalid/";
 
-// A script's own declarations may hide these names, and `function fetch` would replace that one.
-const { Object, Promise, Proxy, Reflect, Response, setTimeout } = globalThis;
+const { Promise: Later, Response: Answer, setTimeout: defer } = globalThis;
 const { apply } = Reflect;
-const { then } = Promise.prototype;
+// A script's own `function fetch` would replace the global one.
 const send = (Object.getPrototypeOf(globalThis).fetch ?? globalThis.fetch).bind(globalThis);
 
 let unfinished = 0;
@@ -17,41 +19,13 @@ let hasBegunAny = false;
 let seesAll = false;
 
 const finish = () => void unfinished--;
+const begin = () => (unfinished++, finish);
 
-/**
- * Returns what `waitUntil` should get in place of `work`.
- * @param {any} work
- * @returns {any}
- */
-function counted(work) {
-  if (typeof work?.then !== "function") return work;
-  try {
-    apply(then, work, [finish, finish]);
-    unfinished++;
-    return work;
-  } catch {
-    // It only looks like a promise, as the result of an RPC does.
-  }
-  // Its `then` may be what starts it, so that is called once, and only if workerd would call it.
-  // oxlint-disable-next-line no-thenable
-  return { then: (/** @type {unknown[]} */ ...outcomes) => apply(then, counted(Promise.resolve(work)), outcomes) };
-}
-
-/**
- * @param {any} holder An object that has or inherits the method.
- * @param {string} name
- * @param {(native: Function, receiver: unknown, args: unknown[]) => unknown} call
- */
-function intercept(holder, name, call) {
-  if (!holder?.[name]) return;
-  while (!Object.hasOwn(holder, name)) holder = Object.getPrototypeOf(holder);
-  holder[name] = new Proxy(holder[name], { apply: call });
-}
-
-/** @param {object} holder */
+/** @param {Parameters<typeof keepThrough>[0]} holder */
 export function watchWaitUntil(holder) {
+  keepThrough(holder);
   intercept(holder, "waitUntil", (native, receiver, args) => {
-    if (args.length > 0) args[0] = counted(args[0]);
+    if (args.length > 0) args[0] = watched(args[0], begin);
     apply(native, receiver, args);
     if (hasBegunAny) return;
     hasBegunAny = true;
@@ -67,16 +41,17 @@ intercept(/** @type {any} */ (globalThis).navigator, "sendBeacon", (...call) => 
  * Answers the node, and gives nothing for anyone else's request. The node's first question comes
  * before any other request, since the prototype of a `ctx` can be had only from a `ctx`.
  * @param {Request} request
- * @param {object} context
+ * @param {ExecutionContext} context
  */
 export function answer({ url }, context) {
   if (url === `${QUESTION}begin` && !seesAll) {
     watchWaitUntil(context);
     seesAll = true;
   }
-  if (url === `${QUESTION}begin`) return new Response(null, { status: 204 });
+  if (url === `${QUESTION}left`) noteClientLeft();
+  if (url === `${QUESTION}begin` || url === `${QUESTION}left`) return new Answer(null, { status: 204 });
   if (url !== QUESTION) return undefined;
   // The timer lets the handlers of clients that have just left run first.
   const status = () => (seesAll && unfinished === 0 ? 204 : 409);
-  return new Promise((resolve) => setTimeout(() => resolve(new Response(null, { status: status() })), 0));
+  return new Later((resolve) => defer(() => resolve(new Answer(null, { status: status() })), 0));
 }

@@ -171,7 +171,14 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let leave = async {
         tracing::info!("draining; a second signal stops at once");
         let hand_over = async {
-            finish_crons(&services, disk_lost).await;
+            let work = async {
+                tokio::select! {
+                    () = objects.finish_work(), if !settings.dev => {}
+                    _ = disk_lost.clone(), if !settings.dev => {}
+                    else => {}
+                }
+            };
+            tokio::join!(work, finish_crons(&services, disk_lost.clone()));
             drain(&member, &ingress, &clients).await;
         };
         // A node that stops for a fault stays on the roster, and so shows as dead.

@@ -22,12 +22,21 @@ pub struct NodeWorkload {
     objects: Objects,
     catalog: watch::Receiver<Arc<Catalog>>,
     gauge: Mutex<Gauge>,
+    /// Whether the leader may be moving shards away to relieve it, as of its last report.
+    is_strained: watch::Sender<bool>,
 }
 
 impl NodeWorkload {
     pub fn new(member: &Member, peers: Peers, runtimes: Runtimes, objects: Objects) -> Self {
         let gauge = Gauge::new(runtimes.clone()).into();
-        Self { peers, runtimes, objects, catalog: member.watch_catalog(), gauge }
+        Self {
+            peers,
+            runtimes,
+            objects,
+            catalog: member.watch_catalog(),
+            gauge,
+            is_strained: watch::Sender::default(),
+        }
     }
 }
 
@@ -35,7 +44,20 @@ impl Workload for NodeWorkload {
     fn usage(&self) -> Usage {
         let catalog = self.catalog.borrow().clone();
         let measured = self.gauge.lock().ok().map(|mut gauge| gauge.read(&catalog));
-        Usage { memory: self.runtimes.memory_pressure(), sockets: self.objects.sockets_by_shard(), measured }
+        let memory = self.runtimes.memory_pressure();
+        let is_busy = measured.as_ref().is_some_and(|it| it.used() > it.cores / 2.0);
+        self.is_strained.send_replace(is_busy || memory > 1.0);
+        Usage { memory, sockets: self.objects.sockets_by_shard(), measured }
+    }
+
+    fn finish_work(&self, shards: Vec<ShardId>) -> BoxFuture<'_, ()> {
+        let mut strain = self.is_strained.subscribe();
+        Box::pin(async move {
+            tokio::select! {
+                _ = strain.wait_for(|is_strained| *is_strained) => {}
+                () = self.objects.finish_work_in(&shards) => {}
+            }
+        })
     }
 
     fn on_recall(&self, shards: Vec<ShardId>, heirs: Heirs) -> BoxFuture<'_, ()> {

@@ -13,7 +13,7 @@ use futures::{
     FutureExt,
     future::{Fuse, FusedFuture},
 };
-use leasehold_capture::FileId;
+use leasehold_model::catalog::Catalog;
 use leasehold_runtime::Order;
 use metrics::counter;
 use parking_lot::Mutex;
@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     gate::probe,
-    handover::{Action, Facts, HandOver, Signs, Task},
+    handover::{Action, Facts, HandOver, Signs, Task, Work},
     target::Target,
 };
 
@@ -42,6 +42,7 @@ pub enum Outcome {
 #[derive(Default)]
 struct Progress {
     is_order_waiting: AtomicBool,
+    work: Mutex<Work>,
     shelf: Mutex<Option<Shelf>>,
 }
 
@@ -56,9 +57,20 @@ impl Stay<'_> {
             let now = Instant::now();
             let facts = self.facts(needed.is_terminated().then_some(now), &progress);
             match hand_over.next(now, facts) {
-                Action::Start(next) => task.set(self.perform(next, &progress).fuse()),
+                Action::Start(next) => {
+                    // Alarms that follow each other would never leave a moment with no work.
+                    if next == Task::Look && !hand_over.is_optional() {
+                        drop(host.orders.change_grant(Order::StopAlarms(*self.key())));
+                    }
+                    task.set(self.perform(next, &progress).fuse());
+                }
                 Action::Cut => {
                     counter!("leasehold_object_hand_overs_forced_total").increment((facts.calls > 0).into());
+                    let work = *progress.work.lock();
+                    // A process is ended as planned only once it has no work, and any other end is logged.
+                    if work.is_pending() && facts.is_running && !host.runner.is_killed() {
+                        self.report_cut_work(work);
+                    }
                     self.cut.cancel();
                 }
                 Action::Kill(reason) => host.fail(reason),
@@ -83,10 +95,13 @@ impl Stay<'_> {
         }
     }
 
+    pub fn is_outdated(&self, catalog: &Catalog) -> bool {
+        Target::version_of(catalog, self.key().namespace) != Some(self.host().version.id)
+    }
+
     /// Resolves once a move or a deploy waits for the object.
     async fn needed(&self) {
-        let (version, mut catalogs) = (Some(self.host().version.id), self.node.member.watch_catalog());
-        let is_outdated = |catalog: &_| Target::version_of(catalog, self.key().namespace) != version;
+        let mut catalogs = self.node.member.watch_catalog();
         let wanted_back = async {
             self.object.wanted_back().await;
             if self.object.is_only_copy() {
@@ -96,7 +111,7 @@ impl Stay<'_> {
         tokio::select! {
             () = wanted_back => {}
             () = self.host().runner.retired() => {}
-            _ = catalogs.wait_for(|catalog| is_outdated(catalog)).map(drop) => {}
+            _ = catalogs.wait_for(|catalog| self.is_outdated(catalog)).map(drop) => {}
         }
     }
 
@@ -120,9 +135,10 @@ impl Stay<'_> {
             calls: self.grant.calls(),
             has_sockets: self.grant.sockets() > 0,
             has_other_work: self.has_other_work(),
+            work: if self.may_finish_work() { *progress.work.lock() } else { Work::None },
             is_running,
             is_whole,
-            has_facets: files.iter().any(|suffix| *suffix == FileId::FACET_INDEX.suffix()),
+            has_facets: self.grant.has_facets(),
             is_worth_keeping: (self.size() >= Size::WorthKeeping || self.object.is_only_copy())
                 && !files.is_empty(),
             has_ended,
@@ -137,9 +153,15 @@ impl Stay<'_> {
             Task::Revoke if host.started().is_none() => true,
             Task::Revoke => host.orders.change_grant(Order::Revoke(key)).await,
             Task::Probe => probe(&self.seat.host).await,
+            Task::Look => {
+                let work = self.work().await;
+                *progress.work.lock() = work;
+                true
+            }
             Task::Abort => {
                 progress.is_order_waiting.store(true, Relaxed);
-                self.abort(|| progress.is_order_waiting.store(false, Relaxed)).await;
+                self.order_instance(Order::Abort(key), || progress.is_order_waiting.store(false, Relaxed))
+                    .await;
                 true
             }
             Task::LetGo { keep_files } => {
@@ -172,12 +194,12 @@ impl Stay<'_> {
         }
     }
 
-    /// The ring is the proof, so the answer doesn't matter.
-    pub async fn abort(&self, on_sending: impl FnOnce()) {
+    /// The ring is the proof of an abort, so the answer doesn't matter.
+    pub async fn order_instance(&self, order: Order, on_sending: impl FnOnce()) {
         if let Ok(process) = self.host().process().await {
             let _turn = self.host().orders.aborts.acquire().await;
             on_sending();
-            _ = process.order(&[Order::Abort(*self.key())]).await;
+            _ = process.order(&[order]).await;
         }
     }
 }

@@ -196,6 +196,7 @@ impl<'a> Stay<'a> {
             if self.size() < Size::WorthKeeping {
                 host.emptying().await;
             }
+            Box::pin(self.finish_work()).await;
         };
         tokio::select! {
             () = self.object.wanted_back() => {}
@@ -210,13 +211,14 @@ impl<'a> Stay<'a> {
     async fn serve(&self, placement: &Arc<Placement>, tries: u32) -> bool {
         self.grant.enter_phase(Phase::Serving(placement.clone()));
         // A deploy that landed meanwhile has not seen this grant.
-        let current = Target::version_of(&self.node.member.catalog(), self.key().namespace);
-        self.grant.leave_if(|host| Some(host.version.id) != current);
+        let is_outdated = self.is_outdated(&self.node.member.catalog());
+        self.grant.leave_if(|_| is_outdated);
         tokio::select! {
             biased;
             _ = self.called_away() => false,
             () = self.until_told_to_leave() => self.grant.state.lock().may_stay,
             () = self.outgrown(tries) => true,
+            () = self.keep_alive() => false,
         }
     }
 
@@ -228,6 +230,7 @@ impl<'a> Stay<'a> {
             }
             let mut state = self.grant.state.lock();
             let is_idle = state.is_idle_for(IDLE_CHECK) && !self.host().intake().is_running(self.key());
+            state.found_working.take_if(|_| is_idle);
             idle_checks = if is_idle { idle_checks + 1 } else { 0 };
             let may_stay = self.object.size() > 0 && !self.node.is_crowded();
             if idle_checks > 0 && !(may_stay && (idle_checks < IDLE_CHECKS_KEPT || self.alarm_is_near())) {
@@ -310,7 +313,7 @@ impl<'a> Stay<'a> {
             if aborts == MOST_ABORTS {
                 host.fail("an object ignores the order to abort");
             }
-            self.abort(|| ()).await;
+            self.order_instance(Order::Abort(*self.key()), || ()).await;
             aborts += 1;
             sleep(pause_after(aborts)).await;
         }

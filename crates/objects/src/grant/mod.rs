@@ -15,6 +15,7 @@ mod kept;
 mod leave;
 mod life;
 mod size;
+mod work;
 
 use std::{
     sync::{
@@ -73,6 +74,8 @@ struct State {
     sockets: u32,
     /// When the last one ended.
     visited: Instant,
+    /// When it was last asked about its work, if it had some and has not been called since.
+    found_working: Option<Instant>,
     name: Option<Arc<str>>,
     /// Whose share of the disk its files count against. They do so between processes too, until they have lain idle.
     files: Option<(TenantId, Weak<OpenObject>)>,
@@ -141,6 +144,7 @@ impl Grant {
             visits: 0,
             sockets: 0,
             visited: Instant::now(),
+            found_working: None,
             name: name.map(Arc::from),
             files: None,
         };
@@ -256,11 +260,15 @@ impl Grant {
         state.admission.len() > state.in_flight
     }
 
-    /// Its process, if it has a socket or a stream there.
+    pub fn found_working(&self) -> Option<Instant> {
+        self.state.lock().found_working
+    }
+
+    /// Its process, if it has a socket, a stream or lasting work there.
     pub fn process_if_held_open(&self) -> Option<ProcessId> {
         let state = self.state.lock();
         let Phase::Serving(at) = &state.phase else { return None };
-        (state.sockets > 0).then(|| at.process.id())
+        (state.sockets > 0 || state.found_working.is_some()).then(|| at.process.id())
     }
 
     /// Returns whether it started the hand-over.
@@ -330,7 +338,7 @@ impl Grant {
         let mut state = self.state.lock();
         state.sockets -= u32::from(was_socket);
         state.visits -= 1;
-        state.visited = Instant::now();
+        (state.visited, state.found_working) = (Instant::now(), None);
         if state.visits == 0 && matches!(state.phase, Phase::Leaving) {
             self.attention.notify_one();
         }

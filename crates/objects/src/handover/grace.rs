@@ -41,6 +41,11 @@ impl Grace {
         Self { began: now, ends: now + CALL_GRACE, limit, calls_before: calls, is_probed: false }
     }
 
+    /// When a hold that began then must be over.
+    pub fn end_of_hold(began: Instant) -> Instant {
+        began + THIRD
+    }
+
     /// An object leaves the last third to its process.
     pub(super) fn of_object(now: Instant, calls: u32) -> Self {
         Self { limit: now + THIRD * 2, ..Self::of_hold(now, calls) }

@@ -15,6 +15,7 @@ mod grace;
 mod object;
 mod patience;
 mod retirement;
+mod work;
 
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ pub use self::{
     object::{Action, Facts, HandOver, MOST_ABORTS, Task, pause_after},
     patience::Signs,
     retirement::{Remaining, Retirement, Step},
+    work::{WORK_BEFORE_MOVE, WORK_PATIENCE, Work},
 };
 
 /// The longest that an object may stall.

@@ -1,6 +1,6 @@
 //! One object's way out of its process. New calls are held from before it begins.
 //!
-//! 1. Calls in flight get a moment to finish.
+//! 1. Calls in flight get a moment to finish, and then so does the object's pending [`Work`].
 //! 2. The grant is revoked in the glue, so that no new instance runs user code. What is left is cut.
 //! 3. The object is aborted until the ring shows that it has no instance, or else the process is killed.
 //! 4. Its files are removed or set aside, and its commits are saved.
@@ -21,7 +21,7 @@ use leasehold_bucket::Backoff;
 use leasehold_model::flaw;
 
 use super::{
-    CALL_GRACE, DEADLINE, Grace, Waiting,
+    CALL_GRACE, DEADLINE, Grace, Waiting, Work,
     patience::{Patience, Signs},
 };
 
@@ -43,8 +43,10 @@ pub struct Facts {
     /// Those in flight.
     pub calls: u32,
     pub has_sockets: bool,
-    /// A socket, a due alarm or anything else that a reset would break off.
+    /// A socket, a stream or a due alarm.
     pub has_other_work: bool,
+    /// What the last [`Task::Look`] found, if that is to be waited for.
+    pub work: Work,
     /// Whether the object or a facet of it has an instance, as far as the ring shows.
     pub is_running: bool,
     /// Whether storage has taken all that the process wrote to the object's files, in whole commits.
@@ -62,6 +64,8 @@ pub struct Facts {
 pub enum Task {
     /// Wait for an answer from the process, and then for its gate. A later order may overtake it.
     Probe,
+    /// Ask the process about the object's work. A later order may overtake this too.
+    Look,
     Revoke,
     Abort,
     /// Stop accepting commits, and take the files out of the process's folder.
@@ -107,6 +111,11 @@ pub struct HandOver {
     task_began: Instant,
     deadline: Option<Instant>,
     patience: Option<Patience>,
+    /// When it was last seen to have calls or promised work. What those leave behind gets its grace from then.
+    busy_at: Instant,
+    looks: u32,
+    /// `None` while the last look has yet to be acted on.
+    look_at: Option<Instant>,
     aborts: u32,
     is_cut: bool,
     has_let_go: bool,
@@ -124,11 +133,18 @@ impl HandOver {
             task_began: now,
             deadline: None,
             patience: None,
+            busy_at: now,
+            looks: 0,
+            look_at: Some(now),
             aborts: 0,
             is_cut: false,
             has_let_go: false,
             keep_files: false,
         }
+    }
+
+    pub fn is_optional(&self) -> bool {
+        self.is_optional
     }
 
     pub fn next(&mut self, now: Instant, facts: Facts) -> Action {
@@ -162,11 +178,14 @@ impl HandOver {
                 true if now >= self.began + CALL_GRACE => Action::CallOff,
                 is_flawed => Action::Wait(is_flawed.then_some(self.began + CALL_GRACE)),
             },
-            Stage::Awaiting(Task::Probe) if now >= self.grace.limit() => self.force(facts),
-            Stage::Awaiting(task @ Task::Probe) => match self.await_process(now, facts, task) {
-                Action::Wait(until) => Action::Wait(until.into_iter().chain([self.grace.limit()]).min()),
-                kill => kill,
-            },
+            Stage::Awaiting(Task::Look) if self.is_optional => Action::Wait(None),
+            Stage::Awaiting(Task::Probe | Task::Look) if now >= self.grace.limit() => self.force(facts),
+            Stage::Awaiting(task @ (Task::Probe | Task::Look)) => {
+                match self.await_process(now, facts, task) {
+                    Action::Wait(until) => Action::Wait(until.into_iter().chain([self.grace.limit()]).min()),
+                    kill => kill,
+                }
+            }
             // That drops the sockets of sleeping facets, which the cut would otherwise wake.
             Stage::Revoked
                 if facts.has_facets && !self.is_cut && self.aborts == 0 && !flaw("facets-wake") =>
@@ -201,6 +220,10 @@ impl HandOver {
                 self.grace.probed(now, self.task_began);
                 Stage::Finishing
             }
+            Task::Look => {
+                (self.looks, self.look_at) = (self.looks + 1, None);
+                Stage::Finishing
+            }
             Task::Revoke => Stage::Revoked,
             Task::Abort => {
                 self.aborts += 1;
@@ -219,24 +242,42 @@ impl HandOver {
     }
 
     fn finish_calls(&mut self, now: Instant, facts: Facts) -> Action {
-        match self.grace.next(now, facts.calls) {
-            _ if self.is_cut => self.force(facts),
-            Waiting::Until(_) if facts.calls == 0 || flaw("no-grace") => Action::Start(Task::Revoke),
-            Waiting::Until(ends) => Action::Wait(Some(ends)),
-            Waiting::Probe => Action::Start(Task::Probe),
-            Waiting::Over => self.force(facts),
+        let is_promised = facts.work == Work::Promised && !flaw("no-stall-for-work");
+        if facts.calls > 0 || is_promised {
+            self.busy_at = now;
         }
+        let action = match self.grace.next(now, facts.calls) {
+            _ if self.is_cut || now >= self.grace.limit() => self.force(facts),
+            Waiting::Until(_) if flaw("no-grace") => Action::Start(Task::Revoke),
+            Waiting::Until(ends) if facts.calls > 0 => Action::Wait(Some(ends)),
+            Waiting::Probe if facts.calls > 0 => Action::Start(Task::Probe),
+            _ => {
+                let ends = self.grace.limit().min(self.busy_at + CALL_GRACE);
+                self.await_work(now, facts, ends).unwrap_or_else(|| self.force(facts))
+            }
+        };
+        self.look_at.get_or_insert(now);
+        action
     }
 
     fn finish_work(&mut self, now: Instant, facts: Facts) -> Action {
         let ends = self.began + CALL_GRACE;
-        if now >= ends {
-            Action::CallOff
-        } else if facts.calls > 0 || facts.has_other_work {
-            Action::Wait(Some(ends))
-        } else {
-            Action::Start(Task::Revoke)
+        if facts.calls > 0 || facts.has_other_work {
+            self.look_at.get_or_insert(now);
+            return if now < ends { Action::Wait(Some(ends)) } else { Action::CallOff };
         }
+        let is_working = facts.is_running && facts.work.is_pending() && !flaw("cuts-work");
+        let at_end = if is_working { Action::CallOff } else { Action::Start(Task::Revoke) };
+        self.await_work(now, facts, ends).unwrap_or(at_end)
+    }
+
+    /// `None` if a look has just found no work, or has found that it outlasts `ends`.
+    fn await_work(&mut self, now: Instant, facts: Facts, ends: Instant) -> Option<Action> {
+        if !facts.is_running || self.look_at.is_none() && (!facts.work.is_pending() || now >= ends) {
+            return None;
+        }
+        let look_at = *self.look_at.get_or_insert(ends.min(now + pause_after(self.looks)));
+        Some(if now < look_at { Action::Wait(Some(look_at)) } else { Action::Start(Task::Look) })
     }
 
     /// A call that is cut fails as retryable. One that met the revocation or an abort first might not.

@@ -3,6 +3,8 @@
 //! workerd prints a stack with no sign of its request, and answers that request with a bare 500. To
 //! catch it in JavaScript would cost every request, so the two are paired by time. Where different
 //! exceptions fail requests at the same moment, the report says that it is not sure.
+//!
+//! For an exception that is retryable it closes the connection instead, as a crash would, but says so.
 
 use std::{
     sync::Arc,
@@ -15,6 +17,7 @@ use http::{
 };
 use leasehold_model::version::Version;
 use parking_lot::Mutex;
+use tokio::{sync::Notify, time::timeout};
 
 use super::{Line, Report, Reports};
 
@@ -27,12 +30,18 @@ const LONGEST_STACK: usize = 4096;
 const MOST_STACKS: usize = 32;
 const MOST_RAYS: usize = 32;
 const OTHERS: &str = "(too many different exceptions to keep)";
+const UNANSWERED: &str = "HTTP connection failed: the handler sent no response";
 
 pub(crate) struct Exceptions {
     tenant: String,
     version: Arc<Version>,
     reports: Arc<Reports>,
     gathered: Mutex<Gathered>,
+    /// The message of the last exception that was retryable.
+    retryable: Mutex<String>,
+    /// When it last closed connections for such exceptions, less those that a request has put down to one.
+    closings: Mutex<Vec<Instant>>,
+    has_closed: Notify,
 }
 
 #[derive(Default)]
@@ -46,7 +55,16 @@ struct Gathered {
 
 impl Exceptions {
     pub fn new(tenant: &str, version: Arc<Version>, reports: Arc<Reports>) -> Arc<Self> {
-        Arc::new(Self { tenant: tenant.to_owned(), version, reports, gathered: Mutex::default() })
+        let (gathered, retryable, closings, has_closed) = Default::default();
+        Arc::new(Self {
+            tenant: tenant.to_owned(),
+            version,
+            reports,
+            gathered,
+            retryable,
+            closings,
+            has_closed,
+        })
     }
 
     /// Whether it is workerd's answer for a handler that threw, and not the handler's own.
@@ -54,6 +72,39 @@ impl Exceptions {
         response.status() == StatusCode::INTERNAL_SERVER_ERROR
             && response.headers().contains_key(CONNECTION)
             && !response.headers().contains_key(CONTENT_TYPE)
+    }
+
+    /// Whether an exception explains a connection that has just closed with no answer.
+    pub async fn explain_closing(&self) -> bool {
+        let explained = async {
+            loop {
+                let has_closed = self.has_closed.notified();
+                if self.closings.lock().pop().is_some_and(|at| at.elapsed() < STALE) {
+                    return;
+                }
+                has_closed.await;
+            }
+        };
+        timeout(STALE, explained).await.is_ok()
+    }
+
+    /// The message of the exception for which this line says that a connection was closed.
+    fn note_closing(&self, line: &Line) -> Option<String> {
+        let first = line.source.as_ref().and(line.message.lines().next())?;
+        if let Some((_, message)) =
+            first.split_once(": disconnected: ").and_then(|(_, it)| it.split_once("jsg."))
+        {
+            shortened(message).clone_into(&mut self.retryable.lock());
+        }
+        if first != UNANSWERED {
+            return None;
+        }
+        let mut closings = self.closings.lock();
+        let stale = closings.partition_point(|at| at.elapsed() >= STALE);
+        closings.drain(..stale);
+        closings.push(Instant::now());
+        self.has_closed.notify_waiters();
+        Some(std::mem::take(&mut *self.retryable.lock())).filter(|message| !message.is_empty())
     }
 
     pub fn failed(&self, ray: &HeaderValue) {
@@ -64,8 +115,9 @@ impl Exceptions {
     }
 
     pub fn note(self: &Arc<Self>, line: &Line) {
-        let (stack, failure) =
-            (line.stack().filter(|it| !is_ours(it)).map(shortened), line.exception().map(shortened));
+        let closing = self.note_closing(line);
+        let stack = line.stack().filter(|it| !is_ours(it)).map(shortened);
+        let failure = line.exception().map(shortened).or(closing.as_deref());
         let Some(text) = stack.or(failure) else { return };
         let mut gathered = self.gathered.lock();
         if gathered.stacks.is_empty() {

@@ -9,7 +9,10 @@
 //! ```
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -74,6 +77,26 @@ impl Afterwork {
             });
         }
         false
+    }
+}
+
+/// Tells a process that a client has left with no answer. It then stops keeping requests for their unanswered
+/// fetches, since it can't tell which was that client's. See `glue/calls/unawaited.js`.
+#[derive(Default)]
+pub(super) struct Departures(Arc<AtomicBool>);
+
+impl Departures {
+    /// Those of one [`TICK`] are told together.
+    pub fn tell(&self, life: &Arc<Life>) {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        if !self.0.swap(true, Relaxed) {
+            let (is_telling, life) = (self.0.clone(), life.clone());
+            runtime.spawn(async move {
+                sleep(TICK).await;
+                is_telling.store(false, Relaxed);
+                has_none(&life, "left").await;
+            });
+        }
     }
 }
 

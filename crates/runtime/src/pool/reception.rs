@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::afterwork::{AFTERWORK_TIME, Afterwork};
+use super::afterwork::{AFTERWORK_TIME, Afterwork, Departures};
 use crate::{Process, RunError, life::Life};
 
 /// A process with this many requests in flight gets no more. They are WebSockets, as a rule, and each
@@ -24,6 +24,7 @@ pub(super) struct Reception {
     process: Process,
     last_ended: Mutex<Instant>,
     afterwork: Afterwork,
+    departures: Departures,
     /// How many of the requests in flight have been answered, and stay open as WebSockets.
     sockets: AtomicU32,
 }
@@ -31,7 +32,26 @@ pub(super) struct Reception {
 /// Keeps a process running for one request.
 pub struct Booking(Arc<Reception>);
 
+/// A request that has been sent to its process. Dropping this says that its client has left.
+pub struct Awaited<'a>(&'a Reception);
+
+impl Awaited<'_> {
+    pub fn answered(self) {
+        std::mem::forget(self);
+    }
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        self.0.departures.tell(self.0.process.life());
+    }
+}
+
 impl Booking {
+    pub fn await_answer(&self) -> Awaited<'_> {
+        Awaited(&self.0)
+    }
+
     pub fn process(&self) -> &Process {
         &self.0.process
     }
@@ -58,7 +78,13 @@ impl Reception {
         let afterwork = Afterwork::begin(process.life()).await?;
         // A moment for the requests that it was started for to take their bookings.
         let last_ended = Mutex::new(Instant::now() + Duration::from_secs(1));
-        Ok(Arc::new(Self { process, last_ended, afterwork, sockets: 0.into() }))
+        Ok(Arc::new(Self {
+            process,
+            last_ended,
+            afterwork,
+            departures: Departures::default(),
+            sockets: 0.into(),
+        }))
     }
 
     pub fn process(&self) -> &Process {

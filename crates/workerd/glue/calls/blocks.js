@@ -2,8 +2,9 @@
 // `blockConcurrencyWhile` or of `storage.transaction`, which both shut the input gate.
 
 import hooks from "node-internal:async_hooks";
-import { countBlock, watchBlocksWith } from "leasehold:lanes";
+import { beginBlock, watchBlocksWith } from "leasehold:lanes";
 import { apply, getPrototypeOf } from "leasehold:primordials";
+import { watchBlock } from "leasehold:work";
 
 const nativeFetch = globalThis.fetch.bind(globalThis);
 
@@ -23,7 +24,7 @@ export function numberBlocks(anyContext) {
   const numbering = {
     apply(native, receiver, args) {
       const work = args[0];
-      if (typeof work === "function") args[0] = (/** @type {unknown[]} */ ...given) => made.run(countBlock(), () => apply(work, undefined, given));
+      if (typeof work === "function") args[0] = (/** @type {unknown[]} */ ...given) => made.run(beginBlock(), () => watchBlock(apply(work, undefined, given)));
       return apply(native, receiver, args);
     },
   };

@@ -7,7 +7,7 @@
 // An object's `fetch` sets out in a later turn, which a `blockConcurrencyWhile` puts off. A call in that block must go
 // first, as in stock workerd, or each would wait for the other.
 
-import { callOn, fetcher, fitsGateway, gateway, isObjectRunning, origin } from "leasehold:ways";
+import { callOn, fetcher, fitsGateway, gateway, isObjectRunning, origin, runningTag } from "leasehold:ways";
 
 /** Longer than the node holds a call, and shorter than it remembers a lane. */
 const RECENT_MS = 15_000;
@@ -25,10 +25,22 @@ let nextOpening = 0;
 let blocksBegun = 0;
 /** @type {Blocks | undefined} Present where objects run. */
 let blocks;
-/** @type {() => (() => void) | undefined} Keeps the running request from ending, and gives what lets it. */
-let keepRequest = () => undefined;
+/** @type {(hasBody: boolean) => (() => void) | undefined} Keeps the running request from ending, and gives what lets it. */
+let keepRequest = Reflect.get(globalThis, "__leasehold_keep") ?? (() => undefined);
+// That is how a service-worker script's glue, which can't import, is given it.
+Reflect.deleteProperty(globalThis, "__leasehold_keep");
+/** @type {Map<Route, number>} Those on which an RPC waits for a `fetch` that may not have set out, with their objects' tags. */
+const waiting = new Map();
 
-export const countBlock = () => ++blocksBegun;
+/**
+ * Call it as a block begins. It may outlast the node's patience with the RPCs that wait for a `fetch` which it holds up.
+ * @returns {number} The block's number.
+ */
+export function beginBlock() {
+  const [block, tag] = [++blocksBegun, waiting.size && runningTag()];
+  waiting.forEach((owner, route) => owner === tag && passFetches(route, block));
+  return block;
+}
 
 /** @param {Blocks} given */
 export function watchBlocksWith(given) {
@@ -98,17 +110,36 @@ function endEarly(route, lane, isProxy) {
 function noteUntilSent(route, lane) {
   const unsent = (route.unsent ??= new Map()).set(lane, blocksBegun);
   // Once its lane has been ended, only the connection that it takes keeps later fetches behind it.
-  const forget = () => unsent.get(lane) !== PASSED && unsent.delete(lane);
+  const forget = () => {
+    if (unsent.get(lane) !== PASSED) unsent.delete(lane);
+    if (!hasUnsent(route)) waiting.delete(route);
+  };
   blocks?.fetchesSent().then(forget, forget);
 }
 
 /** @param {Route} route */
-function passBlockedFetches(route) {
+function hasUnsent({ unsent }) {
+  if (unsent) for (const lastBlock of unsent.values()) if (lastBlock !== PASSED) return true;
+  return false;
+}
+
+/**
+ * Lets later calls go ahead of the fetches that this block holds up.
+ * @param {Route} route
+ * @param {number} block
+ */
+function passFetches(route, block) {
   route.unsent?.forEach((lastBlock, lane, unsent) => {
-    if (!blocks || blocks.running() <= lastBlock) return;
+    if (block <= lastBlock) return;
     unsent.set(lane, PASSED);
     endEarly(route, lane);
   });
+  if (!hasUnsent(route)) waiting.delete(route);
+}
+
+/** @param {Route} route */
+function passBlockedFetches(route) {
+  if (route.unsent?.size) passFetches(route, blocks?.running() ?? 0);
 }
 
 /**
@@ -145,6 +176,7 @@ export const canUseGateway = () => isGatewayOpen || openGateway();
  */
 export function remoteProperty(route, key) {
   passBlockedFetches(route);
+  if (hasUnsent(route)) waiting.set(route, runningTag());
   const way = fitsGateway(key) && canUseGateway() ? gateway : fetcher;
   const lane = route.lane?.way === way ? route.lane : change(route, way);
   return way(origin() + addressOf(route.target, lane), route)?.[key];
@@ -164,12 +196,14 @@ export function alone(route) {
  * @param {(stub: any) => any} call
  * @param {"native" | "packed" | "proxied"} kind
  * @param {typeof callOn} way
+ * @param {boolean} hasBody
  */
-export function send(route, call, kind, way = callOn) {
+export function send(route, call, kind, way = callOn, hasBody = false) {
   passBlockedFetches(route);
   const [address, isProxy] = [alone(route), kind === "proxied"];
   const lane = /** @type {Lane} */ (route.lane);
-  const release = isProxy ? undefined : keepRequest();
+  // An object's calls outlive the event that made them. A proxy's caller is kept by workerd until the proxy has read its body.
+  const release = (isProxy ? hasBody : !isObjectRunning()) ? keepRequest(hasBody) : undefined;
   const settle = () => {
     release?.();
     route.unsent?.delete(lane);

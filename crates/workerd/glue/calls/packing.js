@@ -116,11 +116,12 @@ function asFetched(response, url) {
  * @param {import("leasehold:lanes").Route} route
  * @param {{ request: Request, bytes: ArrayBufferLike }} packed
  * @param {Function} nativeFetch
+ * @param {boolean} hasBody
  * @returns {Promise<Response>}
  */
-export function sendPacked(route, { request, bytes }, nativeFetch) {
+export function sendPacked(route, { request, bytes }, nativeFetch, hasBody) {
   const call = (/** @type {any} */ methods) => methods.request(bytes);
-  return send(route, call, "packed", (address) => call(gateway(`packed ${address}`))).then((/** @type {ArrayBuffer} */ result) => {
+  return send(route, call, "packed", (address) => call(gateway(`packed ${address}`)), hasBody).then((/** @type {ArrayBuffer} */ result) => {
     const answer = new Uint8Array(result);
     const bodyStart = answer.indexOf(NEWLINE) + 1;
     const head = parseHead(headDecoder.decode(answer.subarray(0, bodyStart)));
@@ -129,7 +130,7 @@ export function sendPacked(route, { request, bytes }, nativeFetch) {
       resting.set(startOf(request.url), REST);
       return keepingUrl(request)(`collect ${head} ${addressOf(route.target)}`, (stub) => apply(nativeFetch, stub, [request]), route);
     }
-    const hasBody = request.method !== "HEAD" && head.status !== 204 && head.status !== 205 && head.status !== 304;
-    return asFetched(new NativeResponse(hasBody ? answer.subarray(bodyStart) : null, head), request.url);
+    const hasContent = request.method !== "HEAD" && head.status !== 204 && head.status !== 205 && head.status !== 304;
+    return asFetched(new NativeResponse(hasContent ? answer.subarray(bodyStart) : null, head), request.url);
   });
 }

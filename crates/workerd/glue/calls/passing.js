@@ -131,7 +131,7 @@ export class StubProxy extends workers.WorkerEntrypoint {
     claimExports(exports);
     /** @type {Record<string | symbol, Function | undefined>} */
     const handlers = {
-      fetch: (/** @type {Request} */ request) => send(routeOf(props), (stub) => stub.fetch(request), "proxied", keepingUrl(request)).catch(rethrow),
+      fetch: (/** @type {Request} */ request) => send(routeOf(props), (stub) => stub.fetch(request), "proxied", keepingUrl(request), request.body !== null).catch(rethrow),
       async connect(/** @type {Socket} */ near) {
         const { localAddress } = await near.opened;
         const far = send(routeOf(props), (stub) => stub.connect(localAddress, { allowHalfOpen: true }), "proxied");

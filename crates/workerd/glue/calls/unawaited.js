@@ -1,29 +1,50 @@
 // Gives a `fetch` that nobody awaits the time to reach its object.
 //
-// A request's end cancels its calls. In stock workerd such a `fetch` has reached its object by then, but here it has
-// other processes to pass. So the request is kept until the answer, though not for long: its client may have left.
+// A request's end cancels its calls. Stock workerd keeps the request until the object has read the body, but here a body
+// only gets as far as the node. So the request is kept until the answer. That would also keep the calls of clients
+// that have left, and fill the queue of a busy object with them. So the node says when one has: see src/pool/afterwork.rs.
+//
+// A service-worker script gets this on its first line, so comments here have lines to themselves.
 
-import workers from "cloudflare-internal:workers";
-import { keepRequestsWith } from "leasehold:lanes";
-import { isObjectRunning } from "leasehold:ways";
+const LEAST_KEPT_MS = 1000;
+/** For a `fetch` that has a body. It is what Cloudflare gives any work after a response. */
+const MOST_KEPT_MS = 30_000;
+const LOOK_EVERY_MS = 500;
 
-const MOST_KEPT_MS = 1000;
-
-/** Taken before afterwork.js wraps it. The program has not asked for this time, so the node need not allow for it. */
-const waitUntil = workers.waitUntil.bind(workers);
 const [startTimer, stopTimer] = [setTimeout.bind(globalThis), clearTimeout.bind(globalThis)];
-const { Promise: Wait } = globalThis;
+const { Promise: Wait, Date: Clock } = globalThis;
+const { now } = Clock;
+
+/** @type {(work: Promise<unknown>) => void} */
+let waitUntil;
+let clientLeftAt = 0;
+
+/**
+ * Takes the method before afterwork.js wraps it. The program has not asked for this time, so the node need not allow for it.
+ * @param {{ waitUntil: typeof waitUntil }} holder Any will do, since the method acts on the running request.
+ */
+export function keepThrough(holder) {
+  waitUntil ??= holder.waitUntil.bind(holder);
+}
+
+export function noteClientLeft() {
+  clientLeftAt = now();
+}
 
 /**
  * The fetches of one run of code share it, since a request may have only so many timers.
- * @type {{ unanswered: number, end(): void } | undefined}
+ * @type {{ unanswered: number, bodies: number, end(): void } | undefined}
  */
 let shared;
 
 function beginWait() {
-  const wait = { unanswered: 0, end() {} };
+  const [wait, began] = [{ unanswered: 0, bodies: 0, end() {} }, now()];
   const keep = (/** @type {(value?: unknown) => void} */ resolve) => {
-    const timer = startTimer(resolve, MOST_KEPT_MS);
+    const look = () => {
+      if (wait.bodies > 0 && clientLeftAt < began && now() - began < MOST_KEPT_MS) timer = startTimer(look, LOOK_EVERY_MS);
+      else resolve();
+    };
+    let timer = startTimer(look, LEAST_KEPT_MS);
     wait.end = () => (stopTimer(timer), resolve());
   };
   waitUntil(new Wait(keep).catch(() => {}));
@@ -35,16 +56,22 @@ async function stopSharing() {
   shared = undefined;
 }
 
-keepRequestsWith(() => {
-  // An object's calls outlive the event that made them.
-  if (isObjectRunning()) return undefined;
+/**
+ * Keeps the running request from ending, and gives what lets it.
+ * @param {boolean} hasBody
+ */
+export function keepRequest(hasBody) {
   try {
     const wait = (shared ??= beginWait());
     void stopSharing();
     wait.unanswered++;
-    return () => void (--wait.unanswered === 0 && wait.end());
+    wait.bodies += +hasBody;
+    return () => {
+      wait.bodies -= +hasBody;
+      if (--wait.unanswered === 0) wait.end();
+    };
   } catch {
     // There is no request, and the `fetch` has its own words for that.
     return undefined;
   }
-});
+}

@@ -6,7 +6,9 @@ use serde_json::json;
 
 const SHIELD: &str = include_str!("../../glue/shield.js");
 /// Those that the glue uses.
-const LOWERCASE_GLOBALS: [&str; 3] = ["crypto", "globalThis", "setTimeout"];
+const LOWERCASE_GLOBALS: [&str; 4] = ["clearTimeout", "crypto", "globalThis", "setTimeout"];
+/// The language's own that the glue uses. Unlike workerd's, a script's `function` replaces one before any code runs.
+const UNSHIELDED: &str = "Array ArrayBuffer Date Error Function JSON Map Math Number Object Promise Proxy Reflect Set Symbol TypeError Uint8Array WeakMap";
 const LINE_ENDS: [char; 4] = ['\n', '\r', '\u{2028}', '\u{2029}'];
 
 /// Runs some of the glue's modules, and then `statements`, before the script. They go on
@@ -16,10 +18,21 @@ pub(super) fn prepend(script: &mut String, modules: &[&str], statements: &str) {
         script.replace_range(..2, "//");
     }
     let directive = if is_strict(script) { "'use strict';" } else { "" };
+    // In a block, the declaration reaches the global object only once it is evaluated, or in strict code never.
+    if script.lines().any(replaces_a_built_in) {
+        *script = format!("{{{script}\n}}");
+    }
     let code = modules.iter().map(|source| on_one_line(source)).collect::<String>();
     let names = Vec::from_iter(possible_globals(&code));
     let glue = format!("({{ {} }}) => (() => {{ 'use strict'; {code} {statements} }})()", names.join(","));
     script.insert_str(0, &format!("{directive}({})(this, {}, {glue});", on_one_line(SHIELD), json!(names)));
+}
+
+/// A line that is not indented is taken to be at the top level.
+fn replaces_a_built_in(line: &str) -> bool {
+    let declared = line.strip_prefix("async ").unwrap_or(line).strip_prefix("function");
+    let name = declared.and_then(|it| it.split_once('(')).map(|(name, _)| name.trim_matches([' ', '*']));
+    name.is_some_and(|name| UNSHIELDED.split(' ').any(|built_in| built_in == name))
 }
 
 fn on_one_line(module: &str) -> String {

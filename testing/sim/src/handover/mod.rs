@@ -7,7 +7,7 @@ mod process;
 
 use std::time::{Duration, Instant};
 
-use leasehold_objects::handover::{Grace, LONGEST_STALL, Remaining, Retirement, Step, Waiting};
+use leasehold_objects::handover::{Grace, LONGEST_STALL, Remaining, Retirement, Step, Waiting, Work};
 
 use self::{
     node::{Object, Phase, World},
@@ -16,13 +16,15 @@ use self::{
 use crate::{Violation, dice::Dice};
 
 /// The broken variants of the hand-over that [`run_hand_over`] must catch, with what each gets wrong.
-pub const HAND_OVER_FLAWS: [(&str, &str); 15] = [
+pub const HAND_OVER_FLAWS: [(&str, &str); 17] = [
     ("waits-add-up", "the deadline doesn't count the time for which a move has already held calls"),
     ("endless-hold", "a move holds calls for as long as others keep finishing"),
     ("no-grace", "calls in flight get no time to finish"),
     ("fixed-grace", "calls get no more time on a slow node or behind a slow store"),
     ("revokes-before-cut", "a call can meet an inert object, whose error is not retryable"),
     ("calls-off-unanswered", "a hand-over is called off while its order is on the way"),
+    ("cuts-work", "a hand-over that nobody needs goes ahead though the object has work"),
+    ("no-stall-for-work", "callers are never held for work that the object has promised"),
     ("facets-wake", "sockets are cut before the facets that they would wake are dropped"),
     ("trusts-abort", "the answer to an abort is taken for proof"),
     ("abort-left-behind", "an abort's answer is not waited for"),
@@ -94,9 +96,12 @@ impl<'a> Run<'a> {
         };
         let object = |number| {
             let (has_socket, has_facets) = (dice.per_mille(300), dice.per_mille(200));
+            let instance = dice.pick(&[None, Some(Instance::Real)]);
+            let work =
+                instance.map_or(Work::None, |_| dice.pick(&[Work::None, Work::Background, Work::Promised]));
             let resident = Resident {
                 is_granted: true,
-                instance: dice.pick(&[None, Some(Instance::Real)]),
+                instance,
                 calls: Vec::new(),
                 written: 0,
                 committed: 0,
@@ -108,6 +113,7 @@ impl<'a> Run<'a> {
                 ignores_aborts: dice.per_mille(20),
                 wakings: dice.pick(&[0, 0, 10, 50]),
                 writes: dice.pick(&[0, 50]),
+                work: (work, soon() * dice.pick(&[1, 9])),
             };
             let object = Object {
                 number,

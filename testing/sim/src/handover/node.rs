@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use leasehold_objects::handover::{Action, CALL_GRACE, Facts, HandOver, LONGEST_STALL, Task};
+use leasehold_objects::handover::{Action, CALL_GRACE, DEADLINE, Facts, HandOver, LONGEST_STALL, Task, Work};
 
 use super::{
     Check, ensure,
@@ -24,6 +24,7 @@ pub struct Leaving {
     tasks: u64,
     /// What it is woken for when they change: whether it has calls, is needed, and has lost its process.
     noticed: Option<[bool; 3]>,
+    work: Work,
     is_cut: bool,
 }
 
@@ -95,6 +96,7 @@ impl Object {
                 task: None,
                 tasks: 0,
                 noticed: None,
+                work: Work::None,
                 is_cut: false,
             }));
         }
@@ -107,6 +109,10 @@ impl Object {
             match order.task {
                 Task::Probe => {
                     leaving.task = Some((Task::Probe, world.process.residents[self.number].saved_at))
+                }
+                Task::Look => {
+                    leaving.work = world.process.residents[self.number].work(world.now);
+                    leaving.finish(world, true);
                 }
                 _ => leaving.finish(world, has_succeeded),
             }
@@ -164,6 +170,7 @@ impl Object {
             calls: resident.calls_in_flight(),
             has_sockets: self.has_socket,
             has_other_work: self.has_socket,
+            work: if let Phase::Leaving(leaving) = &self.phase { leaving.work } else { Work::None },
             is_running: resident.instance.is_some(),
             is_whole: !resident.is_half_published,
             has_facets: self.has_facets,
@@ -207,7 +214,11 @@ impl Object {
                     !(could_finish && is_quick),
                     "a call was cut that was only waiting for its turn or the store",
                 )?;
-                let has_work = self.has_socket || !resident.calls.is_empty();
+                let work = resident.work(now);
+                let since = self.needed_since.map_or(leaving.began, |since| since.min(leaving.began));
+                let is_early = work == Work::Promised && now < since + DEADLINE * 2 / 3;
+                ensure(is_ending || !is_early, "promised work was cut while its callers could still wait")?;
+                let has_work = self.has_socket || !resident.calls.is_empty() || work.is_pending();
                 resident.calls.clear();
                 if self.has_socket && !is_ending {
                     resident.wake();

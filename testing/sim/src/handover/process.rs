@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use leasehold_objects::handover::{Signs, Task};
+use leasehold_objects::handover::{Signs, Task, Work};
 
 use super::{Check, ensure};
 use crate::dice::Dice;
@@ -60,6 +60,8 @@ pub struct Resident {
     /// In a thousand turns, how often an alarm or a closing socket wakes it, and how often it writes unasked.
     pub wakings: u64,
     pub writes: u64,
+    /// What its first instance does besides calls, and until when.
+    pub work: (Work, Duration),
 }
 
 pub struct Order {
@@ -125,7 +127,7 @@ impl Process {
                 .queue
                 .iter()
                 .chain(aborts)
-                .any(|order| order.object == object && order.task != Task::Probe)
+                .any(|order| order.object == object && !matches!(order.task, Task::Probe | Task::Look))
     }
 
     pub fn kill(&mut self, now: Duration, dice: &Dice) {
@@ -164,7 +166,7 @@ impl Process {
             resident.turn(now, self.store_delay, dice, &mut output.runs)?;
         }
         while let Some(order) = self.queue.pop_front() {
-            self.residents[order.object].is_granted &= order.task == Task::Probe;
+            self.residents[order.object].is_granted &= order.task != Task::Revoke;
             output.answers.push((order, true));
         }
         for (order, has_arrived) in std::mem::take(&mut self.aborts) {
@@ -190,6 +192,10 @@ impl Process {
 impl Resident {
     pub fn calls_in_flight(&self) -> u32 {
         self.calls.len() as u32
+    }
+
+    pub fn work(&self, now: Duration) -> Work {
+        if self.instance == Some(Instance::Real) && now < self.work.1 { self.work.0 } else { Work::None }
     }
 
     pub fn wake(&mut self) {
@@ -239,6 +245,7 @@ impl Resident {
         }
         let has_failed_calls = self.fail_calls()?;
         (self.instance, self.has_facet_sockets) = (Some(Instance::Closing), false);
+        self.work.0 = Work::None;
         Ok(has_failed_calls)
     }
 

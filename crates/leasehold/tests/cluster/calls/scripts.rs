@@ -62,17 +62,21 @@ async fn a_script_may_declare_the_name_of_any_built_in() {
     }
 }
 
-/// Its declaration replaces the language's own before any glue can run.
+/// Such a declaration would replace the language's own before any glue could run.
 #[tokio::test]
 async fn a_script_may_declare_a_function_named_map() {
     let cluster = Cluster::start(1).await;
     cluster.deploy(Script::new("echo", ECHO)).await;
-    let code = "function Map() {}
-        const echo = async () => ECHO.fetch('http://echo/', { method: 'PUT', body: 'echoed' });
+    let code = "function Map() { return 'echoed' }
+        const echo = async () => ECHO.fetch('http://echo/', { method: 'PUT', body: Map() });
         addEventListener('fetch', (event) => event.respondWith(echo().catch((error) => new Response(`${error}`))));";
-    let app = cluster.deploy(with_echo(classic("classic", code))).await;
-    let answer = app.get_when_served("/").await.text();
-    expected_failure("is not a function", async { assert_eq!(answer, "echoed") }).await;
+    for (index, start) in
+        ["", "'use strict';\n", "function Promise() {}\nfunction Date() {}\n"].iter().enumerate()
+    {
+        let app =
+            cluster.deploy(with_echo(classic(&format!("classic{index}"), &format!("{start}{code}")))).await;
+        assert_eq!(app.get_when_served("/").await.text(), "echoed", "{start}");
+    }
 }
 
 /// A script can't ask which request is running, and so can't find that request's connection.

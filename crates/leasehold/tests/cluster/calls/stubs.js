@@ -8,7 +8,7 @@ export class Desk extends DurableObject {
 
   constructor(ctx, env) {
     super(ctx, env);
-    if (ctx.id.name.startsWith("slow")) void ctx.blockConcurrencyWhile(() => scheduler.wait(3000));
+    if (ctx.id.name.startsWith("slow")) void ctx.blockConcurrencyWhile(() => scheduler.wait(ctx.id.name === "slowest" ? 8000 : 3000));
   }
 
   fetch(request) {
@@ -188,6 +188,8 @@ const cases = {
     post(desk(name), markedUrl(request), name.endsWith("kept") && ctx);
     return null;
   },
+
+  awaitedPost: (desk, name, _, request) => desk(name).fetch(markedUrl(request), { method: "POST", body: "text" }).then(() => null),
 
   async postOnPassedStub(desk, name, env, request) {
     await env.INNER.send(desk(name), markedUrl(request), name.endsWith("kept"));

@@ -1,6 +1,6 @@
 //! Calls that share a stub, a connection or a node, and must not harm each other.
 
-use leasehold_testbed::{Dev, Process, expected_failure, expected_failure_at_times};
+use leasehold_testbed::{Dev, Process, expected_failure};
 
 use super::*;
 
@@ -44,6 +44,25 @@ async fn an_error_that_no_process_can_send_fails_only_its_own_call() {
     let (_cluster, app) = desks().await;
     let other = app.get("/largeError/23000000").await.ok().json()[1].clone();
     expected_failure("Network connection lost", async { assert_eq!(other, "released") }).await;
+}
+
+/// workerd closes the connection for such an error, as if its process had been lost.
+#[tokio::test]
+async fn a_retryable_exception_gives_500_and_is_logged_with_its_ray() {
+    let code = "import { DurableObject } from 'cloudflare:workers';
+        const fail = (text) => { throw Object.assign(new Error(text), { retryable: true }) };
+        export class Seats extends DurableObject { count() { fail('from afar') } }
+        export default { fetch: ({ url }, env) => url.endsWith('near') ? fail('from near') : env.SEATS.getByName('a').count() }";
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(Script::new("shop", code).object("SEATS", "Seats")).await;
+    for place in ["near", "afar"] {
+        let reply = app.get(&format!("/{place}")).await;
+        assert_eq!(reply.status, 500, "{}", reply.text());
+        let ray = format!(" ray=\"{}\"", reply.header("cf-ray").unwrap());
+        let find = async || cluster.logs().lines().find(|line| line.contains(&ray)).map(str::to_owned);
+        let line = eventually("its ray is logged", find).await;
+        assert!(line.contains(&format!("from {place}")), "{line}");
+    }
 }
 
 #[tokio::test]
@@ -106,12 +125,11 @@ async fn a_fetch_survives_a_call_on_its_stub_that_blocks_their_sender() {
     assert_eq!(app.get("/fetchAndBlock").await.ok().json(), "answered");
 }
 
-/// The RPC was made before the block, so the node holds it for the `fetch`, and then gives that up.
+/// The RPC was made before the block, which must free it from waiting for the `fetch`.
 #[tokio::test]
 async fn a_fetch_survives_a_later_call_and_a_long_block() {
     let (_cluster, app) = desks().await;
-    let outcome = app.get("/fetchCallAndBlock").await.ok().json();
-    expected_failure("Network connection lost", async { assert_eq!(outcome, "answered") }).await;
+    assert_eq!(app.get("/fetchCallAndBlock").await.ok().json(), "answered");
 }
 
 #[tokio::test]
@@ -166,8 +184,7 @@ async fn check_unawaited(app: &App, sender: &App, case: &str, desk: &str) {
     send_all(&kept).await;
     eventually("those under waitUntil arrive", async || (count_arrived(&kept).await == 10).then_some(()))
         .await;
-    let arrived = count_arrived(desk).await;
-    expected_failure_at_times("were dropped", async { assert_eq!(arrived, 10, "some were dropped") }).await;
+    assert_eq!(count_arrived(desk).await, 10, "some were dropped");
 }
 
 #[tokio::test]
@@ -179,7 +196,9 @@ async fn an_unawaited_fetch_reaches_an_object_that_is_slow_to_open() {
 #[tokio::test]
 async fn an_unawaited_fetch_reaches_an_object_through_a_passed_stub() {
     let (_cluster, app) = desks().await;
-    check_unawaited(&app, &app, "postOnPassedStub", "passed").await;
+    for desk in ["passed", "slow-passed"] {
+        check_unawaited(&app, &app, "postOnPassedStub", desk).await;
+    }
 }
 
 #[tokio::test]
@@ -194,7 +213,22 @@ async fn an_unawaited_fetch_reaches_an_object_from_a_script() {
     let desks = json!({"type": "durable_object_namespace", "name": "DESKS", "class_name": "Desk", "script_name": "desks"});
     let sender = cluster.deploy(scripts::classic("sender", code).binding(desks)).await;
     sender.get_when_served("/").await;
-    check_unawaited(&app, &sender, "post", "scripted").await;
+    for desk in ["scripted", "slow-scripted"] {
+        check_unawaited(&app, &sender, "post", desk).await;
+    }
+}
+
+/// The process can't tell whose client it was, so it lets go of both fetches.
+#[tokio::test]
+async fn an_unawaited_fetch_outlasts_another_client_that_leaves() {
+    let (_cluster, app) = desks().await;
+    until_waiting(&app, 0).await;
+    app.get("/post/slowest?1").await.ok();
+    let leaving = tokio::time::timeout(Duration::from_millis(500), app.get("/awaitedPost/slowest?2"));
+    assert!(leaving.await.is_err());
+    assert_eq!(app.get("/hasArrived/slowest?2").await.ok().json(), false, "a call outlived its client");
+    let has_arrived = app.get("/hasArrived/slowest?1").await.ok().json();
+    expected_failure("was dropped", async { assert_eq!(has_arrived, true, "it was dropped") }).await;
 }
 
 /// As in stock workerd, that is a race with the handler's answer, which a small body should seldom lose.

@@ -16,6 +16,7 @@ mod residence;
 mod sizes;
 mod turns;
 mod undone;
+mod work;
 
 use std::path::{Path, PathBuf};
 

@@ -1,0 +1,68 @@
+// Objects that answer, and work on. /NAME/METHOD/ARGUMENT/... calls a method and answers in JSON.
+
+import { DurableObject, waitUntil } from "cloudflare:workers";
+
+export class Clerk extends DurableObject {
+  pay(ms) {
+    this.ctx.waitUntil(scheduler.wait(ms).then(() => this.ctx.storage.kv.put("state", "paid")));
+  }
+
+  state() {
+    return this.ctx.storage.kv.get("state");
+  }
+}
+
+export class Shop extends DurableObject {
+  life = crypto.randomUUID();
+  kv = this.ctx.storage.kv;
+
+  order(way, ms, megabytes = 0) {
+    const { sql } = this.ctx.storage;
+    sql.exec("CREATE TABLE IF NOT EXISTS blobs (bytes)");
+    for (let row = 0; row < megabytes; row++) sql.exec("INSERT INTO blobs VALUES (zeroblob(1 << 20))");
+    this.kv.put("way", way);
+    const paid = () => this.kv.put("state", "paid");
+    const pay = () => scheduler.wait(ms).then(paid);
+    const ways = {
+      promised: () => this.ctx.waitUntil(pay()),
+      imported: () => waitUntil(pay()),
+      untagged: () => (this.ctx.setHibernatableWebSocketEventTimeout(5000), this.ctx.waitUntil(pay())),
+      facet: () => this.clerk().pay(ms),
+      outbound: () => void fetch(`${this.env.BANK}/${ms}`).then((answer) => answer.text()).then(paid),
+      call: () => void this.env.SHOPS.getByName("bank").wait(ms).then(paid),
+      timer: () => void pay(),
+      block: () => void this.ctx.blockConcurrencyWhile(() => scheduler.wait(ms / 2)).then(() => scheduler.wait(ms / 2)).then(paid),
+      ticking: () => void setInterval(() => {}, ms),
+      none: paid,
+    };
+    return Promise.resolve(ways[way]()).then(() => this.life);
+  }
+
+  buy(ms) {
+    this.ctx.waitUntil(this.env.SHOPS.getByName("bank").wait(ms).then(() => this.kv.put("payments", this.payments() + 1)));
+  }
+
+  payments() {
+    return this.kv.get("payments") ?? 0;
+  }
+
+  clerk() {
+    return this.ctx.facets.get("clerk", () => ({ class: this.ctx.exports.Clerk }));
+  }
+
+  wait(ms) {
+    return scheduler.wait(ms);
+  }
+
+  async state() {
+    const state = this.kv.get("way") === "facet" ? await this.clerk().state() : this.kv.get("state");
+    return { state: state ?? "unpaid", life: this.life };
+  }
+}
+
+export default {
+  async fetch(request, env) {
+    const [, name, method, ...values] = new URL(request.url).pathname.split("/");
+    return Response.json((await env.SHOPS.getByName(name)[method](...values.map((it) => (isNaN(it) ? it : Number(it))))) ?? null);
+  },
+};

@@ -1,0 +1,177 @@
+//! Asks a process about an object's pending [`Work`], and waits for that while the object serves.
+//!
+//! Nothing is asked until someone wants the object gone, or it has run for long with no call. So a call pays nothing.
+//! `glue/calls/work.js` is the other end.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::future::join_all;
+use leasehold_bucket::Backoff;
+use leasehold_capture::FileId;
+use leasehold_runtime::{Look, Order};
+use metrics::counter;
+use tokio::time::{sleep, timeout};
+
+use super::{
+    Grant,
+    life::{IDLE_CHECK, Stay},
+};
+use crate::{
+    handover::{WORK_PATIENCE, Work},
+    host::Host,
+    target::Target,
+    timers::now_ms,
+};
+
+const LOOKS: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(500));
+/// An alarm that falls due this soon must find the object in its next process.
+const ALARM_NOTICE_MS: u64 = 2000;
+/// workerd ends an object that has had no request for 70 s, whatever it is doing.
+const RENEW_AFTER: Duration = Duration::from_secs(36);
+/// The longest that Cloudflare lets an object run with no request, if its work gives it no claim to stay.
+const UNKEPT_FOR: Duration = Duration::from_secs(140);
+/// Cloudflare keeps it this long for one operation. Here it stays longer, unless the node is crowded.
+const KEPT_FOR: Duration = Duration::from_secs(15 * 60);
+
+impl Grant {
+    /// What was promised in the last `ago` counts as mere background. A call in flight hides all that is not promised.
+    async fn work(&self, host: &Host, ago: Duration) -> Work {
+        if !host.drained().is_ok_and(|intake| intake.is_running(&self.key)) {
+            return Work::None;
+        }
+        let had_calls = self.calls() > 0;
+        let look = Look { key: self.key, has_facets: self.has_facets(), ago };
+        let found = tokio::select! {
+            found = host.orders.ask(Order::Look(look)) => found,
+            () = host.ended() => Ok(()),
+        };
+        match found.err().as_deref() {
+            Some("promised") => Work::Promised,
+            Some("background") if !had_calls && self.calls() == 0 => Work::Background,
+            Some("unseen") => Work::Unseen,
+            _ => Work::None,
+        }
+    }
+
+    pub(super) fn has_facets(&self) -> bool {
+        let files = self.counted_files().map(|(_, object)| object.files()).unwrap_or_default();
+        files.iter().any(|suffix| *suffix == FileId::FACET_INDEX.suffix())
+    }
+
+    /// Waits for the work that it has now. With `least` as [`Work::Promised`], also for what it promises meanwhile.
+    async fn until_work_is_done(&self, host: &Host, least: Work) {
+        let (began, mut looks) = (Instant::now(), 0);
+        loop {
+            let ago = if least == Work::Promised { Duration::ZERO } else { began.elapsed() };
+            match self.work(host, ago).await {
+                // A socket never ends, and an object that is being called always has something to do.
+                Work::Background if self.state.lock().visits > 0 => return,
+                work if work < least => return,
+                _ => sleep(LOOKS.pause_after(looks)).await,
+            }
+            looks += 1;
+        }
+    }
+}
+
+impl Host {
+    /// The objects that have an instance here, or are about to.
+    fn running(&self) -> impl Iterator<Item = Arc<Grant>> + use<> {
+        self.intake().resting(0).into_iter().filter_map(|(grant, _)| grant.upgrade())
+    }
+
+    pub async fn has_work(&self) -> bool {
+        let looks = self.running().map(|grant| async move { grant.work(self, Duration::ZERO).await });
+        join_all(looks).await.into_iter().any(Work::is_pending)
+    }
+
+    /// Waits until each of the chosen objects has finished its work, if that is at `least` of this kind.
+    pub async fn until_work_is_done(&self, is_chosen: impl Fn(&Grant) -> bool, least: Work) {
+        let chosen = self.running().filter(|grant| is_chosen(grant));
+        join_all(chosen.map(|grant| async move { grant.until_work_is_done(self, least).await })).await;
+    }
+}
+
+impl Stay<'_> {
+    pub async fn work(&self) -> Work {
+        let work = match self.grant.work(self.host(), Duration::ZERO).await {
+            // workerd would have dropped an instance that had nothing to do.
+            Work::Unseen
+                if self.grant.state.lock().is_idle_for(IDLE_CHECK) && self.object.alarm().is_none() =>
+            {
+                Work::Background
+            }
+            work => work,
+        };
+        self.grant.state.lock().found_working = work.is_pending().then(Instant::now);
+        work
+    }
+
+    /// False if its tenant is suspended or its class deleted. Its work is then to stop.
+    pub fn may_finish_work(&self) -> bool {
+        Target::of(&self.node.member.catalog(), self.key().namespace).is_ok()
+    }
+
+    /// Lets an object whose process is retired work on, for as long as nothing waits for its next one.
+    pub async fn finish_work(&self) {
+        let is_wanted = async {
+            while self.may_finish_work()
+                && self.grant.state.lock().visits == 0
+                && self.object.alarm().is_none_or(|at_ms| at_ms > now_ms() + ALARM_NOTICE_MS)
+            {
+                sleep(LOOKS.pause_after(u32::MAX)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = is_wanted => {}
+            _ = timeout(WORK_PATIENCE, self.grant.until_work_is_done(self.host(), Work::Background)) => {}
+        }
+    }
+
+    /// Keeps workerd from ending an object that works on with no call. Resolves when it may stay no longer.
+    pub async fn keep_alive(&self) {
+        let (host, key) = (self.host(), *self.key());
+        let (mut renewed, mut alarm) = (Instant::now(), (self.object.alarm(), Instant::now()));
+        loop {
+            sleep(IDLE_CHECK).await;
+            if self.due_alarm().is_some() || alarm.0 != self.object.alarm() {
+                alarm = (self.object.alarm(), Instant::now());
+            }
+            let Some(called) = self.grant.idle_since() else { continue };
+            if called.max(renewed).elapsed() < RENEW_AFTER || Box::pin(self.work()).await == Work::None {
+                continue;
+            }
+            let look = Look { key, has_facets: self.grant.has_facets(), ago: Duration::ZERO };
+            let unused = called.max(alarm.1).elapsed();
+            let has_written = host.intake().worked(&key).is_some_and(|at| at.elapsed() < KEPT_FOR);
+            if unused >= KEPT_FOR && !has_written && self.node.is_crowded()
+                || unused >= UNKEPT_FOR && !host.orders.change_grant(Order::MayStay(look)).await
+            {
+                return;
+            }
+            renewed = Instant::now();
+            Box::pin(self.order_instance(Order::Wake(key), || ())).await;
+        }
+    }
+
+    pub fn report_cut_work(&self, work: Work) {
+        counter!("leasehold_object_work_cut_total").increment(1);
+        let cause = if self.node.doors.held_since(self.grant.shard).is_some() {
+            "it is moving to another node"
+        } else if !self.may_finish_work() {
+            "its tenant is suspended or its class is deleted"
+        } else if self.is_outdated(&self.node.member.catalog()) {
+            "its code was updated"
+        } else if self.host().runner.is_retired() {
+            "its process is being replaced"
+        } else {
+            "it has had no call for long, or its place is needed"
+        };
+        let (function, object) = (&self.host().version.function_name, self.key());
+        tracing::warn!(function, %object, ?work, cause, "resetting an object that has unfinished work");
+    }
+}

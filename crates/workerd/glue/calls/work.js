@@ -1,0 +1,141 @@
+// Tells the node what an object is doing besides its calls. crates/objects/src/grant/work.rs is the other end.
+//
+// workerd knows, since it keeps an object's last request until every timer and all I/O has ended, but it tells nobody.
+// It shows in one place: when another request resolves a promise of the object's, what awaits that promise runs at once
+// if the object has a request, and otherwise with its next. So each instance awaits a promise, and a look resolves it.
+//
+// That can't tell a payment from a timer that never stops. So work that is worth a stall is counted too.
+
+// @ts-expect-error The module is internal to workerd, and has no published types.
+import sockets from "cloudflare-internal:sockets";
+import workers from "cloudflare-internal:workers";
+import { apply, construct, sealed } from "leasehold:primordials";
+import { intercept, watched } from "leasehold:watching";
+import { hasOwnTimeouts, runningTag } from "leasehold:ways";
+
+/** What has taken longer is a job, and not likely to end while callers wait. */
+const PROMISED_FOR_MS = 30_000;
+/** How long Cloudflare keeps an object for one operation. */
+const OUTBOUND_KEEPS_MS = 15 * 60_000;
+
+const { now } = Date;
+const startTimer = setTimeout.bind(globalThis);
+const flags = Cloudflare.compatibilityFlags;
+const canLook = flags?.handle_cross_request_promise_resolution;
+const anyWorkKeeps = flags?.durable_object_io_tasks_prevent_eviction;
+
+/** That of one instance. */
+class Work {
+  /** What it has given to `waitUntil`, and its unanswered outbound requests, oldest first. */
+  promised = sealed(/** @type {Set<{ began: number }>} */ (new Set()));
+  /** While it is in a block, it can't answer a look. */
+  blocks = 0;
+  wentOut = 0;
+  /** @type {((value?: unknown) => void) | undefined} Missing from a look until its next request. */
+  poke;
+}
+
+const byTag = sealed(/** @type {Map<number, Work>} */ (new Map()));
+/** Facets, and objects that have lost their tag, can't be told apart. */
+const unnamed = new Work();
+
+function running() {
+  const tag = runningTag();
+  return tag > 0 ? (byTag.get(tag) ?? unnamed) : undefined;
+}
+
+/** @param {Work} work */
+function promise({ promised }) {
+  const entry = { began: now() };
+  // What a facet had pending when it was reset never ends.
+  for (const old of promised.values()) {
+    if (entry.began - old.began < 2 * PROMISED_FOR_MS) break;
+    promised.delete(old);
+  }
+  promised.add(entry);
+  return () => void promised.delete(entry);
+}
+
+function goOut() {
+  const work = running();
+  if (work) work.wentOut = now();
+  return work;
+}
+
+/** @type {Parameters<typeof intercept>[2]} */
+function waitUntil(native, receiver, args) {
+  const work = running();
+  if (work && args.length > 0) args[0] = watched(args[0], () => promise(work));
+  return apply(native, receiver, args);
+}
+
+intercept(workers, "waitUntil", waitUntil);
+intercept(sockets, "connect", (...call) => (goOut(), apply(...call)));
+intercept(globalThis, "fetch", (...call) => {
+  const [answer, work] = [apply(...call), goOut()];
+  return work ? answer.finally(promise(work)) : answer;
+});
+const Socket = new Proxy(WebSocket, { construct: (...call) => (goOut(), construct(...call)) });
+Socket.prototype.constructor = /** @type {any} */ (globalThis).WebSocket = Socket;
+
+let isWatching = false;
+
+/**
+ * Call it as an object's instance is made.
+ * @param {DurableObjectState} ctx
+ */
+export function watchWork(ctx) {
+  if (!isWatching) intercept(ctx, "waitUntil", waitUntil);
+  isWatching = true;
+  const [tag, work] = [runningTag(), new Work()];
+  byTag.set(tag, work);
+  if (canLook) void answerLooks(work);
+  return { work, forget: () => void byTag.delete(tag) };
+}
+
+/** @param {Work} work */
+async function answerLooks(work) {
+  for (;;) await new Promise((resolve) => (work.poke = resolve));
+}
+
+/** @param {unknown} result That of a block's callback. */
+export function watchBlock(result) {
+  const work = result instanceof Promise ? running() : undefined;
+  if (work) watched(result, () => (work.blocks++, () => void work.blocks--));
+  return result;
+}
+
+/**
+ * @param {Work} work
+ * @param {boolean} hasFacets
+ */
+const allOf = (work, hasFacets) => (hasFacets || hasOwnTimeouts() ? [work, unnamed] : [work]);
+
+const turn = () => new Promise((resolve) => startTimer(resolve, 1));
+
+/** A timer fires only once all that was ready has run, so whatever the first let through has run before the second. */
+export const timeToAnswer = () => turn().then(turn);
+
+/**
+ * @param {Work} work
+ * @param {{ hasFacets: boolean, agoMs: number }} asked Work that was promised since `agoMs` doesn't count as such.
+ * @param {() => Promise<unknown>} answered Gives `timeToAnswer`, which many looks can share.
+ * @returns {Promise<"promised" | "background" | "unseen" | null>}
+ */
+export async function look(work, { hasFacets, agoMs }, answered) {
+  const { poke } = work;
+  work.poke = undefined;
+  poke?.();
+  if (poke) await answered();
+  const [all, then] = [allOf(work, hasFacets), now() - agoMs];
+  if (all.some(({ promised }) => promised.values().some(({ began }) => began <= then && then - began < PROMISED_FOR_MS))) return "promised";
+  if (work.poke || work.blocks > 0 || work.promised.size > 0) return "background";
+  return canLook && !hasFacets ? null : "unseen";
+}
+
+/**
+ * Whether Cloudflare would keep the object for its work. Before the flag, only outbound requests and connections count.
+ * @param {Work} work
+ * @param {boolean} hasFacets
+ */
+export const keepsObject = (work, hasFacets) => anyWorkKeeps || allOf(work, hasFacets).some(({ wentOut }) => now() - wentOut < OUTBOUND_KEEPS_MS);
