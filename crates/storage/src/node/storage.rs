@@ -44,8 +44,7 @@ pub struct Options {
     pub fold_interval: Duration,
     pub fold_slots: u64,
     pub fold_bytes: u64,
-    /// Scribes are used among this many nodes that share a region and a bucket. With `None` the node
-    /// knows nothing of them, like release 0.2.1, which keeps its whole cluster from starting to.
+    /// Scribes are used among this many nodes that share a region and a bucket. With `None` the node uses none.
     pub scribes_from: Option<usize>,
     /// An owner with fewer batches a second than this keeps to its own log.
     pub scribes_from_rate: u32,
