@@ -10,6 +10,10 @@ const message = async (action) => (await outcome(action)).threw?.message;
 
 export default {
   nameInTheObject: remote((self) => [self.ctx.id.name, self.nameInConstructor]),
+  bookmark: differs(
+    "Leasehold has no point-in-time recovery, so it gives no bookmarks.",
+    remote((self) => self.ctx.storage.getCurrentBookmark().catch((error) => error.message)),
+  ),
   unusualNames: ({ env }) =>
     Promise.all(["", " a  b ", "a\nb", "\u{1f39f}", "x".repeat(1024)].map((name) => env.PROBES.getByName(name).whoami())),
   longName: ({ env }) => env.PROBES.getByName("x".repeat(1025)).whoami(),
