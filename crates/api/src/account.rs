@@ -13,7 +13,7 @@ use crate::{
     Api,
     auth::{Call, Caller},
     envelope::{Reply, Result, ok},
-    resources, routes, tail,
+    graphql, routes, tail,
 };
 
 pub fn router() -> Router<Api> {
@@ -23,7 +23,7 @@ pub fn router() -> Router<Api> {
         .route("/accounts", get(async |State(api), caller| ok(accounts(&api, caller)?)))
         .route("/accounts/{account}/tokens/verify", get(verify))
         .route("/accounts/{account}/containers/applications", get(async |_: Call| ok([(); 0])))
-        .route("/graphql", post(resources::usage::graphql))
+        .route("/graphql", post(graphql::answer))
         .route("/memberships", get(memberships))
         .route("/zones", get(zones))
         .route("/zones/{account}/workers/routes", get(routes::of_tenant))

@@ -107,7 +107,7 @@ impl Api {
         Expiry(self.env.wall_ms() / 1000 + T::LIFETIME.as_secs())
     }
 
-    pub(crate) fn redeem<T: Ticket>(&self, text: &str) -> Result<(T, Expiry)> {
+    pub fn redeem<T: Ticket>(&self, text: &str) -> Result<(T, Expiry)> {
         let open = || {
             let plain = self.secret.open(T::PURPOSE, &BASE64.decode(text.rsplit('.').next()?).ok()?).ok()?;
             serde_json::from_slice(&plain).ok()

@@ -141,17 +141,13 @@ impl Api {
     }
 
     /// Makes a change that needs nothing from the bucket, and waits until it holds everywhere.
-    pub(crate) async fn edit<T>(
-        &self,
-        tenant: TenantId,
-        edit: impl Fn(&mut Draft) -> Result<T>,
-    ) -> Result<T> {
+    pub async fn edit<T>(&self, tenant: TenantId, edit: impl Fn(&mut Draft) -> Result<T>) -> Result<T> {
         self.change(tenant, |mut draft| std::future::ready(edit(&mut draft).map(|value| (draft, value))))
             .await
     }
 
     /// Makes a change, and waits until it holds everywhere.
-    pub(crate) async fn change<T, F>(&self, tenant: TenantId, attempt: impl FnMut(Draft) -> F) -> Result<T>
+    pub async fn change<T, F>(&self, tenant: TenantId, attempt: impl FnMut(Draft) -> F) -> Result<T>
     where
         F: Future<Output = Result<(Draft, T)>>,
     {
@@ -191,6 +187,11 @@ impl Api {
             // A request that was authenticated before its tenant was deleted must not revive it.
             if revision > 0 && groups.is_empty() {
                 return Err(ApiError::forbidden("the tenant has been deleted"));
+            }
+            for edit in &draft.edits {
+                if let Edit::PutNamespace(namespace) = edit {
+                    self.offers.check_resource(self.member.format(), namespace)?;
+                }
             }
             let (replaced, written) = draft.histories(&before);
             match self.member.commit(Transaction { tenant, revision, edits: draft.edits }).await {

@@ -17,10 +17,11 @@ use crate::{
     },
     history::History,
     routes,
+    service::Offers,
 };
 
 /// The parts of an upload's metadata that are more than plain fields.
-pub fn metadata(input: &[u8]) {
+pub fn metadata(offers: Offers, input: &[u8]) {
     #[derive(Default, Deserialize)]
     #[serde(default)]
     struct Metadata {
@@ -29,7 +30,7 @@ pub fn metadata(input: &[u8]) {
         exports: Exports,
     }
     let Ok(metadata) = serde_json::from_slice::<Metadata>(input) else { return };
-    let _ = bindings::parse_all(metadata.bindings, &mut Form(Vec::new()));
+    let _ = bindings::parse_all(offers, metadata.bindings, &mut Form(Vec::new()));
     let (env, function) = (Env::system(), Function::new(FunctionId([1; 16]), TenantId([1; 16]), "f"));
     let mut draft = Draft::new(Catalog::default(), function.tenant, 0);
     draft.push(Edit::PutFunction(function.clone()));

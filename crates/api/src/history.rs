@@ -210,7 +210,7 @@ impl Api {
     }
 
     /// Every function of a tenant, with its history. One that has been deleted meanwhile may be left out.
-    pub(crate) async fn histories_of(
+    pub async fn histories_of(
         &self,
         catalog: &Catalog,
         tenant: TenantId,
@@ -251,9 +251,13 @@ impl Api {
         // A version with no share stays, for requests that ask for it by name.
         function.deployment = history.deployments.first().map(|now| now.versions.clone()).unwrap_or_default();
         let handlers = |id| Some(&history.versions.iter().find(|version| Some(version.id) == id)?.handlers);
-        let consumes = |id| handlers(id).map(|names| names.iter().any(|name| name == "queue"));
-        if (consumes(serving), consumes(function.primary_version())) == (Some(true), Some(false)) {
-            crate::resources::check_consumes_nothing(draft, &function)?;
+        for resource in draft.catalog.namespaces_run_by(function.id) {
+            let Some((handler, refusal)) = self.offers.runs(resource).and_then(|it| it.handler) else {
+                continue;
+            };
+            let has = |id| handlers(id).map(|names| names.iter().any(|name| name == handler));
+            let is_lost = (has(serving), has(function.primary_version())) == (Some(true), Some(false));
+            ensure(!is_lost, || refusal(resource, &function))?;
         }
         let (key, bytes) = (key(&function).expect("it was just named"), history.encode());
         self.store(|| self.bucket.put(&key, bytes.clone())).await?;

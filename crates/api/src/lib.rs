@@ -13,10 +13,11 @@ mod envelope;
 mod functions;
 #[doc(hidden)]
 pub mod fuzz;
+mod graphql;
 mod history;
 mod resources;
-mod revert;
 mod routes;
+pub mod service;
 mod silence;
 mod sweep;
 mod tail;
@@ -40,18 +41,19 @@ use leasehold_member::Member;
 use leasehold_model::{Env, GroupId, LoadingLru, TenantId};
 use leasehold_peer::{Peers, Secret};
 use leasehold_runtime::Runtimes;
-use leasehold_services::Services;
 use parking_lot::Mutex;
 
-use crate::change::Turns;
 pub use crate::{
     auth::{require_operator, require_scraper},
     client::{Client, ClientError},
     envelope::{ApiError, Reply, ok},
     functions::ignored::LATER_ANNOTATION,
     history::{History, key as history_key},
-    revert::PutBack,
     tenants::{Grant, NewToken, TenantChange, TenantInfo, TokenInfo, domains::parse_base_domain},
+};
+use crate::{
+    change::Turns,
+    service::{Offers, Routes},
 };
 
 /// The tenant that `leasehold dev` makes.
@@ -68,7 +70,9 @@ pub struct Parts {
     /// The control bucket.
     pub bucket: Bucket,
     pub runtimes: Runtimes,
-    pub services: Services,
+    pub offers: Offers,
+    /// The services'.
+    pub routes: Routes,
     pub assets: Assets,
     pub peers: Peers,
     pub secret: Secret,
@@ -108,18 +112,16 @@ impl Api {
         api
     }
 
-    /// For the admin port: `/client/v4`, and the signed URLs of D1's imports and exports.
+    /// For the admin port: `/client/v4`, and the services' other paths.
     pub fn router(&self) -> Router {
         let once_caught_up = from_fn_with_state(self.clone(), once_caught_up);
-        let endpoints = (endpoints(&self.secret)
+        let endpoints = (endpoints(&self.secret, self.routes.clone())
             .route_layer(from_fn_with_state(self.clone(), warnings::gather)))
         .route_layer(once_caught_up.clone());
-        let transfers = (self.services.public_router())
-            .route_layer(from_fn_with_state(self.clone(), resources::transfers::require_ticket))
-            .route_layer(once_caught_up);
+        let root = self.routes.root.clone().route_layer(once_caught_up);
         Router::new()
             .nest("/client/v4", endpoints.with_state(self.clone()))
-            .merge(transfers)
+            .merge(root.with_state(self.clone()))
             .layer(map_request(silence::limit))
     }
 
@@ -129,15 +131,15 @@ impl Api {
     }
 }
 
-fn endpoints(secret: &Secret) -> Router<Api> {
+fn endpoints(secret: &Secret, services: Routes) -> Router<Api> {
     let within_account = (functions::router())
         .merge(assets::router())
-        .merge(resources::router())
+        .merge(services.account)
         .merge(routes::router())
         .merge(tail::router());
     (account::router())
         .nest("/accounts/{account}", within_account)
-        .nest("/operator", require_operator(secret, tenants::router().merge(revert::router())))
+        .nest("/operator", require_operator(secret, tenants::router().merge(services.operator)))
         .merge(require_operator(secret, Router::new().route("/accounts", post(tenants::create_account))))
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)

@@ -182,7 +182,7 @@ async fn remove(State(api): State<Api>, Path(name): Path<String>) -> Reply {
     let change = api.edit(id, |draft| {
         let before = draft.catalog.clone();
         before.namespaces_of(id).for_each(|namespace| draft.push(Edit::DeleteNamespace(namespace.id)));
-        before.functions_of(id).for_each(|function| functions::remove(draft, function));
+        before.functions_of(id).for_each(|function| functions::remove(api.offers, draft, function));
         tokens_of(&before, id).for_each(|token| draft.push(Edit::DeleteToken(token.hash)));
         draft.push(Edit::DeleteTenant(id));
         Ok(())

@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::BucketError;
 use leasehold_model::{Kind, NamespaceId, ObjectKey, ShardId};
-use leasehold_services::StoredPartition;
+use leasehold_services::{Layout, StoredPartition};
 use leasehold_storage::{Fault, Finding, ObjectInfo, Portion};
 use parking_lot::Mutex;
 
@@ -36,7 +36,9 @@ impl Source {
         let stem = |key: &ObjectKey| Some(folder.join(format!("{}-{}", key.namespace, key.id)));
         let deliver = async |object: ObjectInfo, paths: Vec<PathBuf>| {
             let sent = async {
-                if let (Kind::Kv | Kind::R2, [partition]) = (object.key.kind, &paths[..]) {
+                if Layout::is_table(object.key.kind)
+                    && let [partition] = &paths[..]
+                {
                     self.put_back_bodies(cluster, partition, object.key.namespace).await?;
                 }
                 send(object, paths.clone()).await
@@ -49,7 +51,7 @@ impl Source {
             let mut questions = Vec::new();
             for (shard, keys) in portion.keys_by_shard() {
                 // An old schedule would repeat runs that have ended. An empty one starts from the function's settings.
-                let keys = Vec::from_iter(keys.into_iter().filter(|key| key.kind != Kind::Cron));
+                let keys = Vec::from_iter(keys.into_iter().filter(|key| key.kind != Kind::CRON));
                 questions.extend(keys.chunks(KEYS_AT_ONCE).map(|keys| (shard, keys.to_vec())));
             }
             let answers = stream::iter(questions).map(|(shard, keys)| lost(shard, keys));

@@ -15,7 +15,7 @@ use leasehold_coordinator::{Saved, Seed, Unread, read_saved};
 use leasehold_model::{
     Env, Epoch, GroupId, Jurisdiction, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, catalog::Catalog,
 };
-use leasehold_services::{StoredKey, partition_ids};
+use leasehold_services::{Layout, StoredKey, partition_ids};
 use leasehold_storage::{
     Archive, Assignment, Fault, Finding, ObjectInfo, Portion, Problems, Roots, unless_down,
 };
@@ -47,7 +47,7 @@ impl Wanted {
             |id| shard == ObjectKey { kind: self.kind, namespace: self.namespace, id }.shard(self.group);
         match self.only {
             Some(id) => is_here(id),
-            None if matches!(self.kind, Kind::Kv | Kind::R2) => partition_ids().any(is_here),
+            None if Layout::is_table(self.kind) => partition_ids().any(is_here),
             None => {
                 shard.group() == self.group
                     || Jurisdiction::ALL.map(Jurisdiction::group).contains(&shard.group())
@@ -203,8 +203,12 @@ mod tests {
 
     #[test]
     fn a_table_is_read_without_the_shards_that_hold_none_of_it() {
-        let wanted =
-            Wanted { namespace: NamespaceId([1; 16]), kind: Kind::Kv, group: GroupId(7), only: None };
+        let wanted = Wanted {
+            namespace: NamespaceId([1; 16]),
+            kind: Kind::numbered(1),
+            group: GroupId(7),
+            only: None,
+        };
         let shards = (0..=u32::from(u16::MAX)).map(ShardId).filter(|shard| wanted.has_shard(*shard));
         assert!((1..=partition_ids().count()).contains(&shards.count()));
     }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::Store;
 use leasehold_model::{Kind, ObjectKey, ShardId, catalog::Catalog};
 use leasehold_peer::Secret;
-use leasehold_services::StoredPartition;
+use leasehold_services::{Layout, StoredPartition};
 use leasehold_storage::{EstateId, Fault, Finding, ObjectInfo, Portion};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -158,8 +158,7 @@ impl<'a> Walk<'a> {
     async fn objects(&self) -> anyhow::Result<Vec<Finding>> {
         let scratch = tempfile::tempdir()?;
         let stem = |key: &ObjectKey| {
-            matches!(key.kind, Kind::Kv | Kind::R2)
-                .then(|| scratch.path().join(format!("{}-{}", key.namespace, key.id)))
+            Layout::is_table(key.kind).then(|| scratch.path().join(format!("{}-{}", key.namespace, key.id)))
         };
         self.progress.update(|tally| tally.total_shards = self.source.archive.shard_count());
         let visit = async |mut portion: Portion| {
@@ -192,9 +191,14 @@ impl<'a> Walk<'a> {
         });
     }
 
-    /// `paths` has the database of a KV namespace's or R2 bucket's partition.
+    /// `paths` has the database of a table's partition.
     async fn object(&self, object: ObjectInfo, paths: Vec<PathBuf>) -> Result<(), Fault> {
-        let namespace = object.key.namespace;
+        let ObjectKey { kind, namespace, .. } = object.key;
+        if kind != Kind::Durable && Layout::of(kind).is_none() {
+            // It may have files, which would be left out.
+            let why = format!("{} belongs to a service of a newer release; use that one", object.key);
+            return Err(Fault::Unavailable(why));
+        }
         for path in paths {
             let bodies = StoredPartition::open(&path, namespace).and_then(|partition| partition.body_files());
             drop(std::fs::remove_file(path));

@@ -99,9 +99,19 @@ impl DestinationSigner {
 
 #[cfg(test)]
 mod tests {
-    use leasehold_model::{FunctionId, version::Code};
+    use leasehold_model::{FunctionId, Kind, NamespaceId, ObjectId, version::Code};
 
     use super::*;
+
+    /// Postcard has neither names nor types, so a change that CBOR's readers would forgive breaks it.
+    #[test]
+    fn an_object_is_sent_as_0_3_reads_it() {
+        let key =
+            ObjectKey { kind: Kind::Durable, namespace: NamespaceId([0x11; 16]), id: ObjectId([0x22; 32]) };
+        let sent = [&[0, 0, 32][..], &[b'1'; 32], &[64], &[b'2'; 64], &[0]].concat();
+        assert_eq!(postcard::to_stdvec(&Destination::Object { key, name: None }).unwrap(), sent);
+        assert_eq!(postcard::from_bytes(&sent), Ok(Destination::Object { key, name: None }));
+    }
 
     #[test]
     fn a_seal_opens_only_whole_and_for_its_own_node_and_tenant() {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     hosts::{Domain, Domains, Hosts, MAX_HOST_BYTES},
     paths::respelt,
-    records::{Consumer, Detail, Function, Limits, Namespace, QueueSettings, Tenant, Token},
+    records::{Detail, Function, Limits, Namespace, Tenant, Token},
     routes::{Route, Scheme},
 };
 use self::{namespaces::Namespaces, routes::Routes};
@@ -114,8 +114,7 @@ impl Catalog {
 
     /// Whether objects of this kind and namespace have been deleted. The catalog must be newer than they are.
     pub fn has_deleted(&self, kind: Kind, namespace: NamespaceId) -> bool {
-        let is_listed = matches!(kind, Kind::Durable | Kind::Kv | Kind::R2 | Kind::Queue | Kind::D1);
-        is_listed && self.namespace(namespace).is_none()
+        kind.is_listed() && self.namespace(namespace).is_none()
     }
 
     pub fn namespaces(&self) -> impl Iterator<Item = &Arc<Namespace>> {
@@ -139,7 +138,7 @@ impl Catalog {
         self.namespaces.called(tenant, name)
     }
 
-    /// A function's classes, and the queues that it consumes.
+    /// A function's classes, and the resources that run it.
     pub fn namespaces_run_by(&self, function: FunctionId) -> impl Iterator<Item = &Arc<Namespace>> {
         self.namespaces.of_function(function)
     }
@@ -149,8 +148,9 @@ impl Catalog {
     pub fn bound(&self, version: &Version, binding: &Binding) -> Option<&Arc<Namespace>> {
         let id = binding.namespace()?;
         self.namespace(id).or_else(|| {
+            let (kind, _) = binding.platform()?.resource?;
             let mut namesakes = self.namespaces_called(version.tenant, version.bucket_names.get(&id)?);
-            namesakes.find(|namesake| namesake.detail == Detail::R2)
+            namesakes.find(|namesake| namesake.detail.kind() == kind)
         })
     }
 

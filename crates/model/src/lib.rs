@@ -14,6 +14,7 @@ mod paused;
 mod placement;
 mod recent;
 pub mod record;
+pub mod service;
 mod shares;
 mod transport;
 pub mod version;
@@ -26,7 +27,8 @@ pub use ids::{
     BadId, Digest, Epoch, FunctionId, Incarnation, NamespaceId, ObjectId, Slot, TenantId, VersionId,
 };
 pub use names::look_up;
-pub use placement::{GroupId, Jurisdiction, Kind, ObjectKey, ShardId};
+pub use placement::{GroupId, Jurisdiction, ObjectKey, ShardId};
 pub use recent::Recent;
+pub use service::Kind;
 pub use shares::{Share, Shares, room_in_share};
 pub use transport::{Address, CallError, Transport};

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{NamespaceId, ObjectId};
+use crate::{Kind, NamespaceId, ObjectId};
 
 /// The shards of one tenant or a few, which keeps a quiet tenant on one node. A node that owns
 /// any of a group's shards may have to run all of its functions, so groups are small.
@@ -83,25 +83,6 @@ impl Jurisdiction {
     pub fn of(id: &ObjectId) -> Option<Self> {
         Self::ALL.into_iter().find(|j| id.0.starts_with(&j.id_prefix()))
     }
-}
-
-/// What runs an object. The numbers are stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Kind {
-    Durable = 0,
-    Kv = 1,
-    R2 = 2,
-    Queue = 3,
-    D1 = 4,
-    Cron = 5,
-    /// The register of namespaces that have bodies in the bucket.
-    Janitor = 6,
-}
-
-impl Kind {
-    pub const ALL: [Self; 7] =
-        [Self::Durable, Self::Kv, Self::R2, Self::Queue, Self::D1, Self::Cron, Self::Janitor];
 }
 
 /// The cluster-wide name of an object.

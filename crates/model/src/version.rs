@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FunctionId, NamespaceId, TenantId, VersionId};
+use crate::{FunctionId, NamespaceId, TenantId, VersionId, service::PlatformBinding};
 
 /// Everything that is needed to start a function. It holds secrets, so it has no `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub struct Version {
     pub assets: Option<Assets>,
     /// CPU time for one request, if the function sets its own limit.
     pub cpu_ms: Option<u32>,
-    /// Of the R2 buckets that it binds. Release 0.2.1 kept none.
+    /// Of the resources that it binds by name, such as R2 buckets. Release 0.2.1 kept none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub bucket_names: BTreeMap<NamespaceId, String>,
 }
@@ -112,36 +112,26 @@ pub enum Binding {
         /// JSON text.
         props: Option<String>,
     },
-    Kv(NamespaceId),
-    R2(NamespaceId),
-    Queue {
-        queue: NamespaceId,
-        delay_seconds: Option<u32>,
-    },
-    D1(NamespaceId),
     Assets,
-    RateLimit {
-        /// The tenant's bindings that have the same one share their counts.
-        namespace: String,
-        limit: u32,
-        period_seconds: u32,
-    },
-    Analytics {
-        dataset: String,
-    },
     /// Of a type that we lack. It throws when it is used.
     Missing {
         kind: String,
     },
+    /// One that a service answers.
+    #[serde(untagged)]
+    Platform(PlatformBinding),
 }
 
 impl Binding {
-    /// The class, KV namespace, bucket, queue or database that it leads to.
+    pub fn platform(&self) -> Option<&PlatformBinding> {
+        if let Self::Platform(binding) = self { Some(binding) } else { None }
+    }
+
+    /// The class or resource that it leads to.
     pub fn namespace(&self) -> Option<NamespaceId> {
-        match *self {
-            Self::DurableObject(id) | Self::Kv(id) | Self::R2(id) | Self::D1(id) => Some(id),
-            Self::Queue { queue, .. } => Some(queue),
-            _ => None,
+        match self {
+            Self::DurableObject(id) => Some(*id),
+            _ => Some(self.platform()?.resource?.1),
         }
     }
 }

@@ -152,7 +152,7 @@ impl<O: Object> Native<O> {
 
     async fn wake_when_due(self, storage: Storage) {
         let due = select_all(
-            O::KINDS.iter().map(|kind| storage.due_alarms_by(self.node().env.clone(), *kind).boxed()),
+            O::kinds().into_iter().map(|kind| storage.due_alarms_by(self.node().env.clone(), kind).boxed()),
         );
         due.for_each_concurrent(WAKING, |alarm| {
             let woken = self.wake(storage.clone(), Place { shard: alarm.shard, key: alarm.key });

@@ -26,13 +26,14 @@ impl Place {
 
 /// The state that an open object keeps in memory beside its database.
 pub trait Object: Send + Sized + 'static {
-    /// The kinds of key that this code runs.
-    const KINDS: &'static [Kind];
     /// The steps that build the schema. They are stored state: add steps, and never edit one.
     const SCHEMA: &'static [&'static str];
 
     /// Work outside the database. It starts only once the turn that asked for it is saved.
     type Job: Send + 'static;
+
+    /// The kinds of key that this code runs.
+    fn kinds() -> Vec<Kind>;
 
     fn open(turn: &Turn) -> Result<Self>;
 

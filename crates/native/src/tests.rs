@@ -7,18 +7,22 @@ use proptest::prelude::*;
 
 use crate::{Database, Moment, Object, Result, Turn, database::DatabaseError};
 
-const KEY: ObjectKey = ObjectKey { kind: Kind::Kv, namespace: NamespaceId([1; 16]), id: ObjectId([2; 32]) };
+const KEY: ObjectKey =
+    ObjectKey { kind: Kind::numbered(1), namespace: NamespaceId([1; 16]), id: ObjectId([2; 32]) };
 
 /// The first `VERSION` steps of one schema.
 struct Rows<const VERSION: usize = 1>;
 
 impl<const VERSION: usize> Object for Rows<VERSION> {
-    const KINDS: &'static [Kind] = &[Kind::Kv];
     const SCHEMA: &'static [&'static str] =
         ["CREATE TABLE rows (id INTEGER PRIMARY KEY, value);", "ALTER TABLE rows ADD note DEFAULT 'new';"]
             .split_at(VERSION)
             .0;
     type Job = ();
+
+    fn kinds() -> Vec<Kind> {
+        vec![KEY.kind]
+    }
 
     fn open(_: &Turn) -> Result<Self> {
         Ok(Self)

@@ -198,6 +198,7 @@ pub async fn warm_groups(node: &ObjectsNode, groups: &BTreeSet<GroupId>) {
     let mut versions: BTreeSet<_> = started.map(|host| host.version.id).collect();
     let targets: Vec<_> = (catalog.tenants().filter(|tenant| groups.contains(&tenant.group)))
         .flat_map(|tenant| catalog.namespaces_of(tenant.id))
+        .filter(|it| it.detail.resource().is_none_or(|it| (node.service_code)(it.kind).is_some()))
         .filter_map(|namespace| Target::of(&catalog, namespace.id).ok())
         .filter(|target| versions.insert(target.version))
         .take(MAX_WARMED)

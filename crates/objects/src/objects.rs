@@ -11,7 +11,7 @@ use std::{
 use futures::future::{OptionFuture, join_all};
 use leasehold_member::Member;
 use leasehold_model::{
-    GroupId, NamespaceId, ObjectKey, ShardId, Shares, TenantId, catalog::Namespace, version::Version,
+    GroupId, Kind, NamespaceId, ObjectKey, ShardId, Shares, TenantId, catalog::Namespace, version::Version,
 };
 use leasehold_runtime::Runtimes;
 use metrics::counter;
@@ -41,19 +41,21 @@ const OLD_CODE_CHECK: Duration = Duration::from_millis(20);
 /// Cloudflare doesn't give an object a longer name either.
 const MAX_NAME_BYTES: usize = 1024;
 
+/// What runs a kind of resource in workerd, as D1's databases are. The version must have the resource's id as its own.
+pub type ServiceCode = fn(Kind) -> Option<fn(&Namespace) -> Version>;
+
 pub struct Options {
     /// A folder for local copies of objects. It is emptied at start.
     pub dir: PathBuf,
     /// How many objects the node holds at once. Past a third of this, idle ones are dropped early.
     /// Past a tenant's share of it, calls to its others are refused as overloaded.
     pub max_objects: usize,
-    /// What runs a D1 database. The version must have the database's id as its own.
-    pub database_code: fn(&Namespace) -> Version,
+    pub service_code: ServiceCode,
 }
 
 impl Options {
-    pub fn new(dir: impl Into<PathBuf>, database_code: fn(&Namespace) -> Version) -> Self {
-        Self { dir: dir.into(), max_objects: 300_000, database_code }
+    pub fn new(dir: impl Into<PathBuf>, service_code: ServiceCode) -> Self {
+        Self { dir: dir.into(), max_objects: 300_000, service_code }
     }
 }
 
@@ -82,7 +84,7 @@ pub(crate) struct ObjectsNode {
     pub disk_shares: DiskShares,
     grant_shares: Shares,
     runtimes: Runtimes,
-    database_code: fn(&Namespace) -> Version,
+    pub service_code: ServiceCode,
     max_objects: usize,
 }
 
@@ -102,7 +104,7 @@ impl Objects {
             disk_shares: DiskShares::default(),
             grant_shares: Shares::new(options.max_objects as u64),
             runtimes,
-            database_code: options.database_code,
+            service_code: options.service_code,
             max_objects: options.max_objects,
         });
         let following = AbortOnDropHandle::new(tokio::spawn(follow::follow(node.clone())));
@@ -290,8 +292,9 @@ impl ObjectsNode {
     }
 
     pub async fn version(&self, target: Target<'_>) -> Result<Arc<Version>, Refusal> {
-        if let Some(database) = self.member.catalog().namespace(NamespaceId(target.version.0)) {
-            return Ok(Arc::new((self.database_code)(database)));
+        if let Some(resource) = self.member.catalog().namespace(NamespaceId(target.version.0)) {
+            let code = (self.service_code)(resource.detail.kind()).ok_or(Refusal::Gone)?;
+            return Ok(Arc::new(code(resource)));
         }
         let version = self.runtimes.versions().get(target.version).await;
         version.map_err(|error| Refusal::because("its code can't be read just now", error))

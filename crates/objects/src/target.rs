@@ -23,8 +23,8 @@ impl<'a> Target<'a> {
         let tenant = catalog.tenant(namespace.tenant).ok_or(Refusal::Gone)?;
         let version = match namespace.detail {
             Detail::Durable { function, .. } => catalog.function(function).and_then(|f| f.primary_version()),
-            Detail::D1 { .. } => Some(VersionId(namespace.id.0)),
-            _ => None,
+            // Its service has the code, if it has any.
+            Detail::Resource(_) => Some(VersionId(namespace.id.0)),
         };
         if tenant.suspended {
             return Err(Refusal::Unavailable("the tenant is suspended".into()));

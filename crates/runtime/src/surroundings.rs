@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 
-use crate::{ClusterHosts, Collector};
+use crate::{ClusterHosts, Collector, config::Wirings};
 
 /// The default is a machine on its own.
 pub struct Surroundings {
@@ -12,10 +12,12 @@ pub struct Surroundings {
     /// asked for up to once a second, while code dials out.
     pub hosts: ClusterHosts,
     pub collector: Option<Arc<dyn Collector>>,
+    /// Of the services that the node offers.
+    pub wirings: Wirings,
 }
 
 impl Default for Surroundings {
     fn default() -> Self {
-        Self { hosts: Box::new(|| async { Vec::new() }.boxed()), collector: None }
+        Self { hosts: Box::new(|| async { Vec::new() }.boxed()), collector: None, wirings: |_| None }
     }
 }

@@ -3,3 +3,8 @@
 pub use crate::{
     cache::fuzz as cache, cron::fuzz as cron, kv::fuzz as kv, queue::fuzz as queue, r2::fuzz as r2,
 };
+
+/// An upload's metadata, with every service's bindings.
+pub fn metadata(input: &[u8]) {
+    leasehold_api::fuzz::metadata(crate::offers(), input);
+}

@@ -1,103 +1,131 @@
-//! Lets an operator put a KV namespace's or R2 bucket's keys back as a backup has them.
+//! The operator's endpoints with which `leasehold revert` puts a table's keys back as a backup has them.
 //!
 //! A body is uploaded afresh, under a new name: the partition may already have begun to delete the
 //! files that it had under its old one.
 
-use std::fmt::Display;
-
-use bytes::Bytes;
-use futures::Stream;
-use leasehold_model::{Kind, NamespaceId};
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::{Path, Query, State},
+    routing::post,
+};
+use leasehold_api::service::{ApiError, Reply, Result, Routes, ensure, ok};
+use leasehold_model::NamespaceId;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Services,
-    table::{self, Entry, Query, Refusal, Revert, Sink, Table, Write},
+    service::Resource,
+    table::{self, Entry, Refusal, Revert, Sink, Table, Write},
 };
 
 const PAGE_KEYS: usize = 1000;
 
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct RevertError(String);
+/// What goes with a value.
+#[derive(Serialize, Deserialize)]
+pub struct PutBack {
+    /// What `begin` gave.
+    pub ticket: u64,
+    pub key: String,
+    /// As it is stored, in hexadecimal.
+    pub head: String,
+    pub expires_ms: Option<u64>,
+    pub size: u64,
+}
 
-fn failed(cause: impl Display) -> RevertError {
-    RevertError(cause.to_string())
+#[derive(Deserialize)]
+struct PutQuery {
+    /// A [`PutBack`] as JSON.
+    put: String,
 }
 
 impl Services {
-    fn table_of(&self, id: NamespaceId) -> Result<Table, RevertError> {
-        let catalog = self.0.node.member.catalog();
-        let namespace = catalog.namespace(id).filter(|it| matches!(it.detail.kind(), Kind::Kv | Kind::R2));
-        let found = namespace.and_then(|it| Some(crate::table(catalog.tenant(it.tenant)?, it)));
-        found.ok_or_else(|| failed("there is no such KV namespace or R2 bucket"))
+    pub(crate) fn revert_routes(&self) -> Routes {
+        let operator = Router::new()
+            .route("/data/keys/{namespace}/begin", post(begin))
+            .route("/data/keys/{namespace}/list", post(list))
+            .route("/data/keys/{namespace}/put", post(put))
+            .route("/data/keys/{namespace}/remove", post(remove));
+        Routes { operator: operator.with_state(self.clone()), ..Routes::default() }
     }
 
-    /// Some of the keys that follow `after`, in order. None means that there are no more.
-    pub async fn keys_after(&self, id: NamespaceId, after: Option<&str>) -> Result<Vec<String>, RevertError> {
-        let query =
-            Query { from: after.map(table::after).unwrap_or_default(), limit: PAGE_KEYS, ..Query::default() };
-        let page = self.0.tables.list(&self.table_of(id)?, query).await.map_err(failed)?;
-        Ok(page.items.into_iter().map(|item| item.name).collect())
+    fn table_of(&self, id: NamespaceId) -> Result<Table> {
+        let catalog = self.node.native.member.catalog();
+        let found = catalog.namespace(id).and_then(|it| {
+            let table =
+                Resource { tenant: catalog.tenant(it.tenant)?.clone(), namespace: it.clone() }.table();
+            (table.kind == it.detail.kind()).then_some(table)
+        });
+        found.ok_or_else(|| ApiError::unavailable("there is no such KV namespace or R2 bucket"))
     }
 
-    /// Gives the ticket for a revert's writes, to all keys or to one. Those of earlier reverts are then refused.
-    pub async fn begin_revert(&self, id: NamespaceId, only: Option<&str>) -> Result<u64, RevertError> {
-        self.0.tables.begin_revert(&self.table_of(id)?, only).await.map_err(failed)
+    /// Tells the table's service, even of a write that failed, since that may have happened.
+    fn reverted(&self, table: &Table, keys: &[String]) {
+        let service = self.find(|it| it.objects.iter().any(|(kind, _)| *kind == table.kind));
+        service.inspect(|service| service.reverted(table, keys));
     }
+}
 
-    /// Sets a key, with the head that it was stored with. The body must have exactly `size` bytes.
-    pub async fn put_back<E>(
-        &self,
-        id: NamespaceId,
-        ticket: u64,
-        key: String,
-        (head, expires_ms, size): (Bytes, Option<u64>, u64),
-        mut body: impl Stream<Item = Result<Bytes, E>> + Unpin,
-    ) -> Result<(), RevertError> {
-        let table = self.table_of(id)?;
-        let sink = Sink { table: &table, key: &key, limit: size, may_inline: true };
-        let (upload, ()) = self.0.tables.upload(sink, &mut body, ()).await.map_err(failed)?;
-        if upload.content.size() != size {
-            return Err(failed("the body was cut short"));
-        }
-        let entry = Entry { head, expires_ms, content: upload.content.clone() };
-        let change = vec![(key.clone(), Some(entry))];
-        if table.kind == Kind::Kv {
-            self.write_keys(&table, ticket, change).await?;
-        } else {
-            let closed_at = |reply: &Result<(), Refusal>| match reply {
-                Err(Refusal::Closed { revision }) => Some(*revision),
-                _ => None,
-            };
-            let call = Revert { ticket, write: Write(change) };
-            let reply = self.0.tables.call_reopening(&table, &key, call, closed_at).await;
-            reply.map_err(failed)?.map_err(failed)?;
-        }
-        upload.claimed();
-        Ok(())
-    }
+/// Gives the ticket for a revert's writes. Those of earlier reverts are then refused. The body is an
+/// array that has the only key, or is empty for all.
+async fn begin(
+    State(services): State<Services>,
+    Path(id): Path<NamespaceId>,
+    Json(only): Json<Vec<String>>,
+) -> Reply {
+    let (table, only) = (services.table_of(id)?, only.first().map(String::as_str));
+    ok(services.node.tables.begin_revert(&table, only).await.map_err(ApiError::unavailable)?)
+}
 
-    pub async fn remove_keys(
-        &self,
-        id: NamespaceId,
-        ticket: u64,
-        keys: Vec<String>,
-    ) -> Result<(), RevertError> {
-        self.write_keys(&self.table_of(id)?, ticket, keys.into_iter().map(|key| (key, None)).collect()).await
-    }
+/// Some keys in order, or none once there are no more. The body is the key to list after, in an array
+/// that is empty at first.
+async fn list(
+    State(services): State<Services>,
+    Path(id): Path<NamespaceId>,
+    Json(after): Json<Vec<String>>,
+) -> Reply {
+    let from = after.first().map(|key| table::after(key)).unwrap_or_default();
+    let query = table::Query { from, limit: PAGE_KEYS, ..Default::default() };
+    let page =
+        services.node.tables.list(&services.table_of(id)?, query).await.map_err(ApiError::unavailable)?;
+    ok(Vec::from_iter(page.items.into_iter().map(|item| item.name)))
+}
 
-    async fn write_keys(
-        &self,
-        table: &Table,
-        ticket: u64,
-        changes: Vec<(String, Option<Entry>)>,
-    ) -> Result<(), RevertError> {
-        let write = |changes| self.0.tables.revert(table, ticket, changes);
-        match table.kind {
-            Kind::Kv => {
-                self.0.kv.write_by(table, changes, write).await.map_err(|error| failed(error.message))
-            }
-            _ => write(changes).await.map_err(failed),
-        }
-    }
+/// Sets a key, with the head that it was stored with.
+async fn put(
+    State(services): State<Services>,
+    Path(id): Path<NamespaceId>,
+    Query(query): Query<PutQuery>,
+    body: Body,
+) -> Reply {
+    let PutBack { ticket, key, head, expires_ms, size } =
+        serde_json::from_str(&query.put).map_err(ApiError::invalid)?;
+    let head = hex::decode(head).map_err(ApiError::invalid)?.into();
+    let (tables, table) = (&services.node.tables, services.table_of(id)?);
+    let sink = Sink { table: &table, key: &key, limit: size, may_inline: true };
+    let (upload, ()) =
+        tables.upload(sink, &mut body.into_data_stream(), ()).await.map_err(ApiError::unavailable)?;
+    ensure(upload.content.size() == size, || ApiError::unavailable("the body was cut short"))?;
+    let entry = Entry { head, expires_ms, content: upload.content.clone() };
+    let call = Revert { ticket, write: Write(vec![(key.clone(), Some(entry))]) };
+    let reply = tables.call_reopening(&table, &key, call, |reply| match reply {
+        Err(Refusal::Closed { revision }) => Some(*revision),
+        _ => None,
+    });
+    let reply = reply.await;
+    services.reverted(&table, &[key]);
+    reply.map_err(ApiError::unavailable)?.map_err(ApiError::unavailable)?;
+    upload.claimed();
+    ok(())
+}
+
+async fn remove(
+    State(services): State<Services>,
+    Path(id): Path<NamespaceId>,
+    Json((ticket, keys)): Json<(u64, Vec<String>)>,
+) -> Reply {
+    let (table, changes) = (services.table_of(id)?, keys.iter().map(|key| (key.clone(), None)).collect());
+    let removed = services.node.tables.revert(&table, ticket, changes).await;
+    services.reverted(&table, &keys);
+    ok(removed.map_err(ApiError::unavailable)?)
 }

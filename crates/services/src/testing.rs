@@ -30,7 +30,7 @@ pub fn function() -> Function {
 }
 
 fn open<O: Object>(copy: &File) -> Database<O> {
-    let key = ObjectKey { kind: O::KINDS[0], namespace: NAMESPACE, id: ObjectId([0; 32]) };
+    let key = ObjectKey { kind: O::kinds()[0], namespace: NAMESPACE, id: ObjectId([0; 32]) };
     Database::open(key, copy.try_clone().unwrap()).unwrap()
 }
 

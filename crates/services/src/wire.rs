@@ -11,6 +11,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt};
 use http::{HeaderMap, StatusCode, Uri};
 use hyper::ext::ReasonPhrase;
+use leasehold_api::ApiError;
 use leasehold_model::Share;
 use leasehold_native::Failure;
 use serde::{Serialize, de::DeserializeOwned};
@@ -75,6 +76,12 @@ impl From<Failure> for Error {
             Failure::Corrupt(_) => StatusCode::INTERNAL_SERVER_ERROR,
         };
         Self::new(status, failure)
+    }
+}
+
+impl From<ApiError> for Error {
+    fn from(ApiError { status, code, message }: ApiError) -> Self {
+        Self { status, code, message }
     }
 }
 

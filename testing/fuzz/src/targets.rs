@@ -73,7 +73,7 @@ pub fn targets() -> Vec<Target> {
         "deleted_classes":["C"]}]},"exports":{"B":{"type":"durable-object","state":"renamed","renamed_to":"D"}}}"#;
     vec![
         target("api-history", leasehold_api::fuzz::history, &[&body("api/golden/history")]),
-        target("api-metadata", leasehold_api::fuzz::metadata, &[metadata]),
+        target("api-metadata", leasehold_services::fuzz::metadata, &[metadata]),
         target("api-route", leasehold_api::fuzz::route, &["https://*.bücher.de/é%41*".as_bytes()]),
         target("asset-rules", leasehold_assets::fuzz::rules, &[rules]),
         target("asset-manifest", leasehold_assets::fuzz::manifest, &[&body("assets/golden/manifest")]),

@@ -5,8 +5,9 @@ mod wire;
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_model::{
-    Kind, NamespaceId,
+    NamespaceId,
     catalog::{Catalog, Detail},
+    service::PlatformBinding,
     version::{Binding, Version},
 };
 use serde_json::{Value, json};
@@ -17,7 +18,7 @@ use crate::{
     auth::Call,
     change::Draft,
     envelope::{ApiError, Result, ensure},
-    resources,
+    service::{Naming, Offers, ResourceType, Wanted},
 };
 
 pub const SECRET: &str = "secret_text";
@@ -28,10 +29,10 @@ pub enum Declared {
     Ready(Binding),
     /// As in the latest version.
     Inherited,
-    Resource {
-        kind: Kind,
-        reference: String,
-        delay_seconds: Option<u32>,
+    Platform {
+        r#type: String,
+        of: Option<&'static ResourceType>,
+        wanted: Wanted,
     },
     Class {
         class: String,
@@ -87,18 +88,18 @@ pub fn resolve(
             Declared::Class { class, function } => {
                 Binding::DurableObject(find_class(draft, version, class, function)?)
             }
-            Declared::Resource { kind, reference, delay_seconds } => {
+            Declared::Platform { r#type, of, wanted } => {
                 let title = format!("{}-{name}", version.function_name).to_lowercase().replace('_', "-");
-                let id =
-                    resources::named_by_config(call, draft, *kind, reference, &title).map_err(|error| {
-                        ApiError::refused(error.code, format!("the binding {name:?}: {error}"))
-                    })?;
-                match kind {
-                    Kind::Kv => Binding::Kv(id),
-                    Kind::R2 => Binding::R2(id),
-                    Kind::D1 => Binding::D1(id),
-                    _ => Binding::Queue { queue: id, delay_seconds: *delay_seconds },
-                }
+                let resource = of.zip(wanted.resource.as_ref()).map(|(of, reference)| {
+                    of.named_by_config(call, draft, reference, &title).map(|id| (of.kind, id))
+                });
+                let resource = (resource.transpose()).map_err(|error| {
+                    ApiError::refused(error.code, format!("the binding {name:?}: {error}"))
+                })?;
+                let binding =
+                    PlatformBinding { r#type: r#type.clone(), resource, settings: wanted.settings.clone() };
+                call.offers.check_binding(call.member.format(), name, &binding)?;
+                Binding::Platform(binding)
             }
         };
         ensure(binding != Binding::Assets || version.assets.is_some(), || {
@@ -116,16 +117,18 @@ pub fn resolve(
     Ok(bindings)
 }
 
-/// A bucket that is gone keeps the name that it had in `latest`.
+/// Of the resources that are bound by name. One that is gone keeps the name that it had in `latest`.
 pub fn bucket_names(
+    offers: Offers,
     catalog: &Catalog,
     version: &Version,
     latest: Option<&Version>,
 ) -> BTreeMap<NamespaceId, String> {
     let named = |binding: &Binding| {
-        let Binding::R2(id) = binding else { return None };
-        let name = catalog.namespace(*id).map(|bucket| &bucket.name).or_else(|| latest?.bucket_names.get(id));
-        Some((*id, name?.clone()))
+        let (kind, id) = binding.platform()?.resource?;
+        let Naming::ByName { follows_name: true } = offers.resource(kind)?.1.naming else { return None };
+        let name = catalog.namespace(id).map(|it| &it.name).or_else(|| latest?.bucket_names.get(&id));
+        Some((id, name?.clone()))
     };
     version.bindings.values().filter_map(named).collect()
 }
@@ -167,23 +170,16 @@ fn type_of(binding: &Binding) -> &str {
         Binding::VersionMetadata => "version_metadata",
         Binding::DurableObject(_) => "durable_object_namespace",
         Binding::Service { .. } => "service",
-        Binding::Kv(_) => "kv_namespace",
-        Binding::R2(_) => "r2_bucket",
-        Binding::Queue { .. } => "queue",
-        Binding::D1(_) => "d1",
         Binding::Assets => "assets",
-        Binding::RateLimit { .. } => "ratelimit",
-        Binding::Analytics { .. } => "analytics_engine",
+        Binding::Platform(binding) => &binding.r#type,
         Binding::Missing { kind } => kind,
     }
 }
 
 /// A version's bindings as the API shows them. A secret shows only its name.
-pub fn describe(catalog: &Catalog, version: &Version) -> Vec<Value> {
+pub fn describe(offers: Offers, catalog: &Catalog, version: &Version) -> Vec<Value> {
     let one = |(name, binding): (&String, &Binding)| {
         let namespace = catalog.bound(version, binding);
-        let (title, id) =
-            (namespace.map(|found| &found.name), namespace.map(|found| resources::public_id(found)));
         let mut shown = match binding {
             Binding::Text(text) => json!({ "text": text }),
             Binding::Json(text) => json!({ "json": serde_json::from_str::<Value>(text).ok() }),
@@ -191,17 +187,12 @@ pub fn describe(catalog: &Catalog, version: &Version) -> Vec<Value> {
                 let props = props.as_deref().and_then(|text| serde_json::from_str::<Value>(text).ok());
                 json!({ "service": function, "entrypoint": entrypoint, "props": props })
             }
-            Binding::Kv(_) => json!({ "namespace_id": id }),
-            Binding::R2(_) => json!({ "bucket_name": title }),
-            Binding::Queue { delay_seconds, .. } => {
-                json!({ "queue_name": title, "delivery_delay": delay_seconds })
+            Binding::DurableObject(_) => {
+                json!({ "class_name": namespace.map(|it| &it.name), "namespace_id": namespace.map(|it| it.id) })
             }
-            Binding::D1(_) => json!({ "id": id, "database_id": id }),
-            Binding::DurableObject(_) => json!({ "class_name": title, "namespace_id": id }),
-            Binding::RateLimit { namespace, limit, period_seconds } => {
-                json!({ "namespace_id": namespace, "simple": { "limit": limit, "period": period_seconds } })
+            Binding::Platform(binding) if let Some((_, of)) = offers.binding(&binding.r#type) => {
+                (of.describe)(&binding.settings, namespace.map(|it| &**it))
             }
-            Binding::Analytics { dataset } => json!({ "dataset": dataset }),
             _ => json!({}),
         };
         if let Some(Detail::Durable { function, .. }) = namespace.map(|found| &found.detail)

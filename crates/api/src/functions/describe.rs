@@ -13,6 +13,7 @@ use crate::{
     auth::Call,
     envelope::{ApiError, Reply, Result, ok, ok_but, time, uuid},
     history::{History, Uploaded},
+    service::Offers,
 };
 
 /// For any other source, Wrangler asks before it overwrites a function.
@@ -94,10 +95,10 @@ fn runtime(version: &Version) -> Value {
     runtime
 }
 
-pub fn in_full(catalog: &Catalog, version: &Version, uploaded: &Uploaded) -> Value {
+pub fn in_full(offers: Offers, catalog: &Catalog, version: &Version, uploaded: &Uploaded) -> Value {
     let mut shown = in_brief(uploaded);
     shown["resources"] = json!({
-        "bindings": bindings::describe(catalog, version),
+        "bindings": bindings::describe(offers, catalog, version),
         "script": { "etag": version.id, "handlers": uploaded.handlers, "last_deployed_from": SOURCE },
         "script_runtime": runtime(version),
     });
@@ -113,7 +114,7 @@ pub async fn version(call: Call) -> Reply {
     let history = call.history(call.function()?).await?;
     let uploaded = history.version(call.param("version"))?;
     match call.version_if_sound(uploaded.id).await? {
-        Some(version) => ok(in_full(&call.catalog, &version, uploaded)),
+        Some(version) => ok(in_full(call.offers, &call.catalog, &version, uploaded)),
         // Wrangler asks about the version that serves before it rolls back.
         None => ok_but(in_brief(uploaded), Some(&"This version's code and bindings can't be read.".into())),
     }
@@ -124,7 +125,8 @@ pub async fn settings(call: Call) -> Reply {
     let mut settings = runtime(&version);
     // Wrangler would inherit a binding that it saw here, where it should make the resource again.
     let is_usable = |(_, binding): &(_, &Binding)| !bindings::is_dangling(&call.catalog, &version, binding);
-    let shown = bindings::describe(&call.catalog, &version).into_iter().zip(version.bindings.values());
+    let shown =
+        bindings::describe(call.offers, &call.catalog, &version).into_iter().zip(version.bindings.values());
     settings["bindings"] = shown.filter(is_usable).map(|(shown, _)| shown).collect();
     ok(settings)
 }

@@ -60,7 +60,7 @@ pub fn upload_warning(
     for (name, binding) in bindings {
         match binding {
             Declared::Ready(Binding::Missing { kind }) => missing.push(format!("{name} ({kind})")),
-            Declared::Ready(Binding::Analytics { .. }) => uncollected.push(name.clone()),
+            Declared::Platform { wanted, .. } if wanted.needs_collector => uncollected.push(name.clone()),
             _ => {}
         }
     }

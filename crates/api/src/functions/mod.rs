@@ -39,8 +39,7 @@ pub fn router() -> Router<Api> {
         .route("/secrets", get(settings::secrets).put(settings::put_secret))
         .route("/secrets/{secret}", delete(settings::delete_secret))
         .route("/secrets-bulk", patch(settings::patch_secrets))
-        .route("/subdomain", get(settings::subdomain).post(settings::set_subdomain))
-        .route("/schedules", get(settings::schedules).put(settings::set_schedules));
+        .route("/subdomain", get(settings::subdomain).post(settings::set_subdomain));
     Router::new()
         .nest("/workers/scripts/{function}", script)
         .route("/workers/scripts", get(describe::scripts))

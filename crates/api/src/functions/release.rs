@@ -140,7 +140,7 @@ async fn build(call: &Call, recipe: &Recipe, draft: &mut Draft) -> Result<(Funct
     version.tag = recipe.annotations.get("workers/tag").cloned().unwrap_or_default();
     version.assets = assets(&recipe.files, draft, &history)?.map(|manifest| version::Assets { manifest });
     version.bindings = bindings::resolve(call, draft, recipe, &version, latest.as_deref())?;
-    version.bucket_names = bindings::bucket_names(&draft.catalog, &version, latest.as_deref());
+    version.bucket_names = bindings::bucket_names(call.offers, &draft.catalog, &version, latest.as_deref());
     Ok((function, history, version))
 }
 

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use leasehold_model::catalog::{Catalog, Detail, Edit, Function, Namespace, QueueSettings};
+use leasehold_model::catalog::{Catalog, Edit, Function};
 use serde_json::json;
 
 use super::classes;
@@ -15,6 +15,7 @@ use crate::{
     envelope::{ApiError, Reply, Result, ok},
     history::Uploaded,
     routes,
+    service::Offers,
 };
 
 /// The tenant's functions that serve a version of which `uses` holds.
@@ -74,7 +75,7 @@ pub async fn delete(call: Call) -> Reply {
             let why = format!("the Worker {other:?} binds this one; use --force to delete it anyway");
             return Err(ApiError::refused(10142, why));
         }
-        remove(&mut draft, &function);
+        remove(call.offers, &mut draft, &function);
         Ok((draft, ()))
     });
     change.await?;
@@ -83,15 +84,12 @@ pub async fn delete(call: Call) -> Reply {
 }
 
 /// Drafts the end of a function, of its routes and objects, and of its part as a consumer.
-pub fn remove(draft: &mut Draft, function: &Function) {
+pub fn remove(offers: Offers, draft: &mut Draft, function: &Function) {
     let catalog = draft.catalog.clone();
     catalog.routes_of(function.id).for_each(|route| draft.push(routes::deletion(route)));
     classes::owned(&catalog, function).for_each(|(class, _)| draft.push(Edit::DeleteNamespace(class.id)));
-    for queue in catalog.namespaces_run_by(function.id) {
-        if let Detail::Queue(settings) = &queue.detail {
-            let detail = Detail::Queue(QueueSettings { consumer: None, ..settings.clone() });
-            draft.put_namespace(Namespace { detail, ..Namespace::clone(queue) });
-        }
+    for resource in catalog.namespaces_run_by(function.id) {
+        offers.runs(resource).inspect(|runs| (runs.orphan)(draft, resource));
     }
     draft.push(Edit::DeleteFunction(function.id));
 }

@@ -29,7 +29,6 @@ use crate::{
     history::{Annotations, History},
 };
 
-const MAX_CRONS: usize = 64;
 const MAX_TAG_BYTES: usize = 4096;
 
 impl Call {
@@ -69,7 +68,7 @@ async fn merge(
     let (mut set, mut removed) = (BTreeMap::new(), BTreeSet::new());
     for (name, value) in patch {
         if let Some(value) = value {
-            let binding = bindings::parse(&name, &value, &mut Form(Vec::new()))?;
+            let binding = bindings::parse(call.offers, &name, &value, &mut Form(Vec::new()))?;
             set.insert(name, binding);
         } else {
             removed.insert(name);
@@ -117,7 +116,7 @@ pub async fn patch_secrets(call: Call, Json(patch): Json<Patch>) -> Reply {
 
 pub async fn patch_latest(call: Call, Json(patch): Json<Patch>) -> Reply {
     let Released { version, history, .. } = merge(&call, patch.env, patch.annotations, false).await?;
-    ok(describe::in_full(&call.catalog, &version, history.latest()?))
+    ok(describe::in_full(call.offers, &call.catalog, &version, history.latest()?))
 }
 
 /// Replaces the list of bindings. One that has only a name and a type stays as it is.
@@ -136,9 +135,9 @@ pub async fn patch_bindings(call: Call, request: Request) -> Reply {
         }
         written(binding)
     });
-    let bindings = bindings::parse_all(declared.collect(), &mut form)?;
+    let bindings = bindings::parse_all(call.offers, declared.collect(), &mut form)?;
     let Released { version, .. } = amend(&call, bindings, Keep::Dangling, Annotations::new(), true).await?;
-    ok(json!({ "bindings": bindings::describe(&call.catalog, &version) }))
+    ok(json!({ "bindings": bindings::describe(call.offers, &call.catalog, &version) }))
 }
 
 pub async fn unversioned(call: Call) -> Reply {
@@ -211,35 +210,4 @@ pub struct Subdomain {
 pub async fn set_subdomain(call: Call, Json(wanted): Json<Subdomain>) -> Reply {
     update(&call, |function| function.subdomain = wanted.enabled).await?;
     subdomain(call).await
-}
-
-pub async fn schedules(call: Call) -> Reply {
-    let function = call.latest_function()?;
-    ok(json!({ "schedules": function.crons.iter().map(|cron| json!({ "cron": cron })).collect::<Vec<_>>() }))
-}
-
-#[derive(Deserialize)]
-pub struct Schedule {
-    cron: String,
-}
-
-pub async fn set_schedules(call: Call, Json(list): Json<Vec<Schedule>>) -> Reply {
-    ensure(list.len() <= MAX_CRONS, || {
-        ApiError::invalid(format!("a Worker may have {MAX_CRONS} schedules at most"))
-    })?;
-    let mut crons = Vec::new();
-    for Schedule { cron } in list {
-        let checked = if cron.len() > 256 {
-            Err("it is too long".into())
-        } else {
-            leasehold_services::check_cron(&cron)
-        };
-        checked
-            .map_err(|why| ApiError::refused(10100, format!("the schedule {cron:?} is not valid: {why}")))?;
-        if !crons.contains(&cron) {
-            crons.push(cron);
-        }
-    }
-    update(&call, |function| function.crons.clone_from(&crons)).await?;
-    schedules(call).await
 }

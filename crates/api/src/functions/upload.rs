@@ -85,7 +85,8 @@ pub async fn version(call: Call, request: Request) -> Reply {
     call.function()?;
     let is_wrangler = is_from_wrangler(&request);
     let released = upload(&call, request, false).await?;
-    let shown = describe::in_full(&call.member.catalog(), &released.version, released.history.latest()?);
+    let shown =
+        describe::in_full(call.offers, &call.member.catalog(), &released.version, released.history.latest()?);
     answer(shown, &released, is_wrangler)
 }
 
@@ -122,8 +123,8 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
         ApiError::invalid(format!("{what} is over {} MiB", MAX_METADATA_BYTES >> 20))
     })?;
     let metadata: Metadata = parse_body(what, text).await?;
-    let written = metadata.bindings;
-    let read = move || bindings::parse_all(written, &mut form).map(|bindings| (bindings, form));
+    let (offers, written) = (call.offers, metadata.bindings);
+    let read = move || bindings::parse_all(offers, written, &mut form).map(|bindings| (bindings, form));
     let (bindings, mut form) = call.env.offload(read).await?;
     let mut annotations =
         release::annotate(metadata.annotations, if deploy { "upload" } else { "version_upload" })?;

@@ -1,9 +1,9 @@
 //! Carries on past a history or a version that can't be read, so that a deploy can mend its
 //! function, and the tenant's other functions are not held up.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use leasehold_model::{Kind, VersionId, catalog::Function, version::Version};
+use leasehold_model::{VersionId, catalog::Function, version::Version};
 use leasehold_runtime::VersionError;
 
 use super::{Annotations, Deployment, History, Uploaded, key};
@@ -30,9 +30,9 @@ impl Api {
             serving.push(self.version(*id).await?);
         }
         serving.sort_by_key(|version| version.created_ms);
-        let consumes =
-            self.member.catalog().namespaces_run_by(function.id).any(|it| it.detail.kind() == Kind::Queue);
-        let handlers = Vec::from_iter(consumes.then(|| "queue".to_owned()));
+        let catalog = self.member.catalog();
+        let needed = catalog.namespaces_run_by(function.id).filter_map(|it| self.offers.runs(it)?.handler);
+        let handlers = Vec::from_iter(BTreeSet::from_iter(needed.map(|(name, _)| name.to_owned())));
         let versions = (serving.iter().enumerate().rev()).map(|(index, version)| {
             Uploaded::new(version, index as u64 + 1, Annotations::new(), handlers.clone())
         });

@@ -1,129 +1,31 @@
-//! KV namespaces, R2 buckets, D1 databases and queues, as entries in the catalog. Requests for
-//! their data are passed to the services once the resource is known to be the caller's.
+//! The services' resources, as entries in the catalog. Every look-up is within one tenant and one kind.
 
-mod queues;
 mod stores;
-pub mod transfers;
-pub mod usage;
 
 use std::sync::Arc;
 
-use axum::{
-    Router,
-    extract::Request,
-    response::Response,
-    routing::{MethodRouter, any},
-};
 use leasehold_model::{
-    Kind, NamespaceId, TenantId,
-    catalog::{Catalog, Detail, Function, Namespace, QueueSettings},
+    NamespaceId, TenantId,
+    catalog::{Catalog, Detail, Namespace},
+    service::ResourceDetail,
 };
 
-pub use self::queues::MAX_DELAY_SECONDS;
+pub use self::stores::{Described, NewResource};
 use crate::{
-    Api,
     auth::Call,
     change::Draft,
-    envelope::{ApiError, Result, check_name, ensure, parse_id, uuid},
+    envelope::{ApiError, Result, check_name, ensure, parse_id},
+    service::{Naming, ResourceType},
 };
 
 /// Of all kinds together, classes included. Every node holds them in memory.
 const MAX_PER_TENANT: usize = 10_000;
 const MAX_NAME_BYTES: usize = 512;
 
-pub fn router() -> Router<Api> {
-    let mut router = stores::router().merge(queues::router());
-    for (kind, path) in [
-        (Kind::Kv, "/storage/kv/namespaces"),
-        (Kind::R2, "/r2/buckets"),
-        (Kind::D1, "/d1/database"),
-        (Kind::Queue, "/queues"),
-    ] {
-        router =
-            router.route(&format!("{path}/{{resource}}/{{*rest}}"), data(kind, path.matches('/').count()));
-    }
-    router
-}
-
-/// `depth` is how many segments come before the resource's own.
-fn data(kind: Kind, depth: usize) -> MethodRouter<Api> {
-    any(async move |call: Call, mut request: Request| -> Result<Response> {
-        refuse_jurisdiction(
-            request.headers().get("cf-r2-jurisdiction").and_then(|value| value.to_str().ok()),
-        )?;
-        let resource = call.resource(kind)?;
-        // From the URI itself, since a key must reach the service still escaped.
-        let rest = request.uri().path().splitn(depth + 3, '/').last().unwrap_or_default().to_owned();
-        if kind == Kind::D1 {
-            transfers::add_ticket(&call, resource.id, request.uri_mut())?;
-        }
-        Ok(call.services.data_api(resource, &rest, request).await)
-    })
-}
-
-/// What a kind is called, and Cloudflare's codes for one that is missing and a name that is taken.
-fn words(kind: Kind) -> (&'static str, u32, u32) {
-    match kind {
-        Kind::Kv => ("KV namespace", 10041, 10014),
-        Kind::R2 => ("R2 bucket", 10006, 10004),
-        Kind::D1 => ("D1 database", 7404, 7502),
-        _ => ("queue", 11000, 11009),
-    }
-}
-
 pub fn refuse_jurisdiction(jurisdiction: Option<&str>) -> Result<()> {
     ensure(matches!(jurisdiction, None | Some("default")), || {
         ApiError::unsupported("a jurisdiction for R2 or D1")
     })
-}
-
-/// The id by which the tenant knows a resource.
-pub fn public_id(resource: &Namespace) -> String {
-    match (resource.detail.alias(), resource.detail.kind()) {
-        (Some(alias), _) => alias.to_owned(),
-        (None, Kind::D1) => uuid(resource.id.0),
-        (None, _) => resource.id.to_string(),
-    }
-}
-
-fn all(catalog: &Catalog, tenant: TenantId, kind: Kind) -> impl Iterator<Item = &Arc<Namespace>> {
-    catalog.namespaces_of(tenant).filter(move |resource| resource.detail.kind() == kind)
-}
-
-/// Finds one of a tenant's resources by its id, by an id from elsewhere, or by its name.
-fn find(catalog: &Catalog, tenant: TenantId, kind: Kind, reference: &str) -> Result<Arc<Namespace>> {
-    let by_id = parse_id(reference).and_then(|id| catalog.namespace(id));
-    let called =
-        || catalog.namespaces_called(tenant, reference).filter(|resource| resource.detail.kind() == kind);
-    let found = (by_id.filter(|resource| resource.tenant == tenant && resource.detail.kind() == kind))
-        .or_else(|| called().find(|resource| resource.detail.alias() == Some(reference)))
-        .or_else(|| called().next());
-    let (what, code, _) = words(kind);
-    found.cloned().ok_or_else(|| ApiError::missing(code, format!("this account has no {what} {reference:?}")))
-}
-
-impl Call {
-    fn resource(&self, kind: Kind) -> Result<Arc<Namespace>> {
-        find(&self.catalog, self.tenant.id, kind, self.param("resource"))
-    }
-
-    /// In the order of their names.
-    fn resources(&self, kind: Kind) -> Vec<Arc<Namespace>> {
-        let mut list: Vec<_> = all(&self.member.catalog(), self.tenant.id, kind).cloned().collect();
-        list.sort_by(|a, b| a.name.cmp(&b.name));
-        list
-    }
-
-    /// Creates those of `names` that are missing, if the caller's token does that.
-    async fn provision(&self, kind: Kind, names: &[&str]) -> Result<()> {
-        if !self.provisions() {
-            return Ok(());
-        }
-        let each = |draft: &mut Draft| {
-            names.iter().try_for_each(|name| named_by_config(self, draft, kind, name, name).map(drop))
-        };
-        self.edit(self.tenant.id, each).await
-    }
 }
 
 pub fn check_room(draft: &Draft) -> Result<()> {
@@ -134,69 +36,114 @@ pub fn check_room(draft: &Draft) -> Result<()> {
     })
 }
 
-/// For a deploy that takes a function's `queue` handler away.
-pub fn check_consumes_nothing(draft: &Draft, function: &Function) -> Result<()> {
-    let mut run = draft.catalog.namespaces_run_by(function.id);
-    run.find(|it| it.detail.kind() == Kind::Queue).map_or(Ok(()), |queue| {
-        let (queue, function) = (&queue.name, &function.name);
-        let why = format!(
-            "Queue handler is missing, and this Worker is the consumer of {queue:?}; \
-             first run `wrangler queues consumer remove {queue} {function}`"
-        );
-        Err(ApiError::refused(11001, why))
-    })
-}
-
-fn check_free(draft: &Draft, kind: Kind, name: &str) -> Result<()> {
-    let (what, _, code) = words(kind);
-    match kind {
-        Kind::R2 | Kind::Queue => check_name(what, &name.to_ascii_lowercase())?,
-        _ => ensure((1..=MAX_NAME_BYTES).contains(&name.len()), || {
-            ApiError::invalid(format!("the name of a {what} must have 1 to {MAX_NAME_BYTES} bytes"))
-        })?,
+impl ResourceType {
+    /// The id by which the tenant knows one.
+    pub fn public_id(&self, resource: &Namespace) -> String {
+        match (resource.detail.alias(), self.naming) {
+            (Some(alias), _) => alias.to_owned(),
+            (None, Naming::ById(write)) => write(resource.id.0),
+            (None, Naming::ByName { .. }) => resource.id.to_string(),
+        }
     }
-    ensure(find(&draft.catalog, draft.tenant, kind, name).is_err(), || {
-        ApiError::refused(code, format!("a {what} named {name:?} already exists"))
-    })
-}
 
-fn create(call: &Call, draft: &mut Draft, name: &str, detail: Detail) -> Result<Namespace> {
-    check_room(draft)?;
-    check_free(draft, detail.kind(), name)?;
-    let id = NamespaceId::random(&call.env);
-    let resource =
-        Namespace { id, tenant: draft.tenant, name: name.to_owned(), created_ms: draft.now_ms, detail };
-    draft.put_namespace(resource.clone());
-    Ok(resource)
-}
-
-/// The resource that a config means by `reference`. Under a grant, one that is missing is made:
-/// a bucket or queue with that name, or a KV namespace or database, called `title`, with that id.
-pub fn named_by_config(
-    call: &Call,
-    draft: &mut Draft,
-    kind: Kind,
-    reference: &str,
-    title: &str,
-) -> Result<NamespaceId> {
-    let mut missing = match find(&draft.catalog, draft.tenant, kind, reference) {
-        Ok(resource) => return Ok(resource.id),
-        Err(missing) => missing,
-    };
-    if !call.provisions() {
-        missing.message += "; create one with that as its name, or deploy with `leasehold deploy`";
-        return Err(missing);
+    pub fn all<'a>(
+        &self,
+        catalog: &'a Catalog,
+        tenant: TenantId,
+    ) -> impl Iterator<Item = &'a Arc<Namespace>> {
+        catalog.namespaces_of(tenant).filter(|resource| resource.detail.kind() == self.kind)
     }
-    check_free(draft, kind, reference)?;
-    let title = if check_free(draft, kind, title).is_ok() { title } else { reference };
-    let alias = Some(reference.to_owned());
-    let (name, detail) = match kind {
-        Kind::Kv => (title, Detail::Kv { alias }),
-        Kind::D1 => (title, Detail::D1 { alias }),
-        Kind::R2 => (reference, Detail::R2),
-        _ => (reference, Detail::Queue(QueueSettings::default())),
-    };
-    Ok(create(call, draft, name, detail)?.id)
+
+    /// Finds one of a tenant's by its id, by an id from elsewhere, or by its name.
+    pub fn find(&self, catalog: &Catalog, tenant: TenantId, reference: &str) -> Result<Arc<Namespace>> {
+        let is_wanted = |it: &&Arc<Namespace>| it.tenant == tenant && it.detail.kind() == self.kind;
+        let called = || catalog.namespaces_called(tenant, reference).filter(is_wanted);
+        let found = (parse_id(reference).and_then(|id| catalog.namespace(id)).filter(is_wanted))
+            .or_else(|| called().find(|resource| resource.detail.alias() == Some(reference)))
+            .or_else(|| called().next());
+        let missing = || format!("this account has no {} {reference:?}", self.noun);
+        found.cloned().ok_or_else(|| ApiError::missing(self.codes.0, missing()))
+    }
+
+    pub fn check_free(&self, draft: &Draft, name: &str) -> Result<()> {
+        let noun = self.noun;
+        match self.naming {
+            Naming::ByName { .. } => check_name(noun, &name.to_ascii_lowercase())?,
+            Naming::ById(_) => ensure((1..=MAX_NAME_BYTES).contains(&name.len()), || {
+                ApiError::invalid(format!("the name of a {noun} must have 1 to {MAX_NAME_BYTES} bytes"))
+            })?,
+        }
+        ensure(self.find(&draft.catalog, draft.tenant, name).is_err(), || {
+            ApiError::refused(self.codes.1, format!("a {noun} named {name:?} already exists"))
+        })
+    }
+
+    pub fn create(
+        &self,
+        call: &Call,
+        draft: &mut Draft,
+        name: &str,
+        detail: ResourceDetail,
+    ) -> Result<Namespace> {
+        assert_eq!(detail.kind, self.kind);
+        check_room(draft)?;
+        self.check_free(draft, name)?;
+        let (id, detail) = (NamespaceId::random(&call.env), Detail::Resource(detail));
+        let resource =
+            Namespace { id, tenant: draft.tenant, name: name.to_owned(), created_ms: draft.now_ms, detail };
+        draft.put_namespace(resource.clone());
+        Ok(resource)
+    }
+
+    /// The one that a config means by `reference`. Under a grant, one that is missing is made: with
+    /// that name, or else called `title` and with that id.
+    pub(crate) fn named_by_config(
+        &self,
+        call: &Call,
+        draft: &mut Draft,
+        reference: &str,
+        title: &str,
+    ) -> Result<NamespaceId> {
+        let mut missing = match self.find(&draft.catalog, draft.tenant, reference) {
+            Ok(resource) => return Ok(resource.id),
+            Err(missing) => missing,
+        };
+        let Some(settings) = self.provision else { return Err(missing) };
+        if !call.provisions() {
+            missing.message += "; create one with that as its name, or deploy with `leasehold deploy`";
+            return Err(missing);
+        }
+        self.check_free(draft, reference)?;
+        let alias = matches!(self.naming, Naming::ById(_)).then(|| reference.to_owned());
+        let name = if alias.is_some() && self.check_free(draft, title).is_ok() { title } else { reference };
+        let detail = ResourceDetail { alias, settings: settings(), ..ResourceDetail::new(self.kind) };
+        Ok(self.create(call, draft, name, detail)?.id)
+    }
+}
+
+impl Call {
+    /// The one that the path names.
+    pub fn resource(&self, of: &ResourceType) -> Result<Arc<Namespace>> {
+        of.find(&self.catalog, self.tenant.id, self.param("resource"))
+    }
+
+    /// In the order of their names.
+    pub fn resources(&self, of: &ResourceType) -> Vec<Arc<Namespace>> {
+        let mut list: Vec<_> = of.all(&self.member.catalog(), self.tenant.id).cloned().collect();
+        list.sort_by(|a, b| a.name.cmp(&b.name));
+        list
+    }
+
+    /// Creates those of `names` that are missing, if the caller's token does that.
+    pub async fn provision(&self, of: &ResourceType, names: &[&str]) -> Result<()> {
+        if !self.provisions() {
+            return Ok(());
+        }
+        let each = |draft: &mut Draft| {
+            names.iter().try_for_each(|name| of.named_by_config(self, draft, name, name).map(drop))
+        };
+        self.edit(self.tenant.id, each).await
+    }
 }
 
 #[cfg(test)]
@@ -206,6 +153,7 @@ mod tests {
     use leasehold_model::catalog::Edit;
 
     use super::*;
+    use crate::service::tests::THINGS;
 
     /// The quickest of several tries, which other work on the machine can't lengthen much.
     fn time_to_bind_one_of(count: u128) -> Duration {
@@ -217,12 +165,12 @@ mod tests {
                 tenant: draft.tenant,
                 name,
                 created_ms: 0,
-                detail: Detail::R2,
+                detail: Detail::Resource(ResourceDetail::new(THINGS.kind)),
             }));
         }
         let once = |_| {
             let start = Instant::now();
-            find(&draft.catalog, draft.tenant, Kind::R2, &format!("bucket-{}", count - 1)).unwrap();
+            THINGS.find(&draft.catalog, draft.tenant, &format!("bucket-{}", count - 1)).unwrap();
             check_room(&draft).unwrap();
             start.elapsed()
         };

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Context;
-use leasehold_model::Kind;
+use leasehold_services::Layout;
 use leasehold_storage::ObjectInfo;
 
 use super::{
@@ -37,7 +37,7 @@ pub async fn run(Arguments { out, source, selection, which }: Arguments) -> anyh
     let source = source.open().await?;
     let namespace = selection.resolve(&source.catalog())?;
     let only = which.resolve(&namespace)?;
-    let has_values = matches!(namespace.kind, Kind::Kv | Kind::R2);
+    let has_values = Layout::is_table(namespace.kind);
     anyhow::ensure!(
         !has_values || only.is_none(),
         "a KV namespace or R2 bucket is exported whole, with no --name or --id"

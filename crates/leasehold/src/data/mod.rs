@@ -146,7 +146,7 @@ impl Selection {
             [] if let Some(function) = crons_of => {
                 return Ok(Resolved {
                     id: NamespaceId(function.id.0),
-                    kind: Kind::Cron,
+                    kind: Kind::CRON,
                     group: tenant.group,
                 });
             }

@@ -113,7 +113,7 @@ impl Imports {
         let catalog = self.member.catalog();
         let ObjectKey { kind, namespace, .. } = key;
         let tenant = match kind {
-            Kind::Cron => catalog.function(FunctionId(namespace.0)).map(|function| function.tenant),
+            Kind::CRON => catalog.function(FunctionId(namespace.0)).map(|function| function.tenant),
             _ => catalog.namespace(namespace).filter(|it| it.detail.kind() == kind).map(|it| it.tenant),
         };
         let tenant = tenant.and_then(|tenant| catalog.tenant(tenant));

@@ -12,11 +12,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use axum::http::{Method, StatusCode};
 use futures::{StreamExt, TryStreamExt, stream};
-use leasehold_api::{Client, ClientError, PutBack};
+use leasehold_api::{Client, ClientError};
 use leasehold_backup::Source;
 use leasehold_bucket::BucketUrl;
 use leasehold_model::{Jurisdiction, Kind, ObjectId, ObjectKey};
-use leasehold_services::{StoredKey, partition_ids};
+use leasehold_services::{Layout, PutBack, StoredKey, partition_ids};
 use leasehold_storage::{Damage, Fault, Finding, ObjectInfo};
 use serde_json::json;
 
@@ -89,13 +89,18 @@ pub async fn run(Arguments { from, number, target, selection, which, key, bucket
         removed,
     };
 
-    let has_keys = matches!(live.kind, Kind::Kv | Kind::R2);
+    let has_keys = Layout::is_table(live.kind);
     let things = if has_keys { "Keys" } else { "Objects" };
     let work = async {
-        match (live.kind, which.resolve(&old)?, &key) {
-            (Kind::Durable, _, None) | (Kind::D1, None, None) => revert.objects(&which, bucket).await,
-            (Kind::Kv | Kind::R2, None, _) => revert.keys(key.as_deref(), bucket).await,
-            (Kind::Queue | Kind::Cron, None, None) => revert.revive(bucket).await,
+        match (Layout::of(live.kind), which.resolve(&old)?, &key) {
+            (None, ..) if live.kind != Kind::Durable => {
+                anyhow::bail!("it belongs to a service of a newer release")
+            }
+            (None, _, None) | (Some(Layout::Database { .. }), None, None) => {
+                revert.objects(&which, bucket).await
+            }
+            (Some(Layout::Table { .. }), None, _) => revert.keys(key.as_deref(), bucket).await,
+            (Some(Layout::Native), None, None) => revert.revive(bucket).await,
             _ => anyhow::bail!("--name and --id are for a class, and --key is for KV or R2"),
         }
     };
@@ -153,7 +158,7 @@ impl Revert {
         let bucket = bucket.context(SOUND)?;
         // An old schedule would repeat runs that have ended. An empty one starts from the function's settings.
         let mut backed_up = Objects::new();
-        if self.live.kind == Kind::Queue {
+        if self.live.kind != Kind::CRON {
             let read =
                 self.backup.write_objects(self.old.wanted(None), self.scratch.path(), async |_, _| Ok(()));
             let (queue, findings) = read.await?;
@@ -189,7 +194,7 @@ impl Revert {
     async fn replace_partition(&self, id: ObjectId, backed_up: &Objects) -> Result<()> {
         let key = ObjectKey { kind: self.live.kind, namespace: self.live.id, id };
         let paths = backed_up.get(&id).map(|(_, paths)| paths.clone()).unwrap_or_default();
-        let replace = matches!(key.kind, Kind::Kv | Kind::R2);
+        let replace = Layout::is_table(key.kind);
         // A time long past. The turn that it gets finds what is due.
         let partition = Upload { replace, replace_if_lost: !replace, ..replacing(key, None, Some(1)) };
         upload(&self.client, partition, by_suffix(paths), Default::default()).await
@@ -201,8 +206,8 @@ impl Revert {
         let (objects, findings) = read.await?;
         ensure_sound(&findings)?;
         ensure!(only.is_none() || !objects.is_empty(), "the backup has no such object");
-        let mut newer = match self.live.kind {
-            Kind::D1 => BTreeSet::from([self.live.signer().sign(ObjectId([0; 32]))]),
+        let mut newer = match Layout::of(self.live.kind) {
+            Some(Layout::Database { .. }) => BTreeSet::from([self.live.signer().sign(ObjectId([0; 32]))]),
             _ if only.is_some() => BTreeSet::new(),
             _ => {
                 let bucket =

@@ -14,11 +14,11 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_backup::Source;
-use leasehold_model::{Kind, NamespaceId, ObjectId};
-use leasehold_services::{StoredKey, StoredPartition};
+use leasehold_model::{NamespaceId, ObjectId};
+use leasehold_services::{Layout, StoredKey, StoredPartition};
 use leasehold_storage::Fault;
 use serde::Serialize;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
 use super::Resolved;
@@ -93,11 +93,8 @@ impl<'a> Values<'a> {
     }
 
     fn metadata(&self, head: &[u8]) -> Option<Box<RawValue>> {
-        if self.namespace.kind == Kind::R2 {
-            return to_raw_value(&ciborium::from_reader::<serde_json::Value, _>(head).ok()?).ok();
-        }
-        // JSON can have a line break only as white space.
-        RawValue::from_string(str::from_utf8(head).ok()?.replace(['\r', '\n'], " ")).ok()
+        let Layout::Table { head_as_json } = Layout::of(self.namespace.kind)? else { return None };
+        head_as_json(head)
     }
 
     async fn write_value(&self, name: &str, stored: StoredKey) -> Result<(), Fault> {

@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use axum::http::Method;
 use leasehold_annex::Held;
 use leasehold_assets::Assets;
 use leasehold_calls::Calls;
 use leasehold_ingress::Ingress;
 use leasehold_model::version::Binding;
 use leasehold_runtime::{Backend, Request, Requester, Response, Way};
-use leasehold_services::Services;
+use leasehold_services::{Services, is_kv_write};
 use tokio::net::UnixStream;
 
 pub struct Bindings {
@@ -25,7 +24,7 @@ impl Backend for Bindings {
         match binding {
             Binding::Assets => self.assets.fetch(&requester.version, request).await,
             Binding::Service { function, .. } => self.calls.fetch_service(requester, function, request).await,
-            Binding::Kv(_) if matches!(*request.method(), Method::PUT | Method::DELETE) => {
+            _ if is_kv_write(binding, request.method()) => {
                 let response = self.services.binding(requester, binding, request).await;
                 self.ingress.announce_kv_write(requester.tenant).await;
                 response

@@ -25,7 +25,7 @@ use leasehold_ingress::{Ingress, Listeners, Locator};
 use leasehold_member::{Member, NodeConfig};
 use leasehold_objects::Objects;
 use leasehold_peer::control_router;
-use leasehold_services::{Services, database_code};
+use leasehold_services::Services;
 pub use settings::Arguments;
 
 use self::{backend::Bindings, ports::Ports, workload::NodeWorkload};
@@ -50,7 +50,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
 
     let member = new_member(&settings, &process).await?;
     let (runtimes, incoming) = runtimes::start(&settings, &process, &member).await?;
-    let objects = leasehold_objects::Options::new(settings.data.join("objects"), database_code);
+    let objects = leasehold_objects::Options::new(settings.data.join("objects"), leasehold_services::code);
     let objects = Objects::start(member.clone(), runtimes.clone(), objects).await?;
     // Only a node that has shown that it can run code and save its writes may be given shards.
     member.join(NodeWorkload::new(&member, process.peers.clone(), runtimes.clone(), objects.clone()));
@@ -116,7 +116,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         member: member.clone(),
         bucket: buckets.control().clone(),
         runtimes: runtimes.clone(),
-        services: services.clone(),
+        offers: leasehold_services::offers(),
+        routes: services.routes(),
         assets,
         peers,
         secret: secret.clone(),
@@ -212,7 +213,7 @@ async fn new_member(settings: &Arguments, process: &Process) -> anyhow::Result<M
 async fn finish_crons(services: &Services, disk_lost: impl Future) {
     tokio::select! {
         biased;
-        () = services.finish_crons() => return,
+        () = services.finish() => return,
         () = tokio::time::sleep(LAST_CRONS_PATIENCE) => {}
         _ = disk_lost => {}
     }

@@ -37,6 +37,7 @@ pub async fn start(
     let surroundings = Surroundings {
         hosts: machines::source(member.clone(), bucket.clone()).await,
         collector: collector::start(&settings.collector, member)?,
+        wirings: leasehold_services::wiring,
     };
     Runtimes::start(options, versions, surroundings).await.context("cannot start runtime processes")
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Domains;
-use crate::{Digest, FunctionId, GroupId, Kind, NamespaceId, TenantId, VersionId};
+use crate::{Digest, FunctionId, GroupId, Kind, NamespaceId, TenantId, VersionId, service::ResourceDetail};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tenant {
@@ -121,68 +121,30 @@ pub enum Detail {
         function: FunctionId,
         sql: bool,
     },
-    /// `alias` is the id that the tenant's config knows it by, if that came from elsewhere.
-    Kv {
-        alias: Option<String>,
-    },
-    R2,
-    Queue(QueueSettings),
-    D1 {
-        alias: Option<String>,
-    },
+    #[serde(untagged)]
+    Resource(ResourceDetail),
 }
 
 impl Detail {
     pub fn kind(&self) -> Kind {
-        match self {
-            Self::Durable { .. } => Kind::Durable,
-            Self::Kv { .. } => Kind::Kv,
-            Self::R2 => Kind::R2,
-            Self::Queue(_) => Kind::Queue,
-            Self::D1 { .. } => Kind::D1,
-        }
+        self.resource().map_or(Kind::Durable, |resource| resource.kind)
+    }
+
+    pub fn resource(&self) -> Option<&ResourceDetail> {
+        if let Self::Resource(resource) = self { Some(resource) } else { None }
     }
 
     pub fn alias(&self) -> Option<&str> {
-        match self {
-            Self::Kv { alias } | Self::D1 { alias } => alias.as_deref(),
-            _ => None,
-        }
+        self.resource()?.alias.as_deref()
     }
 
-    /// A class's function, or a queue's consumer.
+    /// A class's function, or the one that a resource runs.
     pub fn function(&self) -> Option<FunctionId> {
         match self {
             Self::Durable { function, .. } => Some(*function),
-            Self::Queue(settings) => Some(settings.consumer.as_ref()?.function),
-            _ => None,
+            Self::Resource(resource) => resource.function,
         }
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct QueueSettings {
-    pub delay_seconds: u32,
-    pub retention_seconds: u32,
-    pub paused: bool,
-    pub consumer: Option<Consumer>,
-}
-
-impl Default for QueueSettings {
-    fn default() -> Self {
-        Self { delay_seconds: 0, retention_seconds: 4 * 86_400, paused: false, consumer: None }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Consumer {
-    pub function: FunctionId,
-    pub batch_size: u32,
-    pub batch_wait_ms: u32,
-    pub max_retries: u32,
-    pub retry_delay_seconds: u32,
-    pub max_concurrency: Option<u32>,
-    pub dead_letter_queue: Option<NamespaceId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

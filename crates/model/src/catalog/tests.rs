@@ -1,5 +1,6 @@
 use super::*;
 use crate::GroupId;
+use crate::service::ResourceDetail;
 
 const A: u8 = 1;
 const B: u8 = 2;
@@ -176,7 +177,14 @@ fn the_indexes_of_namespaces_follow_renames_transfers_and_deletions() {
     let class_of = |function| Detail::Durable { function: FunctionId([function; 16]), sql: true };
     for edit in [
         put(1, "Old", class_of(7)),
-        put(2, "New", Detail::Kv { alias: Some("abroad".into()) }),
+        put(
+            2,
+            "New",
+            Detail::Resource(ResourceDetail {
+                alias: Some("abroad".into()),
+                ..ResourceDetail::new(Kind::numbered(1))
+            }),
+        ),
         put(1, "New", class_of(8)),
     ] {
         catalog.apply(edit);
@@ -188,4 +196,10 @@ fn the_indexes_of_namespaces_follow_renames_transfers_and_deletions() {
     assert_eq!(catalog.namespace_count(tenant), 2);
     (1..=2).for_each(|id| catalog.apply(Edit::DeleteNamespace(NamespaceId([id; 16]))));
     assert_eq!(catalog, before);
+}
+
+#[test]
+fn objects_of_every_kind_but_two_go_with_their_namespace() {
+    let lasts = |kind: &Kind| !Catalog::default().has_deleted(*kind, NamespaceId([1; 16]));
+    assert!((0..=u8::MAX).map(Kind::numbered).filter(lasts).eq([Kind::CRON, Kind::JANITOR]));
 }

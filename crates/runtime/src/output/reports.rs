@@ -71,7 +71,7 @@ impl Runtimes {
         self.pool.launcher.warn(version, message);
     }
 
-    /// Takes what `glue/extras.js` sends for `writeDataPoint`.
+    /// Takes what the Analytics Engine binding sends for `writeDataPoint`.
     pub fn write_point(&self, version: &Version, dataset: &str, json: &[u8]) -> serde_json::Result<()> {
         let point: &Point = &from_javascript(json)?;
         self.pool.launcher.reports.collect(version, &Report::Point { dataset, point });

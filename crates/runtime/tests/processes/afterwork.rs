@@ -2,7 +2,7 @@
 
 use leasehold_model::{
     NamespaceId, VersionId,
-    version::{Binding, Code, Version},
+    version::{Code, Version},
 };
 
 use crate::bench::Bench;
@@ -48,7 +48,7 @@ async fn only_unfinished_work_keeps_a_process_when_memory_is_short() {
     );
     let mut beside_others = module(&bench, &hidden("workers", LONG));
     beside_others.compatibility_flags.push("nodejs_compat".into());
-    beside_others.bindings.insert("DB".into(), Binding::D1(NamespaceId([1; 16])));
+    beside_others.bindings.insert("DB".into(), crate::bench::binding_to("d1", NamespaceId([1; 16])));
     let working = [
         module(&bench, &hidden("ctx", LONG)),
         module(&bench, &hidden("ctx", &format!("{{ then: (done) => {LONG}.then(done) }}"))),

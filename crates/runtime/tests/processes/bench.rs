@@ -5,13 +5,16 @@ use std::sync::Arc;
 use axum::{body::Body, response::IntoResponse};
 use leasehold_bucket::Bucket;
 use leasehold_model::{
-    Env, FunctionId, GroupId, TenantId, VersionId,
+    Env, FunctionId, GroupId, Kind, NamespaceId, TenantId, VersionId,
     catalog::Tenant,
+    service::PlatformBinding,
     version::{Binding, Code, Module, ModuleKind, Version},
 };
 use leasehold_peer::Secret;
 use leasehold_runtime::{
-    Backend, Options, Process, Request, Requester, Response, RunError, Runtimes, Tools, Versions, Way,
+    Backend, Options, Process, Request, Requester, Response, RunError, Runtimes, Surroundings, Tools,
+    Versions, Way,
+    config::{Value, Wiring},
 };
 use tokio::net::UnixStream;
 
@@ -41,6 +44,19 @@ impl Backend for Echo {
     }
 }
 
+fn wirings(r#type: &str) -> Option<Wiring> {
+    match r#type {
+        "kv_namespace" => Some(Wiring::Native(|node, _| Value::Kv(node))),
+        "d1" => Some(Wiring::Native(|node, _| Value::fetching("cloudflare-internal:d1-api", node))),
+        _ => None,
+    }
+}
+
+pub fn binding_to(r#type: &str, namespace: NamespaceId) -> Binding {
+    let resource = Some((Kind::numbered(1), namespace));
+    Binding::Platform(PlatformBinding { r#type: r#type.into(), resource, settings: Default::default() })
+}
+
 impl Bench {
     pub async fn new() -> Self {
         Self::with(|_| {}).await
@@ -54,7 +70,8 @@ impl Bench {
         adjust(&mut options);
         let secret: Secret = Secret::generate().parse().unwrap();
         let versions = Versions::new(Bucket::in_memory(), &secret);
-        let (runtimes, incoming) = Runtimes::start(options, versions, Default::default()).await.unwrap();
+        let (runtimes, incoming) =
+            Runtimes::start(options, versions, Surroundings { wirings, ..Default::default() }).await.unwrap();
         tokio::spawn(incoming.serve(Arc::new(Echo)));
         let tenant = Tenant::new(TenantId::random(&Env::system()), "tenant", GroupId(0));
         Self { runtimes, tenant: tenant.into(), dir }

@@ -97,7 +97,7 @@ async fn a_binding_reaches_only_its_own_namespace() {
     );
     let namespace = NamespaceId([7; 16]);
     version.bindings.insert("FILES".into(), Binding::Assets);
-    version.bindings.insert("KV".into(), Binding::Kv(namespace));
+    version.bindings.insert("KV".into(), crate::bench::binding_to("kv_namespace", namespace));
     let answer: Vec<String> =
         serde_json::from_str(&bench.get(bench.deploy(version).await, "/").await).unwrap();
     let tenant = bench.tenant.id;

@@ -23,9 +23,10 @@ use axum::{
 use futures::StreamExt;
 use http::{HeaderValue, Method, StatusCode};
 use hyper::ext::ReasonPhrase;
+use leasehold_api::service::Offer;
 use leasehold_member::Owner;
 use leasehold_model::{
-    Address, CallError, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Shares, TenantId, catalog::Tenant,
+    Address, CallError, Format, NamespaceId, ObjectId, ObjectKey, ShardId, Shares, TenantId, catalog::Tenant,
 };
 use leasehold_native::NativeNode;
 use leasehold_runtime::config::CF_HEADER;
@@ -35,7 +36,10 @@ use sha2::{Digest, Sha256};
 
 use self::store::Store;
 pub use self::store::fuzz;
-use crate::wire;
+use crate::{
+    service::{Definition, Node, Service},
+    wire,
+};
 
 const STATUS: &str = "cf-cache-status";
 /// Carries an entry's status text between nodes, since HTTP/2 has none.
@@ -77,8 +81,13 @@ pub(crate) struct Cache {
     unread: Shares,
 }
 
-impl Cache {
-    pub fn new(node: &NativeNode) -> Self {
+impl Service for Cache {
+    fn definition() -> Definition {
+        let offer = Offer { format: Format::FIRST, binding: None, resource: None };
+        Definition { name: "cache", offer, objects: Vec::new() }
+    }
+
+    fn start(Node { native: node, .. }: &Node) -> Self {
         let store = Arc::new(Store::new(node.env.clone(), node.dir.clone()));
         let (swept, member) = (Arc::downgrade(&store), node.member.clone());
         tokio::spawn(async move {
@@ -94,7 +103,7 @@ impl Cache {
         Self { node: node.clone(), store, unread: Shares::new(UNREAD_BYTES) }
     }
 
-    pub fn router(&self) -> Router {
+    fn calls(&self) -> Router {
         let cache = self.clone();
         let serve = async move |Path((shard, id)): Path<(u32, ObjectId)>, request: Request| match cache
             .node
@@ -110,7 +119,9 @@ impl Cache {
         };
         Router::new().route("/services/cache/{shard}/{id}", any(serve))
     }
+}
 
+impl Cache {
     pub async fn binding(&self, tenant: &Tenant, mut request: Request) -> Response {
         // The default cache has no name, which is not the same as an empty one.
         let name = format!("{:?}", request.headers().get("cf-cache-namespace"));
@@ -118,7 +129,8 @@ impl Cache {
         request.headers_mut().remove(TICKET);
         let key = key_of(request.uri().to_string(), cf.as_ref().map_or(b"{}", |cf| cf.as_bytes()));
         let id = ObjectId(Sha256::digest(format!("{} {name} {key}", tenant.id)).into());
-        let shard = ObjectKey { kind: Kind::Kv, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);
+        let shard =
+            ObjectKey { kind: crate::kv::KIND, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);
         let method = request.method().clone();
         let answer = self.ask_owner(tenant.id, shard, id, request).await;
         if method == Method::PUT

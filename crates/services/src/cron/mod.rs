@@ -10,6 +10,7 @@
 
 mod expression;
 mod fence;
+mod routes;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -17,8 +18,11 @@ mod tests;
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use axum::Router;
-use leasehold_model::{FunctionId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog};
-use leasehold_native::{ByIdentity, Call, Native, NativeNode, Place};
+use leasehold_api::service::{self as api, Routes};
+use leasehold_model::{
+    Format, FunctionId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog,
+};
+use leasehold_native::{ByIdentity, Call, Native, Place};
 use leasehold_runtime::{RunError, Runtimes};
 use leasehold_storage::Storage;
 use parking_lot::Mutex;
@@ -29,14 +33,10 @@ use self::{
     fence::{Fence, Pace, Retired, heirs_wait},
     schedule::{Claim, Finish, MarkSlow, Offer, Run, Schedule},
 };
+use crate::service::{Definition, Layout, Node, Service};
 
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 const START_AGAIN: Duration = Duration::from_secs(2);
-
-/// Says what is wrong with a cron expression, if anything.
-pub fn check_cron(text: &str) -> Result<(), String> {
-    Expression::parse(text)?.next_after(0).map(drop).ok_or_else(|| "it never matches".to_owned())
-}
 
 #[derive(Clone)]
 pub(crate) struct Crons {
@@ -49,12 +49,18 @@ pub(crate) struct Crons {
     pace: Arc<Pace>,
 }
 
-impl Crons {
-    pub fn start(node: &NativeNode, runtimes: Runtimes) -> Self {
-        let (schedules, jobs) = Native::start(node);
+#[async_trait::async_trait]
+impl Service for Crons {
+    fn definition() -> Definition {
+        let offer = api::Offer { format: Format::FIRST, binding: None, resource: None };
+        Definition { name: "cron", offer, objects: vec![(Kind::CRON, Layout::Native)] }
+    }
+
+    fn start(node: &Node) -> Self {
+        let (schedules, jobs) = Native::start(&node.native);
         let crons = Self {
             schedules,
-            runtimes,
+            runtimes: node.runtimes.clone(),
             taken: Arc::default(),
             runs: TaskTracker::new(),
             retired: Retired::default(),
@@ -65,19 +71,11 @@ impl Crons {
         crons
     }
 
-    /// A schedule that has dropped out of this list finds that out at its next occurrence.
-    fn configured(catalog: &Catalog) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
-        let functions = catalog.functions().filter(|function| !function.crons.is_empty());
-        let schedules = functions.filter_map(|function| {
-            let (tenant, _) = crate::runnable(catalog, function.id)?;
-            let key =
-                ObjectKey { kind: Kind::Cron, namespace: NamespaceId(function.id.0), id: ObjectId([0; 32]) };
-            Some((Place::new(key, tenant.group), (ByIdentity::of(function), ByIdentity::of(tenant))))
-        });
-        schedules.collect()
+    fn routes(&self) -> Routes {
+        Routes { account: routes::router(), ..Routes::default() }
     }
 
-    pub fn router(&self) -> Router {
+    fn calls(&self) -> Router {
         self.schedules
             .route::<Finish>()
             .merge(self.schedules.route::<Claim>())
@@ -85,7 +83,7 @@ impl Crons {
     }
 
     /// Leaves further runs to other nodes, and waits for those in progress.
-    pub async fn finish(&self) {
+    async fn finish(&self) {
         self.runs.close();
         self.runs.wait().await;
         // A run that has begun returns with no saved end only if its node is deposed.
@@ -94,6 +92,20 @@ impl Crons {
         {
             _ = self.retired.set(me);
         }
+    }
+}
+
+impl Crons {
+    /// A schedule that has dropped out of this list finds that out at its next occurrence.
+    fn configured(catalog: &Catalog) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
+        let functions = catalog.functions().filter(|function| !function.crons.is_empty());
+        let schedules = functions.filter_map(|function| {
+            let (tenant, _) = crate::runnable(catalog, function.id)?;
+            let key =
+                ObjectKey { kind: Kind::CRON, namespace: NamespaceId(function.id.0), id: ObjectId([0; 32]) };
+            Some((Place::new(key, tenant.group), (ByIdentity::of(function), ByIdentity::of(tenant))))
+        });
+        schedules.collect()
     }
 
     async fn consider(self, place: Place, Offer { run, runner, is_slow }: Offer) {

@@ -47,7 +47,6 @@ fn lease(runner: Incarnation) -> i64 {
 }
 
 impl Object for Schedule {
-    const KINDS: &'static [Kind] = &[Kind::Cron];
     const SCHEMA: &'static [&'static str] = &["
         CREATE TABLE crons (cron TEXT PRIMARY KEY, next_ms INTEGER) WITHOUT ROWID;
         CREATE TABLE runs (cron TEXT NOT NULL, time_ms INTEGER NOT NULL, due_ms INTEGER NOT NULL,
@@ -55,6 +54,10 @@ impl Object for Schedule {
     "];
 
     type Job = Offer;
+
+    fn kinds() -> Vec<Kind> {
+        vec![Kind::CRON]
+    }
 
     fn open(turn: &Turn) -> Result<Self> {
         // As a step of the schema, this would keep an older release from opening the object.

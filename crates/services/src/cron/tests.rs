@@ -5,8 +5,8 @@ use leasehold_model::{
 use proptest::prelude::*;
 
 use super::{
-    check_cron,
     expression::Expression,
+    routes::check_cron,
     schedule::{Claim, Finish, MarkSlow, OFFER_EVERY_MS, Schedule},
 };
 use crate::testing::{Driven, FUNCTION, START_MS, function};

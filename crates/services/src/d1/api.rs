@@ -8,14 +8,15 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use http::{Method, StatusCode, request::Parts};
-use leasehold_model::{Kind, NamespaceId};
+use http::{Method, StatusCode};
+use leasehold_model::NamespaceId;
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 
-use super::{Answer, Call, D1, MESSAGE_BYTES};
+use super::{Answer, Call, D1, MESSAGE_BYTES, service::DATABASES, transfers::url};
 use crate::{
     r2::Digests,
+    service::{Asked, Resource},
     table::{Content, Entry, Keep, Sink, Table},
     wire::{self, Error, Incoming, Result, envelope},
 };
@@ -44,12 +45,13 @@ struct Queries {
 }
 
 impl D1 {
-    pub async fn api(&self, database: &Table, path: &str, request: Request) -> Result<Response> {
+    pub async fn api(self, Asked { call, resource, path, request }: Asked) -> Result<Response> {
         let (request, body) = request.into_parts();
         let mut body = Incoming::new(body);
-        let files = Table { kind: Kind::Kv, ..*database };
+        let database = &resource.table();
+        let url = |file: &str| url(&call, &request, database.namespace, file);
         let new_file = || hex::encode(self.node.env.random_bytes::<24>());
-        match (&request.method, path) {
+        match (&request.method, &*path) {
             (&Method::POST, "query" | "raw") => {
                 let body = body.read_all(MESSAGE_BYTES).await?;
                 let Queries { batch } = serde_json::from_slice(&body).map_err(Error::bad)?;
@@ -66,15 +68,13 @@ impl D1 {
             (&Method::POST, "import") => match body.json(1 << 16).await? {
                 Import::Init {} => {
                     let file = new_file();
-                    self.set(&files, &file, AWAITED, Content::Inline(Bytes::new())).await?;
-                    Ok(envelope(
-                        json!({"success": true, "upload_url": url(&request, database, &file)?, "filename": file}),
-                    ))
+                    self.set(database, &file, AWAITED, Content::Inline(Bytes::new())).await?;
+                    Ok(envelope(json!({"success": true, "upload_url": url(&file)?, "filename": file})))
                 }
                 Import::Ingest { filename } => {
                     let answer = self.call(database, Call::Import { file: filename.clone() }).await?;
                     // If this fails, the file expires.
-                    let _ = self.tables.write(&files, vec![(filename, None)]).await;
+                    let _ = self.tables.write(database, vec![(filename, None)]).await;
                     Ok(finished("import", answer, |json| serde_json::from_slice(&json).unwrap_or_default()))
                 }
                 Import::Poll {} => {
@@ -85,7 +85,7 @@ impl D1 {
                 let Export { dump_options } = body.json(1 << 16).await?;
                 let options = dump_options.map_or("{}".to_owned(), |options| options.get().to_owned()).into();
                 let file = new_file();
-                let result = json!({"signed_url": url(&request, database, &file)?, "filename": file});
+                let result = json!({"signed_url": url(&file)?, "filename": file});
                 Ok(finished("export", self.call(database, Call::Export { file, options }).await?, |_| result))
             }
             _ => Err(Error::no_route()),
@@ -116,8 +116,12 @@ impl D1 {
 
     pub(super) fn files_of(&self, database: NamespaceId) -> Option<Table> {
         let catalog = self.node.member.catalog();
-        let database = catalog.namespace(database).filter(|namespace| namespace.detail.kind() == Kind::D1)?;
-        Some(Table { kind: Kind::Kv, ..crate::table(catalog.tenant(database.tenant)?, database) })
+        let database =
+            catalog.namespace(database).filter(|namespace| namespace.detail.kind() == DATABASES.kind)?;
+        Some(
+            Resource { tenant: catalog.tenant(database.tenant)?.clone(), namespace: database.clone() }
+                .table(),
+        )
     }
 
     /// Returns the file's MD5.
@@ -137,20 +141,6 @@ impl D1 {
         };
         Ok(self.tables.write(files, vec![(file.to_owned(), Some(entry))]).await?)
     }
-}
-
-/// Where a file is, at the address that this request came to. The query is the API's ticket for its caller.
-fn url(request: &Parts, database: &Table, file: &str) -> Result<String> {
-    let header = |name| wire::header(&request.headers, name);
-    let host = header("host").or(request.uri.authority().map(|authority| authority.as_str()));
-    let host = host.ok_or_else(|| Error::bad("The request has no Host header."))?;
-    let is_secure = header("x-forwarded-proto").or(request.uri.scheme_str()) == Some("https");
-    Ok(format!(
-        "{}://{host}/transfer/{}/{file}?{}",
-        if is_secure { "https" } else { "http" },
-        database.namespace,
-        request.uri.query().unwrap_or_default()
-    ))
 }
 
 /// Wrangler would poll, but the work is over by the first answer.

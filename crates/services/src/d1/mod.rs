@@ -3,6 +3,8 @@
 
 mod api;
 mod owner;
+mod service;
+mod transfers;
 
 use std::{
     collections::HashMap,
@@ -10,15 +12,12 @@ use std::{
     time::Duration,
 };
 
-use axum::{
-    Router,
-    response::{IntoResponse, Response},
-};
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
 use http::{HeaderValue, Method, request::Parts};
 use leasehold_model::{
-    FunctionId, Kind, NamespaceId, ObjectId, ObjectKey, Shares, VersionId,
+    FunctionId, NamespaceId, ObjectId, ObjectKey, Shares, VersionId,
     catalog::Namespace,
     version::{Class, Code, Module, ModuleKind, Version},
 };
@@ -90,15 +89,15 @@ enum Answer {
 }
 
 /// The code that runs a database.
-pub fn database_code(database: &Namespace) -> Version {
+fn database_code(database: &Namespace) -> Version {
     let modules = [
-        ("d1.js", include_str!("../../glue/d1.js")),
-        ("dump.js", include_str!("../../glue/dump.js")),
-        ("files.js", include_str!("../../glue/files.js")),
-        ("rollbacks.js", include_str!("../../glue/rollbacks.js")),
-        ("keys.js", include_str!("../../glue/keys.js")),
-        ("statements.js", include_str!("../../glue/statements.js")),
-        ("writes.js", include_str!("../../glue/writes.js")),
+        ("d1.js", include_str!("glue/d1.js")),
+        ("dump.js", include_str!("glue/dump.js")),
+        ("files.js", include_str!("glue/files.js")),
+        ("rollbacks.js", include_str!("glue/rollbacks.js")),
+        ("keys.js", include_str!("glue/keys.js")),
+        ("statements.js", include_str!("glue/statements.js")),
+        ("writes.js", include_str!("glue/writes.js")),
     ];
     let modules = modules.map(|(name, source)| Module {
         name: name.into(),
@@ -130,27 +129,10 @@ fn object_key(namespace: NamespaceId) -> ObjectKey {
     let signer = Hmac::<Sha256>::new_from_slice(&Sha256::digest(namespace.to_string()));
     let signature = signer.expect("any key length will do").chain_update(&id[..16]).finalize();
     id[16..].copy_from_slice(&signature.into_bytes()[..16]);
-    ObjectKey { kind: Kind::D1, namespace, id: ObjectId(id) }
+    ObjectKey { kind: service::DATABASES.kind, namespace, id: ObjectId(id) }
 }
 
 impl D1 {
-    pub fn new(node: &NativeNode, objects: Objects, tables: Tables) -> Self {
-        Self {
-            node: node.clone(),
-            objects,
-            tables,
-            answers: Shares::new(ANSWERS_BYTES),
-            unread: Shares::new(UNREAD_BYTES),
-            transfers: Arc::default(),
-            turns: Arc::default(),
-        }
-    }
-
-    pub fn router(&self) -> Router {
-        let d1 = self.clone();
-        self.node.as_owner(CALL, move |_, place, call| d1.clone().run_here(place, call))
-    }
-
     async fn call(&self, database: &Table, call: Call) -> std::result::Result<Answer, Failure> {
         let place = Place::new(object_key(database.namespace), database.group);
         let limit = if matches!(call, Call::Query { .. }) { QUERY_TIME } else { TRANSFER_TIME };
@@ -165,11 +147,6 @@ impl D1 {
         }
         let share = self.unread.take(database.tenant, result.len() as u64);
         Ok(wire::keeping(share.ok_or_else(|| Error::too_large(UNREAD))?, response))
-    }
-
-    /// The binding looks for an error in the body of a successful response.
-    pub fn binding_error(error: &Error) -> Response {
-        axum::Json(json!({"success": false, "error": error.message})).into_response()
     }
 
     pub async fn binding(&self, database: &Table, request: &Parts, body: &mut Incoming) -> Result<Response> {

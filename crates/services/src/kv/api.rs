@@ -3,7 +3,7 @@
 
 use std::{collections::HashMap, convert::Infallible};
 
-use axum::{extract::Request, response::Response};
+use axum::response::Response;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,6 +16,7 @@ use serde_json::{json, value::RawValue};
 
 use super::{Kv, Put, VALUE_BYTES, metadata};
 use crate::{
+    service::Asked,
     table::Table,
     wire::{self, Error, Incoming, Result, envelope},
 };
@@ -44,10 +45,11 @@ struct Key<'a> {
 }
 
 impl Kv {
-    pub async fn api(&self, table: &Table, path: &str, request: Request) -> Result<Response> {
+    pub async fn api(self, Asked { resource, path, request, .. }: Asked) -> Result<Response> {
+        let table = &resource.table();
         let (request, body) = request.into_parts();
         let mut body = Incoming::new(body);
-        let (resource, key) = path.split_once('/').unwrap_or((path, ""));
+        let (resource, key) = path.split_once('/').unwrap_or((&path, ""));
         let key = wire::decode_key(key)?;
         match (&request.method, resource, &*key) {
             (&Method::GET, "keys", "") => {

@@ -5,6 +5,7 @@ mod binding;
 mod cache;
 mod news;
 mod rules;
+mod service;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -15,13 +16,14 @@ use futures::{
     future::try_join_all,
     stream::{self, BoxStream},
 };
-use leasehold_model::{Env, Share, Shares};
+use leasehold_model::{Share, Shares};
 use leasehold_native::Failure;
 use serde_json::{Value, value::RawValue};
 
 pub use self::{
     api::fuzz,
     news::{KvNews, KvWrites, Running},
+    service::{KIND, is_kv_write},
 };
 use self::{
     cache::{Found, ReadCache},
@@ -29,7 +31,7 @@ use self::{
     rules::{BulkGet, Put, VALUE_BYTES, check_key, metadata},
 };
 use crate::{
-    table::{self, Entry, Item, Keep, Query, Sink, Table, Tables, Upload, UploadError, WriteError},
+    table::{self, Entry, Item, Keep, Query, Sink, Table, Tables, Upload, UploadError},
     wire::{self, Error, Result},
 };
 
@@ -46,11 +48,6 @@ pub(crate) struct Kv {
 }
 
 impl Kv {
-    pub fn new(env: &Env, tables: Tables) -> Self {
-        let cache = Arc::new(ReadCache::new(env.clone()));
-        Self { bulk_gets: Shares::new(BULK_BYTES), tables, writes: KvWrites::new(cache.clone()), cache }
-    }
-
     /// Reads through the cache if `stale` allows any staleness at all.
     async fn get(&self, table: &Table, key: &str, stale: Option<Duration>) -> Result<Found> {
         check_key(key)?;
@@ -105,19 +102,10 @@ impl Kv {
         self.write(table, keys.into_iter().map(|key| (key, None)).collect()).await
     }
 
-    async fn write(&self, table: &Table, changes: Vec<(String, Option<Entry>)>) -> Result<()> {
-        self.write_by(table, changes, |changes| self.tables.write(table, changes)).await
-    }
-
     /// A read that follows through this node sees the change.
-    pub async fn write_by<F: Future<Output = std::result::Result<(), WriteError>>>(
-        &self,
-        table: &Table,
-        changes: Vec<(String, Option<Entry>)>,
-        write: impl FnOnce(Vec<(String, Option<Entry>)>) -> F,
-    ) -> Result<()> {
+    async fn write(&self, table: &Table, changes: Vec<(String, Option<Entry>)>) -> Result<()> {
         let keys: Vec<_> = changes.iter().map(|(key, _)| news::digest(table.namespace, key)).collect();
-        let written = write(changes).await;
+        let written = self.tables.write(table, changes).await;
         self.writes.wrote(table, keys);
         Ok(written?)
     }

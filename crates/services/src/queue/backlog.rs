@@ -6,10 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use leasehold_model::{
-    FunctionId, Kind, NamespaceId,
-    catalog::{Consumer, Detail, QueueSettings},
-};
+use leasehold_model::{FunctionId, Kind, NamespaceId};
 use leasehold_native::{Cbor, Object, Result, Turn};
 use leasehold_runtime::Format;
 use rusqlite::params;
@@ -18,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Message, Metrics, Verdict,
     lease::{Deadlines, LeaseId, Presence},
+    settings::{Consumer, QueueSettings},
 };
 
 const MOST_BATCHES_OUT: usize = 250;
@@ -68,7 +66,6 @@ struct Ready {
 }
 
 impl Object for Backlog {
-    const KINDS: &'static [Kind] = &[Kind::Queue];
     const SCHEMA: &'static [&'static str] = &["
         CREATE TABLE messages (seq INTEGER PRIMARY KEY, id BLOB NOT NULL, sent_ms INTEGER NOT NULL,
                                format INTEGER NOT NULL, body BLOB NOT NULL);
@@ -79,6 +76,10 @@ impl Object for Backlog {
     "];
 
     type Job = Delivery;
+
+    fn kinds() -> Vec<Kind> {
+        vec![super::KIND]
+    }
 
     fn open(turn: &Turn) -> Result<Self> {
         let totals =
@@ -109,7 +110,7 @@ impl Object for Backlog {
             Some((settings, consumer)) => {
                 let retention_ms = u64::from(settings.retention_seconds) * 1000 + self.lag_ms;
                 let expiry_ms = self.expire(turn, retention_ms)?;
-                let batch_ms = consumer.map(|consumer| self.hand_out(turn, consumer, jobs));
+                let batch_ms = consumer.map(|consumer| self.hand_out(turn, &consumer, jobs));
                 expiry_ms.into_iter().chain(batch_ms.transpose()?.flatten()).min()
             }
         };
@@ -121,11 +122,10 @@ impl Object for Backlog {
 }
 
 /// The queue's settings, and its consumer if that is to be given messages now.
-fn settings<'a>(turn: &Turn<'a>) -> Option<(&'a QueueSettings, Option<&'a Consumer>)> {
-    let namespace = turn.catalog.namespace(turn.key.namespace)?;
-    let Detail::Queue(settings) = &namespace.detail else { return None };
-    let runs = |consumer: &&Consumer| crate::runnable(turn.catalog, consumer.function).is_some();
-    Some((settings, settings.consumer.as_ref().filter(runs).filter(|_| !settings.paused)))
+fn settings(turn: &Turn) -> Option<(QueueSettings, Option<Consumer>)> {
+    let settings = QueueSettings::of(turn.catalog.namespace(turn.key.namespace)?)?;
+    let runs = |consumer: &Consumer| crate::runnable(turn.catalog, consumer.function).is_some();
+    Some((settings, settings.consumer.filter(runs).filter(|_| !settings.paused)))
 }
 
 impl Backlog {
@@ -159,7 +159,7 @@ impl Backlog {
                 Verdict::Ack => self.delete(turn, seq)?,
                 Verdict::Release { delay_seconds } => line_up(turn, seq, delay_seconds, failures)?,
                 Verdict::Retry { delay_seconds } => {
-                    let consumer = settings(turn).and_then(|(settings, _)| settings.consumer.as_ref());
+                    let consumer = settings(turn).and_then(|(settings, _)| settings.consumer);
                     let delay_seconds = match consumer {
                         Some(consumer) if failures >= consumer.max_retries => 0,
                         Some(consumer) => delay_seconds.unwrap_or(consumer.retry_delay_seconds),

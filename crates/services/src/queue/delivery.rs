@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use leasehold_model::{
     Address, CallError, FunctionId, NamespaceId, VersionId,
-    catalog::{Catalog, Detail, Tenant},
+    catalog::{Catalog, Tenant},
 };
 use leasehold_native::Place;
 use leasehold_runtime::{Batch, QueueMessage, QueueOutcome};
@@ -161,7 +161,7 @@ impl Queues {
 
 /// The code that a queue's batches go to now, if any.
 fn consumer_version(catalog: &Catalog, queue: NamespaceId) -> Option<VersionId> {
-    let Detail::Queue(settings) = &catalog.namespace(queue)?.detail else { return None };
+    let settings = super::settings::QueueSettings::of(catalog.namespace(queue)?)?;
     let consumer = settings.consumer.as_ref().filter(|_| !settings.paused)?;
     crate::runnable(catalog, consumer.function).map(|(_, version)| version)
 }

@@ -6,18 +6,20 @@ mod calls;
 mod delivery;
 mod lease;
 mod producer;
+mod routes;
+mod service;
+mod settings;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
-use axum::Router;
 use bytes::Bytes;
 use leasehold_model::{
     Kind, Lru, NamespaceId, ObjectId, ObjectKey, VersionId,
-    catalog::{Catalog, Detail, Tenant},
+    catalog::{Catalog, Tenant},
 };
-use leasehold_native::{ByIdentity, Native, NativeNode, Place};
+use leasehold_native::{ByIdentity, Native, Place};
 use leasehold_runtime::{Format, Runtimes};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -25,6 +27,7 @@ use tokio::sync::OnceCell;
 use self::backlog::Backlog;
 pub use self::producer::fuzz;
 
+const KIND: Kind = Kind::numbered(3);
 const DELAY_SECONDS: u32 = 86_400;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,41 +68,17 @@ pub(crate) struct Queues {
 }
 
 fn place(queue: NamespaceId, tenant: &Tenant) -> Place {
-    Place::new(ObjectKey { kind: Kind::Queue, namespace: queue, id: ObjectId([0; 32]) }, tenant.group)
+    Place::new(ObjectKey { kind: KIND, namespace: queue, id: ObjectId([0; 32]) }, tenant.group)
 }
 
 impl Queues {
-    pub fn start(node: &NativeNode, runtimes: Runtimes) -> Self {
-        let (backlogs, jobs) = Native::start(node);
-        let queues = Self { backlogs, runtimes, handlers: Arc::new(Lru::new(1 << 20)) };
-        jobs.run_with(queues.clone(), Self::dispatch);
-        queues.backlogs.follow_catalog(Self::configured);
-        queues
-    }
-
     /// Every queue, with all that its object's decisions depend on.
     fn configured(catalog: &Catalog) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
-        let queues = catalog.namespaces().filter_map(|queue| {
-            let Detail::Queue(settings) = &queue.detail else { return None };
-            let runs =
-                settings.consumer.as_ref().and_then(|consumer| crate::runnable(catalog, consumer.function));
+        let queues = catalog.namespaces().filter(|it| it.detail.kind() == KIND).filter_map(|queue| {
+            let runs = queue.detail.function().and_then(|consumer| crate::runnable(catalog, consumer));
             let tenant = catalog.tenant(queue.tenant)?;
             Some((place(queue.id, tenant), (ByIdentity::of(queue), ByIdentity::of(tenant), runs.is_some())))
         });
         queues.collect()
-    }
-
-    pub fn router(&self) -> Router {
-        let queues = self.clone();
-        let deliver = move |(place, delivery)| {
-            queues.backlogs.node().env.spawn(queues.clone().deliver(place, delivery));
-            async {}
-        };
-        NativeNode::receiver(delivery::NAME, deliver)
-            .merge(self.backlogs.route::<calls::Push>())
-            .merge(self.backlogs.route::<calls::Settle>())
-            .merge(self.backlogs.route::<calls::Purge>())
-            .merge(self.backlogs.route::<calls::Revision>())
-            .merge(self.backlogs.route::<lease::Renew>())
     }
 }

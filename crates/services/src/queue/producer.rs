@@ -2,13 +2,12 @@
 
 use axum::{
     Json,
-    extract::Request,
     response::{IntoResponse, Response},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use http::{HeaderValue, Method, StatusCode, request::Parts};
-use leasehold_model::catalog::{Detail, Namespace, Tenant};
+use leasehold_model::catalog::{Namespace, Tenant};
 use leasehold_runtime::Format;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{json, value::RawValue};
@@ -17,8 +16,12 @@ use super::{
     DELAY_SECONDS, Message, Metrics, Queues,
     calls::{Purge, Push},
     place,
+    settings::QueueSettings,
 };
-use crate::wire::{self, Error, Incoming, Result, envelope};
+use crate::{
+    service::{Asked, Resource},
+    wire::{self, Error, Incoming, Result, envelope},
+};
 
 const MESSAGE_BYTES: usize = 128_000;
 const BATCH_BYTES: usize = 256_000;
@@ -88,7 +91,7 @@ impl Queues {
 
     pub async fn binding(
         &self,
-        (tenant, queue): (&Tenant, &Namespace),
+        Resource { tenant, namespace: queue }: &Resource,
         binding_delay_seconds: Option<u32>,
         request: &Parts,
         body: &mut Incoming,
@@ -117,15 +120,11 @@ impl Queues {
         Ok(Json(json!({"metadata": {"metrics": metrics}})).into_response())
     }
 
-    pub async fn api(
-        &self,
-        (tenant, queue): (&Tenant, &Namespace),
-        path: &str,
-        request: Request,
-    ) -> Result<Response> {
+    pub async fn api(self, Asked { resource, path, request, .. }: Asked) -> Result<Response> {
+        let Resource { tenant, namespace: queue } = &resource;
         let method = request.method().clone();
         let mut body = Incoming::new(request.into_body());
-        let batch = match (method, path) {
+        let batch = match (method, &*path) {
             (Method::GET, "metrics") => Batch { messages: Vec::new(), delay_seconds: None },
             (Method::POST, "messages") => {
                 Batch { messages: vec![body.json(REQUEST_BYTES).await?], delay_seconds: None }
@@ -162,7 +161,7 @@ impl Queues {
         delay: Option<i64>,
     ) -> Result<Metrics> {
         check_sizes(&sent).map_err(|broken| Error::too_large(broken).code(10204))?;
-        let Detail::Queue(settings) = &queue.detail else { return Err(Error::no_route()) };
+        let settings = QueueSettings::of(queue).ok_or_else(Error::no_route)?;
         let env = &self.backlogs.node().env;
         let sent_ms = env.wall_ms();
         let messages = sent.into_iter().map(|Sent { format, body, delay_seconds }| {

@@ -1,6 +1,6 @@
 use leasehold_model::{
     NamespaceId,
-    catalog::{Consumer, Detail, Edit, Namespace, QueueSettings},
+    catalog::{Detail, Edit, Namespace},
 };
 use leasehold_runtime::Format;
 
@@ -9,6 +9,7 @@ use super::{
     backlog::{Backlog, Delivery, Recipient},
     calls::{Purge, Push, Settle},
     lease::{LEASE_MS, Renew},
+    settings::{Consumer, QueueSettings},
 };
 use crate::testing::{Driven, FUNCTION, NAMESPACE, TENANT};
 
@@ -25,7 +26,7 @@ const CONSUMER: Consumer = Consumer {
 };
 
 fn put(id: NamespaceId, settings: QueueSettings) -> Edit {
-    let detail = Detail::Queue(settings);
+    let detail = Detail::Resource(settings.detail());
     Edit::PutNamespace(Namespace { id, tenant: TENANT, name: id.to_string(), created_ms: 0, detail })
 }
 
@@ -228,4 +229,11 @@ fn a_slow_batch_does_not_hold_up_a_queue_after_failures() {
     assert!(queue.jobs().is_empty());
     queue.call(Renew(slow.lease, ()));
     assert_eq!(contents(&queue.only_job()), "3/0 4/0");
+}
+
+/// A field that is added or moved must leave a queue that doesn't use it as it was.
+#[test]
+fn a_queue_is_still_written_as_0_3_reads_it() {
+    let settings = QueueSettings { consumer: Some(CONSUMER), ..QueueSettings::default() };
+    assert_eq!(settings.detail().format(), leasehold_model::Format::FIRST);
 }

@@ -1,11 +1,12 @@
 //! R2's objects in Cloudflare's API, which `wrangler r2 object` and `wrangler r2 bulk` use.
 
-use axum::{extract::Request, response::Response};
+use axum::response::Response;
 use http::{HeaderMap, HeaderValue, Method, Uri};
 use serde_json::{Value, json};
 
 use super::{Body, Fault, ListOptions, PutOptions, R2, head::Head};
 use crate::{
+    service::Asked,
     table::{Keep, Table},
     wire::{self, Error, Incoming, Result, envelope},
 };
@@ -19,13 +20,14 @@ const HTTP_FIELDS: [(&str, &str); 5] = [
 ];
 
 impl R2 {
-    pub async fn api(&self, table: &Table, path: &str, request: Request) -> Result<Response> {
+    pub async fn api(self, Asked { resource, path, request, .. }: Asked) -> Result<Response> {
+        let table = &resource.table();
         let (request, body) = request.into_parts();
         if path == "objects" && request.method == Method::GET {
             return self.api_list(table, &request.uri).await;
         }
         if path == "usage" && request.method == Method::GET {
-            return self.usage(table).await;
+            return self.usage(table).await.map(envelope);
         }
         let key = wire::decode_key(path.strip_prefix("objects/").ok_or_else(Error::no_route)?)?;
         match request.method {
@@ -56,7 +58,7 @@ impl R2 {
     }
 
     /// Lists the whole bucket, a page at a time so that no partition is held up.
-    async fn usage(&self, table: &Table) -> Result<Response> {
+    pub(super) async fn usage(&self, table: &Table) -> Result<Value> {
         let (mut count, mut bytes, mut start_after) = (0u64, 0u64, String::new());
         loop {
             let listing = self.list(table, ListOptions { start_after, ..ListOptions::default() }).await?;
@@ -65,7 +67,7 @@ impl R2 {
             }
             match listing.items.last().filter(|_| listing.truncated) {
                 Some((key, _)) => start_after = key.clone(),
-                None => return Ok(envelope(json!({"objectCount": count, "payloadSize": bytes}))),
+                None => return Ok(json!({"objectCount": count, "payloadSize": bytes})),
             }
         }
     }

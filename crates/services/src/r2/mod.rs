@@ -3,14 +3,16 @@
 
 mod api;
 mod binding;
+mod buckets;
 mod calls;
 mod digest;
 mod fault;
 mod head;
+mod service;
 #[cfg(test)]
 mod tests;
+mod usage;
 
-use axum::Router;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use leasehold_native::Call;
 use serde::Deserialize;
@@ -77,19 +79,6 @@ impl Listing {
 }
 
 impl R2 {
-    pub fn new(tables: Tables) -> Self {
-        Self { tables }
-    }
-
-    pub fn router(&self) -> Router {
-        let partitions = &self.tables.partitions;
-        (partitions.route::<calls::Put>())
-            .merge(partitions.route::<calls::Begin>())
-            .merge(partitions.route::<calls::AddPart>())
-            .merge(partitions.route::<calls::Complete>())
-            .merge(partitions.route::<calls::Abort>())
-    }
-
     /// Makes one of the calls that set a key.
     async fn set<C>(&self, table: &Table, key: &str, call: C) -> Result<Head>
     where

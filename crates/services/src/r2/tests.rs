@@ -1,4 +1,7 @@
-use leasehold_model::catalog::{Detail, Edit, Namespace};
+use leasehold_model::{
+    catalog::{Detail, Edit, Namespace},
+    service::ResourceDetail,
+};
 
 use super::{
     Fault,
@@ -12,7 +15,13 @@ use crate::{
 
 fn bucket() -> Edit {
     let (id, tenant) = (NAMESPACE, TENANT);
-    Edit::PutNamespace(Namespace { id, tenant, name: "files".into(), created_ms: 0, detail: Detail::R2 })
+    Edit::PutNamespace(Namespace {
+        id,
+        tenant,
+        name: "files".into(),
+        created_ms: 0,
+        detail: Detail::Resource(ResourceDetail::new(super::service::BUCKETS.kind)),
+    })
 }
 
 fn begin(partition: &mut Driven<Partition>) -> UploadKey {

@@ -41,7 +41,7 @@ impl Janitor {
     pub async fn register(&self, table: &Table) -> std::result::Result<(), Failure> {
         if self.registered.get(&table.namespace).is_none() {
             let id = ObjectId(std::array::from_fn(|index| table.group.0.to_le_bytes()[index % 2]));
-            let key = ObjectKey { kind: Kind::Janitor, namespace: NamespaceId([0; 16]), id };
+            let key = ObjectKey { kind: Kind::JANITOR, namespace: NamespaceId([0; 16]), id };
             let revision = self.node.member.catalog().revision(table.tenant);
             let enter = Enter { namespace: table.namespace, tenant: table.tenant, revision };
             self.registers.call(Place::new(key, table.group), enter).await?;
@@ -77,13 +77,16 @@ struct Register {
 }
 
 impl Object for Register {
-    const KINDS: &'static [Kind] = &[Kind::Janitor];
     const SCHEMA: &'static [&'static str] = &["
         CREATE TABLE namespaces (id BLOB PRIMARY KEY, tenant BLOB NOT NULL, revision INTEGER NOT NULL)
         WITHOUT ROWID;
     "];
 
     type Job = (Vec<NamespaceId>, Arc<()>);
+
+    fn kinds() -> Vec<Kind> {
+        vec![Kind::JANITOR]
+    }
 
     fn open(_: &Turn) -> Result<Self> {
         Ok(Self { check_ms: 0, pass: Weak::new() })

@@ -7,6 +7,7 @@ use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
 use super::{Content, Entry, Files, ledger};
+use crate::Layout;
 
 /// How many rows one turn expires, so that a mass expiry doesn't hold up calls.
 const EXPIRE_AT_ONCE: u32 = 1000;
@@ -35,7 +36,6 @@ pub(crate) struct Partition {
 }
 
 impl Object for Partition {
-    const KINDS: &'static [Kind] = &[Kind::Kv, Kind::R2];
     // Keys are blobs, so they sort by their UTF-8 bytes and may hold NUL. `value` comes last so
     // that a list never reads it.
     const SCHEMA: &'static [&'static str] = &["
@@ -53,6 +53,10 @@ impl Object for Partition {
     "];
 
     type Job = ledger::Sweep;
+
+    fn kinds() -> Vec<Kind> {
+        crate::kinds().filter(|kind| Layout::is_table(*kind)).collect()
+    }
 
     fn open(turn: &Turn) -> Result<Self> {
         let closed_at = Self::load_closed_at(turn)?;

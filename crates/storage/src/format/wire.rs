@@ -197,12 +197,12 @@ impl Wire for ShardId {
 
 impl Wire for Kind {
     fn put(&self, out: &mut Vec<u8>) {
-        out.push(*self as u8);
+        out.push(self.number());
     }
 
+    /// One that this release lacks is a newer service's, and is kept like any other.
     fn take(input: &mut Bytes) -> Decoded<Self> {
-        let byte = u8::take(input)?;
-        Kind::ALL.into_iter().find(|kind| *kind as u8 == byte).ok_or(Malformed("no such kind of object"))
+        u8::take(input).map(Self::numbered)
     }
 }
 

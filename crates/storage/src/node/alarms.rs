@@ -74,12 +74,18 @@ impl Index {
     }
 }
 
-#[derive(Default)]
-pub struct Alarms([(Mutex<Index>, Notify); Kind::ALL.len()]);
+/// By the kind's number.
+pub struct Alarms(Vec<(Mutex<Index>, Notify)>);
+
+impl Default for Alarms {
+    fn default() -> Self {
+        Self((0..=u8::MAX).map(|_| Default::default()).collect())
+    }
+}
 
 impl Alarms {
     pub fn set(&self, place: Place, at_ms: Option<u64>) {
-        let (index, sooner) = &self.0[place.1.kind as usize];
+        let (index, sooner) = &self.0[usize::from(place.1.kind.number())];
         if index.lock().set(place, at_ms) {
             sooner.notify_one();
         }
@@ -105,7 +111,7 @@ impl Alarms {
     }
 
     pub async fn next_due(&self, env: &Env, kind: Kind) -> DueAlarm {
-        let (index, sooner) = &self.0[kind as usize];
+        let (index, sooner) = &self.0[usize::from(kind.number())];
         loop {
             let due = index.lock().take_due(env.wall_ms(), env.now());
             match due {

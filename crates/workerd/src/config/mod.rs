@@ -4,7 +4,7 @@ mod afterwork;
 mod calls;
 mod encode;
 mod exports;
-mod extras;
+mod platform;
 mod script;
 mod tree;
 
@@ -17,6 +17,7 @@ use leasehold_model::{
     catalog::Tenant,
     version::{Binding, Code, Module, ModuleKind, Version},
 };
+pub use platform::{Wiring, Wirings};
 use script::prepend;
 use serde_json::json;
 pub use tree::*;
@@ -105,6 +106,7 @@ pub struct Plan<'a> {
     pub traced: bool,
     /// Where the databases lie, for [`Role::Objects`].
     pub objects: Option<&'a Path>,
+    pub wirings: Wirings,
 }
 
 impl Plan<'_> {
@@ -155,7 +157,7 @@ impl Plan<'_> {
         if role != Role::Check {
             config.add_outbound(&mut worker);
         }
-        extras::wire(&mut worker, &mut config, version);
+        platform::wire(&mut worker, &mut config, version, self.wirings);
         calls::wire(&mut worker, &mut config, version, role);
         if role != Role::Check {
             afterwork::wire(&mut worker, &mut config);
@@ -240,7 +242,7 @@ pub fn es_module(name: &str, source: impl Into<Bytes>) -> Module {
     Module { name: name.to_owned(), kind: ModuleKind::EsModule, content: source.into() }
 }
 
-/// `None` for the bindings that the glue provides.
+/// `None` for the bindings that are wired elsewhere.
 fn value(version: &Version, binding: &Binding, channel: impl FnOnce() -> Target) -> Option<Value> {
     Some(match binding {
         Binding::Text(text) | Binding::Secret(text) => Value::Text(text.clone()),
@@ -254,17 +256,8 @@ fn value(version: &Version, binding: &Binding, channel: impl FnOnce() -> Target)
                 json!({ "id": id.to_string(), "tag": version.tag, "timestamp": timestamp }).to_string(),
             )
         }
-        Binding::Kv(_) => Value::Kv(channel()),
-        Binding::R2(_) => Value::R2(channel()),
-        Binding::Queue { .. } => Value::Queue(channel()),
-        Binding::D1(_) => Value::Wrapped {
-            module: "cloudflare-internal:d1-api".into(),
-            entrypoint: None,
-            inner: vec![("fetcher".into(), Value::Service(channel()))],
-        },
         Binding::Assets => Value::Service(channel()),
-        Binding::DurableObject(_) => return None,
-        Binding::RateLimit { .. } | Binding::Analytics { .. } | Binding::Missing { .. } => return None,
+        Binding::DurableObject(_) | Binding::Platform(_) | Binding::Missing { .. } => return None,
         Binding::Service { .. } => {
             // The call path sends a `fetch` this way if the other function has assets.
             channel();

@@ -94,7 +94,7 @@ async fn a_killed_process_loses_no_row_and_fails_only_the_query_that_it_had() {
 
 fn old_database() -> Script {
     let mut script = Script::new("old", include_str!("d1_old.js")).object("OLD", "Old");
-    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../services/glue")).unwrap() {
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../services/src/d1/glue")).unwrap() {
         let file = file.unwrap();
         script =
             script.module(file.file_name().to_str().unwrap(), &std::fs::read_to_string(file.path()).unwrap());

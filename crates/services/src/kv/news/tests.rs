@@ -1,4 +1,4 @@
-use leasehold_model::{Env, GroupId, Kind};
+use leasehold_model::{Env, GroupId};
 use proptest::prelude::*;
 
 use super::*;
@@ -10,7 +10,12 @@ use crate::{
 const NODES: usize = 3;
 
 fn table(namespace: u8) -> Table {
-    Table { kind: Kind::Kv, namespace: NamespaceId([namespace; 16]), tenant: TENANT, group: GroupId(0) }
+    Table {
+        kind: crate::kv::KIND,
+        namespace: NamespaceId([namespace; 16]),
+        tenant: TENANT,
+        group: GroupId(0),
+    }
 }
 
 fn node() -> KvWrites {

@@ -7,13 +7,19 @@ use axum::{
     Router,
     response::{IntoResponse, Response},
 };
-use http::StatusCode;
-use leasehold_model::{Lru, TenantId};
+use http::{StatusCode, request::Parts};
+use leasehold_api::service::{BindingType, Offer, Wanted, ensure};
+use leasehold_model::{Format, Lru, service::Settings};
 use leasehold_native::NativeNode;
+use leasehold_runtime::config::Wiring;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
-use crate::wire::{Incoming, Result};
+use crate::{
+    service::{Bound, Definition, Node, Service},
+    wire::{Incoming, Result},
+};
 
 const CALL: &str = "rate-limit.take";
 const LONGEST_KEY: usize = 64 << 10;
@@ -36,24 +42,62 @@ struct Take {
     period_seconds: u32,
 }
 
-impl RateLimits {
-    pub fn new(node: &NativeNode) -> Self {
-        Self { node: node.clone(), counts: Arc::new(Lru::new(COUNTS_BYTES)) }
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Fields {
+    namespace_id: String,
+    simple: Simple,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Simple {
+    limit: u32,
+    period: u32,
+}
+
+/// A binding's settings.
+#[derive(Default, Serialize, Deserialize)]
+struct Rate {
+    /// The tenant's bindings that have the same one share their counts.
+    namespace: String,
+    limit: u32,
+    period_seconds: u32,
+}
+
+const BINDING: BindingType = BindingType {
+    name: "ratelimit",
+    parse: |written| {
+        let Fields { namespace_id, simple: Simple { limit, period } } = written.read()?;
+        ensure([10, 60].contains(&period), || written.invalid("its period must be 10 or 60"))?;
+        let rate = Rate { namespace: written.short(&namespace_id)?, limit, period_seconds: period };
+        Ok(Wanted { settings: Settings::of(&rate), ..Wanted::default() })
+    },
+    describe: |settings, _| {
+        let Rate { namespace, limit, period_seconds } = settings.read().unwrap_or_default();
+        json!({ "namespace_id": namespace, "simple": { "limit": limit, "period": period_seconds } })
+    },
+    wiring: Wiring::Glue(include_str!("binding.js")),
+};
+
+#[async_trait::async_trait]
+impl Service for RateLimits {
+    fn definition() -> Definition {
+        let offer = Offer { format: Format::FIRST, binding: Some(BINDING), resource: None };
+        Definition { name: "rate_limit", offer, objects: Vec::new() }
     }
 
-    pub fn router(&self) -> Router {
+    fn start(node: &Node) -> Self {
+        Self { node: node.native.clone(), counts: Arc::new(Lru::new(COUNTS_BYTES)) }
+    }
+
+    fn calls(&self) -> Router {
         let limits = self.clone();
         NativeNode::receiver(CALL, move |take| std::future::ready(limits.take_here(take)))
     }
 
-    /// `glue/extras.js` in the runtime's crate is the other end.
-    pub async fn binding(
-        &self,
-        (tenant, namespace): (TenantId, &str),
-        limit: u32,
-        period_seconds: u32,
-        key: &mut Incoming,
-    ) -> Result<Response> {
+    async fn serve(&self, bound: Bound<'_>, _: &Parts, key: &mut Incoming) -> Result<Response> {
+        let (tenant, Rate { namespace, limit, period_seconds }) = (bound.requester.tenant, bound.settings()?);
         let scope = format!("{tenant} {period_seconds} {namespace:?}");
         let key = xxh3_128(&[scope.as_bytes(), &key.read_all(LONGEST_KEY).await?].concat());
         let (take, member) = (Take { key: key.to_le_bytes(), limit, period_seconds }, &self.node.member);
@@ -68,7 +112,9 @@ impl RateLimits {
         let is_allowed = answer.and_then(|answer| answer.ok()).unwrap_or_else(|| self.take_here(take));
         Ok(if is_allowed { StatusCode::NO_CONTENT } else { StatusCode::OK }.into_response())
     }
+}
 
+impl RateLimits {
     fn take_here(&self, Take { key, limit, period_seconds }: Take) -> bool {
         let period = self.node.env.wall_ms() / 1000 / u64::from(period_seconds.max(1));
         let mut is_allowed = false;

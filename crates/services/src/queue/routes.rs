@@ -10,23 +10,23 @@ use axum::{
     Router,
     routing::{get, put},
 };
+use leasehold_api::{
+    Api,
+    service::{ApiError, Call, Draft, Json, Reply, Result, ensure, ok, time, users_of},
+};
 use leasehold_model::{
-    Kind, NamespaceId,
-    catalog::{Catalog, Consumer, Detail, Edit, Namespace, QueueSettings},
+    NamespaceId,
+    catalog::{Catalog, Detail, Edit, Namespace},
+    service::ResourceDetail,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{all, check_free, create, find};
-use crate::{
-    Api,
-    auth::Call,
-    change::Draft,
-    envelope::{ApiError, Json, Reply, Result, ensure, ok, time},
-    functions::users_of,
+use super::{
+    DELAY_SECONDS,
+    service::QUEUES,
+    settings::{Consumer, QueueSettings},
 };
-
-pub const MAX_DELAY_SECONDS: u32 = 86_400;
 
 pub fn router() -> Router<Api> {
     Router::new()
@@ -37,10 +37,7 @@ pub fn router() -> Router<Api> {
 }
 
 fn settings_of(queue: &Namespace) -> QueueSettings {
-    match &queue.detail {
-        Detail::Queue(settings) => settings.clone(),
-        _ => QueueSettings::default(),
-    }
+    QueueSettings::of(queue).unwrap_or_default()
 }
 
 /// A setting that was given and is in range, or else `default`.
@@ -121,17 +118,17 @@ async fn reply(call: &Call, queue: &Namespace) -> Reply {
 async fn list(call: Call) -> Reply {
     // Wrangler looks for a config's queues by name, and uploads nothing unless all are there.
     let names: Vec<_> = call.queries("name").collect();
-    call.provision(Kind::Queue, &names).await?;
+    call.provision(&QUEUES, &names).await?;
     let catalog = call.member.catalog();
     let binders = binders(&call, &catalog).await?;
-    let (names, mut queues) = (BTreeSet::from_iter(names), call.resources(Kind::Queue));
+    let (names, mut queues) = (BTreeSet::from_iter(names), call.resources(&QUEUES));
     queues.retain(|queue| names.is_empty() || names.contains(queue.name.as_str()));
     let env = call.env.clone();
     env.offload(move || call.page_of(queues, |queue| describe(&catalog, &binders, queue))).await
 }
 
 async fn show(call: Call) -> Reply {
-    reply(&call, &*call.resource(Kind::Queue)?).await
+    reply(&call, &*call.resource(&QUEUES)?).await
 }
 
 #[derive(Default, Deserialize)]
@@ -149,16 +146,11 @@ struct Settings {
 }
 
 impl QueueBody {
-    fn applied_to(&self, old: QueueSettings) -> Result<Detail> {
+    fn applied_to(&self, old: QueueSettings) -> Result<ResourceDetail> {
         let Settings { delivery_delay, delivery_paused, message_retention_period } =
             self.settings.unwrap_or_default();
-        Ok(Detail::Queue(QueueSettings {
-            delay_seconds: setting(
-                "delivery_delay",
-                delivery_delay,
-                0..=MAX_DELAY_SECONDS,
-                old.delay_seconds,
-            )?,
+        Ok(QueueSettings {
+            delay_seconds: setting("delivery_delay", delivery_delay, 0..=DELAY_SECONDS, old.delay_seconds)?,
             retention_seconds: setting(
                 "message_retention_period",
                 message_retention_period,
@@ -167,20 +159,22 @@ impl QueueBody {
             )?,
             paused: delivery_paused.unwrap_or(old.paused),
             consumer: old.consumer,
-        }))
+        }
+        .detail())
     }
 }
 
 async fn add(call: Call, Json(body): Json<QueueBody>) -> Reply {
     let (name, detail) =
         (body.queue_name.as_deref().unwrap_or_default(), body.applied_to(QueueSettings::default())?);
-    reply(&call, &call.edit(call.tenant.id, |draft| create(&call, draft, name, detail.clone())).await?).await
+    reply(&call, &call.edit(call.tenant.id, |draft| QUEUES.create(&call, draft, name, detail.clone())).await?)
+        .await
 }
 
 async fn alter(call: &Call, alter: impl Fn(&mut Draft, &mut Namespace) -> Result<()>) -> Result<Namespace> {
     call.edit(call.tenant.id, |draft| {
         let mut queue =
-            Namespace::clone(&*find(&draft.catalog, draft.tenant, Kind::Queue, call.param("resource"))?);
+            Namespace::clone(&*QUEUES.find(&draft.catalog, draft.tenant, call.param("resource"))?);
         alter(draft, &mut queue)?;
         draft.put_namespace(queue.clone());
         Ok(queue)
@@ -191,10 +185,10 @@ async fn alter(call: &Call, alter: impl Fn(&mut Draft, &mut Namespace) -> Result
 async fn update(call: Call, Json(body): Json<QueueBody>) -> Reply {
     let change = alter(&call, |draft, queue| {
         if let Some(name) = body.queue_name.as_ref().filter(|name| **name != queue.name) {
-            check_free(draft, Kind::Queue, name)?;
+            QUEUES.check_free(draft, name)?;
             queue.name.clone_from(name);
         }
-        queue.detail = body.applied_to(settings_of(queue))?;
+        queue.detail = Detail::Resource(body.applied_to(settings_of(queue))?);
         Ok(())
     });
     reply(&call, &change.await?).await
@@ -203,7 +197,7 @@ async fn update(call: Call, Json(body): Json<QueueBody>) -> Reply {
 async fn delete(call: Call) -> Reply {
     let call = &call;
     let change = call.change(call.tenant.id, |mut draft| async move {
-        let queue = find(&draft.catalog, draft.tenant, Kind::Queue, call.param("resource"))?;
+        let queue = QUEUES.find(&draft.catalog, draft.tenant, call.param("resource"))?;
         let in_use =
             |by: String| Err(ApiError::refused(11005, format!("the queue {:?} is in use: {by}", queue.name)));
         if let Some(user) =
@@ -214,7 +208,7 @@ async fn delete(call: Call) -> Reply {
         let feeds = |other: &&Arc<Namespace>| {
             settings_of(other).consumer.is_some_and(|c| c.dead_letter_queue == Some(queue.id))
         };
-        if let Some(other) = all(&draft.catalog, draft.tenant, Kind::Queue).find(feeds) {
+        if let Some(other) = QUEUES.all(&draft.catalog, draft.tenant).find(feeds) {
             return in_use(format!("it takes the dead letters of {:?}", other.name));
         }
         if settings_of(&queue).consumer.is_some() {
@@ -227,7 +221,7 @@ async fn delete(call: Call) -> Reply {
 }
 
 async fn consumers(call: Call) -> Reply {
-    call.page(describe_consumers(&call.catalog, &*call.resource(Kind::Queue)?))
+    call.page(describe_consumers(&call.catalog, &*call.resource(&QUEUES)?))
 }
 
 #[derive(Default, Deserialize)]
@@ -267,9 +261,9 @@ async fn set_consumer(call: Call, Json(body): Json<ConsumerBody>) -> Reply {
                 return Err(ApiError::invalid("a queue can't take its own dead letters"));
             }
             // As on Cloudflare, one that is missing is made, whatever the token.
-            Some(name) => Some(match find(&draft.catalog, draft.tenant, Kind::Queue, name) {
+            Some(name) => Some(match QUEUES.find(&draft.catalog, draft.tenant, name) {
                 Ok(found) => found.id,
-                Err(_) => create(&call, draft, name, Detail::Queue(QueueSettings::default()))?.id,
+                Err(_) => QUEUES.create(&call, draft, name, QueueSettings::default().detail())?.id,
             }),
             None => None,
         };
@@ -284,11 +278,11 @@ async fn set_consumer(call: Call, Json(body): Json<ConsumerBody>) -> Reply {
                 5000,
             )?,
             max_retries: setting("max_retries", given.max_retries, 0..=100, 3)?,
-            retry_delay_seconds: setting("retry_delay", given.retry_delay, 0..=MAX_DELAY_SECONDS, 0)?,
+            retry_delay_seconds: setting("retry_delay", given.retry_delay, 0..=DELAY_SECONDS, 0)?,
             max_concurrency: given.max_concurrency,
             dead_letter_queue,
         };
-        queue.detail = Detail::Queue(QueueSettings { consumer: Some(consumer), ..old });
+        queue.detail = Detail::Resource(QueueSettings { consumer: Some(consumer), ..old }.detail());
         Ok(())
     });
     let queue = change.await?;
@@ -303,7 +297,7 @@ async fn delete_consumer(call: Call) -> Reply {
         ensure(named, || {
             ApiError::missing(11006, format!("the queue {:?} has no such consumer", queue.name))
         })?;
-        queue.detail = Detail::Queue(QueueSettings { consumer: None, ..old });
+        queue.detail = Detail::Resource(QueueSettings { consumer: None, ..old }.detail());
         Ok(())
     });
     change.await?;

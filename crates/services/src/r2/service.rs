@@ -1,0 +1,81 @@
+//! R2 as a [`Service`].
+
+use axum::{Router, response::Response};
+use http::request::Parts;
+use leasehold_api::service::{BindingType, Naming, Offer, ResourceType, Routes, Wanted, refuse_jurisdiction};
+use leasehold_model::{Format, Kind};
+use leasehold_runtime::config::{Value, Wiring};
+use serde::Deserialize;
+use serde_json::{json, value::to_raw_value};
+
+use super::{R2, calls};
+use crate::{
+    service::{Bound, Definition, Layout, Node, Service, data_routes},
+    wire::{Error, Incoming, Result},
+};
+
+pub const BUCKETS: ResourceType = ResourceType {
+    kind: Kind::numbered(2),
+    noun: "R2 bucket",
+    path: "/r2/buckets",
+    codes: (10006, 10004),
+    naming: Naming::ByName { follows_name: true },
+    provision: Some(Default::default),
+    runs: None,
+};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Fields {
+    bucket_name: String,
+    jurisdiction: Option<String>,
+}
+
+const BINDING: BindingType = BindingType {
+    name: "r2_bucket",
+    parse: |written| {
+        let Fields { bucket_name, jurisdiction } = written.read()?;
+        refuse_jurisdiction(jurisdiction.as_deref()).map(|()| Wanted::resource(bucket_name))
+    },
+    describe: |_, bucket| json!({ "bucket_name": bucket.map(|it| &it.name) }),
+    wiring: Wiring::Native(|node, _| Value::R2(node)),
+};
+
+#[async_trait::async_trait]
+impl Service for R2 {
+    fn definition() -> Definition {
+        let head_as_json =
+            |head: &[u8]| to_raw_value(&leasehold_native::cbor::decode::<serde_json::Value>(head).ok()?).ok();
+        Definition {
+            name: "r2",
+            offer: Offer { format: Format::FIRST, binding: Some(BINDING), resource: Some(&BUCKETS) },
+            objects: vec![(BUCKETS.kind, Layout::Table { head_as_json })],
+        }
+    }
+
+    fn start(node: &Node) -> Self {
+        Self { tables: node.tables.clone() }
+    }
+
+    async fn serve(&self, bound: Bound<'_>, request: &Parts, body: &mut Incoming) -> Result<Response> {
+        self.binding(&bound.resource()?.table(), request, body).await
+    }
+
+    fn refusal(&self, error: &Error) -> Response {
+        Self::binding_error(error)
+    }
+
+    fn routes(&self) -> Routes {
+        let account = self.bucket_routes().merge(data_routes(&BUCKETS, self, Self::api));
+        Routes { account, graphql: vec![self.usage_query()], ..Routes::default() }
+    }
+
+    fn calls(&self) -> Router {
+        let partitions = &self.tables.partitions;
+        (partitions.route::<calls::Put>())
+            .merge(partitions.route::<calls::Begin>())
+            .merge(partitions.route::<calls::AddPart>())
+            .merge(partitions.route::<calls::Complete>())
+            .merge(partitions.route::<calls::Abort>())
+    }
+}

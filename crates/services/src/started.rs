@@ -1,0 +1,116 @@
+//! Starts every service on a node, and hands each the requests that are for it.
+
+use std::{any::Any, io, path::PathBuf, sync::Arc};
+
+use axum::{Router, extract::Request, response::Response};
+use futures::future::join_all;
+use leasehold_api::service::Routes;
+use leasehold_bucket::Buckets;
+use leasehold_member::Member;
+use leasehold_model::{Env, version::Binding};
+use leasehold_native::NativeNode;
+use leasehold_objects::Objects;
+use leasehold_peer::Peers;
+use leasehold_runtime::{Requester, Runtimes};
+
+use crate::{
+    Definition, KvWrites, SERVICES,
+    cache::Cache,
+    kv::Kv,
+    service::{Bound, Node, Resource, Service},
+    table::{Refusal, Tables},
+    wire::{Error, Incoming, Result},
+};
+
+/// One node's part in every service.
+#[derive(Clone)]
+pub struct Services {
+    pub(crate) node: Arc<Node>,
+    /// In the order of [`SERVICES`].
+    all: Arc<[Box<dyn Service>]>,
+}
+
+impl Services {
+    /// Starts the services' tasks. `dir` is a scratch folder of their own, which is emptied.
+    pub fn new(
+        member: Member,
+        peers: Peers,
+        buckets: Buckets,
+        runtimes: Runtimes,
+        objects: Objects,
+        dir: PathBuf,
+    ) -> io::Result<Self> {
+        if dir.exists() {
+            std::fs::remove_dir_all(&dir)?;
+        }
+        std::fs::create_dir_all(&dir)?;
+        let env = buckets.control().as_witness_of(&Env::system());
+        let native = NativeNode { env, member, peers, dir: dir.into() };
+        crate::clock::compare_with_other_nodes(&native);
+        let tables = Tables::start(&native, buckets.control().clone());
+        let node = Arc::new(Node { native, tables, runtimes, objects });
+        Ok(Self { all: SERVICES.iter().map(|listed| (listed.start)(&node)).collect(), node })
+    }
+
+    /// For a drain. Starts no more work on this node, and waits for what is in progress.
+    pub async fn finish(&self) {
+        join_all(self.all.iter().map(|service| service.finish())).await;
+    }
+
+    /// What other nodes call, all under `/services`.
+    pub fn router(&self) -> Router {
+        self.all.iter().map(|service| service.calls()).fold(self.node.tables.router(), Router::merge)
+    }
+
+    /// For the API.
+    pub fn routes(&self) -> Routes {
+        self.all.iter().map(|service| service.routes()).fold(self.revert_routes(), Routes::merge)
+    }
+
+    /// This node's recent KV writes, which travel with the requests that it forwards.
+    pub fn kv_writes(&self) -> KvWrites {
+        self.get::<Kv>().writes.clone()
+    }
+
+    /// Answers a request that a function made through a service's binding.
+    pub async fn binding(&self, requester: &Requester, binding: &Binding, request: Request) -> Response {
+        let found = binding.platform().and_then(|platform| {
+            let service =
+                self.find(|it| it.offer.binding.as_ref().is_some_and(|it| it.name == platform.r#type));
+            Some((service?, &platform.settings))
+        });
+        let Some((service, settings)) = found else { return Error::no_route().in_status_line() };
+        let (request, body) = request.into_parts();
+        let mut body = Incoming::new(body);
+        let answered = match binding.namespace().map(|_| self.resource(requester, binding)).transpose() {
+            Ok(resource) => service.serve(Bound { requester, settings, resource }, &request, &mut body).await,
+            Err(error) => Err(error),
+        };
+        body.drain().await;
+        answered.unwrap_or_else(|error| service.refusal(&error))
+    }
+
+    /// Answers a request that a function made through the Cache API, which needs no binding.
+    pub async fn cache(&self, requester: &Requester, request: Request) -> Response {
+        match self.node.native.member.catalog().tenant(requester.tenant) {
+            Some(tenant) => self.get::<Cache>().binding(tenant, request).await,
+            None => Error::no_route().in_status_line(),
+        }
+    }
+
+    /// What a binding leads to, if that still exists and is the requester's.
+    fn resource(&self, requester: &Requester, binding: &Binding) -> Result<Resource> {
+        let catalog = self.node.native.member.catalog();
+        let namespace = catalog.bound(&requester.version, binding).filter(|it| it.tenant == requester.tenant);
+        let (tenant, namespace) = catalog.tenant(requester.tenant).zip(namespace).ok_or(Refusal::Deleted)?;
+        Ok(Resource { tenant: tenant.clone(), namespace: namespace.clone() })
+    }
+
+    pub(crate) fn find(&self, is_wanted: impl Fn(&Definition) -> bool) -> Option<&dyn Service> {
+        Some(&*self.all[crate::definitions().position(is_wanted)?])
+    }
+
+    fn get<S: Service>(&self) -> &S {
+        self.all.iter().find_map(|service| (&**service as &dyn Any).downcast_ref()).expect("it is listed")
+    }
+}
