@@ -55,8 +55,8 @@ async fn a_node_that_is_cut_from_one_peer_opens_sockets_to_its_objects() {
         request.send().await.unwrap().status().as_u16()
     };
     let statuses = join_all((0..40).map(open)).await;
-    assert!(statuses.iter().all(|status| [101, 502].contains(status)), "{statuses:?}");
-    expected_failure("were refused", async { assert!(!statuses.contains(&502), "some were refused") }).await;
+    assert!(statuses.iter().all(|status| [101, 500].contains(status)), "{statuses:?}");
+    expected_failure("were refused", async { assert!(!statuses.contains(&500), "some were refused") }).await;
 }
 
 /// It takes requests until the leader has drained it, and their calls to other nodes then have no way there.

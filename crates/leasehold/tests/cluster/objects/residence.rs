@@ -1,3 +1,4 @@
+use std::num::NonZero;
 use std::{os::unix::fs::FileExt, time::Duration};
 
 use leasehold_testbed::Dev;
@@ -151,7 +152,10 @@ async fn call_past_the_budget() -> (Value, usize) {
     let app = cluster.deploy(things(2).again()).await;
 
     let answer = app.get("/stored/hogging/100").await.json();
-    (answer, cluster.logs().matches("an object process did not start").count())
+    // A thread of its own writes the log, so the line may come after the answer.
+    let failed_starts =
+        async || NonZero::new(cluster.logs().matches("an object process did not start").count());
+    (answer, eventually("the failed start is logged", failed_starts).await.get())
 }
 
 #[tokio::test]
