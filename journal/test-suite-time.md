@@ -1,0 +1,70 @@
+# Running the whole suite in 15 minutes
+
+## The problem
+
+`.ci/run` took 28 minutes on 32 cores, and had refused three submissions for one test each. Each time that a timed test missed its limit beside
+others, it had been given more room. In the end a fault test reserved 8 cores, eleven reserved 16, and five ran alone.
+
+## What the tests really use
+
+We ran the suite under a wrapper that collected the CPU time of each test's whole family of processes. The machine was busy with builds, so the
+wall times are high.
+
+| Tests | Count | Wall, s | CPU, s | Cores in use | Cores reserved |
+| --- | --- | --- | --- | --- | --- |
+| Ordinary, on a cluster | 444 | 5,367 | 2,722 | 0.5 | 2 |
+| Timed, with little load | 22 | 466 | 244 | 0.5 | 4 |
+| Fault tests under checked load | 14 were measured | 21 to 101 each | 45 to 181 each | 1.4 to 2.3 | 8 to 32 |
+| The simulation, without the search for flaws | 79 | 1,600 | 1,790 | 1.1 | 1 |
+| All others | 605 | 535 | 274 | 0.5 | 1 |
+
+So the time went to reservations, which were four or more times the use. They had grown for two reasons:
+
+- **nextest counts threads, but keeps no tests apart.** Each process saw 32 cores, started 32 threads, and burst onto its neighbours' cores.
+- **MinIO called `sync(2)` on each put** (`MINIO_FS_OSYNC=on`). That visits every file system of the machine, and each sandbox mounts one. It
+  did so even with its data in memory. An earlier profile had it at 85% of MinIO's samples beside other clusters.
+
+## What we did
+
+| Change | Why |
+| --- | --- |
+| Every test's store is in memory, with no `sync` | The proxy that makes it as slow as a disk was there already, for the fault tests |
+| A timed test is confined to 2, 4 or 8 cores that no other timed test has | `xtask lane` is nextest's target runner. It holds each core by a lock on a file |
+| An ordinary test counts as one thread | It uses half a core |
+| The simulation runs at the lowest priority, six tests at a time | It is on simulated time, so it can take what the waiting tests leave |
+| The search for flaws is one test for each flaw | It took five minutes on four threads. The seeds and their order are the same |
+| Clippy, the other linters and the last release's build run at the lowest priority, from the moment xtask is linked | The build's last minute leaves cores idle |
+| Long tests start first in their phase | In the first run, three tests ran alone for the last minute |
+
+No limit, load or seed changed. The changes were made together, and a run takes the whole machine, so we have no figure for each by itself.
+
+The first run took 905 s, with nothing cached but downloads:
+
+| Phase | Seconds | CPU in use |
+| --- | --- | --- |
+| Build; Clippy and the last release's build begin | 190 | 40 to 100% |
+| Ordinary tests and the simulation; the rest of those two | 220 | 98% for most of it |
+| Timed tests | 425 | 25 to 55% |
+| The last three, alone | 70 | Under 20% |
+
+## What we did not do
+
+- **The simulation beside the timed tests,** where half of the CPU is idle. It would save about a minute and a half, but the lanes would no longer be
+  their tests' own. A trial of 32 timed tests beside builds at a load of 75 failed three, all of which passed in the first quiet run.
+- **Trying each flaw's last catching seed first.** Any change to the code changes what a seed does, so the list would go stale without anyone noticing.
+- **nextest's wrapper scripts,** which would confine tests under a plain `cargo nextest run` too. They are experimental.
+- **A fixed lane for each of nextest's slots.** It needs no locks, but gives every test the same width.
+
+## Wrong guesses
+
+- We took `nice` for enough to keep builds away from tests on a shared machine. With the kernel's autogroups it orders only the processes of one
+  terminal, and fault tests stalled for 48 s beside builds from another. Within one run it is enough.
+- We first gave the hand-over tests four cores, like the other fault tests. One failed in that busy trial, and they had run alone before, so they have eight.
+  We did not try four on a quiet machine.
+- The first version of this change lost the opening lines of `.ci/run`, `set -eu` among them. A model reader of the change found it before any run.
+
+## Failures that the denser run showed
+
+| Test | Cause |
+| --- | --- |
+| `a_stored_object_whose_process_cannot_start` | It read the node's log right after an answer. A thread of its own writes the log, so the line can come later. The test now waits for the line |
