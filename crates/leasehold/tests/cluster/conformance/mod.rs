@@ -6,10 +6,11 @@ use std::{fs, time::Duration};
 
 use futures::future::join_all;
 use leasehold_api::service::Written;
-use leasehold_model::{NamespaceId, service::PlatformBinding};
+use leasehold_model::{Format, NamespaceId, service::PlatformBinding};
 use leasehold_runtime::config::Wiring;
 use leasehold_testbed::{
-    Fleet, Minio, Reply, Scratch, Script, client, eventually, printed, reqwest::Method, succeeds,
+    Fleet, Launch, Minio, Reply, Scratch, Script, client, eventually, printed, reqwest::Method, succeeds,
+    tools,
 };
 use serde_json::{Value, json};
 
@@ -20,10 +21,14 @@ use crate::data::backups::{cluster_on, offline};
 const MARK: &str = "confirmed";
 
 /// A fleet whose tenant `owner` has written [`MARK`] through every service.
-async fn marked() -> (Fleet, Tenant, Vec<Probe>) {
+async fn marked() -> (Tenant, Fleet, Vec<Probe>) {
     let (fleet, probes) = (Fleet::start(1, 2).await, Probe::all());
-    let owner = Tenant::of(&fleet, "owner").await;
-    let mark = async |probe: &Probe| {
+    (mark(&fleet, &probes).await, fleet, probes)
+}
+
+async fn mark(fleet: &Fleet, probes: &[Probe]) -> Tenant {
+    let owner = Tenant::of(fleet, "owner").await;
+    let each = async |probe: &Probe| {
         probe.deploy(&owner).await;
         probe.write(&owner, MARK).await;
         if probe.saves() {
@@ -31,8 +36,8 @@ async fn marked() -> (Fleet, Tenant, Vec<Probe>) {
             eventually(&format!("{} has an object in the bucket", probe.name), is_saved).await;
         }
     };
-    join_all(probes.iter().map(mark)).await;
-    (fleet, owner, probes)
+    join_all(probes.iter().map(each)).await;
+    owner
 }
 
 /// The id of the namespace of the owner's objects, if the bucket has any.
@@ -77,14 +82,29 @@ async fn replace_nodes(fleet: &mut Fleet) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_service_outlives_its_nodes() {
-    let (mut fleet, _, probes) = marked().await;
+    let (_, mut fleet, probes) = marked().await;
     replace_nodes(&mut fleet).await;
     check_survivors(&fleet, (&fleet.minio, &fleet.minio.url()), &probes).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_last_release_serves_what_a_new_node_made_of_every_service_that_it_has() {
+    let mut fleet = Fleet::empty(Minio::start().await);
+    fleet.binary = tools::last_release();
+    fleet.replenish(1, 1).await;
+    fleet.binary = tools::leasehold();
+    // The API's requests go to the last node that lives.
+    fleet.add_node(Launch::default()).await.ready().await;
+    let mut probes = Probe::all();
+    probes.retain(|probe| probe.service.offer.format < Format::NEWEST);
+    mark(&fleet, &probes).await;
+    fleet.nodes[1].destroy();
+    check_survivors(&fleet, (&fleet.minio, &fleet.minio.url()), &probes).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_service_is_restored_from_a_backup() {
-    let (fleet, _, probes) = marked().await;
+    let (_, fleet, probes) = marked().await;
     let minio = &fleet.minio;
     let (place, copy) = (minio.add_bucket("backups"), minio.add_bucket("copy"));
     succeeds(offline(minio, &["backup", &place]).await, "Backup 1");
@@ -96,7 +116,7 @@ async fn every_service_is_restored_from_a_backup() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_service_forgets_what_is_deleted_and_erases_it_even_after_a_failover() {
-    let (mut fleet, owner, probes) = marked().await;
+    let (owner, mut fleet, probes) = marked().await;
     let mut ids = Vec::new();
     for probe in &probes {
         let Some(of) = probe.service.offer.resource else { continue };
@@ -136,7 +156,7 @@ async fn has_nothing(probe: &Probe, tenant: &Tenant) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_service_lets_one_tenant_reach_another() {
-    let (fleet, owner, probes) = marked().await;
+    let (owner, fleet, probes) = marked().await;
     let stranger = Tenant::of(&fleet, "stranger").await;
     let check = async |probe: &Probe| {
         let id = saved(&fleet.minio, &fleet.minio.url(), probe).await.unwrap_or_default();
