@@ -36,9 +36,13 @@ pub fn hash(token: &str) -> Digest {
     Digest(Sha256::digest(token).into())
 }
 
+/// Where Wrangler puts `CLOUDFLARE_API_KEY`, which it prefers to a token if it has an e-mail address too.
+const GLOBAL_KEY: &str = "x-auth-key";
+
 pub fn bearer(headers: &HeaderMap) -> &str {
-    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    value.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default().trim()
+    let text = |name| headers.get(name)?.to_str().ok();
+    let token = text("authorization").and_then(|value| value.strip_prefix("Bearer "));
+    token.or(text(GLOBAL_KEY)).unwrap_or_default().trim()
 }
 
 fn unauthenticated() -> ApiError {
@@ -129,7 +133,13 @@ impl Api {
         } else if digest == hash(&self.secret.operator_token()) {
             return Ok((Caller::Operator, Expiry::NEVER));
         } else {
-            self.redeem(token).map(|(DeployGrant(tenant), expiry)| (Caller::Grant(tenant), expiry))?
+            let (DeployGrant(tenant), expiry) = self.redeem(token).map_err(|mut refusal| {
+                if headers.contains_key(GLOBAL_KEY) {
+                    refusal.message += ". CLOUDFLARE_API_KEY was sent in its place: take that out of the environment, or of .env";
+                }
+                refusal
+            })?;
+            (Caller::Grant(tenant), expiry)
         };
         caller.tenant(&catalog, "").map(|_| (caller, expiry))
     }

@@ -136,6 +136,8 @@ async fn deploy(
         // For Cloudflare's SDK, which a build or OpenNext may use with the same token.
         ("CLOUDFLARE_BASE_URL", cluster.api_url.as_str()),
         ("CLOUDFLARE_API_TOKEN", &token),
+        // Wrangler would prefer a global key from `.env`, which fills any variable that is unset or empty.
+        ("CLOUDFLARE_API_KEY", &token),
         ("CLOUDFLARE_ACCOUNT_ID", &account_id.to_string()),
     ]);
     let status = command.status().await.context("cannot run node, which Wrangler needs")?;

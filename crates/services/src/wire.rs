@@ -13,6 +13,7 @@ use http::{HeaderMap, StatusCode, Uri};
 use hyper::ext::ReasonPhrase;
 use leasehold_api::ApiError;
 use leasehold_model::Share;
+use leasehold_model::json::from_javascript;
 use leasehold_native::Failure;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
@@ -185,7 +186,7 @@ impl Incoming {
     }
 
     pub async fn json<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T> {
-        serde_json::from_slice(&self.read_all(limit).await?)
+        from_javascript(&self.read_all(limit).await?)
             .map_err(|error| Error::bad(format!("Invalid JSON: {error}")))
     }
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use leasehold_model::{
     NamespaceId,
     catalog::{Catalog, Detail},
+    json::from_javascript,
     service::PlatformBinding,
     version::{Binding, Version},
 };
@@ -182,9 +183,9 @@ pub fn describe(offers: Offers, catalog: &Catalog, version: &Version) -> Vec<Val
         let namespace = catalog.bound(version, binding);
         let mut shown = match binding {
             Binding::Text(text) => json!({ "text": text }),
-            Binding::Json(text) => json!({ "json": serde_json::from_str::<Value>(text).ok() }),
+            Binding::Json(text) => json!({ "json": from_javascript::<Value>(text.as_bytes()).ok() }),
             Binding::Service { function, entrypoint, props } => {
-                let props = props.as_deref().and_then(|text| serde_json::from_str::<Value>(text).ok());
+                let props = props.as_deref().and_then(|text| from_javascript::<Value>(text.as_bytes()).ok());
                 json!({ "service": function, "entrypoint": entrypoint, "props": props })
             }
             Binding::DurableObject(_) => {

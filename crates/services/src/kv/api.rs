@@ -8,6 +8,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::{Method, StatusCode, request::Parts};
+use leasehold_model::json::from_javascript;
 use serde::{
     Deserialize, Serialize,
     de::{DeserializeOwned, IgnoredAny},
@@ -167,7 +168,7 @@ fn bulk<T: DeserializeOwned>(json: &[u8]) -> Result<(Vec<T>, Response)> {
         return Err(Error::too_large(format!("A bulk request takes at most {BULK_WRITES} keys.")));
     }
     let done = envelope(json!({"successful_key_count": count, "unsuccessful_keys": []}));
-    Ok((serde_json::from_slice(json).map_err(invalid)?, done))
+    Ok((from_javascript(json).map_err(invalid)?, done))
 }
 
 /// The body of any bulk request.

@@ -8,6 +8,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use http::{HeaderValue, Method, StatusCode, request::Parts};
 use leasehold_model::catalog::{Namespace, Tenant};
+use leasehold_model::json::from_javascript;
 use leasehold_runtime::Format;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{json, value::RawValue};
@@ -69,7 +70,7 @@ impl ApiMessage {
         let format = self.content_type.unwrap_or(Format::Json);
         let body = match format {
             Format::Json => self.body.get().to_owned(),
-            Format::Text => serde_json::from_str(self.body.get())
+            Format::Text => from_javascript(self.body.get().as_bytes())
                 .map_err(|_| Error::bad("A text body must be a string."))?,
             Format::Bytes | Format::V8 => return Err(Error::bad("content_type must be json or text.")),
         };

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use leasehold_model::json::from_javascript;
 use leasehold_model::version::Binding;
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
@@ -96,7 +97,7 @@ pub fn parse(offers: Offers, name: &str, written: &RawValue, form: &mut Form) ->
     // The tenant's own JSON stays as it was written: reading it would sort its keys and round its numbers.
     let texts: BTreeMap<String, &RawValue> = serde_json::from_str(written.get()).map_err(malformed)?;
     let verbatim = |field| texts.get(field).map(|text| text.get().to_owned());
-    binding.fields = serde_json::from_str(written.get()).map_err(malformed)?;
+    binding.fields = from_javascript(written.get().as_bytes()).map_err(malformed)?;
     let kind = binding.short(binding.fields.get("type").and_then(Value::as_str).unwrap_or_default())?;
     binding.fields.retain(|field, value| matters(&kind, field, value));
     if let Some((offer, of)) = offers.binding(&kind) {

@@ -48,6 +48,7 @@ async fn only_dev_uses_local_secrets_and_a_deploy_names_what_has_no_effect() {
     let project = Scratch::with_files(&[
         ("wrangler.json", config),
         ("index.js", &answering("`${env.KEY} ${env.MODE}`")),
+        (".env", "CLOUDFLARE_EMAIL=me@example.com\nCLOUDFLARE_API_KEY=old\n"),
         (".dev.vars", &with_mark_and_crlf("KEY=\"clé # 1\"\n# A comment\nMODE=local\n")),
     ]);
     let cluster = Dev::nodes(1).arg(project.path()).start().await;

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use super::{Project, on_both_releases};
 
 on_both_releases!(
+    half_of_an_emoji_is_no_reason_to_refuse_a_file,
     kv_keys_and_bulk,
     r2_objects_and_bulk,
     d1_migrations_import_and_export,
@@ -177,4 +178,17 @@ async fn queues_pause_and_purge(project: Project) {
         .await,
         "kept"
     );
+}
+
+async fn half_of_an_emoji_is_no_reason_to_refuse_a_file(project: Project) {
+    project.run("kv namespace create titles").await;
+    let id = project.json("kv namespace list").await[0]["id"].as_str().unwrap().to_owned();
+    project.folder.write("bulk.json", r#"[{ "key": "k", "value": "Party \ud83c" }]"#);
+    project.run(&format!("kv bulk put bulk.json --remote --namespace-id {id}")).await;
+    let config = r#"{ "name": "shop", "main": "index.js", "compatibility_date": "2026-01-01",
+        "vars": { "SHOW": { "title": "\ud83c" } }, "kv_namespaces": [{ "binding": "KV", "id": "ID" }] }"#;
+    project.folder.write("wrangler.json", config.replace("ID", &id));
+    project.answer("[await env.KV.get('k'), env.SHOW.title.charCodeAt(0).toString(16)]");
+    project.run("deploy").await;
+    assert_eq!(project.served("shop").await, "Party \u{fffd},d83c");
 }

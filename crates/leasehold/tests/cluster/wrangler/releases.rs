@@ -37,6 +37,9 @@ async fn environments_and_modules(project: Project) {
     project.run("deploy").await;
     assert_eq!(project.served("shop").await, "live");
     assert!(project.run("whoami").await.contains(&project.account.account_id));
+
+    project.folder.write(".env", "CLOUDFLARE_EMAIL=me@example.com\nCLOUDFLARE_API_KEY=old\n");
+    project.refused("deploy", "CLOUDFLARE_API_KEY was sent in its place").await;
 }
 
 async fn versions_and_rollback(project: Project) {
