@@ -1,6 +1,6 @@
 # A field that nothing reads is a warning
 
-Release 0.3.0 warned of five settings from a list. A model tester who moved real projects in found four more that were accepted in silence, and Wrangler adds some each month.
+Release 0.3.0 warned of five settings from a list. A model tester who moved real projects in found four more that were accepted in silence.
 
 | Option | Result |
 | --- | --- |

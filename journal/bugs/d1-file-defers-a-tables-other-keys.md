@@ -6,6 +6,6 @@
 
 **Cause.** SQLite doesn't say which keys are deferred, so [the check for this](d1-file-adopts-children.md) skipped every table whose definition said `INITIALLY DEFERRED` anywhere.
 
-**Fix.** `isDeferred` in `glue/keys.js` reads the definition's tokens, and answers for one key.
+**Fix.** `deferrals` in `glue/keys.js` reads the definition's tokens, and answers for each key.
 
 **Test.** `a_file_that_turns_keys_back_on_defers_only_the_keys_that_say_so`, which has SQLite judge each case too. We didn't run the random files again. The other kinds that they showed are [still open](d1-file-adopts-children.md).
