@@ -148,6 +148,13 @@ async fn check(bucket: &Path, written: u64) {
     assert_eq!(stocked(&fleet.app("shop")).await, all(0..11));
     assert_eq!(fleet.app("site").get("/a.txt").await.ok().text(), "hi");
 
+    // The bucket's coordinator and most of its nodes may be missing, which only the operator can tell from a cut.
+    let takes_changes = async || {
+        let status = fleet.status().await;
+        let Some(old) = status["awaited"]["coordinators"][0].as_str() else { return Some(()) };
+        fleet.run(&["declare-dead", old]).await.status.success().then_some(())
+    };
+    eventually("changes wait for nobody", takes_changes).await;
     let account = fleet.account().await;
     let queues = api_result(account.request(&client(), Method::GET, "/queues")).await.unwrap();
     let consumers = format!("/queues/{}/consumers", queues[0]["queue_id"].as_str().unwrap());
