@@ -20,18 +20,41 @@ losses do. The last step names the epochs that the first one saw, so it lifts no
 
 ## Which state wins
 
-No step carries a time, and merges drop those in between, so a readable state and a backup's can't be ordered. A backup therefore fills only objects of which nothing is left. That destroys
-nothing: `revert --name` can still put the backup over a readable state, and the reverse can't be done. The price is that an object whose deletion has left no trace comes back, in the shards that were hit.
+No step carries a time, and merges drop those in between, so at first a backup filled only objects of which nothing was left. A model tester then
+[got states older than the backup](bugs/accepted-loss-older-than-backup.md) in two ways. Each turned out to have its own evidence of order:
+
+| What is left | The backup wins if | Why that shows it |
+| --- | --- | --- |
+| The estate from which a dead owner had adopted the shard | It has the shard as of that owner's epoch or a later one | That estate ends where the epoch begins. A restored cluster counts epochs anew, so its original's backups show nothing |
+| The start of the history of an object that is known to be hit | That start's checksum ends one of the backup's earlier steps | Merges only remove steps, so every step that is left from before a backup is a step in it |
+
+Otherwise the readable state stays: `revert --name` can still put the backup over it, and the reverse can't be done. What was ruled out:
+
+| Option | Why not |
+| --- | --- |
+| The backup always wins | A lost last segment bars whole shards, and would cost a day of readable writes |
+| Compare checksums in every barred shard | An object can return to an earlier state, byte for byte. One that lost nothing would be wound back. For one that is known to be hit, both candidates are out of date anyway |
+| Compare the names of packs | A merge, or the copy to a new log bucket half a minute after adoption, changes them |
+| Compare files' ages | A merge makes a new file of old state |
+
+So one gap stays. If a pack is lost and its node then goes too, nobody knows which objects it had, and one with no later write keeps the state from before that pack.
+There are two prices. An object whose deletion has left no trace comes back, in the shards that were hit. And the earlier estate is let go before the backup's packs have been read,
+so if those are damaged, the shard gets an older backup's state.
 
 A KV or R2 partition is put back whole, which `revert` avoids because a deletion of its bodies may be under way. Here its only owner is gone. The bodies that the cluster has deleted since are
 copied first. Those written after the backup stay until their namespace is deleted.
 
 ## Who must say that there is no backup
 
-`--yes` alone still accepts the loss of objects that are known by name, since `verify` lists them and they can be reverted while they are barred. It refuses shards that are lost whole.
+At first `--yes` alone refused only shards that are lost whole, since `verify` lists other objects by name. But a node that outlives its store knows every object by name, and so
+served a whole region as empty. Now any object with nothing left needs `--backup` or `--no-backup`. Only isolating finds those, so that refusal comes after it, with the bars in place.
+
+Isolating covers just the shards that the survey showed. One that is hit in between has had neither the operator's word nor a look at the backups' epochs.
 
 ## A backup during the outage
 
 A backup asks each log bucket once, as it first needs it, and waits 30 s for an answer. What lies in one that gives none counts as damaged, so the copy bars it, nothing is pruned, and
 `accept-loss` goes on to an older backup for just those shards. Judging a bucket only after a read had failed was dropped: 128 reads of a dead bucket fill the queue, and those of
 healthy ones time out behind them. So an outage that begins in mid-run still fails that run, and the next reuses what it had copied.
+
+Such backups don't count towards `--keep`. Otherwise the first whole one after a long outage would delete every earlier copy of that region.

@@ -1,15 +1,15 @@
 //! Reads from a backup the objects that a running cluster has lost.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::BucketError;
-use leasehold_model::{Kind, NamespaceId, ObjectKey, ShardId};
+use leasehold_model::{Epoch, Kind, NamespaceId, ObjectKey, ShardId};
 use leasehold_services::{Layout, StoredPartition};
-use leasehold_storage::{Fault, Finding, ObjectInfo, Portion};
+use leasehold_storage::{Fault, Finding, ObjectInfo, Portion, Remains};
 use parking_lot::Mutex;
 
 use crate::{
@@ -22,26 +22,35 @@ const KEYS_AT_ONCE: usize = 1000;
 const QUESTIONS_AT_ONCE: usize = 16;
 
 impl Source {
-    /// Gives `send` the files of each object in `shards` that the `cluster` has lost, which `lost` picks from a shard's keys.
+    /// The epoch that each wanted shard had when this backup took it, unless any of it was lost by then.
+    pub async fn copied_epochs(
+        &self,
+        wanted: impl Fn(ShardId) -> bool,
+    ) -> Result<BTreeMap<ShardId, Epoch>, Fault> {
+        self.archive.copied_epochs(wanted).await
+    }
+
+    /// Gives `send` the files of each object in `shards` of which this backup has more than the `cluster`, and what
+    /// remains of it there. `lost` picks those that were hit from a shard's keys.
     /// Returns the shards for which this backup fell short, and why.
     pub async fn put_back(
         &self,
         cluster: &Self,
         shards: &BTreeSet<ShardId>,
         folder: &Path,
-        lost: impl AsyncFn(ShardId, Vec<ObjectKey>) -> Result<Vec<ObjectKey>, Fault>,
-        send: impl AsyncFn(ObjectInfo, Vec<PathBuf>) -> Result<(), Fault>,
+        lost: impl AsyncFn(ShardId, Vec<ObjectKey>) -> Result<Vec<(ObjectKey, Remains)>, Fault>,
+        send: impl AsyncFn(ObjectInfo, Vec<PathBuf>, Remains) -> Result<(), Fault>,
     ) -> Result<(BTreeSet<ShardId>, Vec<Finding>), Fault> {
         let short = Mutex::new(BTreeSet::new());
         let stem = |key: &ObjectKey| Some(folder.join(format!("{}-{}", key.namespace, key.id)));
-        let deliver = async |object: ObjectInfo, paths: Vec<PathBuf>| {
+        let deliver = async |object: ObjectInfo, paths: Vec<PathBuf>, remains| {
             let sent = async {
                 if Layout::is_table(object.key.kind)
                     && let [partition] = &paths[..]
                 {
                     self.put_back_bodies(cluster, partition, object.key.namespace).await?;
                 }
-                send(object, paths.clone()).await
+                send(object, paths.clone(), remains).await
             };
             let sent = sent.await;
             paths.iter().for_each(|path| drop(std::fs::remove_file(path)));
@@ -54,9 +63,17 @@ impl Source {
                 let keys = Vec::from_iter(keys.into_iter().filter(|key| key.kind != Kind::CRON));
                 questions.extend(keys.chunks(KEYS_AT_ONCE).map(|keys| (shard, keys.to_vec())));
             }
-            let answers = stream::iter(questions).map(|(shard, keys)| lost(shard, keys));
-            let wanted = BTreeSet::from_iter(answers.buffer_unordered(QUESTIONS_AT_ONCE).try_concat().await?);
-            let problems = portion.rebuild(|key| wanted.contains(key), stem, &deliver).await?;
+            let answers = stream::iter(questions).map(async |(shard, keys)| {
+                let mut hit = lost(shard, keys).await?;
+                hit.retain(|(key, remains)| portion.improves_on(shard, *key, *remains));
+                Ok::<_, Fault>(hit)
+            });
+            let wanted = BTreeMap::from_iter(answers.buffer_unordered(QUESTIONS_AT_ONCE).try_concat().await?);
+            let deliver = async |object: ObjectInfo, paths| {
+                let remains = wanted[&object.key];
+                deliver(object, paths, remains).await
+            };
+            let problems = portion.rebuild(|key| wanted.contains_key(key), stem, deliver).await?;
             short.lock().extend(problems.iter().map(|(shard, _)| *shard));
             Ok(problems)
         };

@@ -264,7 +264,7 @@ impl Repository {
         Ok(patiently(|| self.bucket.put(&key, finished.clone())).await?)
     }
 
-    /// Keeps so many backups, from `newest` down, and deletes what only older runs need. Returns
+    /// Keeps so many whole backups, from `newest` down, with any others between them, and deletes what only older runs need. Returns
     /// how many backups went.
     ///
     /// Later runs share older files only by way of `newest`. If one has pruned that already, nothing here
@@ -280,7 +280,8 @@ impl Repository {
                 let backup =
                     Backup::decode(&record).with_context(|| format!("cannot read backup {oldest}"))?;
                 needed.extend(backup.files.iter().map(|(key, file)| file.key(key)));
-                kept += 1;
+                // One that lacks a region, say, must not push out the last that have it.
+                kept += u64::from(backup.problems.is_empty());
             } else if oldest == newest {
                 return Ok(0);
             }
@@ -338,6 +339,18 @@ mod tests {
         assert_eq!(left, ["files/0000000001/shared", "files/0000000003/new"]);
         assert!(repository.finish(&backup(paused, &[("old", 1)])).await.is_err());
         assert_eq!(repository.numbers().await.unwrap(), [3]);
+    }
+
+    #[tokio::test]
+    async fn backups_that_lack_something_do_not_count_among_those_to_keep() {
+        let repository = Repository::create(Bucket::in_memory()).await.unwrap();
+        for is_whole in [true, true, false, false, true] {
+            let mut backup = backup(repository.begin().await.unwrap().number, &[]);
+            backup.problems.extend((!is_whole).then(|| "a region is left out".into()));
+            repository.finish(&backup).await.unwrap();
+        }
+        repository.prune(5, 2).await.unwrap();
+        assert_eq!(repository.numbers().await.unwrap(), [2, 3, 4, 5]);
     }
 
     #[tokio::test]

@@ -11,6 +11,7 @@ use std::{
 };
 
 use leasehold_model::{Epoch, ShardId, flaw};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Fault,
@@ -34,6 +35,15 @@ impl Frozen {
             (place, chain)
         })
     }
+}
+
+/// What is left of an object that has lost writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Remains {
+    /// Not even its deletion.
+    Nothing,
+    /// The state with this checksum, which was not its last.
+    Earlier([u8; 8]),
 }
 
 #[derive(Default)]
@@ -117,13 +127,16 @@ impl Holdings {
         }
     }
 
-    pub fn check_loss(&self, (shard, key): &Place) -> Result<(), Fault> {
+    fn losses_of(&self, (shard, key): &Place) -> impl Iterator<Item = &Loss> {
         let losses = &self.manifest.losses;
-        let mut in_shard = losses[losses.partition_point(|loss| loss.shard < *shard)..]
+        let in_shard = losses[losses.partition_point(|loss| loss.shard < *shard)..]
             .iter()
             .take_while(|loss| loss.shard == *shard);
-        let loss = in_shard.find(|loss| loss.object.is_none_or(|object| object == Fingerprint::of(key)));
-        loss.map_or(Ok(()), |loss| Err(Fault::Damaged(loss.cause.clone())))
+        in_shard.filter(|loss| loss.object.is_none_or(|object| object == Fingerprint::of(key)))
+    }
+
+    pub fn check_loss(&self, place: &Place) -> Result<(), Fault> {
+        self.losses_of(place).next().map_or(Ok(()), |loss| Err(Fault::Damaged(loss.cause.clone())))
     }
 
     /// Puts what is left of a pack in its place, and bars the `lost` objects that need it. One checkpoint has both.
@@ -143,10 +156,14 @@ impl Holdings {
         self.replace(std::slice::from_ref(layer), left);
     }
 
-    /// Whether the object is barred, and no state of it is left, not even its deletion.
-    pub fn has_lost(&self, place: &Place) -> bool {
+    /// `None` if the object isn't barred, or has a state that may be its latest.
+    pub fn remains(&self, place: &Place) -> Option<Remains> {
         let chain = self.chain(place);
-        (self.check_loss(place).is_err() || chain.has_gap()) && chain.before_gap().finished().is_empty()
+        let is_hit = chain.has_gap() || self.losses_of(place).any(|loss| loss.object.is_some());
+        match chain.before_gap().finished().last() {
+            Some(last) => is_hit.then_some(Remains::Earlier(last.step.after.checksum.0)),
+            None => (is_hit || self.check_loss(place).is_err()).then_some(Remains::Nothing),
+        }
     }
 
     pub fn chain(&self, place: &Place) -> Chain {

@@ -24,6 +24,7 @@ mod restore;
 pub use change::{Change, Sighting};
 pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
 pub use format::{MAX_FILE_BYTES, PAGE_BYTES};
+pub use holdings::Remains;
 pub use node::{
     Barred, DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage,
 };

@@ -3,15 +3,18 @@
 //! Nothing that was hit serves until the last step, which names the epochs that the first one saw. So a run that
 //! is cut short, or that a failover overtakes, leaves objects barred and never empty, and the next run finishes it.
 
-use std::{cell::Cell, collections::BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use axum::http::Method;
 use leasehold_api::Client;
 use leasehold_backup::{Repository, Source};
 use leasehold_bucket::BucketUrl;
 use leasehold_control::Span;
-use leasehold_model::ShardId;
+use leasehold_model::{Epoch, ShardId};
 use leasehold_storage::{Fault, ObjectInfo};
 use serde_json::json;
 
@@ -33,13 +36,13 @@ pub struct Arguments {
     /// Confirm that those objects may lack writes that clients were told had succeeded
     #[arg(long, required = true)]
     yes: bool,
-    /// First put back each object of which nothing is left, from the newest backup here that has it
+    /// First put back each object that has lost more than a backup has, from the newest backup here that has it
     #[arg(long, value_name = "PLACE", requires = "bucket")]
     backup: Option<Place>,
     /// Use no backup that is newer than this one
     #[arg(long, requires = "backup")]
     number: Option<u64>,
-    /// Say that there is no backup, so that lost shards may serve empty
+    /// Say that there is no backup, so that what is lost may serve empty
     #[arg(long, conflicts_with = "backup")]
     no_backup: bool,
     /// With --backup: the cluster's control bucket, where large KV values and R2 bodies are put back
@@ -59,16 +62,22 @@ pub async fn run(Arguments { target, backup, number, no_backup, bucket, .. }: Ar
         Some((place, bucket)) => Some(Backups::open(&client, &place, number, &bucket).await?),
         None => None,
     };
-    let ensure_said = |Losses { whole, .. }: &Losses| {
-        ensure!(
-            *whole == 0 || no_backup || backups.is_some(),
-            "{whole} shards are lost whole, and their objects might serve empty. Name your backups with \
-             --backup PLACE, or say --no-backup"
-        );
-        Ok(())
+    let ensure_said = |losses: &Losses| {
+        let lost = match losses {
+            _ if no_backup || backups.is_some() => return Ok(()),
+            Losses { whole: 0, emptied: 0, .. } => return Ok(()),
+            Losses { whole: 0, emptied, .. } => format!("{emptied} objects have nothing left, and would"),
+            Losses { whole, .. } => format!("{whole} shards are lost whole, and their objects might"),
+        };
+        bail!("{lost} serve empty. Name your backups with --backup PLACE, or say --no-backup")
     };
-    ensure_said(&step(Step::Survey).await?)?;
-    let isolated = step(Step::Isolate).await?;
+    let survey = step(Step::Survey).await?;
+    ensure_said(&survey)?;
+    let mut surveyed = BTreeMap::from_iter(each_shard(&survey.shards).map(|(shard, _)| (shard, None)));
+    if let Some(backups) = &backups {
+        backups.note_epochs(&mut surveyed).await.context(UNFINISHED)?;
+    }
+    let isolated = step(Step::Isolate(Span::gather_by(surveyed))).await?;
     ensure_said(&isolated)?;
 
     let mut shards = Vec::from_iter(each_shard(&isolated.shards));
@@ -107,6 +116,8 @@ struct Backups {
     /// Newest first.
     numbers: Vec<u64>,
     cluster: Source,
+    /// Whether they are of this very cluster. A restored one counts its epochs anew.
+    are_own: bool,
 }
 
 impl Backups {
@@ -116,7 +127,24 @@ impl Backups {
         let newest = repository.backup(number).await?.number;
         let older = repository.numbers().await?.into_iter().rev().filter(|number| *number < newest);
         let numbers = [newest].into_iter().chain(older).collect();
-        Ok(Self { repository, numbers, cluster: cluster_in(client, bucket).await? })
+        let cluster = cluster_in(client, bucket).await?;
+        let are_own = repository.owner().await? == Source::fingerprint_of(&bucket.open()?).await?;
+        Ok(Self { repository, numbers, cluster, are_own })
+    }
+
+    /// Gives each shard the epoch as of which the newest backup that has it whole does.
+    async fn note_epochs(&self, shards: &mut BTreeMap<ShardId, Option<Epoch>>) -> Result<()> {
+        for number in self.numbers.iter().filter(|_| self.are_own) {
+            let backup = self.repository.backup(Some(*number)).await?;
+            let is_whole = backup.problems.is_empty();
+            let backup = Source::backup(&self.repository, backup);
+            let copied = backup.copied_epochs(|shard| shards.get(&shard) == Some(&None)).await?;
+            shards.extend(copied.into_iter().map(|(shard, epoch)| (shard, Some(epoch))));
+            if is_whole || shards.values().all(Option::is_some) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the shards that no backup has whole. One that was taken after the loss lacks just those that were hit.
@@ -133,9 +161,9 @@ impl Backups {
                 let answer = client.call(Method::POST, &["data", "lost"], json!((shard, keys))).await;
                 answer.map_err(|error| Fault::Unavailable(format!("shard {shard}: {error}")))
             };
-            let send = async |ObjectInfo { shard, key, name, alarm_ms, .. }, paths| {
+            let send = async |ObjectInfo { shard, key, name, alarm_ms, .. }, paths, remains| {
                 let name = name.as_deref().map(str::to_owned);
-                let object = Upload { lost_in: Some(shard), ..Upload::new(key, name, alarm_ms) };
+                let object = Upload { lost_in: Some((shard, remains)), ..Upload::new(key, name, alarm_ms) };
                 let sent = upload(client, object, by_suffix(paths), Default::default()).await;
                 sent.map_err(|error| Fault::Unavailable(format!("object {key}: {error:#}")))?;
                 count.update(|count| count + 1);

@@ -21,7 +21,8 @@ const NODES_AT_ONCE: usize = 16;
 pub enum Step {
     /// Changes nothing.
     Survey,
-    Isolate,
+    /// The shards that the survey found, each with the epoch as of which a backup has it.
+    Isolate(Vec<(Span, Option<Epoch>)>),
     Accept(Vec<(Span, Epoch)>),
 }
 
@@ -31,11 +32,13 @@ pub struct Losses {
     pub shards: Vec<(Span, Epoch)>,
     /// How many of them are barred whole.
     pub whole: usize,
+    /// After [`Step::Isolate`]: how many objects of the others have nothing left.
+    pub emptied: usize,
     /// Whether some shards have no owner, who could tell.
     pub has_orphans: bool,
 }
 
-pub fn each_shard(runs: &[(Span, Epoch)]) -> impl Iterator<Item = (ShardId, Epoch)> {
+pub fn each_shard<T: Copy>(runs: &[(Span, T)]) -> impl Iterator<Item = (ShardId, T)> {
     runs.iter().flat_map(|(span, epoch)| span.shards().map(|shard| (shard, *epoch)))
 }
 
@@ -47,10 +50,11 @@ pub async fn step_everywhere(State(node): State<Imports>, step: Bytes) -> Reply 
     });
     let mut all = Losses::default();
     for answer in asks.buffer_unordered(NODES_AT_ONCE).try_collect::<Vec<_>>().await? {
-        let Losses { shards, whole, has_orphans } =
+        let Losses { shards, whole, emptied, has_orphans } =
             Losses::deserialize(&answer["result"]).map_err(ApiError::unavailable)?;
         all.shards.extend(shards);
         all.whole += whole;
+        all.emptied += emptied;
         all.has_orphans |= has_orphans;
     }
     ok(all)
@@ -62,7 +66,7 @@ pub async fn step_here(State(node): State<Imports>, step: Bytes) -> Reply {
     let has_orphans = node.member.has_orphans();
     let barred = match step {
         Step::Survey => storage.barred().await,
-        Step::Isolate => storage.isolate_losses().await,
+        Step::Isolate(surveyed) => storage.isolate_losses(each_shard(&surveyed).collect()).await,
         Step::Accept(runs) => {
             let own =
                 each_shard(&runs).filter(|(shard, epoch)| storage.serving_epoch(*shard) == Some(*epoch));
@@ -74,11 +78,11 @@ pub async fn step_here(State(node): State<Imports>, step: Bytes) -> Reply {
             storage.barred().await
         }
     };
-    let Barred { shards, whole } = barred.map_err(ApiError::unavailable)?;
-    ok(Losses { shards: Span::gather_by(shards), whole, has_orphans })
+    let Barred { shards, whole, emptied } = barred.map_err(ApiError::unavailable)?;
+    ok(Losses { shards: Span::gather_by(shards), whole, emptied, has_orphans })
 }
 
-/// Those of a shard's objects of which nothing is left, and that have not been deleted.
+/// Those of a shard's objects that a backup may replace, and that have not been deleted, each with what is left of it.
 pub async fn lost(
     State(node): State<Imports>,
     Json((shard, keys)): Json<(ShardId, Vec<ObjectKey>)>,
@@ -102,8 +106,8 @@ pub async fn lost_here(State(node): State<Imports>, body: Bytes) -> Reply {
     lost_in(&node, &storage.map_err(|_| ApiError::unavailable("the shard has moved"))?, shard, keys)
 }
 
-fn lost_in(node: &Imports, storage: &Storage, shard: ShardId, mut keys: Vec<ObjectKey>) -> Reply {
+fn lost_in(node: &Imports, storage: &Storage, shard: ShardId, keys: Vec<ObjectKey>) -> Reply {
     let catalog = node.member.catalog();
-    keys.retain(|key| !catalog.has_deleted(key.kind, key.namespace) && storage.has_lost(shard, *key));
-    ok(keys)
+    let keys = keys.into_iter().filter(|key| !catalog.has_deleted(key.kind, key.namespace));
+    ok(Vec::from_iter(keys.filter_map(|key| Some((key, storage.remains(shard, key)?)))))
 }

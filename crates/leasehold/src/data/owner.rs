@@ -20,7 +20,7 @@ use leasehold_bucket::Bucket;
 use leasehold_member::{Member, Miss, Owner, RouteError};
 use leasehold_model::{Address, Epoch, FunctionId, Kind, ObjectKey, ShardId};
 use leasehold_peer::{Peers, Secret};
-use leasehold_storage::{Change, OpenError, OpenObject, PAGE_BYTES, Storage};
+use leasehold_storage::{Change, OpenError, OpenObject, PAGE_BYTES, Remains, Storage};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
@@ -47,9 +47,9 @@ pub struct Upload {
     pub replace_if_lost: bool,
     /// For `replace`, from the owner's [`Tickets`].
     pub ticket: Option<u64>,
-    /// Without `replace`: write it only if it is barred in this shard, with nothing of it left.
+    /// Without `replace`: write it only if it is barred in this shard, with just this left of it.
     #[serde(default)]
-    pub lost_in: Option<ShardId>,
+    pub lost_in: Option<(ShardId, Remains)>,
     pub index_bytes: u32,
 }
 
@@ -106,7 +106,7 @@ impl Imports {
 
     fn locate(&self, query: &UploadQuery) -> Result<(ShardId, Upload), ApiError> {
         let upload: Upload = serde_json::from_str(&query.upload).map_err(ApiError::invalid)?;
-        Ok((upload.lost_in.map_or_else(|| self.shard_of(upload.key), Ok)?, upload))
+        Ok((upload.lost_in.map_or_else(|| self.shard_of(upload.key), |(shard, _)| Ok(shard))?, upload))
     }
 
     fn shard_of(&self, key: ObjectKey) -> Result<ShardId, ApiError> {
@@ -220,7 +220,7 @@ async fn open(
     }
     // First so as not to disturb its holder, and again since that holder may have written meanwhile.
     let is_free = || match upload.lost_in {
-        Some(_) => storage.has_lost(shard, upload.key),
+        Some((_, remains)) => storage.remains(shard, upload.key) == Some(remains),
         None => upload.replace || storage.describe(shard, upload.key).is_none(),
     };
     if !is_free() {

@@ -26,8 +26,8 @@ pub enum Phase {
     Adopting,
     /// Its state could not be read. Adoption is still being tried.
     Unreadable(Arc<Fault>),
-    /// As above, but an operator has allowed adopting it without what is damaged.
-    Forgiven(Arc<str>),
+    /// As above, but an operator has allowed adopting it without what is damaged. A backup may have it as of an epoch.
+    Forgiven(Arc<str>, Option<Epoch>),
     Serving,
     /// Its objects have been asked back.
     Leaving,
@@ -161,7 +161,7 @@ impl GrantTable {
         match phase {
             Phase::Released(_) | Phase::Discarded => return Some(Err(OpenError::NotHere)),
             Phase::Unreadable(fault) => return Some(Err(Fault::clone(fault).opening(key))),
-            Phase::Adopting | Phase::Forgiven(_) | Phase::Leaving => return None,
+            Phase::Adopting | Phase::Forgiven(..) | Phase::Leaving => return None,
             Phase::Serving if !insist && self.reserved.contains(&place) => return None,
             Phase::Serving => {}
         }

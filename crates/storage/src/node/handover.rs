@@ -60,13 +60,15 @@ impl StorageNode {
             let pause = backoff.next_pause();
             let causes = self.grants.read(|grants| {
                 let cause = |shard: &ShardId| match &grants.shards[shard].phase {
-                    Phase::Forgiven(cause) => Some((*shard, cause.clone())),
+                    Phase::Forgiven(cause, backed_up) => Some((*shard, (cause.clone(), *backed_up))),
                     _ => None,
                 };
                 BTreeMap::from_iter(shards.keys().filter_map(cause))
             });
             let forgiven = causes.keys().copied().collect();
-            let inheriting = inherit_or_mend(&self.files, source.as_ref(), &shards, &forgiven);
+            let backed_up =
+                causes.iter().filter_map(|(shard, (_, epoch))| Some((*shard, (*epoch)?))).collect();
+            let inheriting = inherit_or_mend(&self.files, source.as_ref(), &shards, &forgiven, &backed_up);
             let (parts, faults) = self.testing_the_log(inheriting).await;
             if let (Some(cause), FIRST_RETRY) = (faults.values().next(), pause) {
                 tracing::error!(%cause, shards = faults.len(), "could not adopt some shards; still trying");
@@ -74,7 +76,7 @@ impl StorageNode {
             let pending = self.grants.update(|grants| {
                 let mark = |(shard, fault): (ShardId, Arc<Fault>)| {
                     let phase = grants.phase(shard, shards[&shard]).filter(|phase| phase.is_pending())?;
-                    if !matches!(phase, Phase::Forgiven(_)) {
+                    if !matches!(phase, Phase::Forgiven(..)) {
                         *phase = Phase::Unreadable(fault);
                     }
                     Some((shard, shards[&shard]))
@@ -85,7 +87,7 @@ impl StorageNode {
                 // What is left of a shard serves only once the loss is accepted, so that a backup can be put back first.
                 let hit = causes.iter().filter(|(shard, _)| part.epochs.contains_key(shard));
                 let bars =
-                    hit.map(|(shard, cause)| Loss { shard: *shard, object: None, cause: cause.clone() });
+                    hit.map(|(shard, (cause, _))| Loss { shard: *shard, object: None, cause: cause.clone() });
                 part.losses.extend(bars);
                 self.take_in(part).await;
             }
@@ -212,6 +214,6 @@ impl StorageNode {
 
 impl Phase {
     pub(super) fn is_pending(&self) -> bool {
-        matches!(self, Self::Adopting | Self::Unreadable(_) | Self::Forgiven(_))
+        matches!(self, Self::Adopting | Self::Unreadable(_) | Self::Forgiven(..))
     }
 }

@@ -3,7 +3,7 @@
 //! It takes two steps, and all that was hit stays barred between them, through moves and failovers too:
 //!
 //! 1. [`Storage::isolate_losses`] stops relying on the lost files, which lets barred objects be written.
-//! 2. A backup is put back, if there is one, for each object that [`Storage::has_lost`].
+//! 2. A backup is put back, if there is one, for each object that it has more of than [`Storage::remains`].
 //! 3. [`Storage::accept_losses`] lifts the bars.
 
 use std::{
@@ -21,8 +21,8 @@ use super::{
     grants::{Grant, GrantTable, Hold, Phase},
 };
 use crate::{
-    Change, Deposed, Fault,
-    format::{Epochs, Layer, PART_BYTES, Place, Record},
+    Change, Deposed, Fault, Remains,
+    format::{Epochs, Fingerprint, Layer, Loss, PART_BYTES, Place, Record},
     packs::{Chain, Merge, PackWriter, Walk},
     restore::restore,
 };
@@ -37,6 +37,8 @@ pub struct Barred {
     pub shards: BTreeMap<ShardId, Epoch>,
     /// How many of them are barred whole, since it is not known which objects they had.
     pub whole: usize,
+    /// How many objects of the other shards have nothing left. Only isolating finds that out.
+    pub emptied: usize,
 }
 
 impl Storage {
@@ -47,13 +49,19 @@ impl Storage {
 
     /// Lets go of the files that are lost, and keeps all that they touched barred. They can't be put back after
     /// that, so only an operator asks for it. The result also has the shards whose objects were saved from their holders.
-    pub async fn isolate_losses(&self) -> Result<Barred, Deposed> {
-        self.in_turn(|node| async move { node.isolate_losses().await }).await
+    ///
+    /// `surveyed` has the [barred](Self::barred) shards that the operator knows of, each with the epoch as of which a
+    /// backup has it. Any other that can't be adopted is left as it is, and is not in the result.
+    pub async fn isolate_losses(
+        &self,
+        surveyed: BTreeMap<ShardId, Option<Epoch>>,
+    ) -> Result<Barred, Deposed> {
+        self.in_turn(|node| async move { node.isolate_losses(surveyed).await }).await
     }
 
-    /// Whether the object is barred with no state of it left, so that a backup's would overwrite nothing.
-    pub fn has_lost(&self, shard: ShardId, key: ObjectKey) -> bool {
-        self.serving_epoch(shard).is_some() && self.node.holdings.read().has_lost(&(shard, key))
+    /// What a backup would overwrite. `None` if it must not, since the object isn't barred or may have its latest state.
+    pub fn remains(&self, shard: ShardId, key: ObjectKey) -> Option<Remains> {
+        self.serving_epoch(shard).and_then(|_| self.node.holdings.read().remains(&(shard, key)))
     }
 
     /// Serves these isolated shards again, from what can still be read. Those that have changed hands since stay barred.
@@ -80,7 +88,7 @@ impl Storage {
 fn damage_of(phase: &Phase) -> Option<Arc<str>> {
     match phase {
         Phase::Unreadable(fault) => Fault::clone(fault).damage().ok(),
-        Phase::Forgiven(cause) => Some(cause.clone()),
+        Phase::Forgiven(cause, _) => Some(cause.clone()),
         _ => None,
     }
 }
@@ -103,12 +111,12 @@ impl StorageNode {
             shards.extend(manifest.lost_shards().into_keys().filter_map(held));
             let whole = shards.len();
             shards.extend(manifest.losses.iter().filter_map(|loss| held(loss.shard)));
-            Barred { shards, whole }
+            Barred { shards, whole, emptied: 0 }
         })
     }
 
-    async fn isolate_losses(self: &Arc<Self>) -> Barred {
-        self.adopt_without_damage().await;
+    async fn isolate_losses(self: &Arc<Self>, surveyed: BTreeMap<ShardId, Option<Epoch>>) -> Barred {
+        self.adopt_without_damage(surveyed).await;
         let mut hit = self.replace_lost_packs().await;
         hit.extend(self.with_gaps().await);
         hit.retain(|place| !self.is_forgotten(place));
@@ -124,8 +132,10 @@ impl StorageNode {
                 self.alarms.set(*place, alarm_ms);
             }
         }
-        let mut barred = self.barred().await;
+        let mut barred = Barred { emptied: self.count_emptied().await, ..self.barred().await };
         let epochs = &self.holdings.read().manifest.epochs;
+        // No backup can be put back into a shard until it is adopted, so its bar must not be lifted if another run does that.
+        barred.shards.retain(|shard, epoch| epochs.get(shard) == Some(epoch));
         barred.shards.extend(hit.iter().filter_map(|(shard, _)| epochs.get_key_value(shard)));
         barred
     }
@@ -156,11 +166,33 @@ impl StorageNode {
         self.env.offload(move || places.filter(has_gap).collect()).await
     }
 
-    async fn adopt_without_damage(&self) {
+    /// A loss names its object only by a fingerprint, and one with nothing left may have no chain.
+    async fn count_emptied(self: &Arc<Self>) -> usize {
+        let (node, places) = (self.clone(), self.holdings.read().places());
+        let count = move || {
+            let named = |loss: &Loss| Some((loss.shard, loss.object?));
+            let mut emptied =
+                BTreeSet::from_iter(node.holdings.read().manifest.losses.iter().filter_map(named));
+            for place in places {
+                let object = (place.0, Fingerprint::of(&place.1));
+                if !node.is_forgotten(&place)
+                    && node.holdings.read().remains(&place) == Some(Remains::Nothing)
+                {
+                    emptied.insert(object);
+                } else {
+                    emptied.remove(&object);
+                }
+            }
+            emptied.len()
+        };
+        self.env.offload(count).await
+    }
+
+    async fn adopt_without_damage(&self, surveyed: BTreeMap<ShardId, Option<Epoch>>) {
         self.until_adoptions_are_tried().await;
         let forgiven = self.grants.update(|grants| {
             Vec::from_iter(grants.shards.iter_mut().filter_map(|(shard, held)| {
-                held.phase = Phase::Forgiven(damage_of(&held.phase)?);
+                held.phase = Phase::Forgiven(damage_of(&held.phase)?, *surveyed.get(shard)?);
                 Some(*shard)
             }))
         });

@@ -18,7 +18,7 @@ use futures::{
     stream,
 };
 use leasehold_bucket::{Bucket, BucketUrl, Buckets};
-use leasehold_model::{Env, Incarnation, ShardId};
+use leasehold_model::{Env, Epoch, Incarnation, ShardId};
 use parking_lot::Mutex;
 
 use super::{
@@ -110,6 +110,25 @@ impl Archive {
 
     pub fn shard_count(&self) -> usize {
         self.roots.shards.len()
+    }
+
+    /// For a backup: the epoch that each wanted shard had when it was copied, unless any of it was lost by then.
+    pub async fn copied_epochs(
+        &self,
+        wanted: impl Fn(ShardId) -> bool,
+    ) -> Result<BTreeMap<ShardId, Epoch>, Fault> {
+        let shards = self.roots.shards.iter().filter(|(_, held)| wanted(held.shard));
+        let mut copied = Epochs::new();
+        for origin in origins(shards.cloned().collect()) {
+            let Origin::Estate(EstateId(id), shards) = origin else { continue };
+            let Manifest { mut epochs, losses, .. } = match self.files.read_manifest(&id).await {
+                Err(Fault::Damaged(_)) => continue,
+                estate => estate?,
+            };
+            losses.iter().for_each(|loss| _ = epochs.remove(&loss.shard));
+            copied.extend(epochs.into_iter().filter(|(shard, _)| shards.contains_key(shard)));
+        }
+        Ok(copied)
     }
 
     /// Shows `visit` everything that has been confirmed in the wanted shards, a portion at a time.

@@ -4,6 +4,7 @@
 //! replayed again. Meanwhile the estate is still the shard's source, so the sweep deletes nothing.
 //!
 //! A shard that the dead node never adopted, or whose adoption is given up for lost, comes from its source before that.
+//! That source ends where the dead node's epoch begins, so a backup from that epoch or a later one is put back in its place.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -22,12 +23,13 @@ use crate::{
 };
 
 /// As [`inherit`], with the state in several parts. Shards that are still lost are among the faults,
-/// unless they are `forgiven`.
+/// unless they are `forgiven`. `backed_up` has the epochs as of which a backup has some of those.
 pub async fn inherit_or_mend(
     files: &Files,
     source: Option<&EstateId>,
     shards: &Epochs,
     forgiven: &ShardSet,
+    backed_up: &Epochs,
 ) -> (Vec<Manifest>, Faults) {
     let (estate, mut faults) = inherit(files, source, shards, forgiven).await;
     let causes = estate.lost_shards();
@@ -35,8 +37,8 @@ pub async fn inherit_or_mend(
     let epochs_where = |keep: &dyn Fn(ShardId) -> bool| {
         Epochs::from_iter(estate.epochs.clone().into_iter().filter(|(shard, _)| keep(*shard)))
     };
-    let earlier = match files.read_copy(id, EarlierSources::PART).await {
-        Ok(EarlierSources(earlier)) => BTreeMap::from_iter(earlier),
+    let earlier = match earlier_sources(files, id, backed_up).await {
+        Ok(earlier) => earlier,
         Err(Fault::Damaged(_)) => BTreeMap::new(),
         Err(outage) => {
             let outage = Arc::new(outage);
@@ -70,11 +72,25 @@ pub async fn inherit_or_mend(
     }
     let mut parts = vec![estate.narrowed(as_settled), mended];
     for (source, shards) in by_source {
-        let (older, failed) = inherit_earlier(files, source.as_ref(), &shards, forgiven).await;
+        let (older, failed) = inherit_earlier(files, source.as_ref(), &shards, forgiven, backed_up).await;
         parts.extend(older);
         faults.extend(failed);
     }
     (parts, faults)
+}
+
+/// Those that no backup has overtaken.
+async fn earlier_sources(
+    files: &Files,
+    id: &FileId,
+    backed_up: &Epochs,
+) -> Result<BTreeMap<ShardId, Option<FileId>>, Fault> {
+    let EarlierSources(mut earlier) = files.read_copy(id, EarlierSources::PART).await?;
+    if !backed_up.is_empty() {
+        let ended = files.read_manifest::<Manifest>(id).await?.epochs;
+        earlier.retain(|(shard, _)| backed_up.get(shard) < ended.get(shard));
+    }
+    Ok(BTreeMap::from_iter(earlier))
 }
 
 /// That estate may be a settler's too.
@@ -83,8 +99,9 @@ fn inherit_earlier<'a>(
     source: Option<&'a EstateId>,
     shards: &'a Epochs,
     forgiven: &'a ShardSet,
+    backed_up: &'a Epochs,
 ) -> BoxFuture<'a, (Vec<Manifest>, Faults)> {
-    Box::pin(inherit_or_mend(files, source, shards, forgiven))
+    Box::pin(inherit_or_mend(files, source, shards, forgiven, backed_up))
 }
 
 /// Those of the `lost` shards that the log now accounts for, and apart those that it shows were never adopted.

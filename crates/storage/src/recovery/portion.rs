@@ -17,7 +17,7 @@ use super::{Estate, Home, estate::Faults};
 use crate::{
     Damage, Fault, ObjectInfo,
     format::{FileId, Fingerprint, Framed, Layer, Loss, PART_BYTES, Pack, Place},
-    holdings::Holdings,
+    holdings::{Holdings, Remains},
     packs::{Files, PackWriter, read_ahead},
     restore::{Disk, restore},
 };
@@ -116,6 +116,15 @@ impl Portion {
         let mut shards = BTreeMap::<_, BTreeSet<_>>::new();
         self.holdings.places().for_each(|(shard, key)| _ = shards.entry(shard).or_default().insert(key));
         shards
+    }
+
+    /// Whether the object is known to have gone further here than what `remains` of it elsewhere. Merges only remove
+    /// steps, so a state that is left from before a backup ends one of that backup's steps.
+    pub fn improves_on(&self, shard: ShardId, key: ObjectKey, remains: Remains) -> bool {
+        let Remains::Earlier(checksum) = remains else { return true };
+        let chain = self.holdings.chain(&(shard, key));
+        chain.head().checksum.0 != checksum
+            && chain.finished().iter().any(|link| link.step.after.checksum.0 == checksum)
     }
 
     /// Rebuilds the wanted objects, checks each against its checksum, and gives the sound ones to

@@ -1,7 +1,7 @@
 //! Files are lost while their node lives.
 
 use leasehold_bucket::Store;
-use leasehold_storage::{Change, Portion};
+use leasehold_storage::{Change, Portion, Remains};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -334,11 +334,11 @@ async fn an_acceptance_that_is_cut_short_and_repeated_saves_every_open_object() 
 }
 
 async fn put_back(node: &TestNode, (shard, key): Place) {
-    assert!(node.storage.has_lost(shard, key));
+    assert_eq!(node.storage.remains(shard, key), Some(Remains::Nothing));
     let object = node.storage.open_to_replace(shard, key).await.unwrap();
     object.commit_replacement(put(b"backup")).unwrap();
     object.gate().pass().await.unwrap();
-    assert!(!node.storage.has_lost(shard, key));
+    assert_eq!(node.storage.remains(shard, key), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -353,7 +353,7 @@ async fn lost_shards_stay_barred_through_moves_and_failovers_until_the_loss_is_a
         }
         world.store.files.delete(world.keys(folder).await).await.unwrap();
         let heir = if folder.is_empty() { world.fail_over(&node).await } else { world.owner_of(4) };
-        let isolated = heir.storage.isolate_losses().await.unwrap();
+        let isolated = heir.isolate_losses(&[].into()).await.unwrap();
         assert_eq!(isolated.whole, 4);
         put_back(&heir, first).await;
         assert_damaged(&heir, second, folder).await;
@@ -366,11 +366,11 @@ async fn lost_shards_stay_barred_through_moves_and_failovers_until_the_loss_is_a
         let last = world.fail_over(&next).await;
         assert_damaged(&last, second, folder).await;
 
-        let isolated = last.storage.isolate_losses().await.unwrap();
-        assert!(!last.storage.has_lost(first.0, first.1));
+        let isolated = last.isolate_losses(&[].into()).await.unwrap();
+        assert_eq!(last.storage.remains(first.0, first.1), None);
         put_back(&last, second).await;
         last.storage.accept_losses(isolated.shards).await.unwrap();
-        assert!(!last.storage.has_lost(objects[2].0.0, objects[2].0.1), "a late upload would land");
+        assert_eq!(last.storage.remains(objects[2].0.0, objects[2].0.1), None, "a late upload would land");
         let last = world.fail_over(&last).await;
         assert_eq!([last.read(first).await, last.read(second).await], [b"backup"; 2]);
         assert_eq!(world.findings().await, []);
@@ -378,7 +378,7 @@ async fn lost_shards_stay_barred_through_moves_and_failovers_until_the_loss_is_a
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_objects_of_a_live_nodes_lost_pack_stay_barred_and_only_those_with_nothing_left_take_a_backup() {
+async fn the_objects_of_a_live_nodes_lost_pack_stay_barred_and_those_with_nothing_left_take_a_backup() {
     let world = World::new();
     let node = world.owner_of(1);
     let [only_there, starts_there, ends_there, elsewhere] = [0, 1, 2, 3].map(|it| place(0, it));
@@ -395,17 +395,101 @@ async fn the_objects_of_a_live_nodes_lost_pack_stay_barred_and_only_those_with_n
     sleep(seconds(60)).await;
     world.store.files.delete(vec![pack.clone()]).await.unwrap();
 
-    assert_eq!(node.storage.isolate_losses().await.unwrap().whole, 0);
+    let isolated = node.isolate_losses(&[].into()).await.unwrap();
+    assert_eq!((isolated.whole, isolated.emptied), (0, 2));
     let heir = world.fail_over(&node).await;
     for place in [only_there, starts_there, ends_there] {
         assert_damaged(&heir, place, &pack).await;
     }
     assert_eq!(heir.read(elsewhere).await, b"third");
-    assert!([ends_there, elsewhere].iter().all(|(shard, key)| !heir.storage.has_lost(*shard, *key)));
+    assert!(matches!(heir.storage.remains(ends_there.0, ends_there.1), Some(Remains::Earlier(_))));
+    assert_eq!(heir.storage.remains(elsewhere.0, elsewhere.1), None);
     for place in [only_there, starts_there] {
         put_back(&heir, place).await;
     }
     assert_eq!(heir.accept_losses().await, Ok(1));
     assert_eq!([heir.read(only_there).await, heir.read(starts_there).await], [b"backup"; 2]);
     assert_eq!(heir.read(ends_there).await, b"first");
+}
+
+async fn back_up(world: &World) -> World {
+    let backup = World::seeded(1);
+    let copy = async |portion: Portion| {
+        backup.plant(&portion.copy_to(backup.buckets.control(), |_| false).await?.0);
+        Ok(Vec::new())
+    };
+    world.archive().read_confirmed(|_| true, copy).await.unwrap();
+    backup
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_owner_before_a_lost_one_is_gone_back_to_only_if_no_backup_is_newer() {
+    let world = World::new();
+    let (first, second) = (world.owner_of(2), world.join());
+    let [moved_before, moved_after] = [place(0, 0), place(1, 0)];
+    first.write(moved_before, b"outdated").await;
+    world.hand_over(&first, &second, &shards(0..1)).await;
+    second.write(moved_before, b"backup").await;
+    let backup = back_up(&world).await;
+    first.write(moved_after, b"newer").await;
+    world.hand_over(&first, &second, &shards(1..2)).await;
+    second.write(moved_after, b"lost").await;
+    second.storage.stop();
+    world.store.files.delete(world.keys(&format!("logs/{}/", second.id)).await).await.unwrap();
+
+    let backed_up = backup.archive().copied_epochs(|_| true).await.unwrap();
+    let heir = world.fail_over(&second).await;
+    heir.isolate_losses(&backed_up).await.unwrap();
+    // The run is cut short, and its repeat finds another heir.
+    heir.storage.stop();
+    let heir = world.fail_over(&heir).await;
+    let isolated = heir.isolate_losses(&backed_up).await.unwrap();
+    put_back(&heir, moved_before).await;
+    assert_eq!(heir.storage.remains(moved_after.0, moved_after.1), None);
+    heir.storage.accept_losses(isolated.shards).await.unwrap();
+    assert_eq!(heir.read(moved_before).await, b"backup");
+    assert_eq!(heir.read(moved_after).await, b"newer");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_improves_on_what_a_lost_pack_leaves_only_if_that_is_from_before_it() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    let [outdated, newer] = [0, 1].map(|it| place(0, it));
+    let fold = async |writes: &[(Place, &[u8])]| {
+        let earlier = world.keys("state/").await;
+        for (place, content) in writes {
+            node.write(*place, content).await;
+        }
+        sleep(seconds(5)).await;
+        world.keys("state/").await.into_iter().find(|key| !earlier.contains(key)).unwrap()
+    };
+    // So large that it is not merged with those that follow.
+    fold(&[(outdated, b"first"), (newer, b"first"), (place(0, 2), &world.noise(4 << 20))]).await;
+    let second = fold(&[(outdated, b"second")]).await;
+    let backup = back_up(&world).await;
+    fold(&[(newer, b"third")]).await;
+    let fourth = fold(&[(newer, b"fourth")]).await;
+    sleep(seconds(60)).await;
+    world.store.files.delete(vec![second, fourth]).await.unwrap();
+
+    assert_eq!(node.isolate_losses(&[].into()).await.unwrap().emptied, 0);
+    let judge = async |portion: Portion| {
+        let improves =
+            |(shard, key)| portion.improves_on(shard, key, node.storage.remains(shard, key).unwrap());
+        assert_eq!([outdated, newer].map(improves), [true, false]);
+        Ok(Vec::new())
+    };
+    backup.archive().read_confirmed(|_| true, judge).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_no_survey_has_shown_is_neither_isolated_nor_offered_for_acceptance() {
+    let world = World::new();
+    let (node, _) = populate(&world).await;
+    node.storage.stop();
+    world.store.files.delete(world.keys("").await).await.unwrap();
+    let heir = world.fail_over(&node).await;
+    let isolated = heir.storage.isolate_losses([(shards(0..1)[0], None)].into()).await.unwrap();
+    assert_eq!((Vec::from_iter(isolated.shards.into_keys()), isolated.whole), (shards(0..1), 4));
 }

@@ -17,8 +17,8 @@ use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Progress, Store};
 use leasehold_model::{Env, Epoch, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick};
 use leasehold_storage::{
-    Archive, Assignment, Change, Deposed, Estate, Finding, Known, OpenError, OpenObject, Options, Portion,
-    Roots, Storage, SweepError, Swept, settle, sweep,
+    Archive, Assignment, Barred, Change, Deposed, Estate, Finding, Known, OpenError, OpenObject, Options,
+    Portion, Roots, Storage, SweepError, Swept, settle, sweep,
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -394,8 +394,15 @@ impl TestNode {
 
     /// As an operator who has no backup. It returns how many shards were hit.
     pub async fn accept_losses(&self) -> Result<usize, Deposed> {
-        let shards = self.storage.isolate_losses().await?.shards;
+        let shards = self.isolate_losses(&BTreeMap::new()).await?.shards;
         self.storage.accept_losses(shards.clone()).await.map(|()| shards.len())
+    }
+
+    pub async fn isolate_losses(&self, backed_up: &BTreeMap<ShardId, Epoch>) -> Result<Barred, Deposed> {
+        let surveyed = self.storage.barred().await?.shards.into_keys();
+        self.storage
+            .isolate_losses(surveyed.map(|shard| (shard, backed_up.get(&shard).copied())).collect())
+            .await
     }
 
     pub async fn read(&self, place: Place) -> Vec<u8> {

@@ -337,3 +337,40 @@ async fn status_fails_while_a_namespace_of_keys_cannot_be_read() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_live_node_has_lost_serves_neither_empty_nor_older_than_its_backup() {
+    let scratch = Scratch::default();
+    let [bucket, place] = ["bucket", "backups"].map(|name| scratch.join(name));
+    fs::create_dir(&bucket).unwrap();
+    let mut fleet = on_folder(&bucket).await;
+    let app = fleet.deploy(notes("notes")).await;
+    // Each restart leaves a pack, and no object open.
+    let restart = async |fleet: &mut Fleet| {
+        fleet.nodes[0].process.kill();
+        fleet.nodes[0].process.ended().await;
+        fleet.nodes[0].restart();
+        fleet.nodes[0].ready().await;
+        let app = App::new("notes.dev.localhost", vec![fleet.nodes[0].address]);
+        app.get_when_served("/unused").await;
+        app
+    };
+    app.post("/alice", "first").await.ok();
+    let app = restart(&mut fleet).await;
+    let earlier = packs_in(&bucket);
+    app.post("/alice", "second").await.ok();
+    app.post("/bob", "only").await.ok();
+    let app = restart(&mut fleet).await;
+    succeeds(offline(&fleet.minio, &["backup", text(&place), "--bucket", &url(&bucket)]).await, "Backup 1");
+    packs_in(&bucket)
+        .iter()
+        .filter(|it| !earlier.contains(it))
+        .for_each(|pack| fs::remove_file(pack).unwrap());
+
+    fails(fleet.run(&["accept-loss", "--yes"]).await, "1 objects have nothing left");
+    assert!(!app.get("/bob").await.status.is_success());
+    let accept = ["accept-loss", "--yes", "--backup", text(&place), "--bucket", &url(&bucket)];
+    succeeds(fleet.run(&accept).await, "put back from backup 1");
+    assert_eq!(app.get_when_served("/alice").await.json(), json!(["first", "second"]));
+    assert_eq!(app.get_when_served("/bob").await.json(), json!(["only"]));
+}
