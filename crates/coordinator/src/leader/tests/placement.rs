@@ -35,7 +35,9 @@ impl World {
 
 #[test]
 fn new_groups_go_whole_to_the_nodes_in_turn_without_a_move() {
-    for (nodes, tenants, spread) in [(1, 1, (1, 1)), (3, 1, (0, 1)), (3, 18, (6, 6)), (300, 480, (1, 2))] {
+    let large = [(100, 600, (6, 6)), (300, 480, (1, 2)), (300, 600, (2, 2))];
+    for (nodes, tenants, spread) in [(1, 1, (1, 1)), (3, 1, (0, 1)), (3, 18, (6, 6))].into_iter().chain(large)
+    {
         let mut world = World::with_tenants(nodes, tenants);
         assert_eq!((world.settle(70.0), world.leader.shards_moved, world.split_groups()), (0, 0, 0));
         assert_eq!(world.spread(), (spread.0 * GroupId::SHARDS, spread.1 * GroupId::SHARDS));
@@ -65,7 +67,8 @@ fn tenants_that_are_created_together_get_different_groups() {
 
 #[test]
 fn new_nodes_take_their_share_in_whole_groups_and_no_more_moves() {
-    for (nodes, tenants, outputs) in [(5, 18, 0.0), (10, 160, 100.0), (300, 480, 0.0), (100, 500, 300.0)] {
+    let large = [(300, 480, 0.0), (100, 500, 300.0), (100, 600, 0.0), (100, 600, 300.0)];
+    for (nodes, tenants, outputs) in [(5, 18, 0.0), (10, 160, 100.0)].into_iter().chain(large) {
         let mut world = World::with_tenants(nodes, tenants);
         world.map().homes.clone().keys().for_each(|group| world.load(*group, outputs));
         world.settle(10.0);
@@ -81,6 +84,16 @@ fn new_nodes_take_their_share_in_whole_groups_and_no_more_moves() {
         );
         assert_eq!(world.split_groups(), 0);
     }
+}
+
+/// A node's share is then 1⅔ groups. A second group for a new node would only leave an old one with one.
+#[test]
+fn new_nodes_among_those_with_two_groups_reach_the_most_even_spread_by_the_fewest_moves() {
+    let mut world = World::with_tenants(300, 600);
+    world.settle(10.0);
+    world.join("a", 60);
+    assert_eq!(world.settle(20.0), u64::from(60 * GroupId::SHARDS));
+    assert_eq!((world.spread(), world.split_groups()), ((GroupId::SHARDS, 2 * GroupId::SHARDS), 0));
 }
 
 #[test]
