@@ -37,10 +37,13 @@ use crate::leader::{Quorum, Rival};
 const READS_AT_ONCE: usize = 128;
 const MOST_READS: usize = 10;
 
-/// Files of the coordinator's are missing or damaged, with their copies. Starting from less would
+/// Files of the coordinator's are too new, or are missing or damaged with their copies. Starting from less would
 /// lose data.
 #[derive(Debug, PartialEq, thiserror::Error)]
-#[error("can't read the cluster's state: {0}; put the file back from a backup or an earlier version of it")]
+#[error(
+    "can't read the cluster's state: {0}; if a newer release wrote it, upgrade this program and leave the bucket \
+     alone, or else put the file back from a backup or an earlier version of it"
+)]
 pub struct Unrecoverable(String);
 
 impl Unrecoverable {

@@ -18,11 +18,15 @@ use std::{
 use bytes::Bytes;
 use futures::FutureExt;
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Store};
-use leasehold_control::wire::Request;
+use leasehold_control::{
+    voucher::{MARKS, mark_key},
+    wire::{Reply, Request},
+};
 use leasehold_coordinator::{Coordinator, CoordinatorConfig, read_saved};
 use leasehold_member::{CommitError, Member, Miss, NodeConfig, Owner, RouteError};
 use leasehold_model::{
-    Address, CallError, Env, FunctionId, GroupId, Jurisdiction, NamespaceId, ShardId, TenantId, Transport,
+    Address, CallError, Env, Format, FunctionId, GroupId, Jurisdiction, NamespaceId, ShardId, TenantId,
+    Transport,
     catalog::{Conflict, Detail, Edit, Namespace, Tenant, Transaction},
     record::Record,
 };
@@ -509,7 +513,7 @@ async fn scribes_keep_to_their_jurisdiction_and_the_leader_reads_nothing_that_th
     assert_eq!(segment_reads.load(Relaxed), 0);
 
     let mut old = NodeConfig::new("old", "old".into());
-    old.reads = leasehold_model::Format::V0_3;
+    old.reads = Format::V0_3;
     let old = Member::start(cluster.env.clone(), cluster.buckets.clone(), cluster.network.clone(), old);
     assert!(cluster.env.timeout(Duration::from_secs(10), old.ready()).await.is_err(), "an old node joined");
 }
@@ -707,4 +711,65 @@ async fn a_restart_leaves_no_log_behind_and_a_crash_only_seals() {
     let left = logs().await;
     // Four seals in a row, one for each bit of their slots' numbers, and two marks.
     assert!((1..=12).contains(&left.len()) && left.iter().all(|file| file.size <= 40), "{left:?}");
+}
+
+/// A node with no lease lists them for every request, and a roll may be left half done for weeks.
+#[tokio::test(start_paused = true)]
+async fn changes_in_mid_roll_leave_only_their_last_few_marks() {
+    let env = Env::paused(1);
+    let cluster = Cluster { env, buckets: Buckets::new(Bucket::in_memory()), network: Arc::default() };
+    let config = CoordinatorConfig { reads: Format::V0_3, ..CoordinatorConfig::new("c0".into()) };
+    let old =
+        Coordinator::start(cluster.env.clone(), cluster.buckets.clone(), cluster.network.clone(), config);
+    cluster.network.0.lock().insert("c0".into(), Process::Coordinator(old));
+    let node = cluster.add_node("n0");
+    node.ready().await;
+    let mut marks = Vec::new();
+    for number in 0..20 {
+        let version = node.commit(new_tenant(number, node.choose_group(None).await.unwrap())).await.unwrap();
+        node.mark(version).await.unwrap();
+        marks.push(mark_key(version));
+    }
+    sleep(Duration::from_secs(1)).await;
+    let left = cluster.buckets.control().list(MARKS).await.unwrap();
+    assert_eq!(Vec::from_iter(left.into_iter().map(|file| file.key)), marks[16..]);
+}
+
+/// Once `has_risen` is set, it marks the changes that a node is sent as those of a later release.
+struct LaterRelease {
+    network: Arc<Network>,
+    has_risen: AtomicBool,
+}
+
+#[async_trait::async_trait]
+impl Transport for LaterRelease {
+    async fn call(&self, to: &Address, message: Bytes) -> Result<Bytes, CallError> {
+        let answer = self.network.call(to, message).await?;
+        if !self.has_risen.load(Relaxed) || !matches!(Reply::decode(&answer), Ok(Reply::Changes { .. })) {
+            return Ok(answer);
+        }
+        let mut snapshot = leasehold_control::state::State::default().encode().to_vec();
+        snapshot[4] = u8::MAX;
+        Ok(Reply::Changes { snapshot: Some(snapshot.into()), batches: Vec::new() }.encode())
+    }
+
+    async fn is_listening(&self, peer: &Address) -> bool {
+        self.network.is_listening(peer).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_the_format_has_left_behind_is_not_ready() {
+    let cluster = Cluster::start(1).await;
+    let link = Arc::new(LaterRelease { network: cluster.network.clone(), has_risen: false.into() });
+    let config = NodeConfig::new("old", "old".into());
+    let old = Member::start(cluster.env.clone(), cluster.buckets.clone(), link.clone(), config);
+    cluster.network.0.lock().insert("old".into(), Process::Node(old.clone()));
+    old.ready().await;
+    assert_eq!(old.readiness(), Ok(()));
+
+    link.has_risen.store(true, Relaxed);
+    cluster.node("n0").choose_group(None).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(old.readiness(), Err("too old for the cluster's format"));
 }

@@ -3,7 +3,10 @@
 //! A node that is cut off from the leader alone asks through a peer. It will be expired, but it
 //! learns where its shards went, so requests that enter at it are still answered.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::select_ok};
@@ -16,7 +19,7 @@ use leasehold_control::{
 use leasehold_model::Address;
 
 use super::{Shared, link::NoAnswer};
-use leasehold_model::record::Record;
+use leasehold_model::record::{Record, Unreadable};
 
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(40), Duration::from_millis(320));
 
@@ -50,6 +53,8 @@ pub(super) async fn run(shared: Arc<Shared>) {
                     Some(_) => shared.env.offload(move || advance(before, snapshot, &batches)).await,
                     None => advance(before, None, &batches),
                 };
+                let cause = next.as_ref().err().and_then(|cause| cause.downcast_ref());
+                shared.is_too_old.store(matches!(cause, Some(Unreadable::TooNew(_))), Ordering::Relaxed);
                 match next {
                     Ok(next) => publish(&shared, state.insert(next)),
                     Err(cause) => {

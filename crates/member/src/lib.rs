@@ -129,6 +129,8 @@ struct Shared {
     has_left: watch::Sender<bool>,
     /// It has had the map and the catalog, in this incarnation or an earlier one.
     has_joined: AtomicBool,
+    /// The state that it was last sent is in a later release's format.
+    is_too_old: AtomicBool,
     pauses: PauseCounter,
     peers: Peers,
     /// What the storage was last told of scribes.
@@ -174,6 +176,7 @@ impl Member {
             wish: watch::Sender::new(Intent::Serve),
             has_left: watch::Sender::default(),
             has_joined: AtomicBool::new(false),
+            is_too_old: AtomicBool::new(false),
             pauses: PauseCounter::default(),
             peers: Peers::default(),
             advised: Mutex::default(),

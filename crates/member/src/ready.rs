@@ -31,6 +31,9 @@ impl Member {
         if self.is_draining() {
             return Err("draining");
         }
+        if shared.is_too_old.load(Ordering::Relaxed) {
+            return Err("too old for the cluster's format");
+        }
         if !shared.has_joined.load(Ordering::Relaxed) {
             return Err("joining");
         }

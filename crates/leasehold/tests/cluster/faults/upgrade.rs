@@ -2,7 +2,8 @@
 
 use leasehold_model::Format;
 use leasehold_testbed::{
-    EVERY_NODE, Fleet, Launch, Member, Minio, Trial, eventually, fails, succeeds, tools,
+    EVERY_NODE, Fleet, Launch, Member, Minio, Script, Trial, client, eventually, expected_failure, fails,
+    succeeds, tools,
 };
 
 use super::scribes::scribes;
@@ -173,4 +174,26 @@ async fn a_roll_can_be_taken_back_until_the_format_rises_and_then_the_last_relea
     let verdict = trial.finish().await;
     verdict.is_correct().answers_within(15);
     assert_eq!(stocked(&verdict.fleet.app("shop")).await, all(0..11));
+}
+
+/// An open bug of 0.3.0's, whose readiness doesn't ask whether it can follow the cluster's state.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_of_the_last_release_that_wakes_after_the_roll_is_not_ready() {
+    let mut fleet = Fleet::empty(Minio::start().await);
+    fleet.binary = tools::last_release();
+    fleet.replenish(1, 1).await;
+    fleet.binary = tools::leasehold();
+    fleet.add_node(Launch::default()).await.ready().await;
+    let app = fleet.deploy(Script::new("hello", "export default { fetch: () => new Response() }")).await;
+    fleet.add_coordinator(raising_soon()).await.ready().await;
+    fleet.coordinators[0].terminate().await;
+    let old = &fleet.nodes[0];
+    old.process.pause();
+    logs(&fleet.coordinators[1], "format=3").await;
+    old.process.resume();
+
+    let app = app.via(0);
+    eventually("it refuses requests", async || (app.get("/").await.status == 503).then_some(())).await;
+    let ready = client().get(format!("http://{}/ready", old.admin)).send().await.unwrap();
+    expected_failure("it is ready", async { assert_eq!(ready.status(), 503, "it is ready") }).await;
 }
