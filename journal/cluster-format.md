@@ -37,6 +37,16 @@ The review listed some code as 0.2.1's that 0.3.0 turned out to need from its pe
 
 Weights for nodes that measure nothing stay too, since the simulation's nodes are such.
 
+## What a model tester found in mixed clusters
+
+It rolled real processes under recorded load, in the wrong order, half-way and back, and with old processes paused or cut off while the format rose. No write was lost, and no answer was stale or from old code.
+
+- **An old node that wakes after the raise says that it is ready,** and answers 503 for good: its bucket is a witness, so it has one, and readiness never asked whether it could follow the state.
+  This release's nodes now ask. One of 0.3.0 can't be told. Peers could refuse its pings, but those don't say who sends them, and a node that is alone in its region pings nobody.
+- **Marks piled up in mid-roll,** 42 after 40 deploys, because vouchers had replaced the code that pruned them.
+- **Two placement cases had been cut from 600 tenants to 480.** The old bounds were wrong for 600 groups on 300 nodes. Each node gets exactly two, not one or two. When 60 join, 60 moves give the most even
+  spread that whole groups allow, which is 0.6 of a share of 1⅔ where the test asked for 0.7. Any further move only swaps a node with two for one with one. Both cases are back, with exact values.
+
 ## Tests
 
 The tests build 0.3.0 from history, in their own profile. That took 34 minutes of CPU on a machine of 32 cores with a load near 100. An unoptimised 0.2.1 built in about a third of the time,
