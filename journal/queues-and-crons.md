@@ -84,7 +84,7 @@ seen the pause and set no alarm, so the backlog waited for the next call.
 ## Batches on a node that slept through a deploy
 
 A deploy doesn't wait for a silent node that owns none of the tenant's shards, so one that woke late ran batches on the old code. Refusing batches without a lease would
-stop queues whenever no coordinator leads. So such a node asks the queue's owner for the tenant's revision, since no change is confirmed before the owners have it (31e5946).
+stop queues whenever no coordinator leads. So such a node first asked the queue's owner for the tenant's revision (31e5946). It now makes [the check that all code has](vouchers.md).
 Only that was built. With the coordinator paused, 99 messages still drained in 211 ms.
 
 ## Attempts that no handler made

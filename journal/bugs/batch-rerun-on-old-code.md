@@ -13,6 +13,6 @@ batch goes back in line with no attempt used. Cron runs had the same gap between
 
 **Test.** `services::queue_repeats::a_batch_whose_process_ends_after_a_deploy_comes_again_on_the_new_code`.
 
-**Cost.** A node without its lease asks the queue's owner twice for each batch.
+**Cost.** A node without its lease asks [a witness](../vouchers.md) twice for each batch.
 
 `queue-without-handler` and `queue-poison-message` were already fixed. The first now stops at its own deploy, which is refused for lacking the handler.

@@ -34,3 +34,15 @@ But one of two nodes can't tell which is wrong, and late is the lesser harm. `on
 **A schedule's first occurrence** was the next by the earliest clock, so a node that was behind ran occurrences from before the schedule existed. A model tester found that. It is now the next by the latest, within 15 minutes,
 which is also how long a change of triggers is reported to take on Cloudflare. If it is the later clock that is wrong, occurrences in that time are skipped.
 The test is `a_node_that_is_behind_runs_no_occurrence_from_before_the_schedule_existed`.
+
+**What was written in the meantime stayed late.** A model tester found that a right node's keys and messages were still ten minutes late after the wrong nodes had been corrected. Their times had been counted from the latest clock, and saved.
+
+| Way | Why not |
+| --- | --- |
+| Count from the node's own clock if the store agrees | That is the first bug again, when those two are behind together |
+| Save the doubt with each row, and take it off once clocks agree | Only the writer knows whether its clock was the one that stayed put, and it would have to remember every key |
+| Keep the countdowns in the object's memory | An idle object closes after a minute, which is the shortest TTL |
+
+The saved time stays as it was. While clocks disagree, the owner also counts the lifetime down on its steady clock, in a table that only such objects get (`services/src/countdowns.rs`). That needs no correction to come.
+An heir can't read another process's steady clock, so a lifetime that began in doubt and spans a move or a restart is still late. Our first test failed on a group that was spread over every node, probably for that reason, since its third node had just joined. The tests are `what_a_right_node_writes_among_nodes_that_are_ahead_ends_on_time_once_they_are_set_right`
+and `a_countdown_ends_its_own_write_alone_and_only_in_its_own_process`.

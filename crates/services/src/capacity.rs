@@ -28,8 +28,12 @@ mod tests {
     #[test]
     fn deleting_makes_room_at_once() {
         let mut partition = Driven::<Partition>::new();
-        let entry =
-            Entry { head: "".into(), expires_ms: None, content: Content::Inline(vec![1; 30_000].into()) };
+        let entry = Entry {
+            head: "".into(),
+            expires_ms: None,
+            ttl_ms: None,
+            content: Content::Inline(vec![1; 30_000].into()),
+        };
         let mut is_full_after = |keys, entry: Option<Entry>| {
             partition
                 .call(Write((0..keys).map(|key: u8| (key.to_string(), entry.clone())).collect()))

@@ -7,6 +7,7 @@ mod analytics;
 mod cache;
 mod capacity;
 mod clock;
+mod countdowns;
 mod cron;
 mod d1;
 #[doc(hidden)]

@@ -106,7 +106,7 @@ async fn put(
     let (upload, ()) =
         tables.upload(sink, &mut body.into_data_stream(), ()).await.map_err(ApiError::unavailable)?;
     ensure(upload.content.size() == size, || ApiError::unavailable("the body was cut short"))?;
-    let entry = Entry { head, expires_ms, content: upload.content.clone() };
+    let entry = Entry { head, expires_ms, ttl_ms: None, content: upload.content.clone() };
     let call = Revert { ticket, write: Write(vec![(key.clone(), Some(entry))]) };
     let reply = tables.call_reopening(&table, &key, call, |reply| match reply {
         Err(Refusal::Closed { revision }) => Some(*revision),

@@ -137,6 +137,7 @@ impl D1 {
         let entry = Entry {
             head: head.into(),
             expires_ms: Some(self.tables.latest_ms().await? + FILE_LIFE_MS),
+            ttl_ms: None,
             content,
         };
         Ok(self.tables.write(files, vec![(file.to_owned(), Some(entry))]).await?)

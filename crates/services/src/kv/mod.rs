@@ -75,13 +75,16 @@ impl Kv {
         value: &mut (impl Stream<Item = std::result::Result<Bytes, E>> + Unpin),
     ) -> Result<(Entry, Upload)> {
         let latest_ms = self.tables.latest_ms().await?;
-        let (head, expires_ms) = put.check(self.tables.now_ms(), latest_ms)?;
+        let now_ms = self.tables.now_ms();
+        let (head, expires_ms) = put.check(now_ms, latest_ms)?;
+        let is_counted = put.expiration_ttl.is_some() && crate::countdowns::is_in_doubt(now_ms, latest_ms);
+        let ttl_ms = expires_ms.filter(|_| is_counted).map(|expires_ms| expires_ms - latest_ms);
         let sink = Sink { table, key: put.key, limit: put.length.unwrap_or(VALUE_BYTES), may_inline: true };
         let (upload, ()) = self.tables.upload(sink, value, ()).await.map_err(|error| match error {
             UploadError::TooLarge(length) => rules::value_too_large(length),
             error => error.into(),
         })?;
-        Ok((Entry { head, expires_ms, content: upload.content.clone() }, upload))
+        Ok((Entry { head, expires_ms, ttl_ms, content: upload.content.clone() }, upload))
     }
 
     async fn put<E>(

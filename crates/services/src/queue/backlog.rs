@@ -17,6 +17,7 @@ use super::{
     lease::{Deadlines, LeaseId, Presence},
     settings::{Consumer, QueueSettings},
 };
+use crate::countdowns::{Countdowns, is_in_doubt};
 
 const MOST_BATCHES_OUT: usize = 250;
 const MOST_BYTES_OUT: usize = 64 << 20;
@@ -35,6 +36,7 @@ pub(super) struct Backlog {
     saved_totals: (u64, u64),
     /// The most that an owner's clock may have been behind since the queue was last empty.
     lag_ms: u64,
+    countdowns: Countdowns,
 }
 
 /// Messages that are out under one lease.
@@ -95,6 +97,7 @@ impl Object for Backlog {
             totals,
             saved_totals: totals,
             lag_ms,
+            countdowns: Countdowns::load(turn)?,
         })
     }
 
@@ -102,6 +105,10 @@ impl Object for Backlog {
         // The consumer may never have seen these, so the loss costs them no attempt.
         for lease in self.deadlines.take_expired(turn) {
             self.settle(turn, lease, |_| Verdict::Release { delay_seconds: 0 })?;
+        }
+        for (seq, saved_ms) in self.countdowns.take_ended::<i64>(turn)? {
+            let hasten = "UPDATE ready SET due_ms = min(due_ms, ?) WHERE (due_ms, seq) = (?, ?)";
+            turn.execute(hasten, params![turn.now_ms, saved_ms, seq])?;
         }
         self.note_lag(turn)?;
         let wake_ms = match settings(turn) {
@@ -117,7 +124,7 @@ impl Object for Backlog {
         if std::mem::replace(&mut self.saved_totals, self.totals) != self.totals {
             turn.execute("REPLACE INTO totals VALUES (0, ?, ?)", self.totals)?;
         }
-        Ok(wake_ms.into_iter().chain(self.deadlines.next_ms()).min())
+        Ok(wake_ms.into_iter().chain(self.deadlines.next_ms()).chain(self.countdowns.wake_ms(turn)).min())
     }
 }
 
@@ -134,7 +141,7 @@ impl Backlog {
         let row = params![message.id, message.sent_ms.min(turn.now_ms), format, &message.body[..]];
         turn.execute("INSERT INTO messages VALUES (NULL, ?, ?, ?, ?)", row)?;
         self.totals = (self.totals.0 + 1, self.totals.1 + message.body.len() as u64);
-        line_up(turn, turn.db.last_insert_rowid(), delay_seconds, 0)
+        self.line_up(turn, turn.db.last_insert_rowid(), delay_seconds, 0)
     }
 
     pub fn metrics(&self, turn: &Turn) -> Result<Metrics> {
@@ -157,7 +164,7 @@ impl Backlog {
         for (index, (seq, failures)) in leased.into_iter().enumerate() {
             match verdict(index) {
                 Verdict::Ack => self.delete(turn, seq)?,
-                Verdict::Release { delay_seconds } => line_up(turn, seq, delay_seconds, failures)?,
+                Verdict::Release { delay_seconds } => self.line_up(turn, seq, delay_seconds, failures)?,
                 Verdict::Retry { delay_seconds } => {
                     let consumer = settings(turn).and_then(|(settings, _)| settings.consumer);
                     let delay_seconds = match consumer {
@@ -165,7 +172,7 @@ impl Backlog {
                         Some(consumer) => delay_seconds.unwrap_or(consumer.retry_delay_seconds),
                         None => delay_seconds.unwrap_or(0),
                     };
-                    line_up(turn, seq, delay_seconds, failures + 1)?;
+                    self.line_up(turn, seq, delay_seconds, failures + 1)?;
                 }
             }
         }
@@ -192,6 +199,14 @@ impl Backlog {
         turn.execute("DELETE FROM messages WHERE seq = ?", [seq])?;
         self.totals = bytes.map_or(self.totals, |bytes| (self.totals.0 - 1, self.totals.1 - bytes));
         Ok(())
+    }
+
+    fn line_up(&mut self, turn: &Turn, seq: i64, delay_seconds: u32, failures: u32) -> Result<()> {
+        let from_ms = if delay_seconds > 0 { turn.latest_ms() } else { turn.now_ms };
+        let delay_ms = u64::from(delay_seconds.min(super::DELAY_SECONDS)) * 1000;
+        let due_ms = from_ms + delay_ms;
+        self.countdowns.set(turn, seq, due_ms, is_in_doubt(turn.now_ms, from_ms).then_some(delay_ms))?;
+        turn.execute("INSERT INTO ready VALUES (?, ?, ?)", params![due_ms, seq, failures]).map(drop)
     }
 
     /// A message with no delay is due by the earliest clock, which an heir may find to have been behind.
@@ -282,12 +297,6 @@ impl Backlog {
         let messages = batch.into_iter().map(|(ready, message)| (message, ready.failures)).collect();
         Ok(Some(Delivery { lease, to, messages, metrics: self.metrics(turn)?, others_out, presence }))
     }
-}
-
-fn line_up(turn: &Turn, seq: i64, delay_seconds: u32, failures: u32) -> Result<()> {
-    let from_ms = if delay_seconds > 0 { turn.latest_ms() } else { turn.now_ms };
-    let due_ms = from_ms + u64::from(delay_seconds.min(super::DELAY_SECONDS)) * 1000;
-    turn.execute("INSERT INTO ready VALUES (?, ?, ?)", params![due_ms, seq, failures]).map(drop)
 }
 
 fn front(turn: &Turn, count: u32) -> Result<Vec<Ready>> {

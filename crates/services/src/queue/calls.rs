@@ -1,6 +1,5 @@
 //! What producers, deliveries and operators ask of a queue's object.
 
-use leasehold_model::TenantId;
 use leasehold_native::{Call, Result, Turn};
 use serde::{Deserialize, Serialize};
 
@@ -54,22 +53,6 @@ impl Call for Settle {
             backlog.adjust_window(self.succeeded);
         }
         Ok(())
-    }
-}
-
-/// The tenant's revision as the queue's owner has it. No change is confirmed before an owner has it.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Revision(pub TenantId);
-
-impl Call for Revision {
-    type Object = Backlog;
-    type Reply = u64;
-    const NAME: &'static str = "queue.revision";
-    const REPEATABLE: bool = true;
-    const URGENT: bool = true;
-
-    fn run(self, _: &mut Backlog, turn: &Turn) -> Result<u64> {
-        Ok(turn.catalog.revision(self.0))
     }
 }
 

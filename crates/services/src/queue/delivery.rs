@@ -12,7 +12,7 @@ use leasehold_runtime::{Batch, QueueMessage, QueueOutcome};
 use super::{
     Queues, Verdict,
     backlog::{Delivery, Recipient},
-    calls::{Push, Revision, Settle},
+    calls::{Push, Settle},
     lease,
 };
 
@@ -20,7 +20,6 @@ pub(super) const NAME: &str = "queue.deliver";
 /// One more node is drawn on for each this many batches that are out.
 const BATCHES_PER_NODE: usize = 4;
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(5);
-const OWNER_PATIENCE: Duration = Duration::from_secs(5);
 /// For messages that never reached a handler.
 const TRY_AGAIN: Verdict = Verdict::Release { delay_seconds: 1 };
 
@@ -73,7 +72,7 @@ impl Queues {
         function: FunctionId,
         delivery: Delivery,
     ) -> Option<(bool, Vec<Verdict>)> {
-        let (queue, catalog) = (place.key.namespace, self.current_catalog(place, function).await?);
+        let (queue, catalog) = (place.key.namespace, self.current_catalog(function).await?);
         let (tenant, version) = crate::runnable(&catalog, function)?;
         let messages = delivery.messages.into_iter().map(|(message, failures)| QueueMessage {
             id: hex::encode(message.id),
@@ -92,7 +91,7 @@ impl Queues {
         let ids: Vec<_> = batch.messages.iter().map(|message| message.id.clone()).collect();
         let mut unreadable = Vec::new();
         let is_current = || async {
-            let catalog = self.current_catalog(place, function).await;
+            let catalog = self.current_catalog(function).await;
             catalog.is_some_and(|catalog| consumer_version(&catalog, queue) == Some(version))
         };
         let outcome = loop {
@@ -134,18 +133,11 @@ impl Queues {
         known.get_or_try_init(find_out).await.ok().copied()
     }
 
-    /// A catalog with every confirmed deploy of `function`. A deploy doesn't wait for a node that is
-    /// silent, so one without its lease asks the queue's owner, which takes no coordinator.
-    async fn current_catalog(&self, place: Place, function: FunctionId) -> Option<Arc<Catalog>> {
-        let node = self.backlogs.node();
-        let tenant = node.member.catalog().function(function)?.tenant;
-        let asked = node.env.timeout(OWNER_PATIENCE, self.backlogs.call(place, Revision(tenant)));
-        let least = tokio::select! {
-            biased;
-            Ok(()) = node.member.catch_up() => 0,
-            revision = asked => revision.ok()?.ok()?,
-        };
-        Some(node.member.catalog()).filter(|catalog| catalog.revision(tenant) >= least)
+    /// A catalog with every confirmed deploy of `function`.
+    async fn current_catalog(&self, function: FunctionId) -> Option<Arc<Catalog>> {
+        let member = &self.backlogs.node().member;
+        member.check_up_to_date(|| Some(member.catalog().function(function)?.tenant)).await.ok()?;
+        Some(member.catalog())
     }
 
     async fn dead_letter(&self, queue: NamespaceId, delivery: Delivery) -> Option<(bool, Vec<Verdict>)> {

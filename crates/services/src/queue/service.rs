@@ -104,7 +104,6 @@ impl Service for Queues {
             .merge(self.backlogs.route::<calls::Push>())
             .merge(self.backlogs.route::<calls::Settle>())
             .merge(self.backlogs.route::<calls::Purge>())
-            .merge(self.backlogs.route::<calls::Revision>())
             .merge(self.backlogs.route::<lease::Renew>())
     }
 }

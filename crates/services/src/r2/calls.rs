@@ -51,7 +51,7 @@ impl Call for Put {
             }
         }
         let head = Head { version: new_id(turn), uploaded: turn.now_ms, ..self.head };
-        let entry = Entry { head: head.encode(), expires_ms: None, content: self.content };
+        let entry = Entry { head: head.encode(), expires_ms: None, ttl_ms: None, content: self.content };
         Ok(partition.put(turn, &self.key, &entry)?.map(|()| head).map_err(Fault::from))
     }
 }
@@ -185,7 +185,11 @@ impl Call for Complete {
             metadata,
             ..Head::default()
         };
-        partition.set(turn, &self.upload.key, &Entry { head: head.encode(), expires_ms: None, content })?;
+        partition.set(
+            turn,
+            &self.upload.key,
+            &Entry { head: head.encode(), expires_ms: None, ttl_ms: None, content },
+        )?;
         Ok(Ok(head))
     }
 }

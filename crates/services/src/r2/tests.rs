@@ -76,7 +76,12 @@ fn a_closed_partition_takes_no_key_through_a_failover_until_its_tenant_moves_on(
     partition.fail_over();
     assert_eq!(partition.call(complete.clone()), Err(Refusal::Closed { revision }.into()));
     // As a revert puts a key back.
-    let entry = Entry { head: "head".into(), expires_ms: None, content: Content::Inline("body".into()) };
+    let entry = Entry {
+        head: "head".into(),
+        expires_ms: None,
+        ttl_ms: None,
+        content: Content::Inline("body".into()),
+    };
     assert_eq!(partition.call(Write(vec![("old".into(), Some(entry))])), Err(Refusal::Closed { revision }));
 
     partition.edit(bucket());

@@ -90,6 +90,9 @@ pub(crate) struct Entry {
     /// The service's own description of the value.
     pub head: Bytes,
     pub expires_ms: Option<u64>,
+    /// In a write whose sender doubts the time: the TTL, for the owner to [count down](crate::countdowns).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ttl_ms: Option<u64>,
     pub content: Content,
 }
 

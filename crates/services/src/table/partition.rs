@@ -7,7 +7,7 @@ use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
 use super::{Content, Entry, Files, ledger};
-use crate::Layout;
+use crate::{Layout, countdowns::Countdowns};
 
 /// How many rows one turn expires, so that a mass expiry doesn't hold up calls.
 const EXPIRE_AT_ONCE: u32 = 1000;
@@ -30,6 +30,7 @@ pub(crate) enum Refusal {
 pub(crate) struct Partition {
     /// Nothing is due before this.
     wake_ms: Option<u64>,
+    countdowns: Countdowns,
     pub(super) sweep: ledger::Sweeping,
     /// The latest revision of its tenant for which it was [closed](super::closing).
     pub(super) closed_at: Option<u64>,
@@ -59,11 +60,16 @@ impl Object for Partition {
     }
 
     fn open(turn: &Turn) -> Result<Self> {
-        let closed_at = Self::load_closed_at(turn)?;
-        Ok(Self { wake_ms: Some(0), sweep: ledger::Sweeping::default(), closed_at })
+        let (closed_at, countdowns) = (Self::load_closed_at(turn)?, Countdowns::load(turn)?);
+        Ok(Self { wake_ms: Some(0), countdowns, sweep: ledger::Sweeping::default(), closed_at })
     }
 
     fn advance(&mut self, turn: &Turn, jobs: &mut Vec<Self::Job>) -> Result<Option<u64>> {
+        for (key, saved_ms) in self.countdowns.take_ended::<Vec<u8>>(turn)? {
+            if turn.value("SELECT expires_ms FROM entries WHERE key = ?", [&key])? == Some(saved_ms) {
+                self.remove(turn, &key)?;
+            }
+        }
         if self.wake_ms.is_some_and(|wake_ms| wake_ms <= turn.now_ms) {
             self.expire(turn)?;
             jobs.extend(self.start_sweep(turn)?);
@@ -74,7 +80,7 @@ impl Object for Partition {
             ];
             self.wake_ms = due.into_iter().flatten().map(|due_ms| turn.deletion_ms(due_ms)).min();
         }
-        Ok(self.wake_ms)
+        Ok(self.wake_ms.into_iter().chain(self.countdowns.wake_ms(turn)).min())
     }
 }
 
@@ -92,7 +98,12 @@ impl Partition {
                 Some(Cbor(parts)) => Content::Stored(parts),
                 None => Content::Inline(row.get::<_, Option<Vec<u8>>>(3)?.map_or(Bytes::new(), Bytes::from)),
             };
-            Ok(Entry { head: row.get::<_, Vec<u8>>(0)?.into(), expires_ms: row.get(1)?, content })
+            Ok(Entry {
+                head: row.get::<_, Vec<u8>>(0)?.into(),
+                expires_ms: row.get(1)?,
+                ttl_ms: None,
+                content,
+            })
         })
     }
 
@@ -125,6 +136,7 @@ impl Partition {
         )?;
         if let Some(expires_ms) = entry.expires_ms {
             self.wake_at(expires_ms);
+            self.countdowns.set(turn, key.as_bytes(), expires_ms, entry.ttl_ms)?;
         }
         Ok(())
     }

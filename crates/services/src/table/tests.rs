@@ -31,7 +31,10 @@ impl Driven<Partition> {
 
     fn write(&mut self, key: &str, files: Option<Files>, expires_ms: Option<u64>) -> Result<(), Refusal> {
         let content = files.map_or(Content::Inline("small".into()), |files| Content::Stored(vec![files]));
-        self.call(Write(vec![(key.into(), Some(Entry { head: Bytes::new(), expires_ms, content }))]))
+        self.call(Write(vec![(
+            key.into(),
+            Some(Entry { head: Bytes::new(), expires_ms, ttl_ms: None, content }),
+        )]))
     }
 }
 
@@ -153,4 +156,26 @@ proptest! {
         }
         prop_assert_eq!(found, Vec::from_iter(expected));
     }
+}
+
+#[test]
+fn a_countdown_ends_its_own_write_alone_and_only_in_its_own_process() {
+    let mut partition = Driven::<Partition>::new();
+    let expires_ms = Some(partition.now_ms + DAY_MS);
+    let write = |key: &str, ttl_ms| {
+        (
+            key.into(),
+            Some(Entry { head: Bytes::new(), expires_ms, ttl_ms, content: Content::Inline("".into()) }),
+        )
+    };
+    partition.call(Write(vec![write("moved", Some(DAY_MS)), write("reopened", Some(DAY_MS))])).unwrap();
+    let run_out = "UPDATE countdowns SET end_ms = 0, process = process + (row = CAST('moved' AS BLOB))";
+    partition.turn(|_, turn| turn.execute(run_out, []));
+    partition.fail_over();
+    let writes = [("ended", Some(0)), ("long", Some(DAY_MS)), ("rewritten", Some(0)), ("rewritten", None)];
+    partition.call(Write(writes.map(|(key, ttl_ms)| write(key, ttl_ms)).into())).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(5));
+    partition.turn(|_, _| Ok(()));
+    let keys = "SELECT group_concat(key, ' ' ORDER BY key) FROM entries";
+    assert_eq!(partition.turn(|_, turn| turn.value::<String>(keys, [])).unwrap(), "long moved rewritten");
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use leasehold_testbed::{Fleet, Launch, Treatment, eventually, reqwest::Method};
+use leasehold_testbed::{Fleet, Launch, Minio, Treatment, eventually, reqwest::Method};
 use serde_json::json;
 
 use super::{Shop, attempt};
@@ -155,6 +155,34 @@ async fn a_right_node_among_nodes_that_are_ahead_expires_no_key() {
         };
         eventually("the keys are read", has_lasted).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_right_node_writes_among_nodes_that_are_ahead_ends_on_time_once_they_are_set_right() {
+    const LEAST_TTL: Duration = Duration::from_secs(60);
+    const DELAY: Duration = Duration::from_secs(5);
+    let (folder, ahead) = with_clock_shifted_in_steps(TEN_MINUTES);
+    folder.write("hours", [0; 2]);
+    // The tenant's group is whole, so that it doesn't move to the new node.
+    let fleet = Fleet::empty(Minio::start().await).with_group_width(1);
+    let mut shop = Shop::on(fleet.started(1, vec![ahead.clone(), ahead]).await).await;
+    shop.add_consumer(json!({"max_wait_time_ms": 0})).await;
+    shop.fleet.add_node(Launch::default()).await.ready().await;
+
+    let sent = Instant::now();
+    shop.run(2, "call", json!(["KV", "put", "session", "open", {"expirationTtl": LEAST_TTL.as_secs()}]))
+        .await;
+    shop.run(2, "call", json!(["QUEUE", "send", {"id": 1}, {"delaySeconds": DELAY.as_secs()}])).await;
+    folder.write("hours", [0; 1]);
+    let arrived = async || (shop.run(2, "queueAudit", json!([])).await == json!([1])).then_some(());
+    eventually("the delayed message arrives", arrived).await;
+    assert!(sent.elapsed() >= DELAY, "it came after {:?}", sent.elapsed());
+
+    let is_listed =
+        async || shop.run(2, "call", json!(["KV", "list", {"prefix": "session"}])).await["keys"] != json!([]);
+    tokio::time::sleep((LEAST_TTL - DELAY).saturating_sub(sent.elapsed())).await;
+    assert!(is_listed().await, "the key has expired early");
+    eventually("the key expires", async || (!is_listed().await).then_some(())).await;
 }
 
 /// The store's time is then known only to within some seconds.

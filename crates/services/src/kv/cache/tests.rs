@@ -25,7 +25,8 @@ impl Key {
         let load = || {
             self.loads.fetch_add(1, Relaxed);
             let expires_ms = Some(self.value.load(Relaxed));
-            let entry = Entry { head: "".into(), expires_ms, content: Content::Inline("".into()) };
+            let entry =
+                Entry { head: "".into(), expires_ms, ttl_ms: None, content: Content::Inline("".into()) };
             sleep(Duration::from_millis(self.delay_ms.load(Relaxed))).map(|()| Ok(Some(entry)))
         };
         self.cache.get((), TTL, load).await.unwrap().entry.unwrap().expires_ms.unwrap()

@@ -40,7 +40,8 @@ async fn through<T>(nodes: &[KvWrites], (entry, runner): (usize, usize), work: i
 
 /// The number that a node gives for a key whose owner has `now`, and whether it came from the cache.
 async fn read(node: &KvWrites, table: &Table, key: &str, now: u64) -> (u64, bool) {
-    let entry = Entry { head: "".into(), expires_ms: Some(now), content: Content::Inline("".into()) };
+    let entry =
+        Entry { head: "".into(), expires_ms: Some(now), ttl_ms: None, content: Content::Inline("".into()) };
     let load = || std::future::ready(Ok(Some(entry.clone())));
     let found = node.cache.get(node.cache_key(table, key), std::time::Duration::MAX, load).await.unwrap();
     (found.entry.unwrap().expires_ms.unwrap(), found.hit)
