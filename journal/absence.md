@@ -77,8 +77,15 @@ to writes only while a node has no lease. It hides the older broken variants of 
 and so does a second run of the sound seeds, which would otherwise pass with the first fence broken.
 A deposed leader has no such second look.
 
-A store that ignores the condition and also denies that mark, at the same moment, defeats both fences. A writer and a sealer that are cut from each other meet only in the store, through
-a refused put or a read, and such a store lies in both. Reading twice or listing would narrow that, and prove nothing. So it is an assumption in the promises.
+A store that ignores the condition and also denies a file, at the same moment, defeats both fences. A model tester showed two ways on the tests' store, and that neither lie does it alone.
+We were wrong that nothing could be done, since such a store can't invent a file's content. Neither cure has been built:
+
+| The store denies | What happens | A cure, and its cost |
+| --- | --- | --- |
+| `-sealed`, to a writer with no lease | It confirms a write over the seal | The writer first creates that file as "open", and confirms only on reading that. A sealer's put already replaces it. One put for each log |
+| The last segment, to the sealer | A seal replaces it, and writes confirmed since the last renewal vanish with no error | The writer puts its log's end in a file that is always there, before it confirms. A second put for each segment, on every write's path |
+
+The first alone would not remove the assumption, and the second would double a node's puts for a store that breaks two guarantees at once. So it is an assumption in the promises.
 
 ## Jurisdictions
 

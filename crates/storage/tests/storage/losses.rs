@@ -493,3 +493,23 @@ async fn a_shard_that_no_survey_has_shown_is_neither_isolated_nor_offered_for_ac
     let isolated = heir.storage.isolate_losses([(shards(0..1)[0], None)].into()).await.unwrap();
     assert_eq!((Vec::from_iter(isolated.shards.into_keys()), isolated.whole), (shards(0..1), 4));
 }
+
+/// An open bug. Only the dead node knew which objects the pack had.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a state from before the backup would serve")]
+async fn expected_failure_a_pack_that_is_lost_with_its_node_leaves_nothing_older_than_the_backup() {
+    let world = World::new();
+    let (node, (shard, key)) = (world.owner_of(1), place(0, 0));
+    node.write((shard, key), b"first").await;
+    sleep(seconds(5)).await;
+    let earlier = world.keys("state/").await;
+    node.write((shard, key), b"second").await;
+    sleep(seconds(5)).await;
+    let pack = world.keys("state/").await.into_iter().find(|key| !earlier.contains(key)).unwrap();
+    let backed_up = back_up(&world).await.archive().copied_epochs(|_| true).await.unwrap();
+    world.store.files.delete(vec![pack]).await.unwrap();
+
+    let heir = world.fail_over(&node).await;
+    assert_eq!(heir.isolate_losses(&backed_up).await.unwrap().whole, 1);
+    assert!(heir.storage.remains(shard, key).is_some(), "a state from before the backup would serve");
+}
