@@ -70,9 +70,24 @@ A parent reads its facet's whole stream, on a machine that was busy with builds.
 The second row lost the front's batching, which had made it faster than stock workerd. The first bounds the cost of a message at under 2 µs.
 
 **More restarts.** A facet that tells and is reset now restarts its process, wherever its stream led. One plain pattern meets this. We had a parent read three chunks of a facet that writes before each,
-and then abort or delete it, by RPC and by `fetch`, ten times in each of twelve ways. Eleven never restarted. With a synchronous `pull`, RPC and `facets.abort()`, all ten did, since the pump is a chunk ahead
-(`aborting_a_facet_that_streams_its_writes_resets_no_other_object`, an expected failure). Under load the others can race too, as can a move.
-The library could commit that finished turn as it closes. We left that, since it would have to be sure that the facet had not aborted itself first.
+and then abort or delete it, by RPC and by `fetch`, ten times in each of twelve ways. Eleven never restarted. With a synchronous `pull`, RPC and `facets.abort()`, all ten did, since the pump is a chunk ahead.
+
+## A parent that aborts its facet
+
+The parent's JavaScript is running then, so the facet's turn has ended, and only its commit is still queued. The library makes that commit as the facet's database closes, as if the abort had come a moment later.
+It does so only for a turn whose loss would end the process. The node's own abort, for a move, counts as a parent's.
+
+| It could commit | So |
+| --- | --- |
+| A turn that called `ctx.abort()`, or threw in a block, whose parent caught that and aborted it | The glue reports both, and the object's open turns are then never finished for it |
+| A turn that ran out of memory after some other abort | An abort must have come since the connection's last statement |
+| What a facet heard of its parent's lost write | That loss rules out the object's open turns too |
+| Half of a `storage.transaction()` | Only workerd's own transaction for a turn counts |
+
+| Option | Why not |
+| --- | --- |
+| Commit before the abort, and begin again | The library must remove workerd's authorizer to run a statement, and can't put it back. It can't tell which facet is meant, either |
+| Put off `facets.abort()` until the commit | A `facets.get()` just after it would reach the old instance |
 
 ## Not covered
 

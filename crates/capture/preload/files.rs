@@ -22,7 +22,7 @@ use crate::{
     program::Context,
     removals::Removals,
     ring::Ring,
-    sums,
+    sqlite, sums,
     sys::{self, EBADF, EIO, ENOENT, Errno, File, Result, Stat},
     transactions::{Kind, Transactions},
     wal::Wal,
@@ -73,7 +73,7 @@ pub struct Files {
     announced: HashSet<FileName>,
     /// Real descriptors whose writes are published.
     watched: HashMap<c_int, (Place, Role)>,
-    /// The checksums of the files that were checked whole since the last poll. A copy must have one.
+    /// The checksums of the files that were checked whole since the last poll at which nothing was postponed. A copy must have one.
     originals: Vec<u64>,
 }
 
@@ -219,19 +219,33 @@ impl Files {
         name.is_some_and(|name| self.transactions.writing(&name).is_some())
     }
 
+    pub fn is_worth_finishing(&mut self, fd: c_int) -> bool {
+        let name = self.connected(fd).map(|database| database.place.name);
+        name.is_some_and(|name| self.transactions.is_worth_finishing(&name))
+    }
+
     pub fn has_uncommitted_pages(&mut self, fd: c_int) -> bool {
         self.connected(fd).and_then(|database| database.wal.as_ref()).is_none_or(Wal::has_open_frames)
     }
 
     pub fn rolled_back(&mut self, fd: c_int) {
         if let Some(name) = self.connected(fd).map(|database| database.place.name) {
-            self.stop_postponing(&name);
+            self.abandon_removals(name);
             self.transactions.rolled_back(name);
         }
     }
 
+    /// A transaction that never ended may have been about to write what goes with them, so it counts as lost.
+    fn abandon_removals(&mut self, database: FileName) {
+        let removals = self.postponed.end(&database);
+        if !removals.is_empty() {
+            self.publish_postponed(removals);
+            self.transactions.begin(database, self.last_inode, Kind::Explicit);
+        }
+    }
+
     fn abandon_transaction(&mut self, database: FileName) {
-        self.stop_postponing(&database);
+        self.abandon_removals(database);
         if self.transactions.writing(&database).is_some() {
             self.transactions.rolled_back(database);
         }
@@ -253,6 +267,8 @@ impl Files {
                 transactions.told(context);
             }
             (Message::WhichTransaction, Some(context)) => return transactions.number(context).unwrap_or(0),
+            (Message::Resetting, Some(context)) => transactions.resetting(context),
+            (Message::AbortingFacets, Some(_)) => sqlite::count_abort(),
             (_, None) => {}
         }
         0
@@ -372,8 +388,13 @@ impl Files {
     /// A temporary file has no `name`, and may be any object's.
     pub fn unless_half_done<T>(&self, name: Option<&FileName>, outcome: Result<T>) -> Result<T> {
         outcome.inspect_err(|error| {
-            let is_affected = |object: &FileName| name.is_none_or(|name| name.root() == *object);
-            let mut half_done = self.uncommitted.iter().chain(self.transactions.held());
+            let is_affected = |object: FileName| name.is_none_or(|name| name.root() == object);
+            let mut half_done = self
+                .uncommitted
+                .iter()
+                .chain(self.transactions.held())
+                .copied()
+                .chain(self.postponed.objects());
             if error.is_lack_of_room() && half_done.any(is_affected) {
                 sys::die("replacing an object's files", *error);
             }
@@ -402,6 +423,9 @@ impl Files {
 
     /// workerd takes a facet with no file for an empty one, so the node must agree that it has none.
     fn missed(&mut self, name: &FileName) -> Errno {
+        if self.postponed.has_gone(name) {
+            return ENOENT;
+        }
         self.reveal(name);
         if name.file != 0 && name.file != ALARM_LIST {
             self.ring.publish(Tag::Found, name, 0, &[]);
@@ -427,15 +451,21 @@ impl Files {
             (Ok(()) | Err(ENOENT), _) => {}
             (Err(error), _) => sys::die("removing a file", error),
         }
-        let removal = self.removal_of(place);
-        if let Some(removal) = self.postponed.keep(removal) {
-            self.publish_removal(removal);
-        }
-        self.transactions.end(name, &mut self.ring);
+        self.postponed.drop_copy(&name);
+        self.replace(place, None);
         Ok(())
     }
 
-    fn removal_of(&mut self, place: Place) -> Removal {
+    /// The file has gone, and a `copy` may be in its place.
+    fn replace(&mut self, place: Place, copy: Option<Place>) {
+        let removal = self.removal_of(place, copy);
+        if let Some(removal) = self.postponed.keep(removal) {
+            self.publish_removal(removal);
+        }
+        self.transactions.end(place.name, &mut self.ring);
+    }
+
+    fn removal_of(&mut self, place: Place, copy: Option<Place>) -> Removal {
         let name = place.name;
         let mut parent_of = |name| {
             let parent = self.parents.of(Place { name, ..place });
@@ -448,14 +478,17 @@ impl Files {
             highest = parent_of(highest);
             above.push(highest);
         }
-        Removal { name, parent, above }
+        Removal { name, parent, above, copy }
     }
 
-    fn publish_removal(&mut self, Removal { name, parent, above }: Removal) {
+    fn publish_removal(&mut self, Removal { name, parent, above, copy }: Removal) {
         above.into_iter().for_each(|ancestor| self.removals.add_author(ancestor));
         self.ring.publish(Tag::Removed, &name, 0, &[]);
         self.uncommitted.insert(name.root());
         self.removals.removed(name, Some(parent));
+        if let Some(Err(error)) = copy.map(|place| self.publish_copy(place)) {
+            sys::die("copying a facet", error);
+        }
     }
 
     pub fn watch(&mut self, fd: c_int, place: Place, role: Role) {
@@ -496,9 +529,9 @@ impl Files {
     /// Notes that a real descriptor is being closed. If it was a copy, that is now in place or lost.
     pub fn close_watched(&mut self, fd: c_int) {
         match self.watched.remove(&fd) {
-            Some((place, Role::Copy)) => match self.publish_whole(place) {
-                Ok(()) => {}
-                Err(ENOENT) if !self.uncommitted.contains(&place.name.root()) => {}
+            Some((place, Role::Copy)) => match File::open(place.folder_fd, &place.name.path(), 0) {
+                Ok(_) => self.replace(place, Some(place)),
+                Err(ENOENT) if !self.is_half_done(&place.name.root()) => {}
                 Err(error) => sys::die("copying a facet", error),
             },
             Some(_) => self.removals.closed_index(),
@@ -506,12 +539,12 @@ impl Files {
         }
     }
 
-    fn publish_whole(&mut self, place: Place) -> Result<()> {
+    fn is_half_done(&self, object: &FileName) -> bool {
+        self.uncommitted.contains(object) || self.postponed.objects().any(|other| other == *object)
+    }
+
+    fn publish_copy(&mut self, place: Place) -> Result<()> {
         let file = File::open(place.folder_fd, &place.name.path(), 0)?;
-        self.reveal(&place.name);
-        let removal = self.removal_of(place);
-        self.publish_removal(removal);
-        self.transactions.end(place.name, &mut self.ring);
         let sum = self.publish_pages(Tag::Added, &place.name, &file)?;
         if !self.originals.contains(&sum) {
             sys::die("the disk altered a facet's copy", EIO);
@@ -573,7 +606,9 @@ impl Files {
         for name in closed.into_iter().filter(|name| self.announced.remove(name)) {
             self.ring.publish(Tag::Closed, &name, 0, &[]);
         }
-        self.originals.clear();
+        if self.postponed.objects().next().is_none() {
+            self.originals.clear();
+        }
         self.parents.forget();
         self.ring.announce();
         !self.transactions.any_awaited() && self.uncommitted.is_empty()

@@ -9,6 +9,9 @@
 //!
 //! What the reader has learnt does harm only once it is committed or leaves the process. So a transaction that has
 //! *told* such a stream something holds up its object's commits, as it holds up output. If it is lost, the process ends.
+//!
+//! A parent that aborts its facet finds that facet's turn finished, with only its commit still queued. The library
+//! then makes that commit itself as the database closes, just as if the abort had come a moment later.
 
 use std::collections::HashMap;
 

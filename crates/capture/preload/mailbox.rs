@@ -16,6 +16,10 @@ pub enum Message {
     Entrypoint,
     /// Asks for the number of the transaction that it is writing in, or 0.
     WhichTransaction,
+    /// It is resetting itself, perhaps in the middle of its turn.
+    Resetting,
+    /// It is about to abort a facet, or all of them.
+    AbortingFacets,
 }
 
 #[repr(C)]
@@ -37,6 +41,8 @@ impl Mailbox {
             2 => Some(Message::HiddenSource),
             3 => Some(Message::Entrypoint),
             4 => Some(Message::WhichTransaction),
+            5 => Some(Message::Resetting),
+            6 => Some(Message::AbortingFacets),
             _ => None,
         }
     }

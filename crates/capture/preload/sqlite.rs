@@ -27,6 +27,8 @@ const TRACE_CLOSE: c_uint = 8;
 thread_local! {
     /// The descriptor of the database that SQLite is opening.
     static OPENING: Cell<Option<c_int>> = const { Cell::new(None) };
+    /// How often an instance has aborted facets. Its JavaScript was running then, so every other turn had ended.
+    static ABORTS: Cell<u64> = const { Cell::new(0) };
 }
 
 /// What the hooks of one connection share. It is freed when that closes.
@@ -34,6 +36,11 @@ struct Watched {
     fd: c_int,
     connection: Opaque,
     changes_before_transaction: Cell<i64>,
+    aborts_before_last_statement: Cell<u64>,
+}
+
+pub fn count_abort() {
+    ABORTS.set(ABORTS.get() + 1);
 }
 
 /// Watches the connection that SQLite is making, whose database has just been given this descriptor.
@@ -50,8 +57,13 @@ pub fn watch(fd: c_int) {
 
 unsafe extern "C" fn connected(connection: Opaque, _error: Opaque, _routines: Opaque) -> c_int {
     let Some(fd) = OPENING.take() else { return OK };
-    let watched =
-        Box::into_raw(Box::new(Watched { fd, connection, changes_before_transaction: Cell::new(0) })).cast();
+    let watched = Watched {
+        fd,
+        connection,
+        changes_before_transaction: Cell::new(0),
+        aborts_before_last_statement: Cell::new(0),
+    };
+    let watched = Box::into_raw(Box::new(watched)).cast();
     (PROGRAM.rollback_hook)(connection, Some(rolled_back), watched);
     (PROGRAM.trace)(connection, TRACE_STATEMENT | TRACE_CLOSE, Some(traced), watched)
 }
@@ -66,6 +78,7 @@ unsafe extern "C" fn traced(event: c_uint, watched: Opaque, _subject: Opaque, te
         return OK;
     }
     let watched = &*watched.cast::<Watched>();
+    watched.aborts_before_last_statement.set(ABORTS.get());
     // Only workerd may run these.
     let kind = match CStr::from_ptr(text.cast()).to_bytes() {
         b"BEGIN TRANSACTION" => Kind::Turn,
@@ -86,18 +99,30 @@ unsafe fn closing(watched: &Watched) {
     let connection = watched.connection;
     (PROGRAM.rollback_hook)(connection, None, null_mut());
     (PROGRAM.trace)(connection, 0, None, null_mut());
-    if with_files(|files| files.is_writing(watched.fd)) && roll_back(watched) != Some(false) {
+    if !with_files(|files| files.is_writing(watched.fd)) {
+        return;
+    }
+    // workerd's refuses any statement that it didn't start itself.
+    (PROGRAM.set_authorizer)(connection, null_mut(), null_mut());
+    let has_ended = watched.aborts_before_last_statement.get() != ABORTS.get();
+    if has_ended
+        && with_files(|files| files.is_worth_finishing(watched.fd))
+        && sum(connection, c"COMMIT").is_some()
+    {
+        return;
+    }
+    if roll_back(watched) != Some(false) {
         with_files(|files| files.rolled_back(watched.fd));
     }
 }
 
 /// Says whether that undid any change to rows or to the schema.
-unsafe fn roll_back(&Watched { fd, connection, ref changes_before_transaction }: &Watched) -> Option<bool> {
+unsafe fn roll_back(
+    &Watched { fd, connection, ref changes_before_transaction, .. }: &Watched,
+) -> Option<bool> {
     /// workerd makes its own two tables when they are first used, even to delete a key that isn't there.
     const SCHEMA: &CStr =
         c"PRAGMA schema_version; SELECT -count(*) FROM sqlite_master WHERE name IN ('_cf_KV', '_cf_METADATA')";
-    // workerd's refuses any statement that it didn't start itself.
-    (PROGRAM.set_authorizer)(connection, null_mut(), null_mut());
     // It fails if a statement is still writing, and so has yet to count its rows.
     sum(connection, c"SAVEPOINT leasehold")?;
     // A row that is given the value it had is counted, but leaves no page to write.

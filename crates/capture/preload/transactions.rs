@@ -71,6 +71,8 @@ struct Open {
     context: Option<Context>,
     /// Whether a stream may have been told of its writes.
     has_told: bool,
+    /// Whether its instance has reset itself, or it may follow from a write that was lost.
+    is_spoilt: bool,
     kind: Kind,
     stage: Stage,
     /// When a poll first found it open.
@@ -80,6 +82,10 @@ struct Open {
 impl Open {
     fn is_writing(&self) -> bool {
         matches!(self.stage, Stage::Writing | Stage::PassedOver)
+    }
+
+    fn may_be_written_by(&self, context: Context) -> bool {
+        self.is_writing() && self.context.is_none_or(|it| it == context)
     }
 }
 
@@ -98,8 +104,9 @@ impl Transactions {
         self.last_number = self.last_number % u32::MAX + 1;
         let (number, context) = (self.last_number, Context::running());
         let has_told = self.listeners.has_hidden_source(context, inode);
-        self.open
-            .insert(database, Open { number, context, has_told, kind, stage: Stage::Writing, polled: None });
+        let open =
+            Open { number, context, has_told, is_spoilt: false, kind, stage: Stage::Writing, polled: None };
+        self.open.insert(database, open);
     }
 
     /// The number of the one that an instance is writing in.
@@ -112,13 +119,33 @@ impl Transactions {
 
     /// An instance has put something in a stream.
     pub fn told(&mut self, context: Context) {
-        let may_be_its = |open: &&mut Open| open.is_writing() && open.context.is_none_or(|it| it == context);
-        for open in self.open.values_mut().filter(may_be_its) {
+        for open in self.open.values_mut().filter(|open| open.may_be_written_by(context)) {
             open.has_told = true;
             if open.stage == Stage::PassedOver {
                 (open.stage, open.polled) = (Stage::Writing, None);
             }
         }
+    }
+
+    pub fn resetting(&mut self, context: Context) {
+        let its = self.open.iter().filter(|(_, open)| open.may_be_written_by(context));
+        Vec::from_iter(its.map(|(database, _)| *database))
+            .into_iter()
+            .for_each(|database| self.spoil(database));
+    }
+
+    /// The object's other turns may have heard of this one's writes.
+    fn spoil(&mut self, database: FileName) {
+        for (_, open) in self.open.iter_mut().filter(|(other, _)| other.root() == database.root()) {
+            open.is_spoilt = true;
+        }
+    }
+
+    /// Whether this is a facet's turn that may be committed in its instance's place, and whose loss would end the process.
+    pub fn is_worth_finishing(&self, database: &FileName) -> bool {
+        let is_finished = |open: &Open| open.kind == Kind::Turn && open.is_writing() && !open.is_spoilt;
+        *database != database.root()
+            && self.open.get(database).is_some_and(|open| open.has_told && is_finished(open))
     }
 
     /// Whether the object, or a facet of it, may have acted on writes that another of them can still lose.
@@ -150,6 +177,9 @@ impl Transactions {
 
     pub fn rolled_back(&mut self, database: FileName) {
         self.open.entry(database).and_modify(|open| open.stage = Stage::rolled_back_now());
+        if database == database.root() {
+            self.spoil(database);
+        }
     }
 
     /// The kind of a database's transaction, while it has the write lock.

@@ -3,7 +3,7 @@
 
 import { namedId } from "leasehold:namespaces";
 import { apply, defineProperty, deleteProperty, getPrototypeOf, ownKeys } from "leasehold:primordials";
-import { watchStreamsOfFacets } from "leasehold:streams";
+import { watchResets, watchStreamsOfFacets } from "leasehold:streams";
 
 const MARK = "__leasehold_facet";
 
@@ -21,10 +21,12 @@ const changing = (native, change) =>
   };
 
 /** @param {DurableObjectState} anyContext */
-export function markFacets({ facets }) {
+export function markFacets(anyContext) {
+  const { facets } = anyContext;
   if (isMarking || !facets) return;
   isMarking = true;
   const prototype = getPrototypeOf(facets);
+  watchResets(getPrototypeOf(anyContext), prototype);
   // Only a class that has a namespace is wrapped by the glue, which takes the mark off again.
   prototype.get = changing(prototype.get, (options) => {
     watchStreamsOfFacets();

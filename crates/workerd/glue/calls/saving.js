@@ -2,7 +2,7 @@
 
 import { WHICH_TRANSACTION, say } from "leasehold:library";
 import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf } from "leasehold:primordials";
-import { EXPECTS_BYTES } from "leasehold:streams";
+import { EXPECTS_BYTES, spareTurnsOfFacets } from "leasehold:streams";
 
 /** Any request that the node answers itself will do, since it passes the gate first. This one asks nothing. */
 const SAVED = "http://failures.leasehold.invalid/";
@@ -184,6 +184,7 @@ function letObjectsDestroyThemselves(storagePrototype, contextPrototype) {
  */
 export function abortByOrder(ctx, reason) {
   emptied.delete(ctx.storage);
+  spareTurnsOfFacets();
   ctx.abort(reason);
 }
 

@@ -5,8 +5,8 @@
 // stream counts, whoever reads it.
 
 import { mayBeIterated } from "leasehold:bodies";
-import { CHUNK, ENTRYPOINT, HIDDEN_SOURCE, say } from "leasehold:library";
-import { apply, construct, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys, sealed } from "leasehold:primordials";
+import { ABORTING_FACETS, CHUNK, ENTRYPOINT, HIDDEN_SOURCE, RESETTING, say } from "leasehold:library";
+import { apply, construct, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys, sealed, uncurry } from "leasehold:primordials";
 
 /** The methods by which JavaScript decides what a stream's reader gets. */
 const TELLING = {
@@ -14,10 +14,14 @@ const TELLING = {
   ReadableByteStreamController: ["enqueue", "close", "error"],
   ReadableStreamBYOBRequest: ["respond", "respondWithNewView"],
   TransformStreamDefaultController: ["enqueue", "terminate", "error"],
+  WritableStreamDefaultController: ["error"],
   WritableStreamDefaultWriter: ["write", "close", "abort"],
   WritableStream: ["close", "abort"],
   ReadableStream: ["pipeTo", "pipeThrough"],
 };
+
+/** The callbacks that tell by ending: a reader then gets the stream's end, and a writer the word that all was taken. */
+const ENDING = { TransformStream: ["transform", "flush"], WritableStream: ["write", "close"] };
 
 /** Whether a writable is one of workerd's own. It is what `console.log` reads that by. */
 export const EXPECTS_BYTES = /** @type {symbol} */ (ownKeys(WritableStream.prototype).find((key) => String(key) === "Symbol(expectsBytes)"));
@@ -26,6 +30,11 @@ export const EXPECTS_BYTES = /** @type {symbol} */ (ownKeys(WritableStream.proto
 const gatedWriters = sealed(new WeakSet());
 let hasObjects = false;
 let hasListeners = false;
+let hasFacets = false;
+
+const NativePromise = Promise;
+const whenSettled = uncurry(Promise.prototype.then);
+const tell = () => void say(CHUNK);
 
 /**
  * @param {any} holder Old compatibility dates lack some.
@@ -40,7 +49,7 @@ function intercept(holder, name, call) {
 
 /**
  * @param {string} name
- * @param {(args: any[]) => void} note
+ * @param {(args: any[]) => void} note It may change them.
  */
 function watchConstructor(name, note) {
   /** @type {any} */
@@ -49,9 +58,8 @@ function watchConstructor(name, note) {
   /** @type {Function} */
   const proxy = new Proxy(scope[name], {
     construct(native, args, target) {
-      const made = construct(native, args, target === proxy ? native : target);
       note(args);
-      return made;
+      return construct(native, args, target === proxy ? native : target);
     },
   });
   scope[name] = proxy.prototype.constructor = proxy;
@@ -71,6 +79,37 @@ function watchChunks() {
     if (stream[EXPECTS_BYTES]) gatedWriters.add(writer);
     return writer;
   });
+}
+
+/**
+ * Stands in for a transformer or a sink, whose members workerd reads once.
+ * @param {any} given
+ * @param {string[]} ending
+ */
+function withWatchedEnds(given, ending) {
+  const get = (/** @type {unknown} */ _, /** @type {string} */ name) => {
+    const member = given[name];
+    if (typeof member !== "function") return member;
+    const isWatched = ending.includes(name);
+    return (/** @type {unknown[]} */ ...args) => {
+      let result;
+      try {
+        return (result = apply(member, given, args));
+      } finally {
+        // This comes before workerd's own reaction, and doesn't delay it.
+        if (isWatched && hasListeners) void (result instanceof NativePromise ? whenSettled(result, tell, tell) : tell());
+      }
+    };
+  };
+  return new Proxy({}, /** @type {ProxyHandler<object>} */ ({ __proto__: null, get }));
+}
+
+function watchEnds() {
+  for (const [name, ending] of Object.entries(ENDING)) {
+    watchConstructor(name, (args) => {
+      if (hasObjects && args[0] && typeof args[0] === "object") args[0] = withWatchedEnds(args[0], ending);
+    });
+  }
 }
 
 /** An iterator's values and a rewriter's changes reach their stream by no method. */
@@ -106,9 +145,40 @@ export function watchEntrypoints({ exports }) {
 }
 
 export function watchStreamsOfFacets() {
-  hasListeners = true;
+  hasListeners = hasFacets = true;
+}
+
+/** A facet's turn that has ended, and awaits only its commit, need not be lost with the facet. */
+export function spareTurnsOfFacets() {
+  if (hasFacets) say(ABORTING_FACETS);
+}
+
+/**
+ * The library must know a turn that its own instance cut short from one that a parent's abort found finished.
+ * @param {any} contextPrototype
+ * @param {any} facetsPrototype
+ */
+export function watchResets(contextPrototype, facetsPrototype) {
+  const resetting = () => void (hasFacets && say(RESETTING));
+  intercept(facetsPrototype, "abort", (native, facets, args) => (spareTurnsOfFacets(), apply(native, facets, args)));
+  intercept(contextPrototype, "abort", (native, ctx, args) => (resetting(), apply(native, ctx, args)));
+  intercept(contextPrototype, "blockConcurrencyWhile", (native, ctx, args) => {
+    const [work] = args;
+    const watched = (/** @type {unknown[]} */ ...given) => {
+      try {
+        const result = apply(work, undefined, given);
+        if (result instanceof NativePromise) whenSettled(result, undefined, resetting);
+        return result;
+      } catch (error) {
+        resetting();
+        throw error;
+      }
+    };
+    return apply(native, ctx, hasFacets && typeof work === "function" ? [watched] : args);
+  });
 }
 
 // User code may keep a constructor or a method from its first line on.
 watchChunks();
+watchEnds();
 watchHiddenSources();

@@ -76,14 +76,16 @@ class Store extends DurableObject {
     if (way === "busyAround") return busily(() => facets.delete("copy"));
   }
 
-  waitAndAbort(acts) {
+  transact(acts, { isAborted, isBusy }) {
     const { facets } = this.ctx;
-    const steps = { write: () => this.fill(10), delete: () => facets.delete("copy"), clone: () => facets.clone("original", "copy") };
+    const steps = { write: () => this.fill(10), delete: () => facets.delete("copy"), clone: () => facets.clone("original", "copy"), start: () => this.store("copy").fill(20) };
     return this.ctx.storage.transaction(async () => {
-      for (const act of acts) steps[act]();
+      for (const act of acts) await steps[act]();
+      if (isBusy) this.spin();
       await scheduler.wait(20);
       await this.env.ROOTS.getByName("another").version();
-      this.ctx.abort();
+      this.isSpinning = false;
+      if (isAborted) this.ctx.abort();
     });
   }
 

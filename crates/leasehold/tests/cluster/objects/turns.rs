@@ -122,6 +122,23 @@ impl Rig {
         state
     }
 
+    /// Runs a transaction that awaits a call after its `acts`, and leaves the copy with this version unless it is aborted.
+    async fn check_transaction(&self, acts: &str, copy: i64) {
+        let acts = Vec::from_iter(acts.split(' '));
+        for is_aborted in [true, false] {
+            let mut expected = self.fill(1).await;
+            let call = json!(["transact", acts, {"isAborted": is_aborted}]);
+            assert_eq!(self.try_to(call.clone()).await.is_none(), is_aborted, "{call}");
+            if !is_aborted {
+                expected.insert("copy", copy);
+                expected.extend(acts.contains(&"write").then_some(("root", 10)));
+                // What was saved counts, and not the local files.
+                self.cluster.process().runtimes().into_iter().for_each(|process| process.kill());
+            }
+            assert_eq!(self.state().await, expected, "{call}");
+        }
+    }
+
     /// Fails unless each turn is whole or absent: whole if it was confirmed, and absent if it ended in a reset.
     async fn check(&self, version: i64, turns: &[Turn], is_held: bool, kill_after: Option<Duration>) {
         let mut allowed = vec![self.fill(version + 1).await];
@@ -194,22 +211,36 @@ async fn a_transaction_that_deletes_a_facet_may_await_a_call_in_a_busy_process()
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_that_deletes_a_facet_and_awaits_is_whole_or_absent() {
     let rig = Rig::start().await;
-    for acts in [["write", "delete"], ["delete", "write"]] {
-        let before = rig.fill(1).await;
-        assert!(rig.try_to(json!(["waitAndAbort", acts])).await.is_none());
-        assert_eq!(rig.state().await, before);
+    // The last may have meant to write after its await.
+    for acts in ["write delete", "delete write", "delete delete write", "delete"] {
+        rig.check_transaction(acts, 0).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_that_clones_a_facet_and_awaits_is_whole_or_absent() {
     let rig = Rig::start().await;
+    for acts in ["write clone", "clone write", "delete clone write", "clone clone write"] {
+        rig.check_transaction(acts, 4).await;
+    }
+    rig.check_transaction("clone delete write", 0).await;
+    let busily = rig.try_to(json!(["transact", ["write", "clone"], {"isBusy": true}]));
+    assert!(
+        tokio::time::timeout(Duration::from_secs(15), busily).await.expect("the clone stalled it").is_some()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_starts_the_facet_that_it_replaced_is_whole_or_absent() {
+    let rig = Rig::start().await;
     let before = rig.fill(1).await;
-    assert!(rig.try_to(json!(["waitAndAbort", ["write", "clone"]])).await.is_none());
+    assert!(
+        rig.try_to(json!(["transact", ["write", "clone", "start"], {"isAborted": true}])).await.is_none()
+    );
     let after = rig.state().await;
     assert_eq!(after["root"], before["root"]);
-    expected_failure("the clone was saved alone", async {
-        assert!(after == before, "the clone was saved alone")
+    expected_failure("the facet was saved alone", async {
+        assert!(after == before, "the facet was saved alone")
     })
     .await;
 }

@@ -212,7 +212,29 @@ export class Part extends DurableObject {
   // A pump asks for the next chunk before its reader has the last.
   count() {
     let count = 0;
-    return new ReadableStream({ pull: (news) => (this.ctx.storage.kv.put("count", ++count), news.enqueue(bytes("more"))) });
+    return new ReadableStream({ pull: (news) => (this.ctx.storage.kv.put("count", ++count), news.enqueue(bytes("+"))) });
+  }
+
+  // Only the end of a callback tells of these sales.
+  sellAtEnd([callback, ending]) {
+    const sell = async () => {
+      await scheduler.wait(5);
+      this.sell(ending).catch(() => {});
+    };
+    if (callback === "close") return new WritableStream({ close: sell });
+    const { readable, writable } = new TransformStream({ flush: sell });
+    writable.close();
+    return readable;
+  }
+
+  // It tells a stream, and is reset in the same turn.
+  async sellAndFail(ending) {
+    [, this.finish] = KINDS.source();
+    await this.sell(ending);
+  }
+
+  counted() {
+    return this.ctx.storage.kv.get("count");
   }
 
   rewriteTwice() {
@@ -265,9 +287,26 @@ export class Seller extends Part {
 
   async stopCounting() {
     const reader = (await this.on(true, "count")).getReader();
-    for (let chunk = 0; chunk < 3; chunk++) await reader.read();
+    let heard = 0;
+    for (let chunk = 0; chunk < 3; chunk++) heard += (await reader.read()).value.length;
     this.ctx.facets.abort("part", "enough");
-    return "stopped";
+    return heard;
+  }
+
+  countedByFacet() {
+    return this.on(true, "counted");
+  }
+
+  async awaitEnd({ callback, ending }) {
+    const stream = await this.on(true, "sellAtEnd", [callback, ending]);
+    await (callback === "close" ? stream.close() : new Response(stream).text());
+    this.ctx.storage.kv.put("heard", "SOLD");
+  }
+
+  async abortSeller({ ending }) {
+    await this.on(true, "isSold");
+    const selling = this.on(true, "sellAndFail", ending);
+    await selling.catch(() => this.ctx.facets.abort("part", "it failed"));
   }
 
   async reportFailures() {
@@ -306,12 +345,12 @@ export class Seller extends Part {
 export default {
   async fetch(request, env) {
     if (request.headers.has("upgrade")) return env.SELLERS.getByName("socket").fetch(request);
-    const { pathname } = new URL(request.url);
+    const { pathname, search } = new URL(request.url);
     if (pathname.startsWith("/facet/")) {
       const answer = env.SELLERS.getByName(crypto.randomUUID()).fetch(request);
       return new Response(await answer.then((it) => it.text()).catch(() => "no answer"));
     }
-    if (request.method === "GET") return Response.json(await env.SELLERS.getByName(pathname)[pathname.slice(1)]());
+    if (request.method === "GET") return Response.json(await env.SELLERS.getByName(search || pathname)[pathname.slice(1)]());
     const plan = await request.json();
     plan.name = (plan.mayRestart ? "far-" : "") + crypto.randomUUID();
     const { way, name, isFacet, ending, meanwhile } = plan;
@@ -322,7 +361,10 @@ export default {
       r2: async () => (await env.R2.get(name))?.text(),
       cache: async () => (await caches.default.match(`http://cache.test/${name}`))?.text(),
     }[way];
-    if (way === "parent" || way === "fetched") {
+    if (way === "awaitEnd" || way === "abortSeller") {
+      await seller()[way](plan).catch(() => {});
+      await hearer.listen([]);
+    } else if (way === "parent" || way === "fetched") {
       await seller().relay(plan).catch(() => {});
     } else {
       const returned = await seller().on(isFacet, "open", plan);

@@ -174,10 +174,30 @@ async fn a_turn_that_is_lost_after_a_removal_resets_no_other_object() {
 async fn aborting_a_facet_that_streams_its_writes_resets_no_other_object() {
     let (_fleet, app) = start().await;
     let life = app.get_when_served("/life").await.json();
-    app.get("/stopCounting").await;
-    let later = app.get_when_served("/life").await.json();
-    expected_failure("a neighbour was reset", async { assert!(later == life, "a neighbour was reset") })
-        .await;
+    let heard = app.get("/stopCounting?counter").await.ok().json();
+    assert_eq!(app.get_when_served("/life").await.json(), life, "a neighbour was reset");
+    let counted = app.get("/countedByFacet?counter").await.ok().json();
+    assert!(counted.as_u64() >= heard.as_u64(), "{heard} were heard of, and {counted} saved");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn aborting_a_facet_that_has_failed_saves_nothing_of_its_turn() {
+    let (_fleet, app) = start().await;
+    for ending in ["abort", "throw", "violate"] {
+        check(&app, json!({"way": "abortSeller", "isFacet": true, "ending": ending})).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_facets_callback_tells_its_parent_of_no_lost_write() {
+    let (_fleet, app) = start().await;
+    for callback in ["flush", "close"] {
+        // A block would begin, and write, only after the callback had ended.
+        for ending in ["return", "abort", "violate"] {
+            check(&app, json!({"way": "awaitEnd", "isFacet": true, "callback": callback, "ending": ending}))
+                .await;
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
