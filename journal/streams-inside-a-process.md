@@ -25,6 +25,7 @@ The glue now only watches. With fronts, a reader that it mistook for a pump gave
 | | The reader commits what it heard, and then the write is lost | The object's commit and its bare removals wait. Other objects can hear only through the node |
 | | A commit is put off, and its own answer leaves | Its edits are in the ring, so the node takes it for unfinished |
 | | A chunk enters a stream unseen | Iterators and `HTMLRewriter` have no method to watch, so their instance counts from then on. The library clears each message, and the glue throws if it didn't |
+| | A stream ends, or a write is taken, when a callback returns | [The glue reports that too](bugs/callback-end-tells-of-undone-write.md) |
 | | A transaction that had been passed over tells later | It is held again, for up to 2 s |
 | The fence, no stale output, one process | None: no lease, log or grant changes | |
 | At most once | The restart fails calls that may have run | They get a retryable error, and are not resent |

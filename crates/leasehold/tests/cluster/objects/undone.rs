@@ -83,6 +83,19 @@ async fn a_body_or_a_result_tells_of_no_lost_write() {
     check_ways(&["body", "result", "response", "kv", "r2", "cache"]).await;
 }
 
+/// A few in a hundred leak while the process is busy, so the first rounds find one.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_to_a_binding_in_a_busy_process_tells_of_no_commit_that_fails() {
+    let (_fleet, app) = start().await;
+    let plan = json!({"way": "kv", "ending": "violate", "isSized": true});
+    expected_failure("an undone write was heard of", async {
+        for _ in 0..100 {
+            futures::future::join_all((0..40).map(|_| check(&app, plan.clone()))).await;
+        }
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_generated_body_tells_an_entrypoint_of_no_lost_write() {
     check_ways(&["generator"]).await;
