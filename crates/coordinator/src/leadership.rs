@@ -87,6 +87,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
         .with_no_renewal_since(last_entry.map(|seen| seen.at))
         .with_rivals(rivals, quorum)
         .with_format(shared.config.reads, shared.config.upgrade_wait)
+        .with_shared_cores(shared.config.shares_cores)
         .with_group_width(shared.config.group_width);
     leader.note_coordinator(&claim.address);
     let leadership = Arc::new(Leadership {

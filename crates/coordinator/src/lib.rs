@@ -57,6 +57,8 @@ pub struct CoordinatorConfig {
     pub sweep_every: Duration,
     /// The fewest nodes that each group is kept on. With 1, a group is whole until its load splits it.
     pub group_width: usize,
+    /// Whether all nodes run on the same cores. Nothing is then moved for its CPU.
+    pub shares_cores: bool,
     /// The highest format that it reads. Only tests lower it.
     pub reads: Format,
     /// For how long no older process must have been heard before the cluster's format is raised.
@@ -73,6 +75,7 @@ impl CoordinatorConfig {
             snapshot_slots: 128,
             sweep_every: Duration::from_secs(30),
             group_width: 1,
+            shares_cores: false,
             reads: Format::NEWEST,
             upgrade_wait: Self::UPGRADE_WAIT,
         }

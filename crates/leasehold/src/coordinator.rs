@@ -27,6 +27,9 @@ pub struct Arguments {
     #[arg(default_value_t = CoordinatorConfig::UPGRADE_WAIT.as_secs() as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(3..))]
     upgrade_wait: u32,
+    /// Started by `leasehold dev`, whose nodes share one machine
+    #[arg(long, hide = true)]
+    dev: bool,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -47,6 +50,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     tracing::info!(%address, "coordinator started");
     let config = CoordinatorConfig {
         group_width: arguments.group_width.into(),
+        shares_cores: arguments.dev,
         upgrade_wait: Duration::from_secs(arguments.upgrade_wait.into()),
         ..CoordinatorConfig::new(address)
     };

@@ -165,6 +165,7 @@ impl Cluster {
             snapshot_slots,
             sweep_every,
             group_width,
+            shares_cores: false,
             reads: *self.reads.lock(),
             upgrade_wait: UPGRADE_WAIT,
         };

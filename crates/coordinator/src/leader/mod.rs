@@ -170,6 +170,11 @@ impl Leader {
         }
     }
 
+    pub fn with_shared_cores(mut self, shares_cores: bool) -> Self {
+        self.balancer.shares_cores = shares_cores;
+        self
+    }
+
     pub fn with_group_width(self, group_width: usize) -> Self {
         Self { group_width, ..self }
     }

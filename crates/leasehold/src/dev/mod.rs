@@ -89,7 +89,7 @@ async fn start(arguments: &Arguments, data: &Path, children: &mut Children) -> a
     for index in 0..arguments.coordinators {
         let mut coordinator = launch("coordinator", index)?;
         // Its processes are all of one release.
-        coordinator.command.arg("--upgrade-wait=3");
+        coordinator.command.args(["--upgrade-wait=3", "--dev"]);
         launches.push(coordinator);
     }
     for (index, address) in (0..).zip(&ports) {

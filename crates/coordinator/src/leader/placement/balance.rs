@@ -35,6 +35,8 @@ const IN_USE: f32 = 0.002;
 
 #[derive(Default)]
 pub(crate) struct Balancer {
+    /// Between nodes on the same cores, a move would reset objects and gain nothing.
+    pub shares_cores: bool,
     excesses: BTreeMap<Incarnation, Excess>,
     /// When each node's share of each group came, if it came with load.
     arrivals: BTreeMap<(Incarnation, GroupId), Option<Tick>>,
@@ -55,7 +57,9 @@ impl Balancer {
     pub fn plan(&mut self, fleet: &mut Fleet) {
         self.note_arrivals(fleet);
         fleet.relieve();
-        self.shed(fleet);
+        if !self.shares_cores {
+            self.shed(fleet);
+        }
         fleet.widen();
         self.filling = fleet.fill(&self.filling);
         self.gathering.plan(fleet);

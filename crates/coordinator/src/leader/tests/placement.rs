@@ -267,6 +267,16 @@ fn noise_and_light_load_move_nothing() {
 }
 
 #[test]
+fn a_busy_group_stays_whole_among_nodes_that_share_their_cores() {
+    for shares_cores in [false, true] {
+        let mut world = World::with_tenants(3, 1);
+        world.leader.balancer.shares_cores = shares_cores;
+        world.load(GroupId(0), 10_000.0);
+        assert_eq!(world.settle(60.0) == 0, shares_cores);
+    }
+}
+
+#[test]
 fn a_busy_group_spreads_as_far_as_it_needs_and_is_whole_again_when_long_quiet() {
     let mut world = World::with_tenants(100, 500);
     world.load(GroupId(0), 80_000.0);
