@@ -40,14 +40,19 @@ The cost is that a leader which dies late in such a move is replaced in 1.5 s an
 Alarms that set themselves again at once never left a moment with no work, so each hand-over waited its 0.4 s and then cut one in mid-run. The test of overlapping alarms then heard a cut run's last call after the next run's first.
 An object that must leave now starts no more alarms, so one that is short ends by itself.
 
+A move first released all its shards at once, so one tenant's slow `fetch` stalled every tenant in the batch for 8.1 s, where 0.3.0 took 1.0. The hold now gives its shards up in parts, as each group finishes.
+Parts as small as a shard would cut the calls that a payment makes on its tenant's other objects. They are released in turn, since nothing has tested storage with two releases at once.
+
 ## Keeping an object alive
 
 Any request renews workerd's 70 s. So every 36 s the node looks at an object that still has an instance and no calls, and wakes it if it has work. `preventEviction` would have kept idle objects too.
 
 Cloudflare's 15 minutes start again with each operation, and we don't see operations begin. So an object stays for as long as it has work, unless the node is crowded or short of memory.
+Short first meant only that its function had no free place, and a function always has 64. So eight modest tenants with a `setInterval` each kept a node's budget used up for good, and all other functions got 503. 0.3.0 recovered within 175 s.
+Such an object now also leaves once its tenant could start no process. That mark is higher while another tenant is greedy, so a hog cuts no neighbour's work.
 At older dates that would make a forgotten `setInterval` run for ever, where it used to end. There it stays only within 15 minutes of an outbound request or connection, and is otherwise ended after 140 s, with a warning.
 
 ## What is still cut
 
-Work that outlasts those times, and background work once a caller waits. Both are logged. Unseen work is cut with no line in the log, unless its object has had no call for 12 s, which proves that it has some.
+Work that outlasts those times, and background work once a caller waits. Both are logged, and so is any cut call, since a look can't see past one. A running alarm gets no more than other background work in a deploy, and runs again. Unseen work is cut with no line in the log, unless its object has had no call for 12 s, which proves that it has some.
 A large object with unseen work gets its own process only after its instance has closed, so a busy one shares its process until the next deploy or idle spell.

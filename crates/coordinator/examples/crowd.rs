@@ -20,8 +20,8 @@ use bytes::Bytes;
 use clap::Parser;
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
-    future::{BoxFuture, join_all},
-    stream,
+    future::join_all,
+    stream::{self, BoxStream},
 };
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, Store};
 use leasehold_control::Status;
@@ -166,14 +166,14 @@ static RELEASED: Mutex<Option<Instant>> = Mutex::new(None);
 struct TimesReleases;
 
 impl Workload for TimesReleases {
-    fn before_release(&self, _: Vec<ShardId>) -> BoxFuture<'_, Box<dyn Send>> {
+    fn before_release(&self, shards: Vec<ShardId>) -> BoxStream<'_, (Vec<ShardId>, Box<dyn Send>)> {
         struct Released;
         impl Drop for Released {
             fn drop(&mut self) {
                 RELEASED.lock().get_or_insert_with(Instant::now);
             }
         }
-        async { Box::new(Released) as _ }.boxed()
+        stream::iter([(shards, Box::new(Released) as _)]).boxed()
     }
 }
 

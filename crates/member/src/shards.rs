@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
-use futures::future::OptionFuture;
+use futures::{StreamExt, future::OptionFuture};
 use leasehold_control::{
     Span, Standing,
     state::{Map, RangeMap},
@@ -158,10 +158,14 @@ pub(super) async fn release_recalled(
         }
         // Released shards have no owner until the leader hears, so don't start without one.
         shared.link.tell(&Request::Ping).await;
-        let prepared = workload.before_release(shards.clone()).await;
-        let Ok(estate) = storage.release(&shards).await else { return };
-        drop(prepared);
-        shared.link.tell(&Request::Released(node, Handover::new(&held, &estate))).await;
+        let mut parts = workload.before_release(shards);
+        while let Some((shards, prepared)) = parts.next().await {
+            let Ok(estate) = storage.release(&shards).await else { return };
+            drop(prepared);
+            let shards = BTreeSet::from_iter(shards);
+            let released = Vec::from_iter(held.iter().copied().filter(|(shard, _)| shards.contains(shard)));
+            shared.link.tell(&Request::Released(node, Handover::new(&released, &estate))).await;
+        }
         let spans = Span::gather_by(held);
         let has_left = |view: &View, (span, epoch): &(Span, Epoch)| {
             view.map.holdings.runs(*span).all(|(_, now)| now.owner != Some(node) || now.epoch != *epoch)

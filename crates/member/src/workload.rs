@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
 use leasehold_control::wire::Usage;
 use leasehold_model::{Address, GroupId, ShardId};
 
@@ -26,10 +30,10 @@ pub trait Workload: Send + Sync + 'static {
         async {}.boxed()
     }
 
-    /// Runs before each planned release of shards, and must finish promptly. What it returns is
-    /// dropped once the shards have been released.
-    fn before_release(&self, _shards: Vec<ShardId>) -> BoxFuture<'_, Box<dyn Send>> {
-        async { Box::new(()) as _ }.boxed()
+    /// Runs before each planned release, and must promptly give all the shards, in one part or several.
+    /// What comes with a part is dropped once that has been released.
+    fn before_release(&self, shards: Vec<ShardId>) -> BoxStream<'_, (Vec<ShardId>, Box<dyn Send>)> {
+        stream::iter([(shards, Box::new(()) as _)]).boxed()
     }
 }
 

@@ -34,7 +34,7 @@ pub struct Doors {
     /// For each shard, its outside calls in flight, and the [`HELD`] bit.
     doors: Box<[AtomicU32]>,
     reopened: Notify,
-    /// When the last hold began. A node releases one set of shards at a time.
+    /// When the last hold began. A node holds one set of shards at a time.
     shut_at: Mutex<Instant>,
 }
 
@@ -105,6 +105,13 @@ fn now() -> Instant {
 impl Drop for Inside {
     fn drop(&mut self) {
         self.0.of(self.1).fetch_sub(1, SeqCst);
+    }
+}
+
+impl Shut {
+    /// Gives these shards a hold of their own.
+    pub fn split_off(&mut self, shards: &[ShardId]) -> Self {
+        Self(self.0.clone(), shards.iter().filter_map(|shard| self.1.take(shard)).collect())
     }
 }
 

@@ -8,7 +8,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::{OptionFuture, join_all};
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::{OptionFuture, join_all},
+    stream::{self, FuturesUnordered},
+};
 use leasehold_member::Member;
 use leasehold_model::{
     GroupId, Kind, NamespaceId, ObjectKey, ShardId, Shares, TenantId, catalog::Namespace, version::Version,
@@ -16,13 +20,13 @@ use leasehold_model::{
 use leasehold_runtime::Runtimes;
 use metrics::counter;
 use parking_lot::Mutex;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Caller, Refusal, Visit,
     disk_shares::DiskShares,
-    doors::Doors,
+    doors::{Doors, Shut},
     follow, gate,
     grant::{self, Busy, Grant},
     handover::{Grace, LONGEST_STALL, WORK_BEFORE_MOVE, WORK_PATIENCE, Work},
@@ -38,6 +42,8 @@ use crate::{
 /// How long a call waits for this node to hear of a class that its caller already knows.
 const CATALOG_LAG: Duration = Duration::from_secs(1);
 const OLD_CODE_CHECK: Duration = Duration::from_millis(20);
+/// Groups that are ready to move wait this long for others, since a further release takes about as long.
+const PART_PATIENCE: Duration = Duration::from_millis(100);
 /// Cloudflare doesn't give an object a longer name either.
 const MAX_NAME_BYTES: usize = 1024;
 
@@ -134,16 +140,35 @@ impl Objects {
         follow::warm_groups(&self.node, groups).await;
     }
 
-    /// Holds new calls to these shards until the result is dropped, and waits for those in progress and for promised work.
-    pub async fn hold_calls(&self, shards: Vec<ShardId>) -> impl Send + use<> {
-        let (node, groups) =
-            (Arc::downgrade(&self.node), BTreeSet::from_iter(shards.iter().map(|it| it.group())));
-        let probe = move || OptionFuture::from(node.upgrade().map(|node| node.probe(&groups)));
+    /// Holds new calls to these shards, and waits for those in progress. Gives the shards in parts, each with its hold, as
+    /// their groups finish their promised work. So one tenant's work stalls no other's callers.
+    pub fn hold_calls(
+        &self,
+        shards: Vec<ShardId>,
+    ) -> impl Stream<Item = (Vec<ShardId>, impl Send + use<>)> + Send {
+        let mut groups = BTreeMap::<GroupId, Vec<ShardId>>::new();
+        shards.iter().for_each(|shard| groups.entry(shard.group()).or_default().push(*shard));
+        let (node, ids) = (Arc::downgrade(&self.node), BTreeSet::from_iter(groups.keys().copied()));
+        let probe = move || OptionFuture::from(node.upgrade().map(|node| node.probe(&ids)));
         let ends = Grace::end_of_hold(Instant::now());
-        let shut = self.node.doors.clone().hold(shards.clone(), probe).await;
-        // That work may call other objects of these shards, which answer only until the release begins.
-        _ = timeout_at(ends.into(), self.node.until_work_is_done(&shards, Work::Promised)).await;
-        shut
+        // That work may call other objects of its group, which answer only until their release begins.
+        let finish = move |shards: Vec<ShardId>| async move {
+            _ = timeout_at(ends.into(), self.node.until_work_is_done(&shards, Work::Promised)).await;
+            shards
+        };
+        let working = FuturesUnordered::from_iter(groups.into_values().map(finish));
+        let parts = stream::unfold(working, |mut working| async {
+            let mut part = working.next().await?;
+            part.extend(working.by_ref().take_until(sleep(PART_PATIENCE)).concat().await);
+            Some((part, working))
+        });
+        let with_holds = |mut shut: Shut| {
+            parts.map(move |part| {
+                let held = shut.split_off(&part);
+                (part, held)
+            })
+        };
+        self.node.doors.clone().hold(shards, probe).map(with_holds).flatten_stream()
     }
 
     /// The file without which no process for objects can start.
@@ -166,7 +191,7 @@ impl Objects {
             if grants.is_empty() {
                 return;
             }
-            tokio::time::sleep(OLD_CODE_CHECK).await;
+            sleep(OLD_CODE_CHECK).await;
         }
     }
 

@@ -3,8 +3,9 @@
 use std::sync::{Arc, Mutex};
 
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, join},
+    stream::BoxStream,
 };
 use leasehold_control::Usage;
 use leasehold_member::{Heirs, Member, Workload};
@@ -64,7 +65,7 @@ impl Workload for NodeWorkload {
         join(self.objects.thin_out(shards), until_warm(heirs, &self.peers)).map(drop).boxed()
     }
 
-    fn before_release(&self, shards: Vec<ShardId>) -> BoxFuture<'_, Box<dyn Send>> {
-        self.objects.hold_calls(shards).map(|held| Box::new(held) as _).boxed()
+    fn before_release(&self, shards: Vec<ShardId>) -> BoxStream<'_, (Vec<ShardId>, Box<dyn Send>)> {
+        self.objects.hold_calls(shards).map(|(shards, held)| (shards, Box::new(held) as _)).boxed()
     }
 }

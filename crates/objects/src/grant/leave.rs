@@ -68,8 +68,10 @@ impl Stay<'_> {
                     counter!("leasehold_object_hand_overs_forced_total").increment((facts.calls > 0).into());
                     let work = *progress.work.lock();
                     // A process is ended as planned only once it has no work, and any other end is logged.
-                    if work.is_pending() && facts.is_running && !host.runner.is_killed() {
-                        self.report_cut_work(work);
+                    // A call in flight hides whatever else is pending.
+                    if (work.is_pending() || facts.calls > 0) && facts.is_running && !host.runner.is_killed()
+                    {
+                        self.report_cut_work(work, facts.calls);
                     }
                     self.cut.cancel();
                 }
@@ -130,12 +132,15 @@ impl Stay<'_> {
             answers: answers.all,
             checks: answers.checks,
         });
+        let work = if self.may_finish_work() { *progress.work.lock() } else { Work::None };
         Facts {
             needed_since: needed_at.map(|now| self.node.doors.held_since(self.grant.shard).unwrap_or(now)),
             calls: self.grant.calls(),
             has_sockets: self.grant.sockets() > 0,
-            has_other_work: self.has_other_work(),
-            work: if self.may_finish_work() { *progress.work.lock() } else { Work::None },
+            // Growth can wait until the instance has gone, which alone shows that unseen work is over.
+            has_other_work: self.has_other_work()
+                || work == Work::Unseen && is_running && self.size() == Size::Large,
+            work,
             is_running,
             is_whole,
             has_facets: self.grant.has_facets(),

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{Grant, Phase, Placement, Size, kept::Kept, leave::Outcome};
+use super::{Grant, Phase, Placement, Size, kept::Kept, leave::Outcome, work::Renewals};
 use crate::{
     Refusal, disk_shares,
     gate::ObjectGate,
@@ -168,10 +168,10 @@ impl<'a> Stay<'a> {
             called_away = self.called_away() => called_away.map(|()| None),
             placed = Box::pin(self.place(place)) => placed.map(Some),
         };
-        let mut tries = 0;
+        let (mut tries, mut renewals) = (0, Renewals::begin(&self));
         let kept = loop {
             let is_optional = match &placed {
-                Ok(Some(placement)) => self.serve(placement, tries).await,
+                Ok(Some(placement)) => self.serve(placement, tries, &mut renewals).await,
                 _ => false,
             };
             match Box::pin(self.hand_over(is_optional)).await {
@@ -208,7 +208,7 @@ impl<'a> Stay<'a> {
     }
 
     /// Returns when a hand-over is to begin, and says whether that is optional.
-    async fn serve(&self, placement: &Arc<Placement>, tries: u32) -> bool {
+    async fn serve(&self, placement: &Arc<Placement>, tries: u32, renewals: &mut Renewals) -> bool {
         self.grant.enter_phase(Phase::Serving(placement.clone()));
         // A deploy that landed meanwhile has not seen this grant.
         let is_outdated = self.is_outdated(&self.node.member.catalog());
@@ -218,7 +218,7 @@ impl<'a> Stay<'a> {
             _ = self.called_away() => false,
             () = self.until_told_to_leave() => self.grant.state.lock().may_stay,
             () = self.outgrown(tries) => true,
-            () = self.keep_alive() => false,
+            () = self.keep_alive(renewals) => false,
         }
     }
 

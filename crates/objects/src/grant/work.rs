@@ -13,7 +13,7 @@ use leasehold_bucket::Backoff;
 use leasehold_capture::FileId;
 use leasehold_runtime::{Look, Order};
 use metrics::counter;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::{
     Grant,
@@ -35,6 +35,21 @@ const RENEW_AFTER: Duration = Duration::from_secs(36);
 const UNKEPT_FOR: Duration = Duration::from_secs(140);
 /// Cloudflare keeps it this long for one operation. Here it stays longer, unless the node is crowded.
 const KEPT_FOR: Duration = Duration::from_secs(15 * 60);
+
+/// What [`Stay::keep_alive`] remembers. While memory is short, a hand-over may break it off every second, and be called off.
+pub struct Renewals {
+    checked: Instant,
+    renewed: Instant,
+    /// The object's alarm, and when that last changed or was due.
+    alarm: (Option<u64>, Instant),
+}
+
+impl Renewals {
+    pub fn begin(stay: &Stay) -> Self {
+        let now = Instant::now();
+        Self { checked: now, renewed: now, alarm: (stay.object.alarm(), now) }
+    }
+}
 
 impl Grant {
     /// What was promised in the last `ago` counts as mere background. A call in flight hides all that is not promised.
@@ -83,9 +98,12 @@ impl Host {
         self.intake().resting(0).into_iter().filter_map(|(grant, _)| grant.upgrade())
     }
 
+    /// A call in flight counts, since it may hide other work.
     pub async fn has_work(&self) -> bool {
-        let looks = self.running().map(|grant| async move { grant.work(self, Duration::ZERO).await });
-        join_all(looks).await.into_iter().any(Work::is_pending)
+        let looks = self.running().map(|grant| async move {
+            grant.calls() > 0 || grant.work(self, Duration::ZERO).await.is_pending()
+        });
+        join_all(looks).await.contains(&true)
     }
 
     /// Waits until each of the chosen objects has finished its work, if that is at `least` of this kind.
@@ -133,32 +151,33 @@ impl Stay<'_> {
     }
 
     /// Keeps workerd from ending an object that works on with no call. Resolves when it may stay no longer.
-    pub async fn keep_alive(&self) {
+    pub async fn keep_alive(&self, Renewals { checked, renewed, alarm }: &mut Renewals) {
         let (host, key) = (self.host(), *self.key());
-        let (mut renewed, mut alarm) = (Instant::now(), (self.object.alarm(), Instant::now()));
         loop {
-            sleep(IDLE_CHECK).await;
+            sleep_until((*checked + IDLE_CHECK).into()).await;
+            *checked = Instant::now();
             if self.due_alarm().is_some() || alarm.0 != self.object.alarm() {
-                alarm = (self.object.alarm(), Instant::now());
+                *alarm = (self.object.alarm(), Instant::now());
             }
             let Some(called) = self.grant.idle_since() else { continue };
-            if called.max(renewed).elapsed() < RENEW_AFTER || Box::pin(self.work()).await == Work::None {
+            if called.max(*renewed).elapsed() < RENEW_AFTER || Box::pin(self.work()).await == Work::None {
                 continue;
             }
             let look = Look { key, has_facets: self.grant.has_facets(), ago: Duration::ZERO };
             let unused = called.max(alarm.1).elapsed();
             let has_written = host.intake().worked(&key).is_some_and(|at| at.elapsed() < KEPT_FOR);
             if unused >= KEPT_FOR && !has_written && self.node.is_crowded()
+                || unused >= WORK_PATIENCE && self.node.hosts.runtimes.is_exhausted_for(host.version.tenant)
                 || unused >= UNKEPT_FOR && !host.orders.change_grant(Order::MayStay(look)).await
             {
                 return;
             }
-            renewed = Instant::now();
             Box::pin(self.order_instance(Order::Wake(key), || ())).await;
+            *renewed = Instant::now();
         }
     }
 
-    pub fn report_cut_work(&self, work: Work) {
+    pub fn report_cut_work(&self, work: Work, calls: u32) {
         counter!("leasehold_object_work_cut_total").increment(1);
         let cause = if self.node.doors.held_since(self.grant.shard).is_some() {
             "it is moving to another node"
@@ -169,9 +188,9 @@ impl Stay<'_> {
         } else if self.host().runner.is_retired() {
             "its process is being replaced"
         } else {
-            "it has had no call for long, or its place is needed"
+            "it has had no call for long, or its memory is needed"
         };
         let (function, object) = (&self.host().version.function_name, self.key());
-        tracing::warn!(function, %object, ?work, cause, "resetting an object that has unfinished work");
+        tracing::warn!(function, %object, ?work, calls, cause, "resetting an object that has unfinished work");
     }
 }

@@ -45,9 +45,16 @@ impl Ledger {
         self.used_bytes() + self.claimed_bytes > mark.of(self.measured.budget)
     }
 
+    fn needed_bytes(&self) -> u64 {
+        (self.used_bytes() + self.claimed_bytes).saturating_sub(self.cold_bytes)
+    }
+
     pub fn room_for(&self, tenant: TenantId) -> i64 {
-        let needed = (self.used_bytes() + self.claimed_bytes).saturating_sub(self.cold_bytes);
-        self.measured.room_for(tenant, needed, self.claimed.get(&tenant).copied().unwrap_or(0))
+        self.measured.room_for(tenant, self.needed_bytes(), self.claimed.get(&tenant).copied().unwrap_or(0))
+    }
+
+    pub fn is_exhausted_for(&self, tenant: TenantId) -> bool {
+        self.needed_bytes() + NEW_PROCESS_BYTES > self.measured.limit_for(tenant)
     }
 
     /// `shared` is the lock that the caller holds.

@@ -40,6 +40,10 @@ impl Pool {
         self.ledger.lock().room_for(tenant)
     }
 
+    pub fn is_exhausted_for(&self, tenant: TenantId) -> bool {
+        self.ledger.lock().is_exhausted_for(tenant)
+    }
+
     pub fn is_past(&self, mark: Mark) -> bool {
         self.ledger.lock().is_past(mark)
     }

@@ -24,12 +24,14 @@ const flags = Cloudflare.compatibilityFlags;
 const canLook = flags?.handle_cross_request_promise_resolution;
 const anyWorkKeeps = flags?.durable_object_io_tasks_prevent_eviction;
 
+/** @typedef {Set<{ began: number }>} Pending */
+
 /** That of one instance. */
 class Work {
   /** What it has given to `waitUntil`, and its unanswered outbound requests, oldest first. */
-  promised = sealed(/** @type {Set<{ began: number }>} */ (new Set()));
-  /** While it is in a block, it can't answer a look. */
-  blocks = 0;
+  promised = sealed(/** @type {Pending} */ (new Set()));
+  /** While it is in a block, it can't answer a look. workerd ends one within `PROMISED_FOR_MS`. */
+  blocks = sealed(/** @type {Pending} */ (new Set()));
   wentOut = 0;
   /** @type {((value?: unknown) => void) | undefined} Missing from a look until its next request. */
   poke;
@@ -44,17 +46,24 @@ function running() {
   return tag > 0 ? (byTag.get(tag) ?? unnamed) : undefined;
 }
 
-/** @param {Work} work */
-function promise({ promised }) {
+/** @param {Pending} pending */
+function begin(pending) {
   const entry = { began: now() };
   // What a facet had pending when it was reset never ends.
-  for (const old of promised.values()) {
+  for (const old of pending.values()) {
     if (entry.began - old.began < 2 * PROMISED_FOR_MS) break;
-    promised.delete(old);
+    pending.delete(old);
   }
-  promised.add(entry);
-  return () => void promised.delete(entry);
+  pending.add(entry);
+  return () => void pending.delete(entry);
 }
+
+/**
+ * Whether any of it began in the 30 s up to `then`.
+ * @param {Pending} pending
+ * @param {number} then
+ */
+const hasRecent = (pending, then) => pending.values().some(({ began }) => began <= then && then - began < PROMISED_FOR_MS);
 
 function goOut() {
   const work = running();
@@ -65,7 +74,7 @@ function goOut() {
 /** @type {Parameters<typeof intercept>[2]} */
 function waitUntil(native, receiver, args) {
   const work = running();
-  if (work && args.length > 0) args[0] = watched(args[0], () => promise(work));
+  if (work && args.length > 0) args[0] = watched(args[0], () => begin(work.promised));
   return apply(native, receiver, args);
 }
 
@@ -73,7 +82,7 @@ intercept(workers, "waitUntil", waitUntil);
 intercept(sockets, "connect", (...call) => (goOut(), apply(...call)));
 intercept(globalThis, "fetch", (...call) => {
   const [answer, work] = [apply(...call), goOut()];
-  return work ? answer.finally(promise(work)) : answer;
+  return work ? answer.finally(begin(work.promised)) : answer;
 });
 const Socket = new Proxy(WebSocket, { construct: (...call) => (goOut(), construct(...call)) });
 Socket.prototype.constructor = /** @type {any} */ (globalThis).WebSocket = Socket;
@@ -100,9 +109,8 @@ async function answerLooks(work) {
 
 /** @param {unknown} result That of a block's callback. */
 export function watchBlock(result) {
-  const work = result instanceof Promise ? running() : undefined;
-  if (work) watched(result, () => (work.blocks++, () => void work.blocks--));
-  return result;
+  const work = running();
+  return work ? watched(result, () => begin(work.blocks)) : result;
 }
 
 /**
@@ -128,8 +136,8 @@ export async function look(work, { hasFacets, agoMs }, answered) {
   poke?.();
   if (poke) await answered();
   const [all, then] = [allOf(work, hasFacets), now() - agoMs];
-  if (all.some(({ promised }) => promised.values().some(({ began }) => began <= then && then - began < PROMISED_FOR_MS))) return "promised";
-  if (work.poke || work.blocks > 0 || work.promised.size > 0) return "background";
+  if (all.some(({ promised }) => hasRecent(promised, then))) return "promised";
+  if (work.poke || work.promised.size > 0 || all.some(({ blocks }) => hasRecent(blocks, now()))) return "background";
   return canLook && !hasFacets ? null : "unseen";
 }
 

@@ -32,6 +32,8 @@ export class Shop extends DurableObject {
       call: () => void this.env.SHOPS.getByName("bank").wait(ms).then(paid),
       timer: () => void pay(),
       block: () => void this.ctx.blockConcurrencyWhile(() => scheduler.wait(ms / 2)).then(() => scheduler.wait(ms / 2)).then(paid),
+      callInBlock: () => void scheduler.wait(50).then(() => this.ctx.blockConcurrencyWhile(() => this.env.BANKS.getByName("bank").wait(ms))).then(paid),
+      untaggedBlock: () => (this.ctx.setHibernatableWebSocketEventTimeout(5000), void scheduler.wait(50).then(() => this.ctx.blockConcurrencyWhile(pay))),
       ticking: () => void setInterval(() => {}, ms),
       none: paid,
     };
@@ -40,6 +42,15 @@ export class Shop extends DurableObject {
 
   buy(ms) {
     this.ctx.waitUntil(this.env.SHOPS.getByName("bank").wait(ms).then(() => this.kv.put("payments", this.payments() + 1)));
+  }
+
+  async authorize(ms, laterMs) {
+    await fetch(`${this.env.BANK}/${ms}`);
+    void scheduler.wait(laterMs).then(() => this.kv.put("payments", this.payments() + 1));
+  }
+
+  hoard(megabytes) {
+    (this.hoarded ??= []).push(new Uint8Array(megabytes << 20).fill(1));
   }
 
   payments() {

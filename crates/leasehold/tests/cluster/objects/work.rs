@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use axum::{Router, extract::Path as Segment, routing::get};
 use futures::future::join_all;
-use leasehold_testbed::{Launch, Member};
+use leasehold_testbed::{Launch, Member, client};
 use tokio::{net::TcpListener, time::sleep};
 
 use super::*;
@@ -23,7 +23,15 @@ struct Shops {
 
 impl Shops {
     async fn start() -> Self {
-        let fleet = Fleet::start(1, 1).await;
+        Self::on(vec![Launch::default()]).await
+    }
+
+    async fn with_budget(megabytes: u32) -> Self {
+        Self::on(vec![Launch::default().env("LEASEHOLD_MEMORY_BUDGET_MB", megabytes)]).await
+    }
+
+    async fn on(nodes: Vec<Launch>) -> Self {
+        let fleet = Fleet::start_with(1, nodes).await;
         let listener = TcpListener::bind((fleet.outside, 0)).await.unwrap();
         let bank = format!("http://{}", listener.local_addr().unwrap());
         let pay = async |Segment(ms): Segment<u64>| sleep(Duration::from_millis(ms)).await;
@@ -45,6 +53,12 @@ impl Shops {
             apps.push((*way, self.fleet.deploy(self.script(&format!("{way}-{date}"), date)).await));
         }
         apps
+    }
+
+    async fn deploy_for(&self, tenant: &str) -> App {
+        let account = self.fleet.operator().tenant(&client(), tenant, None).await.unwrap();
+        account.upload(&client(), &self.script("shop", CURRENT)).await.unwrap();
+        App::new(&format!("shop.{tenant}.localhost"), vec![*self.fleet.addresses().last().unwrap()])
     }
 
     async fn redeploy(&self, way: &str) {
@@ -198,4 +212,132 @@ async fn an_object_stays_alive_for_the_work_that_cloudflare_keeps_it_for() {
     }
     eventually("the other is ended", async || (cuts(&shops.fleet.nodes[0]) == 1).then_some(())).await;
     assert_ne!(state(&unkept).await["life"], life);
+}
+
+/// Each call's `fetch` is promised work, behind which its timer is no easier to see.
+#[tokio::test]
+async fn growth_waits_for_unseen_work_of_an_object_that_is_being_called() {
+    let shops = Shops::start().await;
+    let app = shops.deploy(&["busy"], OLD).await.remove(0).1;
+    app.get_when_served("/neighbour/order/ticking/1000").await;
+    order(&app, "none", "0/33").await;
+    let (began, mut orders) = (Instant::now(), 0);
+    while began.elapsed() < Duration::from_secs(6) {
+        call(&app, "/a/authorize/60/2000").await;
+        orders += 1;
+    }
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(call(&app, "/a/payments").await, orders);
+}
+
+/// An object that is in a block can't answer a look.
+#[tokio::test]
+async fn a_deploy_waits_for_any_block() {
+    let shops = Shops::start().await;
+    shops.fleet.deploy(shops.script("bank", CURRENT)).await.get_when_served("/bank/state").await;
+    let banks = json!({"type": "durable_object_namespace", "name": "BANKS", "class_name": "Shop", "script_name": "bank"});
+    let check = async |way: &str| {
+        let script = || shops.script(&way.to_lowercase(), CURRENT).binding(banks.clone());
+        let app = shops.fleet.deploy(script()).await;
+        order(&app, way, "5000").await;
+        sleep(Duration::from_millis(200)).await;
+        shops.fleet.deploy(script().again()).await;
+        sleep(Duration::from_secs(7)).await;
+        assert_eq!(state(&app).await["state"], "paid", "{way}");
+    };
+    tokio::join!(check("callInBlock"), check("untaggedBlock"));
+}
+
+#[tokio::test]
+async fn a_cut_is_logged_though_a_long_poll_hides_the_work() {
+    let shops = Shops::start().await;
+    let app = shops.deploy(&["timer"], CURRENT).await.remove(0).1;
+    order(&app, "timer", "600000").await;
+    let deploy = async {
+        sleep(Duration::from_millis(500)).await;
+        shops.redeploy("timer").await;
+    };
+    let (poll, ()) = tokio::join!(app.get("/a/wait/600000"), deploy);
+    assert!(!poll.status.is_success());
+    state(&app).await;
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 1);
+}
+
+/// One tenant always has a `fetch` with seconds to go, so its own callers wait for that.
+#[tokio::test]
+async fn one_tenants_work_stalls_no_other_in_a_drain() {
+    let shops = Shops::on(vec![Launch::default(); 2]).await;
+    let (slow, quick) = (shops.deploy_for("slow").await, shops.deploy_for("quick").await);
+    let has_moved = std::cell::Cell::new(false);
+    let keep_ordering = async |shop| {
+        while !has_moved.get() {
+            slow.get_when_served(&format!("/{shop}/order/outbound/7000")).await;
+            sleep(Duration::from_millis(300)).await;
+        }
+    };
+    let longest_stall = async |shop| {
+        let (path, mut longest) = (format!("/{shop}/state"), Duration::ZERO);
+        quick.get_when_served(&path).await;
+        while !has_moved.get() {
+            let began = Instant::now();
+            call(&quick, &path).await;
+            longest = longest.max(began.elapsed());
+            sleep(Duration::from_millis(100)).await;
+        }
+        longest
+    };
+    let drain = async {
+        sleep(Duration::from_secs(2)).await;
+        shops.fleet.nodes[0].terminate().await;
+        has_moved.set(true);
+    };
+    let (stalls, ..) =
+        tokio::join!(join_all((0..8).map(longest_stall)), join_all((0..8).map(keep_ordering)), drain);
+    assert!(stalls.iter().all(|stall| *stall < Duration::from_secs(3)), "{stalls:?}");
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
+}
+
+/// Of the function's 64 places few are free, so the node keeps trying to evict these, and keeps finding them at work.
+#[tokio::test]
+async fn an_object_stays_alive_while_memory_is_short() {
+    let shops = Shops::with_budget(400).await;
+    let (app, node) = (shops.deploy(&["promised"], CURRENT).await.remove(0).1, &shops.fleet.nodes[0]);
+    let hoarders = shops.deploy(&["first", "second", "third"], CURRENT).await;
+    for shop in 0..60 {
+        app.get_when_served(&format!("/{shop}/order/promised/145000")).await;
+    }
+    for (_, hoarder) in &hoarders {
+        order(hoarder, "ticking", "1000").await;
+        call(hoarder, "/a/hoard/50").await;
+    }
+    let (began, mut tries) = (Instant::now(), 0.0);
+    for (_, hoarder) in hoarders.iter().cycle().take_while(|_| began.elapsed().as_secs() < 146) {
+        let before =
+            std::mem::replace(&mut tries, shops.fleet.metric(node, "leasehold_object_evictions_total").await);
+        let needs_more = tries <= before && began.elapsed().as_secs() < 45;
+        call(hoarder, format!("/a/hoard/{}", if needs_more { 4 } else { 0 })).await;
+        sleep(Duration::from_millis(700)).await;
+    }
+    assert!(tries > 300.0, "memory was not short: {tries}");
+    for shop in 0..60 {
+        assert_eq!(call(&app, format!("/{shop}/state")).await["state"], "paid");
+    }
+}
+
+#[tokio::test]
+async fn endless_timers_give_way_once_no_function_can_start() {
+    let shops = Shops::with_budget(200).await;
+    let late = shops.deploy_for("late").await;
+    // None has a quarter of the budget, past which it would give way as greedy.
+    for tenant in 0..10 {
+        let app = shops.deploy_for(&format!("t{tenant}")).await;
+        if !app.get("/a/order/ticking/1000").await.status.is_success() {
+            break;
+        }
+        app.get("/a/hoard/16").await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(late.get("/a/state").await.status, 503, "the budget is not used up");
+    late.get_when_served("/a/state").await;
+    assert!(cuts(&shops.fleet.nodes[0]) > 0);
 }
