@@ -2,11 +2,15 @@
 //!
 //! The bucket names no node, coordinator or log bucket of the original, and has no identity until
 //! its first process starts. So the two clusters can run side by side, and neither can prune the other's backups.
+//! Its files are in a new [`Generation`], so it may also take the address of an original whose processes still run.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use leasehold_bucket::{Bucket, BucketError, Buckets, identity::first_writer_wins};
+use leasehold_bucket::{
+    Bucket, BucketError, Buckets,
+    identity::{Generation, enter, first_writer_wins},
+};
 use leasehold_model::Env;
 use leasehold_storage::unless_down;
 
@@ -27,6 +31,8 @@ impl Source {
 
     /// A cluster's fingerprint, and those of the first of its line and of the one that it was restored from.
     pub async fn lineage_of(control: &Bucket) -> Result<Vec<String>> {
+        let env = Env::system();
+        let control = &patiently(|| enter(&env, control, None)).await.context(SECRET_CHECK)?;
         let restored = match patiently(|| control.get(RESTORED)).await {
             Err(BucketError::NotFound) => Bytes::new(),
             found => found.context(RESTORED)?,
@@ -46,28 +52,18 @@ const UNFINISHED: &str = "The restore of backup";
 pub async fn restore(
     repository: &Repository,
     backup: Backup,
-    target: Bucket,
+    bucket: Bucket,
     accept_damage: bool,
     progress: &Progress,
 ) -> Result<Vec<Problem>> {
     let Backup { number, started_ms, seed, files, .. } = backup;
-    let url = target.url();
-    let mark = Bytes::from(format!("{UNFINISHED} {number}, taken at {started_ms}, is unfinished.\n"));
-    let present = target.list("").await.with_context(|| format!("cannot list {url}"))?;
-    if present.is_empty() {
-        // A listing may be wrongly blank, but a cluster's own file refuses this.
-        match target.create(SECRET_CHECK, mark.clone()).await {
-            Ok(()) | Err(BucketError::Exists) => {}
-            Err(error) => return Err(error).with_context(|| format!("cannot write to {url}")),
-        }
-    }
-    let found = patiently(|| target.get(SECRET_CHECK)).await;
-    if let Some(other) = found.iter().find(|it| **it != mark && it.starts_with(UNFINISHED.as_bytes())) {
-        let other = String::from_utf8_lossy(other);
-        bail!("{url} holds another restore. {} Finish it with that --number", other.trim_end());
-    }
-    ensure!(found.as_ref() == Ok(&mark), "{url} is not empty; a restore needs a folder or prefix of its own");
-
+    let (env, url) = (Env::system(), bucket.url());
+    let (mark, generation) =
+        begin(&env, &bucket, &format!("{UNFINISHED} {number}, taken at {started_ms}, is unfinished.\n"))
+            .await?;
+    // This run may stall while another finishes, and a cluster starts. Its requests fail once the mark is gone.
+    let target = generation.enter(&env, &bucket, mark, None);
+    let present = patiently(|| target.list("")).await.with_context(|| format!("cannot list {url}"))?;
     let is_there = |key: &String, size| {
         present.binary_search_by(|file| file.key.cmp(key)).is_ok_and(|at| present[at].size == size)
     };
@@ -91,18 +87,49 @@ pub async fn restore(
             Err(error) if error.downcast_ref() == Some(&BucketError::NotFound) => String::new(),
             owner => owner?,
         };
-        let own = Bytes::from(format!("{:016x}\n{original}\n", Env::system().random()));
-        // This run may have stalled while another finished, and a cluster may be using the bucket by now.
-        let found =
-            patiently(|| target.get(SECRET_CHECK)).await.with_context(|| format!("cannot read {url}"))?;
-        ensure!(found == mark, "another restore has finished in {url} meanwhile");
-        patiently(|| first_writer_wins(&target, RESTORED, own.clone()))
-            .await
-            .with_context(|| format!("cannot write to {url}"))?;
-        let (env, buckets) = (Env::system(), Buckets::new(target.clone()));
-        let planted = unless_down(&env, &target, seed.plant(&env, &buckets)).await?;
+        let own = Bytes::from(format!("{:016x}\n{original}\n", env.random()));
+        let cannot_write = || format!("cannot write to {url}");
+        patiently(|| first_writer_wins(&target, RESTORED, own.clone())).await.with_context(cannot_write)?;
+        let planted = unless_down(&env, &target, seed.plant(&env, &Buckets::new(target.clone()))).await?;
         planted.with_context(|| format!("a cluster has written to {url} meanwhile"))?;
         problems.extend(copy(SECRET_CHECK).await?);
     }
+    if problems.is_empty() || accept_damage {
+        let finished = Bytes::from(format!("{generation}\n"));
+        let written = patiently(|| bucket.put(SECRET_CHECK, finished.clone())).await;
+        written.with_context(|| format!("cannot write to {url}"))?;
+    }
     Ok(problems)
+}
+
+/// Marks an empty bucket as this restore's, or finds that it is. The mark's second line is the generation.
+async fn begin(env: &Env, bucket: &Bucket, first_line: &str) -> Result<(Bytes, Generation)> {
+    let url = bucket.url();
+    if bucket.list("").await.with_context(|| format!("cannot list {url}"))?.is_empty() {
+        // A listing may be wrongly blank, but a cluster's own file refuses this.
+        match bucket.create(SECRET_CHECK, format!("{first_line}{}\n", Generation::draw(env)).into()).await {
+            Ok(()) | Err(BucketError::Exists) => {}
+            Err(error) => return Err(error).with_context(|| format!("cannot write to {url}")),
+        }
+    }
+    let mark = match patiently(|| bucket.get(SECRET_CHECK)).await {
+        Err(BucketError::NotFound) => Bytes::new(),
+        found => found.with_context(|| format!("cannot read {url}"))?,
+    };
+    let text = String::from_utf8_lossy(&mark);
+    ensure!(
+        text.starts_with(UNFINISHED),
+        "{url} is not empty; a restore needs a folder or prefix of its own"
+    );
+    let found = text.lines().next().unwrap_or_default();
+    ensure!(
+        text.starts_with(first_line),
+        "{url} holds another restore. {found} Finish it with that --number"
+    );
+    let generation = Generation::named_in(&mark[first_line.len()..]);
+    ensure!(
+        generation != Generation::default(),
+        "{url} holds a restore that release 0.3.0 began. Empty it, and restore again"
+    );
+    Ok((mark, generation))
 }

@@ -10,7 +10,7 @@ use std::{
 use anyhow::Context;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use leasehold_bucket::{Bucket, BucketError, Buckets};
+use leasehold_bucket::{Bucket, BucketError, Buckets, identity::enter};
 use leasehold_coordinator::{Saved, Seed, Unread, read_saved};
 use leasehold_model::{
     Env, Epoch, GroupId, Jurisdiction, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, catalog::Catalog,
@@ -104,6 +104,10 @@ impl Source {
         control.list("probes/").await.with_context(|| format!("cannot read {url}"))?;
         let is_repository = Repository::open(control.clone()).await.is_ok();
         anyhow::ensure!(!is_repository, "{url} holds backups, and is not a cluster's bucket");
+        let control = match patiently(|| enter(&env, &control, None)).await {
+            Err(BucketError::NotFound) => control.clone(),
+            entered => entered.with_context(|| format!("cannot read {url}"))?,
+        };
         let saved = unless_down(&env, &control, read_saved(&env, &control)).await??;
         let Saved { catalog, homes, roots, .. } =
             saved.with_context(|| format!("no cluster has used {url}"))?;

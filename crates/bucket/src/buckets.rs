@@ -45,12 +45,20 @@ impl Buckets {
         if url == self.control.url() {
             return Ok(self.control.clone());
         }
-        let mut opened = self.opened.lock();
-        if !opened.contains_key(url) {
-            let guarded = Guarded::new(self.control.clone(), self.mark, url.clone());
-            opened.insert(url.clone(), Bucket::new(url.clone(), Arc::new(guarded)));
-        }
-        Ok(opened[url].clone())
+        Ok(self.opened.lock().entry(url.clone()).or_insert_with(|| self.guarded(url, false)).clone())
+    }
+
+    /// Says that this process will keep its own log in a log bucket, before it opens that. It then waits for that very
+    /// bucket, even once the operator has given it up for lost.
+    pub fn make_home(&self, url: &BucketUrl) {
+        self.opened.lock().insert(url.clone(), self.guarded(url, true));
+    }
+
+    fn guarded(&self, url: &BucketUrl, is_home: bool) -> Bucket {
+        Bucket::new(
+            url.clone(),
+            Arc::new(Guarded::new(self.control.clone(), self.mark, url.clone(), is_home)),
+        )
     }
 
     /// Opens a bucket as stored records name it: `None` is the control bucket, wherever that has

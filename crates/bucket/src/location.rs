@@ -43,6 +43,10 @@ impl BucketUrl {
         Url::parse(&service.endpoint).ok()?.host_str().map(String::from)
     }
 
+    pub(crate) fn is_on_amazon(&self) -> bool {
+        self.0.scheme() == "s3" && Service::of(&self.0).is_amazon()
+    }
+
     /// Which store it is on, by its own word or else the environment's. A folder is on none.
     fn store(&self) -> Vec<(&'static str, String)> {
         let Service { endpoint, region } = Service::of(&self.0);

@@ -6,6 +6,7 @@ mod exchange;
 #[cfg(test)]
 mod exchange_tests;
 mod keys;
+mod pool;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use object_store::{
     path::Path,
     prefix::PrefixStore,
 };
+pub(crate) use pool::{hang_up, on_one_connection};
 use tokio::sync::OnceCell;
 use url::Url;
 

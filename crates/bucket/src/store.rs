@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Instant};
 use bytes::Bytes;
 use leasehold_model::Env;
 
-use crate::{BucketUrl, MemoryStore, first_answer};
+use crate::{BucketUrl, MemoryStore, first_answer, identity::Entrance};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BucketError {
@@ -31,6 +31,10 @@ pub struct Listed {
 pub trait Store: Send + Sync + 'static {
     /// A range is cut short at the end of the file.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError>;
+    /// For a file that is the same in any store that has it.
+    async fn get_named(&self, key: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
+        self.get(key, Some(range)).await
+    }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError>;
     /// Puts only if the key is free, atomically.
     async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError>;
@@ -49,11 +53,20 @@ pub trait Store: Send + Sync + 'static {
 pub struct Bucket {
     url: BucketUrl,
     store: Arc<dyn Store>,
+    entrance: Option<Arc<Entrance>>,
 }
 
 impl Bucket {
     pub fn new(url: BucketUrl, store: Arc<dyn Store>) -> Self {
-        Self { url, store }
+        Self { url, store, entrance: None }
+    }
+
+    pub(crate) fn entered_by(self, entrance: Entrance) -> Self {
+        Self { entrance: Some(entrance.into()), ..self }
+    }
+
+    pub(crate) fn entrance(&self) -> Option<&Entrance> {
+        self.entrance.as_deref()
     }
 
     /// An empty bucket for tests.
@@ -73,12 +86,18 @@ impl Bucket {
         measured("get", self.store.get(key, None)).await
     }
 
-    /// The answer is shorter than the range if the file ends first.
+    /// The first bytes of a file, or all if it has fewer.
+    pub async fn get_start(&self, key: &str, bytes: u64) -> Result<Bytes, BucketError> {
+        measured("get", self.store.get(key, Some(0..bytes))).await
+    }
+
+    /// Reads from a file that a saved record names. Such a name never gets other data, so it doesn't matter which store
+    /// has it. The answer is shorter than the range if the file ends first.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        measured("get", self.store.get(key, Some(range))).await
+        measured("get", self.store.get_named(key, range)).await
     }
 
     pub async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
@@ -127,7 +146,7 @@ fn count_put(operation: &'static str, key: &str) {
         .increment(1);
 }
 
-async fn measured<T>(
+pub(crate) async fn measured<T>(
     operation: &'static str,
     request: impl Future<Output = Result<T, BucketError>>,
 ) -> Result<T, BucketError> {

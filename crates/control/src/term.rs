@@ -8,7 +8,7 @@ mod finder;
 
 use std::fmt;
 
-use leasehold_bucket::{Bucket, BucketError};
+use leasehold_bucket::{Bucket, BucketError, Hint};
 use leasehold_model::{Address, Format};
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,7 @@ pub async fn newer_than(bucket: &Bucket, known: Term) -> Result<Option<(Term, Op
     }
     let mut newest = None;
     loop {
-        match bucket.get(&term.claim_key()).await {
+        match Hint::NotFound.of(bucket.get(&term.claim_key())).await {
             Ok(bytes) => newest = Some((term, Claim::decode(&bytes).ok())),
             Err(BucketError::NotFound) => return Ok(newest),
             Err(error) => return Err(error),

@@ -1,7 +1,7 @@
 //! Finds out whether a bucket takes writes, by overwriting a file that nothing reads.
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError};
+use leasehold_bucket::{Bucket, BucketError, Hint};
 use leasehold_log::first_answer;
 use leasehold_model::Env;
 
@@ -11,7 +11,9 @@ const TRIES: u32 = 3;
 
 pub async fn test_write(env: &Env, bucket: &Bucket) -> Result<(), BucketError> {
     let put = || async {
-        bucket.put(&format!("control/write-test-{}", env.random() % KEYS), Bytes::from_static(b"\n")).await
+        Hint::AnyAnswer
+            .of(bucket.put(&format!("control/write-test-{}", env.random() % KEYS), Bytes::from_static(b"\n")))
+            .await
     };
     for _ in 1..TRIES {
         if first_answer(env, 0, put).await.is_ok() {

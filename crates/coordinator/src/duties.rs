@@ -45,6 +45,9 @@ const KNOCK_EVERY: Duration = Duration::from_secs(2);
 /// A sweep reads from every node's log, so a larger fleet is swept less often, at the same cost.
 const SWEEP_TIME_PER_NODE: Duration = Duration::from_millis(300);
 
+/// A process tells a bucket from an old copy of it only while it uses it, and a leader seldom uses a log bucket.
+const TOUCH_LOG_BUCKETS_EVERY: Duration = Duration::from_secs(2);
+
 /// Returns when the leader should resign.
 pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: Vec<SealedLog>) {
     let config = &shared.config;
@@ -54,6 +57,7 @@ pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: V
     let _knocker = leadership.env.task(knock(leadership.clone(), shared.transport.clone()));
     let _restart_finder = leadership.env.task(find_restarted(leadership.clone(), shared.transport.clone()));
     let _marker = leadership.env.task(mark_progress(leadership.clone()));
+    let _toucher = leadership.env.task(touch_log_buckets(leadership.clone()));
     let _voucher = leadership.env.task(vouching::run(leadership.clone()));
     let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, sealed));
     let _sweeper =
@@ -285,6 +289,18 @@ async fn delete_below(
         earlier_terms.pop();
     }
     Ok(())
+}
+
+/// Keeps this leader from sealing a log in a copy of its bucket.
+async fn touch_log_buckets(leadership: Arc<Leadership>) {
+    let (env, buckets) = (&leadership.env, &leadership.buckets);
+    loop {
+        let map = leadership.core.lock().leader.state().map.clone();
+        let urls = BTreeSet::from_iter(map.nodes.values().filter_map(|node| node.log_bucket.as_ref()));
+        let touch = async |url| test_write(env, &buckets.open(url).ok()?).await.ok();
+        let touches = env.timeout(LONG_POLL, join_all(urls.into_iter().map(touch)));
+        _ = futures::join!(touches, env.sleep(TOUCH_LOG_BUCKETS_EVERY));
+    }
 }
 
 async fn sweep_forever(leadership: Arc<Leadership>, transport: Arc<dyn Transport>, every: Duration) {

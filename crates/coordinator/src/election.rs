@@ -9,8 +9,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{OptionFuture, join_all};
-use leasehold_bucket::{Bucket, BucketError};
+use leasehold_bucket::{Bucket, BucketError, Hint};
 use leasehold_control::{
     term::{self, Claim, Term},
     test_write,
@@ -36,8 +37,8 @@ const NEXT_SLOTS: u64 = 2;
 /// What is new in the leader's log.
 #[derive(Default)]
 struct LogProgress {
-    /// The last new slot, with its entry unless that is unreadable.
-    last: Option<(Slot, Option<Entry>)>,
+    /// The last new slot, with its payload unless that is unreadable.
+    last: Option<(Slot, Option<Bytes>)>,
     may_be_behind: bool,
     /// It lies beyond the next few slots, so those after it may have been trimmed too.
     is_far: bool,
@@ -61,7 +62,8 @@ pub(super) struct Standby<'a> {
     pinger: Option<Pinger>,
     short_patience: Duration,
     last_slot: Option<Slot>,
-    sighting: Option<Sighting>,
+    /// With what was read, which may have come from a wrong store.
+    sighting: Option<(Sighting, Bytes)>,
     /// How many looks in a row may have stopped short of the last slot. Each is repeated at once.
     short_looks: u32,
     has_resigned: bool,
@@ -110,12 +112,20 @@ impl<'a> Standby<'a> {
             } else if self.short_looks > 0 && !self.has_resigned {
                 continue;
             } else if self.is_time(began, env.now() - began)
-                && let (sighting, Some(claim)) = (self.sighting, self.claim().await)
+                && let (sighting, Some(claim)) = futures::join!(self.checked_sighting(), self.claim())
             {
                 return (claim, sighting);
             }
             let pause = if self.pinger.is_some() { QUICK_HEARTBEAT / 2 } else { HEARTBEAT };
             futures::join!(env.sleep(env.jitter(pause) + pause / 4), self.try_store());
+        }
+    }
+
+    fn checked_sighting(&self) -> impl Future<Output = Option<Sighting>> + use<> {
+        let (log, sighting) = (log_of(&self.shared.env, self.bucket, self.term), self.sighting.clone());
+        async move {
+            let (sighting, payload) = sighting?;
+            (log.payload(sighting.slot).await == Ok(payload)).then_some(sighting)
         }
     }
 
@@ -137,7 +147,7 @@ impl<'a> Standby<'a> {
         let log = log_of(env, self.bucket, self.term);
         let (newer, next) = futures::join!(
             first_answer(env, 0, || term::newer_than(self.bucket, self.term)),
-            self.next_entry(&log)
+            Hint::AnyAnswer.of(self.next_entry(&log))
         );
         if let Some((term, claim)) = newer? {
             let older = claim.as_ref().map(|claim| claim.reads).filter(|reads| *reads < config.reads);
@@ -150,10 +160,12 @@ impl<'a> Standby<'a> {
         }
         let LogProgress { last, may_be_behind, is_far } = next;
         self.short_looks = if may_be_behind { self.short_looks + 1 + u32::from(is_far) } else { 0 };
-        if let Some((slot, entry)) = last {
+        if let Some((slot, payload)) = last {
+            let entry = payload.as_ref().and_then(|payload| Entry::decode(payload).ok());
             (self.last_slot, self.still_since, self.empty_terms) = (Some(slot), None, 0);
             // What can't be read may be a seal, which says nothing of when the slots before it were written.
-            self.sighting = entry.is_some().then(|| Sighting { slot, at: env.now() });
+            self.sighting =
+                payload.filter(|_| entry.is_some()).map(|it| (Sighting { slot, at: env.now() }, it));
             let Entry { resigned, patience, .. } = entry.unwrap_or_default();
             (self.has_resigned, self.short_patience) = (resigned, patience.unwrap_or(PATIENCE));
             let leader = self.shared.latest.lock().1.clone().filter(|_| patience.is_some());
@@ -170,7 +182,7 @@ impl<'a> Standby<'a> {
         }
         let read = async |slot| match log.payload(slot).await {
             Err(ReadError::Missing { .. }) => None,
-            payload => Some((slot, payload.ok().and_then(|payload| Entry::decode(&payload).ok()))),
+            payload => Some((slot, payload.ok())),
         };
         let next = self.last_slot.map_or(0, |last| last.0 + 1);
         let is_still = self.still_since.is_some_and(|since| self.shared.env.now() - since > 2 * HEARTBEAT);

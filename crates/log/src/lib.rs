@@ -12,7 +12,7 @@ mod search;
 mod writer;
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError};
+use leasehold_bucket::{Bucket, BucketError, Hint};
 use leasehold_model::{Env, Slot, flaw};
 
 pub use entry::Entry;
@@ -67,7 +67,7 @@ impl Log {
     /// are known to count, and a seal may be a stray one in a trimmed slot.
     pub async fn read(&self, slot: Slot) -> Result<Entry, ReadError> {
         let key = self.key(slot);
-        match hedged(&self.env, 0, || self.bucket.get(&key)).await {
+        match hedged(&self.env, 0, || Hint::NotFound.of(self.bucket.get(&key))).await {
             Ok(bytes) if entry::Header::is_newer(&bytes) => Err(ReadError::Newer { key }),
             Ok(bytes) => Entry::decode(slot, bytes).ok_or(ReadError::Damaged { key }),
             Err(_) => Err(ReadError::Missing { key }),
@@ -125,7 +125,7 @@ impl Log {
 
     async fn has_mark(&self, name: &str) -> bool {
         let key = format!("{}{name}", self.prefix);
-        hedged(&self.env, 0, || self.bucket.get(&key)).await.is_ok()
+        hedged(&self.env, 0, || Hint::NotFound.of(self.bucket.get(&key))).await.is_ok()
     }
 
     async fn delete(&self, slots: impl Iterator<Item = Slot>) -> Result<(), BucketError> {

@@ -12,7 +12,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
-use leasehold_bucket::{Backoff, BucketError};
+use leasehold_bucket::{Backoff, BucketError, Hint};
 use leasehold_model::{Slot, flaw};
 
 use crate::{
@@ -104,7 +104,7 @@ impl Log {
     async fn claim(&self, slot: Slot) -> SlotContent {
         let (key, seal, mut backoff) = (self.key(slot), Entry::Seal.encode(slot), Backoff::default());
         loop {
-            if let Some(content) = self.content(slot).await {
+            if let Some(content) = Hint::NotFound.of(self.content(slot)).await {
                 return content;
             }
             if flaw("no-seal")

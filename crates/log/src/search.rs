@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use leasehold_bucket::Backoff;
+use leasehold_bucket::{Backoff, Hint};
 use leasehold_model::{Slot, flaw};
 
 use crate::{
@@ -97,8 +97,8 @@ impl Log {
     /// A segment after `from`, in one round trip. Asking again from there comes to the last one in as
     /// many steps as its number has bits, at most.
     pub async fn later_than(&self, from: Slot) -> Option<Slot> {
-        let (has_signposts, found) =
-            futures::join!(self.has_signposts(), self.last_among(next_signposts(from, DOUBLINGS)));
+        let found = Hint::NotFound.of(self.last_among(next_signposts(from, DOUBLINGS)));
+        let (has_signposts, found) = futures::join!(self.has_signposts(), found);
         let listed = if has_signposts || found.is_some() { None } else { self.slots().await.pop() };
         found.map(|found| found.slot).or(listed.filter(|listed| *listed > from))
     }
@@ -110,7 +110,7 @@ impl Log {
         }
         let reported = Found { slot: Slot(self.reported.0.saturating_sub(1)), saved_through: self.reported };
         let listed = async { if self.has_signposts().await { reported } else { self.last_listed().await } };
-        let (listed, found) = futures::join!(listed, self.search(reported));
+        let (listed, found) = futures::join!(listed, Hint::NotFound.of(self.search(reported)));
         listed.max(found)
     }
 
@@ -169,7 +169,7 @@ impl Log {
         let mut is_reported = false;
         loop {
             let bytes =
-                hedged(&self.env, 0, || self.bucket.get_range(&key, 0..HEADER_BYTES as u64)).await.ok()?;
+                hedged(&self.env, 0, || self.bucket.get_start(&key, HEADER_BYTES as u64)).await.ok()?;
             return Some(match Header::decode(slot, &bytes) {
                 Some(Header { is_seal: true, .. }) => SlotContent::Seal,
                 Some(Header { saved_through, .. }) => SlotContent::Segment(Found { slot, saved_through }),

@@ -13,7 +13,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::try_join_all,
+    stream::{self, FuturesUnordered},
+};
 use leasehold_bucket::{BYTES_PER_SECOND, Backoff, BucketError};
 use leasehold_model::{Slot, Tick, flaw};
 use parking_lot::Mutex;
@@ -334,6 +338,8 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
         })
     };
     let mut attempts = FuturesUnordered::from_iter([send()]);
+    // On a very slow store, an attempt that has been given up may yet be the first to end.
+    let mut given_up = FuturesUnordered::new();
     let late_after = writer.upgrade()?.state.lock().pace.late_after();
     let waits = if writer.upgrade()?.state.lock().pace.is_quick() { QUICK_HEDGE_WAITS } else { HEDGE_WAITS };
     let early =
@@ -343,7 +349,10 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     let (mut backoff, mut reported) = (Backoff::default(), false);
     loop {
         let due = early.peek().map_or(overdue_at, |(after, _)| first_sent + *after);
-        let answer = env.timeout(due - env.now(), attempts.select_next_some()).await;
+        let answer = {
+            let late = given_up.by_ref().filter(|answer: &Result<_, _>| std::future::ready(answer.is_ok()));
+            env.timeout(due - env.now(), stream::select(&mut attempts, late).select_next_some()).await
+        };
         let shared = writer.upgrade()?;
         match answer {
             Ok(Ok(outcome)) => {
@@ -380,7 +389,7 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
                 shared.record(slot, Outcome::Failing);
                 // Attempts on dead connections must not keep a fresh one from being made.
                 if attempts.len() >= waits.len() {
-                    attempts.clear();
+                    given_up = std::mem::take(&mut attempts);
                 }
             }
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketUrl, Buckets};
+use leasehold_bucket::{Bucket, BucketUrl, Buckets, identity::enter_by};
 use leasehold_control::Status;
 use leasehold_coordinator::{Coordinator, CoordinatorConfig};
 use leasehold_member::{Member, Miss, NodeConfig, Owner, RouteError};
@@ -25,7 +25,7 @@ use crate::{
     host::{Answer, Call, Failed, Host, Outcome},
     machine::SimMachine,
     network::Network,
-    store::{SimStore, StoreClient},
+    store::{IDENTITY, SimStore, StoreClient},
 };
 
 const PACKET_BYTES: usize = 1400;
@@ -45,6 +45,8 @@ pub struct Shape {
     /// How many calls in a thousand keep their object busy for a while.
     pub dawdling: u64,
     pub weather: Weather,
+    /// The stores have Amazon's addresses, so a put needs no look after it. They are simulated all the same.
+    pub is_on_amazon: bool,
     pub storage: Options,
     /// The processes that it starts with read only the last release's format.
     pub starts_old: bool,
@@ -65,6 +67,7 @@ impl Default for Shape {
             clocks_drift: false,
             dawdling: 0,
             weather: Weather { latency_ms: 15..25, mishaps: 0 },
+            is_on_amazon: false,
             storage: Options::default(),
             starts_old: false,
             snapshot_slots,
@@ -142,19 +145,28 @@ impl Cluster {
         (0..self.shape.nodes).filter(|seat| !nodes.contains(seat)).for_each(|seat| self.start_node(seat));
     }
 
+    fn bucket_url(&self, region: usize) -> BucketUrl {
+        let on_amazon =
+            format!("s3://region{region}?region=us-east-1&endpoint=https://s3.us-east-1.amazonaws.com");
+        match self.shape.is_on_amazon {
+            true => on_amazon.parse().expect("it is well formed"),
+            false => BucketUrl::memory(&format!("region{region}")),
+        }
+    }
+
     fn boot(&self, side: Side, seat: usize) -> (ProcessId, Arc<SimMachine>, Buckets) {
         let process = self.network.attach(side, seat % self.shape.regions);
+        let machine = Arc::new(SimMachine::new(&self.sim, process, self.shape.clocks_drift));
+        let env = Env::new(machine.clone());
         let mut buckets = self.stores.iter().enumerate().map(|(region, store)| {
             let (sim, network, store) = (self.sim.clone(), self.network.clone(), store.clone());
-            Bucket::new(bucket_url(region), Arc::new(StoreClient { sim, network, store, process }))
+            let bucket =
+                Bucket::new(self.bucket_url(region), Arc::new(StoreClient { sim, network, store, process }));
+            enter_by(&env, &bucket, IDENTITY.into(), Some(&address(process)))
         });
         let control = Buckets::new(buckets.next().expect("there is a region"));
         tracing::info!(?side, seat, process = process.0, "starting");
-        (
-            process,
-            SimMachine::new(&self.sim, process, self.shape.clocks_drift).into(),
-            buckets.fold(control, Buckets::with),
-        )
+        (process, machine, buckets.fold(control, Buckets::with))
     }
 
     pub fn start_coordinator(self: &Arc<Self>, seat: usize) {
@@ -180,7 +192,7 @@ impl Cluster {
         let (env, region) = (Env::new(machine.clone()), seat % self.shape.regions);
         let config = NodeConfig {
             region: format!("region{region}"),
-            log_bucket: (region > 0).then(|| bucket_url(region)),
+            log_bucket: (region > 0).then(|| self.bucket_url(region)),
             storage: self.shape.storage.clone(),
             reads: *self.reads.lock(),
             ..NodeConfig::new(&format!("node{seat}"), address(process))
@@ -357,10 +369,6 @@ impl Cluster {
 
 pub(crate) fn tenant_id(number: u64) -> TenantId {
     TenantId(u128::from(number).to_be_bytes())
-}
-
-fn bucket_url(region: usize) -> BucketUrl {
-    BucketUrl::memory(&format!("region{region}"))
 }
 
 fn address(process: ProcessId) -> Address {

@@ -8,6 +8,7 @@ use crate::{
     executor::WORLD,
     lies::Lie,
     store::{Step, Sting},
+    swaps::{SHORTEST_SWAP, StandIn},
 };
 
 /// No fault lasts longer.
@@ -39,12 +40,14 @@ pub enum Fault {
     Lag,
     /// The store answers wrongly, often just as an owner or the leader fails.
     Lie,
+    /// A store's address leads to another bucket for a while, often as an owner or the leader fails.
+    Swap,
     /// A few blows in a row to an owner and its scribes.
     Scribes,
 }
 
 impl Fault {
-    pub const ALL: [Self; 17] = {
+    pub const ALL: [Self; 18] = {
         use Fault::*;
         [
             Kill,
@@ -64,6 +67,7 @@ impl Fault {
             BadDisk,
             Lag,
             Lie,
+            Swap,
         ]
     };
 
@@ -185,6 +189,23 @@ impl Fault {
                     2 => cut_off(owner?, &[Side::Nodes, Side::Coordinators]),
                     _ => {}
                 }
+            }
+            Self::Swap => {
+                let region = dice.within(0..cluster.shape.regions as u64) as usize;
+                let (stand_in, time) =
+                    (dice.pick(&[StandIn::Empty, StandIn::Foreign]), time.max(SHORTEST_SWAP));
+                let (blow, blow_after) = (dice.within(0..5), dice.pick(&[Duration::ZERO, time / 2, time]));
+                let strike = async {
+                    sim.sleep(blow_after).await;
+                    match blow {
+                        0 => sim.kill(owner?),
+                        1 => sim.kill(leader?),
+                        2 => sim.pause(victim?, dice.within(0..40), time - blow_after),
+                        _ => {}
+                    }
+                    Some(())
+                };
+                futures::join!(cluster.swap_store(region, stand_in, time), strike);
             }
             Self::Scribes => crate::scribes::strike(&cluster, owner?, time).await?,
             Self::WallClock => {

@@ -7,6 +7,7 @@
 //! | `executor`, `machine` | Processes, which pause and crash at any step, and their drifting clocks |
 //! | `network`, `store` | Links that are cut, and a store whose requests are lost, late or repeated |
 //! | `lies` | A store that hides files or ignores conditions |
+//! | `swaps` | A store whose address leads to another bucket for a while |
 //! | `host` | The object host and its workerd |
 //! | `clients`, `history` | Callers, and the check of all that they are told |
 //! | `faults`, `scribes`, `seeded` | Bad luck, and the run: safety throughout, then convergence |
@@ -26,6 +27,7 @@ mod network;
 mod scribes;
 mod seeded;
 mod store;
+mod swaps;
 mod upgrade;
 
 pub use clients::Clients;
@@ -35,9 +37,10 @@ pub use handover::{HAND_OVER_FLAWS, run_hand_over};
 pub use network::{CutKind, Side};
 pub use seeded::{Report, run_seed};
 pub use store::Weather;
+pub use swaps::StandIn;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 40] = [
+pub const FLAWS: [(&str, &str); 42] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -78,4 +81,9 @@ pub const FLAWS: [(&str, &str); 40] = [
     ("sweep-asks-nobody", "the sweep deletes a dead scribe's log that a roster names"),
     ("fold-mid-segment", "a fold ends in the middle of a segment"),
     ("early-format", "the cluster's format rises while a node can't read it"),
+    ("no-look", "whatever answers at a bucket's address is believed"),
+    (
+        "look-after-failure",
+        "a store is believed for a while after its anchor was seen, unless a request fails",
+    ),
 ];

@@ -47,6 +47,7 @@ fn draw_shape(sim: &Sim) -> Shape {
         regions: dice.pick(&[1, 1, 1, 2]),
         objects: dice.pick(&[2, 6, 12]),
         clocks_drift: true,
+        is_on_amazon: false,
         dawdling: dice.pick(&[0, 0, 30, 200]),
         weather: Weather { latency_ms: dice.pick(&[1..4, 5..30, 20..120]), mishaps: dice.pick(&[0, 1, 5]) },
         storage: Options {

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use leasehold_bucket::{BucketError, Listed, MemoryStore, Store};
+use leasehold_bucket::{BucketError, Listed, MemoryStore, Store, identity::SECRET_CHECK};
 use parking_lot::Mutex;
 
 use crate::{ProcessId, Sim, executor::WORLD, lies::Lies, network::Network};
@@ -12,6 +12,8 @@ use crate::{ProcessId, Sim, executor::WORLD, lies::Lies, network::Network};
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A seal is a slot's header alone.
 const SEAL_BYTES: usize = 40;
+/// What tells the simulated cluster's buckets from others.
+pub const IDENTITY: &str = "ours";
 
 /// How the store behaves for everyone.
 #[derive(Clone, Debug)]
@@ -69,6 +71,8 @@ pub struct Traps {
 pub struct SimStore {
     pub process: ProcessId,
     pub files: MemoryStore,
+    /// While there is one, it gets every request.
+    pub stand_in: Mutex<Option<Arc<MemoryStore>>>,
     pub weather: Mutex<Weather>,
     pub traps: Mutex<Traps>,
     pub lies: Mutex<Lies>,
@@ -77,9 +81,22 @@ pub struct SimStore {
 
 impl SimStore {
     pub fn new(process: ProcessId, weather: Weather) -> Self {
-        let (files, traps, lies, requests) = Default::default();
-        Self { process, files, weather: weather.into(), traps, lies, requests }
+        let (stand_in, traps, lies, requests) = Default::default();
+        Self { process, files: bucket_of(IDENTITY), stand_in, weather: weather.into(), traps, lies, requests }
     }
+
+    /// The bucket that the store's address leads to now.
+    fn with_bucket<T>(&self, work: impl FnOnce(&MemoryStore) -> T) -> T {
+        let stand_in = self.stand_in.lock().clone();
+        work(stand_in.as_deref().unwrap_or(&self.files))
+    }
+}
+
+/// A new cluster's bucket.
+pub fn bucket_of(identity: &'static str) -> MemoryStore {
+    let files = MemoryStore::default();
+    at_once(files.put(SECRET_CHECK, identity.into())).expect("memory doesn't fail");
+    files
 }
 
 /// One process's connection to a store.
@@ -130,17 +147,17 @@ impl StoreClient {
         let answer = match mishap {
             Some(Conflict) if is_create => Err(BucketError::Exists),
             Some(Rejected | Conflict) => unavailable(),
-            Some(ReplyLost) => (drop(apply(&store.files)), unavailable()).1,
-            Some(Repeated) => (drop(apply(&store.files)), apply(&store.files)).1,
+            Some(ReplyLost) => (drop(store.with_bucket(&apply)), unavailable()).1,
+            Some(Repeated) => (drop(store.with_bucket(&apply)), store.with_bucket(&apply)).1,
             Some(LandsLate) => {
                 let (late, store) = (sim.sleep(sim.dice.millis(1..8000)), store.clone());
                 sim.spawn(WORLD, async move {
                     late.await;
-                    drop(apply(&store.files));
+                    drop(store.with_bucket(&apply));
                 });
                 unavailable()
             }
-            _ => apply(&store.files),
+            _ => store.with_bucket(&apply),
         };
         let delay = sim.sleep(delay(SlowReply));
         delay.await;
@@ -174,7 +191,7 @@ impl StoreClient {
 }
 
 /// The store in memory answers at once.
-fn at_once<T>(request: impl Future<Output = T>) -> T {
+pub fn at_once<T>(request: impl Future<Output = T>) -> T {
     futures::FutureExt::now_or_never(request).expect("memory doesn't wait")
 }
 

@@ -204,7 +204,8 @@ async fn lose_the_leader_in_a_hand_over(it: Arc<Scene>, cut_from: Option<Side>, 
 fn expected_failure_a_hand_over_that_loses_its_leader_stalls_nothing_for_a_second_on_any_seed() {
     for seed in 0..3000 {
         let run = async move |sim: Sim| {
-            let cluster = Cluster::start(sim.clone(), Shape { objects: 6, ..Shape::default() }).await;
+            let shape = Shape { objects: 6, is_on_amazon: true, ..Shape::default() };
+            let cluster = Cluster::start(sim.clone(), shape).await;
             sim.sleep(Duration::from_millis(3000 + 130 * (seed % SEEDS))).await;
             let clients = Clients::start(&cluster, 200, 800);
             sim.sleep(seconds(1.0)).await;
@@ -222,11 +223,15 @@ fn expected_failure_a_hand_over_that_loses_its_leader_stalls_nothing_for_a_secon
 
 #[test]
 fn losing_the_leader_in_the_middle_of_a_hand_over_stalls_nothing_for_a_second() {
-    for cut_from in [None, Some(Side::Everything), Some(Side::Nodes), Some(Side::Stores)] {
-        let lose = move |it| lose_the_leader_in_a_hand_over(it, cut_from, 220..480);
-        let worst =
-            play(&format!("leader lost in a hand-over, cut from {cut_from:?}"), Shape::default(), lose);
-        assert_eq!(worst.is_within(1.0, 1).failures, 0);
+    // Any other store is asked twice for each put, so it must be twice as near.
+    let near = Shape { weather: Weather { latency_ms: 7..13, mishaps: 0 }, ..Shape::default() };
+    for shape in [Shape { is_on_amazon: true, ..Shape::default() }, near] {
+        for cut_from in [None, Some(Side::Everything), Some(Side::Nodes), Some(Side::Stores)] {
+            let lose = move |it| lose_the_leader_in_a_hand_over(it, cut_from, 220..480);
+            let worst =
+                play(&format!("leader lost in a hand-over, cut from {cut_from:?}"), shape.clone(), lose);
+            assert_eq!(worst.is_within(1.0, 1).failures, 0);
+        }
     }
 }
 
@@ -247,15 +252,21 @@ fn a_store_outage_deposes_nobody() {
         };
         play(&format!("store down for {time} s"), Shape::default(), outage).is_within(time + 5.0, 0);
     }
-    for weather in
-        [|| Weather { latency_ms: 1000..4000, mishaps: 0 }, || Weather { latency_ms: 15..25, mishaps: 40 }]
-    {
+    // A store that is not Amazon's is asked twice for each put, so its slowness counts double.
+    let very_slow: fn() -> Weather = || Weather { latency_ms: 1000..4000, mishaps: 0 };
+    for (weather, is_on_amazon, limit) in [
+        (very_slow, true, 15.0),
+        (very_slow, false, 35.0),
+        (|| Weather { latency_ms: 500..2000, mishaps: 0 }, false, 15.0),
+        (|| Weather { latency_ms: 15..25, mishaps: 40 }, false, 15.0),
+    ] {
         let storm = move |it: Arc<Scene>| async move {
             it.cluster.set_weather(&weather());
             it.wait(40.0).await;
             it.cluster.set_weather(&it.cluster.shape.weather);
         };
-        play(&format!("{:?}", weather()), Shape::default(), storm).is_within(15.0, 0);
+        play(&format!("{:?}", weather()), Shape { is_on_amazon, ..Shape::default() }, storm)
+            .is_within(limit, 0);
     }
 }
 

@@ -58,6 +58,8 @@ pub enum Treatment {
     LandAndReset,
     /// A listing is empty, and any other request is told that its file is absent.
     Forget,
+    /// Another store gets it, though the sender's connection stays open.
+    Divert(SocketAddr),
     /// One bit in the middle of the answer is wrong.
     FlipBit,
     /// The sender is told that a put succeeded though its condition failed.
@@ -214,7 +216,8 @@ impl StoreProxy {
         travel().await;
         // The Host header stays, since it is signed.
         let path = request.uri().path_and_query().map_or("/", |path| path.as_str());
-        *request.uri_mut() = format!("http://{}{path}", self.store).parse()?;
+        let store = if let Treatment::Divert(other) = treatment { other } else { self.store };
+        *request.uri_mut() = format!("http://{store}{path}").parse()?;
         let (start, is_put) = (Instant::now(), request.method() == Method::PUT);
         let least = self.is_in_memory.then(|| time_on_a_disk(request.method(), request.uri())).flatten();
         let (head, body) = self.client.request(request).await?.into_parts();

@@ -1,34 +1,42 @@
 //! A log bucket that answers nothing until it is known to be this cluster's.
 
-use std::{
-    ops::Range,
-    sync::{Arc, OnceLock},
-};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
-use super::{Mark, log_bucket::locate};
+use super::{
+    Mark,
+    log_bucket::{Located, locate},
+};
 use crate::{Bucket, BucketError, BucketUrl, Listed, Store};
 
 pub(crate) struct Guarded {
     control: Bucket,
     mark: Option<Mark>,
     url: BucketUrl,
-    located: OnceLock<Arc<dyn Store>>,
+    /// This process's own log is there, so no other bucket may take its place.
+    is_home: bool,
+    located: Mutex<Option<Arc<Located>>>,
 }
 
 impl Guarded {
-    pub fn new(control: Bucket, mark: Option<Mark>, url: BucketUrl) -> Self {
-        Self { control, mark, url, located: OnceLock::new() }
+    pub fn new(control: Bucket, mark: Option<Mark>, url: BucketUrl, is_home: bool) -> Self {
+        Self { control, mark, url, is_home, located: Mutex::default() }
     }
 
     /// Until one check has passed each request makes its own, so that one which hangs holds up no other.
-    async fn store(&self) -> Result<&Arc<dyn Store>, BucketError> {
-        if let Some(store) = self.located.get() {
-            return Ok(store);
+    async fn store(&self) -> Result<Arc<dyn Store>, BucketError> {
+        let known = self.located.lock().clone();
+        if let Some(known) = &known
+            && (self.is_home || !known.is_replaced(&self.control, &self.url).await?)
+        {
+            return Ok(known.store.clone());
         }
-        let bucket = locate(&self.control, self.mark, &self.url).await?;
-        Ok(self.located.get_or_init(|| bucket.into_store()))
+        let found = Arc::new(locate(&self.control, self.mark, &self.url).await?);
+        let mut located = self.located.lock();
+        located.take_if(|located| known.is_some_and(|known| Arc::ptr_eq(located, &known)));
+        Ok(located.get_or_insert(found).store.clone())
     }
 }
 
@@ -36,6 +44,10 @@ impl Guarded {
 impl Store for Guarded {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         self.store().await?.get(key, range).await
+    }
+
+    async fn get_named(&self, key: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
+        self.store().await?.get_named(key, range).await
     }
 
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {

@@ -4,15 +4,21 @@
 //! to. So a second cluster there, or a copy of the first, would destroy it. And a reader who took the
 //! bucket's name to another store would find empty logs.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use leasehold_model::{Env, record::Record};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    CLUSTER, IdentityError, IdentityError::Refused, LOG_BUCKETS, Mark, OWNER, SECRET_CHECK, decode, find,
-    first_writer_wins, read,
+    CLUSTER, IdentityError,
+    IdentityError::Refused,
+    LOG_BUCKETS, Mark, OWNER, SECRET_CHECK,
+    anchor::{Anchor, Anchored},
+    decode, find, first_writer_wins, read,
 };
-use crate::{Bucket, BucketError, BucketUrl};
+use crate::{Bucket, BucketError, BucketUrl, Store};
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct ClusterId([u8; 16]);
@@ -44,6 +50,12 @@ fn open(url: &BucketUrl) -> Result<Bucket, IdentityError> {
     url.open().map_err(|error| Refused(error.to_string()))
 }
 
+/// The folder of a bucket that the cluster's generation would use.
+fn folder_in(bucket: &Bucket, control: &Bucket) -> Bucket {
+    let generation = control.entrance().map(|entrance| entrance.generation).unwrap_or_default();
+    Bucket::new(bucket.url().clone(), generation.of(bucket.clone().into_store()))
+}
+
 pub async fn is_log_bucket(bucket: &Bucket) -> Result<bool, BucketError> {
     Ok(find(bucket, OWNER).await?.is_some())
 }
@@ -62,7 +74,7 @@ pub async fn claim(
 ) -> Result<Option<BucketUrl>, IdentityError> {
     let url = given.apart_from(control.url());
     let bucket = open(&url)?;
-    if mark.is_in(&bucket).await? {
+    if mark.is_in(&folder_in(&bucket, control)).await? {
         return Ok(None);
     }
     if find(&bucket, SECRET_CHECK).await?.is_some() {
@@ -77,7 +89,8 @@ pub async fn claim(
         }
     }
     check_owner(control, Some(mark), &url, &bucket, true).await?;
-    first_writer_wins(control, &entry_key(&url), format!("{url}\n").into()).await?;
+    // The number tells this claim from one on a bucket that was lost.
+    first_writer_wins(control, &entry_key(&url), format!("{url}\n{:016x}\n", env.random()).into()).await?;
     Ok(Some(url))
 }
 
@@ -92,29 +105,55 @@ async fn offer_owner(env: &Env, control: &Bucket, bucket: &Bucket) -> Result<(),
     Ok(())
 }
 
+pub(super) struct Located {
+    pub store: Arc<dyn Store>,
+    /// What the control bucket had for it.
+    entry: Option<Bytes>,
+    /// A bucket with no owner has no anchor.
+    anchored: Option<Arc<Anchored>>,
+}
+
+impl Located {
+    /// Whether a node has claimed a bucket at its address since, which takes the operator's word that this one is lost.
+    pub async fn is_replaced(&self, control: &Bucket, url: &BucketUrl) -> Result<bool, BucketError> {
+        if self.anchored.as_ref().is_some_and(|anchored| !anchored.is_missing())
+            || control.entrance().is_none()
+        {
+            return Ok(false);
+        }
+        Ok(find(control, &entry_key(url)).await?.is_some_and(|entry| Some(entry) != self.entry))
+    }
+}
+
 /// The bucket that records name by `url`, if it is this cluster's. A process
 /// that may write there gives its mark.
 pub(super) async fn locate(
     control: &Bucket,
     mark: Option<Mark>,
     url: &BucketUrl,
-) -> Result<Bucket, IdentityError> {
-    let has_owner = find(control, &entry_key(url)).await?.is_some();
-    let bucket = open(&if has_owner { url.on_store_of(control.url()) } else { url.clone() })?;
-    check_owner(control, mark, url, &bucket, has_owner).await?;
-    Ok(bucket)
+) -> Result<Located, IdentityError> {
+    let entry = find(control, &entry_key(url)).await?;
+    let bucket = open(&if entry.is_some() { url.on_store_of(control.url()) } else { url.clone() })?;
+    let owner = check_owner(control, mark, url, &bucket, entry.is_some()).await?;
+    let Some((entrance, content)) = control.entrance().zip(owner) else {
+        return Ok(Located { store: folder_in(&bucket, control).into_store(), entry, anchored: None });
+    };
+    let (bucket, anchored) = entrance.to(url, bucket, Anchor { key: OWNER.into(), content });
+    Ok(Located { store: bucket.into_store(), entry, anchored: Some(anchored) })
 }
 
+/// Returns the bucket's `owner`.
 async fn check_owner(
     control: &Bucket,
     mark: Option<Mark>,
     url: &BucketUrl,
     bucket: &Bucket,
     has_owner: bool,
-) -> Result<(), IdentityError> {
-    let (owner, cluster) = futures::try_join!(read::<Owner>(bucket, OWNER), read(control, CLUSTER))?;
-    let Some(owner) = owner else {
-        return (!has_owner).then_some(()).ok_or_else(|| {
+) -> Result<Option<Bytes>, IdentityError> {
+    let (file, cluster) = futures::join!(find(bucket, OWNER), read(control, CLUSTER));
+    let (file, cluster) = (file?, cluster?);
+    let Some(owner) = file.as_ref().map(|file| decode::<Owner>(bucket, OWNER, file)).transpose()? else {
+        return (!has_owner).then_some(None).ok_or_else(|| {
             Refused(format!(
                 "the log bucket {url} has no file `{OWNER}` at {}: that is another store than its nodes \
                  write to, or the file was deleted. If the bucket's files are gone for good, delete `{}` in the \
@@ -128,7 +167,7 @@ async fn check_owner(
         return Err(Refused(format!("the log bucket {url} belongs to the cluster of {}", owner.control)));
     }
     let home = if owner.shares_store { owner.control.moved_to_store_of(bucket.url()) } else { owner.control };
-    let Some(mark) = mark.filter(|_| !home.is_same_as(control.url())) else { return Ok(()) };
+    let Some(mark) = mark.filter(|_| !home.is_same_as(control.url())) else { return Ok(file) };
     let advice = format!(
         "the log bucket {url} belongs to the control bucket {home}, and {} is a copy of that. Use `leasehold \
          restore` to run a copy. If the original is gone for good, delete `{OWNER}` in the log bucket and \
@@ -136,8 +175,8 @@ async fn check_owner(
         control.url(),
         entry_key(url)
     );
-    match mark.is_in(&open(&home).map_err(|_| Refused(advice.clone()))?).await {
-        Ok(true) => Ok(()),
+    match mark.is_in(&folder_in(&open(&home).map_err(|_| Refused(advice.clone()))?, control)).await {
+        Ok(true) => Ok(file),
         Ok(false) => Err(Refused(advice)),
         Err(cause) => Err(BucketError::Unavailable(format!("{cause}; perhaps {advice}")).into()),
     }

@@ -6,18 +6,29 @@
 //!
 //! | Key | In | Holds |
 //! | --- | --- | --- |
+//! | `identity` | The control bucket | A test of the secret, or the folder of a restored cluster's [`Generation`] |
+//! | `anchors/<hash of an address>/<random>` | Any | A line break. It shows the process at that address that this is still its bucket |
 //! | `cluster` | The control bucket | The cluster's random id |
 //! | `processes/<hash of an address>` | The control bucket | The mark of the last process to start at that address |
 //! | `log-buckets/<hash of a URL>` | The control bucket | The URL of a log bucket that the cluster has claimed |
 //! | `owner` | A log bucket | Its cluster's id, and where that cluster's control bucket is |
 
+mod anchor;
+#[cfg(test)]
+mod anchor_tests;
+mod entrance;
+mod generation;
 mod guard;
 mod log_bucket;
 mod mark;
 #[cfg(test)]
 mod tests;
 
+pub use anchor::Hint;
 use bytes::Bytes;
+pub(crate) use entrance::Entrance;
+pub use entrance::{enter, enter_by};
+pub use generation::Generation;
 pub(crate) use guard::Guarded;
 use leasehold_model::record::Record;
 pub use log_bucket::{claim, is_log_bucket};
@@ -27,6 +38,7 @@ use crate::{Bucket, BucketError};
 
 /// Nothing, encrypted under the cluster's secret. Every control bucket has it.
 pub const SECRET_CHECK: &str = "identity";
+const ANCHORS: &str = "anchors/";
 const CLUSTER: &str = "cluster";
 const OWNER: &str = "owner";
 const LOG_BUCKETS: &str = "log-buckets/";

@@ -9,14 +9,10 @@ use std::{
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use http::Uri;
-use hyper::body::Body;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::{
-    client::legacy::{
-        Client,
-        connect::{HttpConnector, dns::Name},
-    },
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    client::legacy::connect::{HttpConnector, dns::Name},
+    rt::TokioIo,
 };
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
@@ -27,13 +23,12 @@ use super::address::addresses_of;
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE: Duration = Duration::from_secs(15);
 /// What the library may hold of a body, and what the kernel may hold that it has not sent. Left alone they take megabytes.
-const UNSENT_BYTES: u32 = 64 << 10;
+pub(super) const UNSENT_BYTES: u32 = 64 << 10;
 /// From `linux/tcp.h`, since 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 const LONGEST_RESEND_MS: libc::c_int = 1000;
 
-pub(super) type Connections<B> =
-    Client<HttpsConnector<BoxCloneSyncService<Uri, TokioIo<TcpStream>, io::Error>>, B>;
+pub(super) type Connector = HttpsConnector<BoxCloneSyncService<Uri, TokioIo<TcpStream>, io::Error>>;
 
 static AUTHORITIES: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
     let mut roots = RootCertStore::empty();
@@ -41,17 +36,14 @@ static AUTHORITIES: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
     roots.into()
 });
 
-pub(super) fn pool<B: Body<Data: Send> + Send>() -> Connections<B> {
+pub(super) fn connector() -> Connector {
     let tls = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("the provider has them")
         .with_root_certificates(AUTHORITIES.clone())
         .with_no_client_auth();
     let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1();
-    Client::builder(TokioExecutor::new())
-        .pool_timer(TokioTimer::new())
-        .http1_max_buf_size(UNSENT_BYTES as usize)
-        .build(connector.wrap_connector(BoxCloneSyncService::new(service_fn(connect))))
+    connector.wrap_connector(BoxCloneSyncService::new(service_fn(connect)))
 }
 
 fn connect(store: Uri) -> BoxFuture<'static, io::Result<TokioIo<TcpStream>>> {

@@ -10,13 +10,13 @@ use http::{
     HeaderValue, Response, StatusCode, Uri,
     header::{CONTENT_LENGTH, CONTENT_RANGE, ETAG, RANGE, USER_AGENT},
 };
-use http_body_util::{BodyExt, Empty, StreamBody, combinators::UnsyncBoxBody};
+use http_body_util::{BodyExt, Empty, StreamBody};
 use hyper::body::{Body, Frame};
 use hyper_util::client::proxy::matcher::Matcher;
 use leasehold_model::Env;
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
 
-use super::connection::{CONNECT_TIMEOUT, Connections, pool};
+use super::{connection::CONNECT_TIMEOUT, pool::Pool};
 use crate::Progress;
 
 const LONGEST_STALL: Duration = Duration::from_secs(30);
@@ -33,7 +33,7 @@ type Cause = Box<dyn Error + Send + Sync>;
 
 #[derive(Debug)]
 pub(super) enum Exchanger {
-    Direct(Box<Connections<UnsyncBoxBody<Bytes, Infallible>>>),
+    Direct(Pool),
     /// The environment names a proxy for the store.
     Proxied(reqwest::Client),
 }
@@ -41,7 +41,7 @@ pub(super) enum Exchanger {
 impl Exchanger {
     pub fn to(store: &str) -> Result<Self, Cause> {
         if Matcher::from_env().intercept(&store.parse::<Uri>()?).is_none() {
-            return Ok(Self::Direct(pool().into()));
+            return Ok(Self::Direct(Pool::new()));
         }
         let client = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).http1_only();
         Ok(Self::Proxied(client.connect_timeout(CONNECT_TIMEOUT).build()?))
@@ -57,12 +57,13 @@ impl Exchanger {
         }
         let pieces = (!content.is_empty()).then(|| pieces(content, progress.clone()));
         match self {
-            Self::Direct(connections) => {
+            Self::Direct(pool) => {
                 let body = match pieces {
                     Some(pieces) => StreamBody::new(pieces.map(Frame::data).map(Ok)).boxed_unsync(),
                     None => Empty::new().boxed_unsync(),
                 };
-                receive(connections.request(http::Request::from_parts(head, body)).await?, progress).await
+                let (response, connection) = pool.send(http::Request::from_parts(head, body)).await?;
+                receive(response, progress).await.inspect(|_| connection.release())
             }
             Self::Proxied(client) => {
                 let body = pieces.map(|pieces| reqwest::Body::wrap_stream(pieces.map(Ok::<_, Infallible>)));

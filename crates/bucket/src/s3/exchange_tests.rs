@@ -1,6 +1,12 @@
 //! The real client, against a server on loopback that answers as each test says.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full};
@@ -10,12 +16,21 @@ use leasehold_model::{Env, Tick};
 use tokio::net::TcpSocket;
 
 use super::*;
-use crate::Progress;
+use crate::{Bucket, BucketUrl, Progress, identity::enter};
 
 type Answer = http::Result<Response<Full<Bytes>>>;
 
 fn store<F>(answer: impl Fn(Request<Incoming>) -> F + Clone + Send + 'static) -> S3Store
 where
+    F: Future<Output = Answer> + Send,
+{
+    store_by_connection(move || answer.clone())
+}
+
+/// `accept` decides how a new connection is answered.
+fn store_by_connection<A, F>(accept: impl Fn() -> A + Send + 'static) -> S3Store
+where
+    A: Fn(Request<Incoming>) -> F + Send + 'static,
     F: Future<Output = Answer> + Send,
 {
     let socket = TcpSocket::new_v4().unwrap();
@@ -25,7 +40,7 @@ where
     let url = format!("s3://shop/p?endpoint=http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
-            let service = service_fn(answer.clone());
+            let service = service_fn(accept());
             tokio::spawn(
                 http1::Builder::new().max_buf_size(16 << 10).serve_connection(TokioIo::new(stream), service),
             );
@@ -83,4 +98,39 @@ async fn an_upload_is_seen_to_move_as_the_store_takes_it() {
     let progress = Progress::new(&Env::system());
     progress.watch(store.put("key", vec![0; 1 << 20].into())).await.unwrap();
     assert_ne!(progress.moved_at(), Tick::default());
+}
+
+#[tokio::test]
+async fn no_put_counts_in_a_store_that_only_new_connections_lead_to() {
+    let is_swapped = Arc::new(AtomicBool::new(false));
+    let (swapped, kept) = (is_swapped.clone(), Arc::new(parking_lot::Mutex::new(Vec::new())));
+    let puts = kept.clone();
+    let store = store_by_connection(move || {
+        let (is_empty, puts) = (swapped.load(Relaxed), puts.clone());
+        move |request: Request<Incoming>| {
+            let (is_put, path) = (request.method() == "PUT", request.uri().path().to_owned());
+            let is_there = !is_empty && (path.ends_with("/identity") || puts.lock().contains(&path));
+            puts.lock().extend((is_put && !is_empty).then_some(path));
+            let absent = Response::builder().status(404).body("<Error><Code>NoSuchKey</Code></Error>".into());
+            std::future::ready(if is_put || is_there { file("") } else { absent })
+        }
+    });
+    let bucket = Bucket::new(BucketUrl::memory("control"), Arc::new(store));
+    let bucket = enter(&Env::system(), &bucket, None).await.unwrap();
+    let put = async |key: String| {
+        let is_confirmed = bucket.create(&key, Bytes::new()).await.is_ok();
+        assert!(!is_confirmed || kept.lock().contains(&format!("/shop/p/{key}")), "{key}");
+        is_confirmed
+    };
+    let puts = async |round: u32, count: u32| {
+        futures::future::join_all((0..count).map(|slot| put(format!("{round}-{slot}")))).await
+    };
+    assert_eq!(puts(0, 8).await, [true; 8]);
+    is_swapped.store(true, Relaxed);
+    for round in 1..50 {
+        puts(round, 9).await;
+    }
+    // No connection to the wrong store is left to fail requests.
+    is_swapped.store(false, Relaxed);
+    assert_eq!(puts(50, 16).await, [true; 16]);
 }

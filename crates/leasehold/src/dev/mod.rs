@@ -13,7 +13,11 @@ use anyhow::{Context, bail, ensure};
 use children::{Children, Launch};
 use leasehold_api::DEV_TENANT;
 use leasehold_backup::{Progress, Source, verify};
-use leasehold_bucket::{BucketUrl, probe};
+use leasehold_bucket::{
+    BucketUrl,
+    identity::{SECRET_CHECK, enter_by},
+    persist, probe,
+};
 use leasehold_coordinator::read_saved;
 use leasehold_model::{Env, Jurisdiction};
 use leasehold_runtime::Tools;
@@ -169,7 +173,9 @@ async fn prepare_bucket(arguments: &Arguments, data: &Path) -> anyhow::Result<(B
     let (env, bucket) = (Env::system(), url.open()?);
     probe(&env, &bucket).await?;
     // No coordinator would lead, and the nodes would wait for one for ever.
-    read_saved(&env, &bucket).await.with_context(|| damaged(&url))?;
+    let identity = persist(&env, || bucket.get(SECRET_CHECK)).await;
+    let files = identity.map_or(bucket.clone(), |identity| enter_by(&env, &bucket, identity, None));
+    read_saved(&env, &files).await.with_context(|| damaged(&url))?;
     let secret = match (&arguments.bucket, arguments.secret.as_deref()) {
         (Some(_), given) => secret::beside_shared_bucket(&env, &bucket, data, given).await?,
         (None, Some(given)) => given.into(),

@@ -3,24 +3,41 @@
 
 use leasehold_bucket::{
     Bucket, BucketUrl, hedged,
-    identity::{IdentityError, SECRET_CHECK, claim, first_writer_wins, is_log_bucket},
+    identity::{Generation, IdentityError, SECRET_CHECK, claim, enter_by, first_writer_wins, is_log_bucket},
     probe,
 };
 use leasehold_coordinator::{check_format, read_saved};
-use leasehold_model::{Env, Format};
+use leasehold_model::{Address, Env, Format};
 use leasehold_peer::Secret;
 
 use super::Process;
 
-pub async fn check(env: &Env, bucket: &Bucket, secret: &Secret) -> anyhow::Result<()> {
+/// Returns the cluster's files, and founds one if the bucket has none.
+pub async fn enter(env: &Env, bucket: &Bucket, secret: &Secret, address: &Address) -> anyhow::Result<Bucket> {
     let url = bucket.url();
     anyhow::ensure!(!hedged(env, 0, || is_log_bucket(bucket)).await?, "{url} is a cluster's log bucket");
-    let offer = || first_writer_wins(bucket, SECRET_CHECK, secret.seal(SECRET_CHECK, &[]).into());
+    let test = async |files: &Bucket, generation: Generation| {
+        if let Ok(found) = hedged(env, 0, || files.get(SECRET_CHECK)).await {
+            return Ok(found);
+        }
+        if let Some(hidden) = hedged(env, 0, || generation.hidden_in(bucket)).await? {
+            anyhow::bail!(
+                "{url} has a restored cluster's files, but its file `{SECRET_CHECK}` is missing or damaged. That \
+                 must have the one line `{hidden}`. To start afresh, empty the bucket"
+            );
+        }
+        let offer = || first_writer_wins(files, SECRET_CHECK, secret.seal(SECRET_CHECK, &[]).into());
+        Ok(hedged(env, 0, offer).await?)
+    };
+    let identity = test(bucket, Generation::default()).await?;
+    let generation = Generation::named_in(&identity);
+    let files = enter_by(env, bucket, identity, Some(address));
     anyhow::ensure!(
-        secret.open(SECRET_CHECK, &hedged(env, 0, offer).await?).is_ok(),
+        secret.open(SECRET_CHECK, &test(&files, generation).await?).is_ok(),
         "{url} belongs to a cluster with another secret (or its file `{SECRET_CHECK}` is damaged)"
     );
-    Ok(check_format(env, bucket, Format::NEWEST).await?)
+    check_format(env, &files, Format::NEWEST).await?;
+    Ok(files)
 }
 
 impl Process {
@@ -40,6 +57,6 @@ impl Process {
                 outcome => Ok(outcome),
             }
         };
-        Ok(hedged(env, 0, attempt).await??)
+        Ok(hedged(env, 0, attempt).await??.inspect(|url| self.buckets.make_home(url)))
     }
 }

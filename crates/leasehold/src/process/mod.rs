@@ -116,8 +116,8 @@ impl Settings {
 
         let (env, secret, bucket) = (Env::system(), parse_secret(&self.secret)?, self.bucket.open()?);
         probe(&env, &bucket).await?;
-        identity::check(&env, &bucket, &secret).await?;
         let address = address.as_str().into();
+        let bucket = identity::enter(&env, &bucket, &secret, &address).await?;
         let mark = Mark::new(&env, &address);
         hedged(&env, 0, || mark.leave_in(&bucket)).await?;
         let admission =

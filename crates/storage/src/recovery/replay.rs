@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
-use leasehold_bucket::Bucket;
+use leasehold_bucket::{Bucket, Hint};
 use leasehold_log::{Entry, ReadError, SealedLog, hedged};
 use leasehold_model::{Slot, flaw};
 
@@ -71,6 +71,11 @@ impl Home {
     /// takes only two or three round trips, and still fails if the slot is trimmed in between. A listing that
     /// leaves slots out gives an earlier checkpoint or none, for which a sweep keeps more.
     pub async fn recent_pointer(&self) -> Result<Option<u64>, Fault> {
+        // A segment is its writer's true word on what was saved, whichever store it is found in.
+        Hint::AnyAnswer.of(self.listed_pointer()).await
+    }
+
+    async fn listed_pointer(&self) -> Result<Option<u64>, Fault> {
         let (listed, mut saved) = (self.log.slots().await, Slot(0));
         // With scribes a segment holds a second of commits, and was sent once all before it were saved.
         let (earlier, last) = listed.split_at(listed.len().saturating_sub(1));

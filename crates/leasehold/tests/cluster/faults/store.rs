@@ -91,6 +91,33 @@ async fn puts_land_but_time_out() {
     break_the_store(12.0, every(20, lost)).await;
 }
 
+/// No request fails and no connection closes, so only the bucket's files show the swaps.
+#[tokio::test(flavor = "multi_thread")]
+async fn swapped_for_an_empty_one_and_back_while_an_owner_is_lost() {
+    let empty = Minio::steady().await;
+    let trial = Trial::on(Fleet::steady(3, vec![Launch::default(); 3]).await, 400.0).await;
+    let (victim, address) = (trial.busiest(), empty.address);
+    for seconds in [1.0, 6.0] {
+        trial.note("the store is swapped");
+        trial.fleet.store.treat(move |_| Treatment::Divert(address));
+        trial.run_for(seconds).await;
+        if seconds > 1.0 {
+            trial.note("the owner is killed");
+            victim.destroy();
+            trial.run_for(4.0).await;
+        }
+        trial.note("the store is back");
+        trial.fleet.store.heal();
+        trial.run_for(1.0).await;
+    }
+    let healed = trial.second() + 8;
+    trial.run_for(11.0).await;
+    let verdict = trial.finish().await;
+    verdict.is_correct().is_flawless_from(healed);
+    assert_eq!(verdict.fleet.expiries(), 1);
+    assert_ne!(empty.list().await, [], "no put met the swap");
+}
+
 /// MinIO locks the key of a conditional put until the body has come, and the seal must go in that very slot.
 async fn lose_a_machine_in_mid_put(minio: Launch) {
     let mut fleet = Fleet::empty(Minio::start_with(&minio).await).started(1, vec![Launch::default()]).await;

@@ -1,0 +1,181 @@
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use leasehold_model::Env;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::*;
+use crate::{BucketUrl, Listed, MemoryStore, Store};
+
+/// An address that leads to one store at a time.
+#[derive(Default)]
+struct Address {
+    real: MemoryStore,
+    wrong: MemoryStore,
+    /// For each of the next requests, whether the wrong store gets it. The last goes for all the rest.
+    route: Mutex<Vec<bool>>,
+    requests: Mutex<usize>,
+    put_time: Mutex<Duration>,
+}
+
+impl Address {
+    fn store(&self) -> &MemoryStore {
+        *self.requests.lock() += 1;
+        let mut route = self.route.lock();
+        let is_wrong = if route.len() > 1 { route.remove(0) } else { route.first() == Some(&true) };
+        if is_wrong { &self.wrong } else { &self.real }
+    }
+
+    async fn entered() -> (Arc<Self>, Bucket) {
+        let address = Arc::new(Self::default());
+        address.real.put(SECRET_CHECK, "ours".into()).await.unwrap();
+        (address.clone(), address.enter().await)
+    }
+
+    async fn enter(self: Arc<Self>) -> Bucket {
+        let bucket = Bucket::new(BucketUrl::memory("control"), self);
+        enter(&Env::paused(0), &bucket, Some(&"host:1".into())).await.unwrap()
+    }
+
+    async fn copy(&self) {
+        for Listed { key, .. } in self.real.list("").await.unwrap() {
+            self.wrong.put(&key, self.real.get(&key, None).await.unwrap()).await.unwrap();
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl Store for Address {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.store().get(key, range).await
+    }
+    async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        let (store, time) = (self.store(), *self.put_time.lock());
+        sleep(time).await;
+        store.put(key, content).await
+    }
+    async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        self.store().create(key, content).await
+    }
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
+        self.store().list(prefix).await
+    }
+    async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
+        self.store().delete(keys).await
+    }
+}
+
+fn is_outage<T>(answer: Result<T, BucketError>) -> bool {
+    matches!(answer, Err(BucketError::Unavailable(_)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_store_is_an_outage_until_the_right_one_is_back() {
+    for identity in [None, Some("theirs")] {
+        let (address, bucket) = Address::entered().await;
+        bucket.put("state/1", "kept".into()).await.unwrap();
+        if let Some(identity) = identity {
+            address.wrong.put(SECRET_CHECK, identity.into()).await.unwrap();
+        }
+        address.wrong.put("logs/1", "their seal".into()).await.unwrap();
+        *address.route.lock() = vec![true];
+        assert!(is_outage(bucket.create("logs/2", "write".into()).await));
+        assert!(is_outage(bucket.get_start("logs/1", 40).await));
+        assert!(is_outage(bucket.get_range("state/1", 0..4).await));
+        assert!(is_outage(bucket.list("state/").await));
+        assert!(is_outage(bucket.delete(vec!["logs/1".into()]).await));
+        assert!(address.wrong.get("logs/1", None).await.is_ok());
+
+        *address.route.lock() = vec![false];
+        assert_eq!(bucket.create("logs/2", "write".into()).await, Ok(()));
+        assert_eq!(bucket.get("logs/1").await, Err(BucketError::NotFound));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_counts_only_if_the_right_store_has_it_whenever_the_stores_are_swapped() {
+    // A visit that no look meets is the one that can't be seen.
+    for (before, visit) in (0..12).flat_map(|before| (2..12).map(move |visit| (before, visit))) {
+        let (address, bucket) = Address::entered().await;
+        *address.route.lock() = [vec![false; before], vec![true; visit], vec![false]].concat();
+        for key in (0..12).map(|slot| format!("logs/{slot}")) {
+            if bucket.create(&key, "write".into()).await.is_ok() {
+                let is_kept = address.real.get(&key, None).await.is_ok();
+                assert!(is_kept, "{key}, after {before} requests and a visit of {visit}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_the_wrong_store_answers_after_the_right_one_is_back_does_not_count() {
+    let (address, bucket) = Address::entered().await;
+    *address.put_time.lock() = Duration::from_secs(10);
+    *address.route.lock() = vec![true];
+    let back = async {
+        sleep(Duration::from_secs(3)).await;
+        *address.route.lock() = vec![false];
+    };
+    assert!(is_outage(tokio::join!(bucket.put("state/1", "pack".into()), back).0));
+    assert_eq!(bucket.put("state/1", "pack".into()).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_lacks_a_processs_writes_is_a_wrong_store() {
+    let (address, bucket) = Address::entered().await;
+    for slot in 0..30 {
+        if slot == 20 {
+            address.copy().await;
+        }
+        bucket.create(&format!("logs/{slot}"), "write".into()).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    *address.route.lock() = vec![true];
+    assert!(is_outage(bucket.create("logs/30", "write".into()).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_at_rest_asks_nothing_and_an_address_keeps_one_anchor() {
+    let (address, _) = Address::entered().await;
+    for _ in 0..3 {
+        let bucket = address.clone().enter().await;
+        for _ in 0..20 {
+            bucket.put("file", "write".into()).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
+        sleep(Duration::from_secs(20)).await;
+        let requests = *address.requests.lock();
+        sleep(Duration::from_secs(600)).await;
+        assert_eq!(*address.requests.lock(), requests);
+        assert_eq!(address.real.list(ANCHORS).await.unwrap().len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_cluster_has_a_folder_of_its_own() {
+    let (address, generation) = (Arc::new(Address::default()), Generation::draw(&Env::paused(0)));
+    address.real.put(SECRET_CHECK, format!("{generation}\n").into()).await.unwrap();
+    address.real.put("logs/1", "a stray put".into()).await.unwrap();
+    let bucket = address.clone().enter().await;
+    bucket.create("logs/1", "write".into()).await.unwrap();
+    assert_eq!(bucket.list("").await.unwrap(), [Listed { key: "logs/1".into(), size: 5 }]);
+    assert_eq!(address.real.get(&format!("{generation}logs/1"), None).await.unwrap(), "write");
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_amazon_a_put_is_one_request_and_an_emptied_bucket_is_soon_an_outage() {
+    let (address, _) = Address::entered().await;
+    // Only a name: every request goes to the store in memory.
+    let url = "s3://shop/p?region=us-east-1&endpoint=https://s3.us-east-1.amazonaws.com".parse().unwrap();
+    let bucket = Bucket::new(url, address.clone());
+    let bucket = enter(&Env::paused(0), &bucket, Some(&"host:1".into())).await.unwrap();
+    *address.put_time.lock() = Duration::from_millis(20);
+    for _ in 0..1000 {
+        bucket.put("file", "write".into()).await.unwrap();
+    }
+    assert!(*address.requests.lock() < 1030);
+    *address.route.lock() = vec![true];
+    for put in 0..1000 {
+        assert!(is_outage(bucket.put("file", "write".into()).await) || put <= 100);
+    }
+}
