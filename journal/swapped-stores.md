@@ -16,8 +16,8 @@ This was thought through before the code was written. The right column is what c
 | Invariant | The danger | What is done |
 | --- | --- | --- |
 | The gate | The slot, or a pack or body that it names, is in the wrong store | The check is below the log, in the bucket, so it covers every put of every role |
-| The fence | A sealer seals the wrong store, or reads a stray seal there, and then writes the estate in the right one. A writer is refused by the right store, and reads its own stray put back from the wrong one | Reads are checked too. Only a range of a file that a record names is exempt, when it is found |
-| No stale output | A node with no lease misses `-sealed` in the wrong store. An old process becomes a peer of the restored cluster | "Not found" is checked. Marks are in the generation. A check only delays a confirmation |
+| The fence | A sealer seals the wrong store, or reads a stray seal there, and then writes the estate in the right one. A writer is refused by the right store, and reads its own stray put back from the wrong one | Reads are checked too, but for hints and for a range that is found of a file that a record names |
+| No stale output | A standby times leases by an entry from the wrong store. An old process becomes a peer of the restored cluster | It reads that entry again as it claims the term. Marks are in the generation. A check only delays a confirmation |
 | One process, at most once | A put that is in doubt is taken for one that failed | It is reported as an outage, whose outcome every caller takes as unknown |
 | Only saved records count | A sweep lists one store and deletes in another. Two clusters use one name | Listings are checked, and a restored cluster has names of its own in every bucket |
 | Absence is no evidence | A stray 404 for the anchor is taken for a swap | It stops nothing for good: the process waits, and goes on once the anchor is seen |
@@ -26,13 +26,46 @@ This was thought through before the code was written. The right column is what c
 
 Nothing in S3's answer to a put names the bucket's contents. The testers' cases keep the server, its keys and its deployment, and swap a folder.
 
-RIVALS
+So the evidence is a *look*: a get of a small file that must be there, the *anchor*. Three ways were built, and COMMIT has them all behind a variable. The losers live on as broken variants in the simulation.
+
+| Way | Seeds of 16 that lose a write | Store requests/s | Write p50; p99, ms | With 20 ms added to each request |
+| --- | --- | --- | --- | --- |
+| None, as in 0.3.0 | 12 | 689, 569, 669 | 10.5, 16.3, 10.9; 32, 65, 31 | 79, 78, 78; 110, 131, 99 |
+| A look after any failure, and every 2 s | 11 | 687, 692, 679 | 10.5, 10.4, 9.7; 29, 49, 29 | 79, 80, 78; 108, 116, 124 |
+| A look beside each put | 1 | 1,320, 1,252, 1,343 | 11.6, 11.6, 11.0; 43, 43, 29 | 78, 79, 81; 101, 121, 114 |
+| **A look after each put** | 0 | 1,327, 1,268, 1,256 | 10.9, 12.5, 14.3; 29, 32, 54 | 156, 152, 154; 186, 182, 186 |
+
+The seeds are those of `testing/sim/tests/swaps.rs`, in which an empty bucket stands in twice and no request fails, as behind a proxy. The rest is three runs each of
+`cargo xtask bench on-sale slow-store --short --no-peer --rate 2000 --seconds 10`, on an idle machine with 32 AMD EPYC cores and MinIO in memory. Each saved about 320 writes a second, at
+1.8 to 2.1 ms of CPU a request. The peak was not sought.
+
+The way with no extra request can't be saved. Behind a proxy no connection closes, and whatever is put between the swap and the next look is confirmed. We expected the look beside the put to be enough,
+as the testers did, but the look can reach the old store and the put the new one. The simulation hits that in about one run of ten. So the slowest way was chosen. On a store that is near it costs
+about a millisecond, which these runs can't tell from noise. **On a store that is far it doubles a write's time.**
+
+The look after a put is not enough either, since the right store may return between the two. So an answer counts only if the anchor was also seen before it, and was neither missed nor unseen for 5 s in between.
+A put that fails this test is read back, and not sent again, or a large one on a narrow link would never end.
+
+### What the round trip broke
+
+A look after *every* answer failed five of the simulation's timed tests.
+
+| Test | Before | First form | What was done |
+| --- | --- | --- | --- |
+| Requests a second at rest, on 3 and 100 nodes | 28, 39 | 57 on 3 | 35, 49. Answers that are only hints need just a recent look: most "not found"s, a standby's polling, the sweep's reading of logs, tests of a bucket |
+| An owner is cut from a store that takes 0.5 s | Replaced in 9 s | Not replaced | The leader's test of the bucket had doubled past its limit. It is a hint too |
+| The store takes 1 to 4 s; longest stall | 11 s | All 40 s | 28 s. The writer had dropped its attempts after 7.5 s, just short of their end. It now lets them finish |
+| The leader is lost in a hand-over, at 20 ms a request (two tests) | 0.78 s | 1.21 s | 1.17 s, so nothing. About twenty requests follow each other there |
+
+The last two can't meet their limits with two round trips. Those tests keep their limits on a simulated Amazon, and on any other store at half the latency.
+
+Next to try: let the writer send its next slot, and a sealer its next claim, once a put is answered, and wait for the looks only before confirming.
 
 Not built:
 
 | Way | Why not |
 | --- | --- |
-| `If-Match` on a ring of slots, so that a put succeeds only where the last one is | It is the one way to have the evidence in the put itself. It replaces the log's format, seals and trims, which 0.3.0 must read in a roll. It does nothing for packs, bodies or reads, and asks a second condition of every store |
+| `If-Match` on a ring of slots, so that a put succeeds only where the last one is | It is the one way to have the evidence in the put itself. But MinIO of 2025-01 answers 200 to `If-Match` on a key that is missing, which is the very case. It also replaces the log's format, seals and trims, which 0.3.0 must read in a roll. It does nothing for packs, bodies or reads, and asks a second condition of every store |
 | A listing that shows both the new key and the anchor | One answer, so no assumption about time. But a listing is priced as a put, may be late, and needs the two keys to be neighbours |
 | Confirm at once, check later, and put the slots again if the store was wrong | The write is then only in its owner's memory, and a swap with a lost node loses it |
 | One look for many puts | A node sends at most 200 puts a second, so few would share one. And the look must be on the put's connection |
@@ -40,8 +73,8 @@ Not built:
 **On one connection.** A balancer or a name that is pointed elsewhere leaves old connections on the old store, so both stores answer at once. With the
 library's pool a put could take a new connection and its look an old one. So the client keeps its own small pool, and closes a connection that missed the anchor.
 
-**Old copies.** A fixed anchor is in every snapshot of the disk. So a process puts a new one 5 s after it writes. An anchor that moved by the clock was
-dropped before it was built: a fleet at rest must ask the store nothing for each node.
+**Old copies.** A fixed anchor is in every snapshot of the disk. So a process puts a new one every 5 s while it uses the bucket. At first only writes counted, and the simulation had a standby, which only reads, take
+the lead in the copy. The leader touches each log bucket for the same reason. A node at rest puts none, since a fleet at rest must ask the store nothing for each node.
 
 **Amazon.** Its own address can't lead to another bucket and back, so the way that costs nothing is sound there, and is used. Amazon is also where a second
 round trip would cost most. It has been tried only against a store in memory.
@@ -56,8 +89,9 @@ A process that misses its anchor waits, and doesn't end. If it ended, its superv
 ## What still slips
 
 - A wrong store that comes and goes between two looks of a process, which are at most 5 s apart, can take the put that is under way as it goes.
-- A copy that has a process's anchor is that process's store. So a node that has not written since the copy was made confirms writes into it, and they are lost if the original comes back.
+- A copy that has a process's anchor is that process's store. So a node that has been at rest since the copy was made, or that starts on it, confirms writes into it, and they are lost if the original comes back.
 - A process that starts while the bucket is empty founds a new cluster there, with no tenants. It waits once the real bucket is back, and must be restarted. If no request fails at
   that swap, those that it has under way land among the real cluster's files. A generation at every first start would close that.
 - A proxy that sends each request of one connection to either of two stores. That is two stores, and can't fence.
 - A process of 0.3.0 confirms writes into whatever it finds.
+- A hint can come from a wrong store for up to 5 s, as a stray 404 can. One of them is the absence of `-sealed`, the second fence on a store that ignores conditions.

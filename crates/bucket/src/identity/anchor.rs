@@ -45,12 +45,6 @@ const MISSES_IN_A_ROW: u32 = 3;
 /// How much of a file is read to see that it is there. It covers a slot's header, which has the checksum of the rest.
 const SAMPLE_BYTES: usize = 1024;
 
-fn rival(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("LEASEHOLD_RIVAL").unwrap_or_default());
-    *CHOSEN == name || flaw(name)
-}
-
 /// Answers from which a caller concludes nothing that must be true. A recent look is enough for those.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hint {
@@ -113,7 +107,7 @@ impl Anchored {
     /// The anchor has just been read from the bucket.
     pub fn new(env: &Env, bucket: Bucket, anchor: Anchor, folder: Option<String>) -> Arc<Self> {
         let (now, url, store) = (env.now(), bucket.url().clone(), bucket.into_store());
-        let is_irreplaceable = url.is_on_amazon() || rival("look-after-failure");
+        let is_irreplaceable = url.is_on_amazon() || flaw("look-after-failure");
         let folder = folder.filter(|_| !is_irreplaceable && !flaw("anchor-stays"));
         let (is_missing, has_failed, is_anchor_due, is_tidy) = Default::default();
         let state = State {
@@ -223,10 +217,10 @@ impl Anchored {
         &self,
         request: impl Future<Output = Result<T, BucketError>>,
     ) -> Result<Heard<T>, BucketError> {
-        if rival("no-look") {
+        if flaw("no-look") {
             return Ok(Heard { answer: request.await, is_sure: true });
         }
-        if rival("look-beside") {
+        if flaw("look-beside") {
             let (answer, look) = futures::join!(request, self.look());
             return Ok(Heard { answer, is_sure: look == Ok(true) });
         }
