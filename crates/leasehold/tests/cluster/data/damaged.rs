@@ -47,6 +47,10 @@ pub fn url(bucket: &Path) -> String {
     format!("file://{}", bucket.display())
 }
 
+pub fn restored_state(bucket: &Path) -> std::path::PathBuf {
+    bucket.join(fs::read_to_string(bucket.join("identity")).unwrap().trim()).join("state")
+}
+
 fn packs_in(bucket: &Path) -> Vec<std::path::PathBuf> {
     let is_pack = |file: &_| fs::read(file).is_ok_and(|bytes| bytes.starts_with(b"LHP"));
     files_under(bucket).into_iter().filter(is_pack).collect()
@@ -82,8 +86,9 @@ async fn packed_with_parts_lost(scratch: &Scratch) -> Minio {
         packed(scratch, &Vec::from_iter((0..40).map(|blob| (format!("/blob/{blob}"), String::new())))).await;
     let is_first_of_many =
         |file: &PathBuf| text(file).ends_with(".0") && file.metadata().unwrap().len() == PART_BYTES;
-    let parts =
-        Vec::from_iter(files_under(&scratch.join("bucket/state")).into_iter().filter(is_first_of_many));
+    let parts = Vec::from_iter(
+        files_under(&restored_state(&scratch.join("bucket"))).into_iter().filter(is_first_of_many),
+    );
     assert!(!parts.is_empty(), "no pack has several parts");
     parts.iter().for_each(|part| fs::remove_file(part).unwrap());
     minio
@@ -124,7 +129,7 @@ async fn a_backup_has_every_object_that_a_missing_part_of_its_pack_spares() {
 
 /// Flips a bit in each pack that holds a random value.
 pub fn damage(bucket: &Path, value: &str) {
-    for file in files_under(&bucket.join("state")) {
+    for file in files_under(&restored_state(bucket)) {
         let mut bytes = fs::read(&file).unwrap();
         // Compression may have replaced some of the value.
         if let Some(at) =

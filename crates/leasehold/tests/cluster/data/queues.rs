@@ -47,7 +47,7 @@ async fn a_queue_that_its_owner_can_still_read_loses_no_message_to_a_revert() {
 async fn a_queue_that_accept_loss_has_emptied_can_be_reverted() {
     let scratch = Scratch::default();
     let bucket = restored_with(&scratch, "backed up").await;
-    std::fs::remove_dir_all(bucket.join("state")).unwrap();
+    std::fs::remove_dir_all(super::damaged::restored_state(&bucket)).unwrap();
     let fleet = on_folder(&bucket).await;
     let accept =
         async || fleet.run(&["accept-loss", "--yes", "--no-backup"]).await.status.success().then_some(());
