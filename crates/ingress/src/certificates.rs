@@ -173,7 +173,11 @@ impl Folder {
 
     fn publish(&mut self, files: &BTreeSet<PathBuf>, unread: &[(PathBuf, io::Error)]) {
         let loaded = self.pairs.iter().filter_map(|(path, pair)| Some((path, pair.loaded.as_ref()?)));
-        let (current, outdated): (Vec<_>, Vec<_>) = loaded.partition(|(_, (_, key))| is_in_date(key));
+        let mut loaded = Vec::from_iter(loaded);
+        // A subfolder may be where a pair was put when it was replaced.
+        loaded.sort_by_key(|(path, _)| path.components().count());
+        let (current, outdated): (Vec<_>, Vec<_>) =
+            loaded.into_iter().partition(|(_, (_, key))| is_in_date(key));
         let all = current.iter().chain(&outdated).map(|(_, (_, key))| key.clone()).collect();
         let mut by_name = HashMap::new();
         for (_, (names, key)) in &current {
@@ -334,6 +338,15 @@ mod tests {
             let (chain, warnings) = served(&[&certbot[..], &[(other, &leaf)]].concat());
             assert!(chain.len() == 1 && warnings.contains(said), "{warnings}");
         }
+    }
+
+    #[test]
+    fn a_pair_in_a_subfolder_gives_way_to_one_above_it() {
+        let ((new, new_key), (old, old_key)) =
+            (issue("www.shop.example", 4000), issue("www.shop.example", 4001));
+        let own = [("shop.crt", &*new), ("shop.key", &new_key)];
+        let replaced = [("old/shop.crt", &*old), ("old/shop.key", &old_key)];
+        assert_eq!(served(&[own, replaced].concat()).0, served(&own).0);
     }
 
     #[test]
