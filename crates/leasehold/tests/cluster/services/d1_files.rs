@@ -494,6 +494,29 @@ async fn a_file_that_turns_keys_back_on_writes_no_child_before_its_parent() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_turns_keys_back_on_adds_any_number_of_rows_that_have_their_parents() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows("CREATE TABLE staff (id INTEGER PRIMARY KEY, boss REFERENCES staff)").await;
+    db.rows("CREATE TABLE desks (id PRIMARY KEY, beside REFERENCES desks) WITHOUT ROWID").await;
+    let switches = "PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON;";
+    let hires = |count| "INSERT INTO staff (boss) SELECT max(id) FROM staff;".repeat(count);
+    db.import(&format!("{switches} {}", hires(10_000))).await.unwrap();
+    for early in [
+        "INSERT INTO staff VALUES (-1, -2); INSERT INTO staff VALUES (-2, 1);",
+        "INSERT INTO staff VALUES (-1, -2), (-3, 1); INSERT INTO staff VALUES (-2, 1);",
+        "INSERT INTO desks VALUES (1, 2); INSERT INTO desks VALUES (2, NULL);",
+    ] {
+        let error = db.import(&format!("{switches} {early}")).await.unwrap_err();
+        assert!(error.contains("FOREIGN KEY constraint failed"), "{error}");
+    }
+    // An orphan from before is no reason to refuse them.
+    db.import("PRAGMA foreign_keys=OFF; INSERT INTO staff VALUES (0, -9);").await.unwrap();
+    db.script(&format!("{switches} {}", hires(2))).await.unwrap();
+    assert_eq!(db.rows("SELECT count(*) FROM staff").await, json!([[10_003]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_dump_by_todays_sqlite3_loads_and_an_error_names_its_line() {
     let shop = Shop::start(1).await;
     let db = Database::new(&shop, "db").await;

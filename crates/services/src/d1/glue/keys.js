@@ -66,6 +66,7 @@ export function checkDeferredKeys(storage, changesBefore) {
  * @property {End} child
  * @property {End} parent
  * @property {boolean} isDeferred
+ * @property {boolean} hasRowids Whether `_rowid_` is sure to find a row of its child.
  * @property {{ delete: boolean, drop: boolean, update: boolean, insert?: boolean }} acts Whether it takes an action when its parent is so written.
  */
 /** @typedef {{ table: string, columns: string[], isSetBy: (columns: string[]) => boolean }} End */
@@ -102,7 +103,8 @@ function keysOf(sql) {
         const child = endOf(sql, `${name}`, own.map(({ from }) => from));
         const parent = endOf(sql, `${table}`, own.map(({ to }) => to));
         const acts = { delete: on_delete !== "NO ACTION", drop: on_delete !== "NO ACTION", update: on_update !== "NO ACTION" };
-        return { name: JSON.stringify([child.table, child.columns, parent.table]), child, parent, isDeferred: deferred[Number(id)], acts };
+        const [isDeferred, hasRowids] = [deferred[Number(id)], !/rowid/i.test(`${definition}`)];
+        return { name: JSON.stringify([child.table, child.columns, parent.table]), child, parent, isDeferred, hasRowids, acts };
       });
   });
 }
@@ -151,6 +153,19 @@ function refuseCascades(sql, keys, statement, writes) {
   }
 }
 
+/**
+ * It gives what each row without a parent refers to, and ends in its conditions.
+ * @param {Key} key
+ */
+function orphansQuery({ child, parent }) {
+  const values = child.columns.map((name) => `child.${quoted(name)}`);
+  const conditions = values.map((value) => `${value} NOT NULL`);
+  // The plus leaves the comparison to the parent's affinity, as a foreign key does.
+  const matches = parent.columns.map((name, index) => `parent.${quoted(name)} = +${values[index]}`).join(" AND ");
+  if (matches !== "") conditions.push(`NOT EXISTS (SELECT 1 FROM ${quoted(parent.table)} AS parent WHERE ${matches})`);
+  return `SELECT ${values.map((value) => `quote(${value})`)} FROM ${quoted(child.table)} AS child WHERE ${conditions.join(" AND ")}`;
+}
+
 /** The rows that had no parent at some moment. */
 class Orphans {
   #sql;
@@ -164,18 +179,12 @@ class Orphans {
   }
 
   /** @param {Key} key */
-  #count({ child, parent }) {
-    const values = child.columns.map((name) => `child.${quoted(name)}`);
-    const conditions = values.map((value) => `${value} NOT NULL`);
-    // The plus leaves the comparison to the parent's affinity, as a foreign key does.
-    const matches = parent.columns.map((name, index) => `parent.${quoted(name)} = +${values[index]}`).join(" AND ");
-    if (matches !== "") conditions.push(`NOT EXISTS (SELECT 1 FROM ${quoted(parent.table)} AS parent WHERE ${matches})`);
-    const orphans = `SELECT ${values.map((value) => `quote(${value})`)} FROM ${quoted(child.table)} AS child WHERE ${conditions.join(" AND ")}`;
+  #count(key) {
     /** @type {Map<string, number>} */
     const counts = new Map();
     // SQLite's own check is the faster, and refuses a key that its parent has no index for.
-    if (this.#sql.exec("SELECT 1 FROM pragma_foreign_key_check(?) LIMIT 1", child.table).toArray().length === 0) return counts;
-    for (const row of this.#sql.exec(orphans).raw()) counts.set(`${row}`, (counts.get(`${row}`) ?? 0) + 1);
+    if (this.#sql.exec("SELECT 1 FROM pragma_foreign_key_check(?) LIMIT 1", key.child.table).toArray().length === 0) return counts;
+    for (const row of this.#sql.exec(orphansQuery(key)).raw()) counts.set(`${row}`, (counts.get(`${row}`) ?? 0) + 1);
     return counts;
   }
 
@@ -199,6 +208,7 @@ class Orphans {
  *
  * SQLite looks for orphans at the end of each statement. An orphan stays one until a write mends it, so it
  * is as good to look just before a write that may mend a key which an earlier one may have broken.
+ * A statement that only added one row has broken nothing if that row has its parent, which is cheap to see.
  */
 export class UnenforcedKeys {
   #sql;
@@ -213,6 +223,8 @@ export class UnenforcedKeys {
   #done = new Set();
   /** @type {Set<string>} The keys whose parent this part has dropped. */
   #bereft = new Set();
+  /** @type {{ statement: string, keys: Key[], changesBefore: number, onlyAdds: boolean } | undefined} The last write, and the keys that it may break. */
+  #last;
   #checks = 0;
 
   /** @param {SqlStorage} sql */
@@ -222,6 +234,7 @@ export class UnenforcedKeys {
 
   /** @param {string} statement One that is about to run. */
   before(statement) {
+    this.#afterWrite();
     const wanted = switched(statement);
     if (wanted === false) this.endPart();
     this.#areWanted = wanted ?? this.#areWanted;
@@ -236,7 +249,7 @@ export class UnenforcedKeys {
 
   /** @param {string} statement */
   #beforeWrite(statement) {
-    const orphans = (this.#orphans ??= new Orphans(this.#sql));
+    this.#orphans ??= new Orphans(this.#sql);
     this.#schema ??= { keys: keysOf(this.#sql), consequences: new Consequences(this.#sql) };
     const writes = this.#schema.keys.length > 0 ? this.#schema.consequences.writesOf(statement) : [];
     refuseCascades(this.#sql, this.#schema.keys, statement, writes);
@@ -249,16 +262,37 @@ export class UnenforcedKeys {
       if (mayMend && this.#suspects.has(key.name)) this.#check();
       if (mayBreak) broken.push(key);
       if (parent.includes("drop")) this.#bereft.add(key.name);
-      if (!orphans.hadAny(key)) continue;
-      if (mayBreak) this.#done.add(`break ${key.name}`);
-      if (mayMend) this.#done.add(`mend ${key.name}`);
-      // A new orphan could then pass for an old one.
-      if (this.#done.has(`break ${key.name}`) && this.#done.has(`mend ${key.name}`)) {
-        throw refusal(statement, `may hide that a FOREIGN KEY constraint failed, as rows of ${key.child.table} already lack their parents`);
-      }
+      if (mayMend) this.#note("mend", key, statement);
     }
+    const onlyAdds = writes.length === 1 && writes[0].event === "insert";
+    if (broken.length > 0) this.#last = { statement, keys: broken, changesBefore: totalChanges(this.#sql), onlyAdds };
+  }
+
+  #afterWrite() {
+    if (!this.#last) return;
+    const { statement, keys, changesBefore, onlyAdds } = this.#last;
+    this.#last = undefined;
+    const addedOneAtMost = onlyAdds && totalChanges(this.#sql) - changesBefore <= 1;
+    const isSound = (/** @type {Key} */ key) =>
+      addedOneAtMost && key.hasRowids && this.#sql.exec(`${orphansQuery(key)} AND child._rowid_ = last_insert_rowid()`).toArray().length === 0;
+    const broken = keys.filter((key) => !isSound(key));
+    for (const key of broken) this.#note("break", key, statement);
     if (broken.length === 0 || this.#sql.exec("PRAGMA defer_foreign_keys").one().defer_foreign_keys === 1) return;
     for (const key of broken) if (!key.isDeferred) this.#suspects.add(key.name);
+  }
+
+  /**
+   * @param {"break" | "mend"} deed
+   * @param {Key} key
+   * @param {string} statement
+   */
+  #note(deed, key, statement) {
+    if (!this.#orphans?.hadAny(key)) return;
+    this.#done.add(`${deed} ${key.name}`);
+    // A new orphan could then pass for an old one.
+    if (this.#done.has(`break ${key.name}`) && this.#done.has(`mend ${key.name}`)) {
+      throw refusal(statement, `may hide that a FOREIGN KEY constraint failed, as rows of ${key.child.table} already lack their parents`);
+    }
   }
 
   #check() {
@@ -272,6 +306,7 @@ export class UnenforcedKeys {
   }
 
   endPart() {
+    this.#afterWrite();
     this.#orphans?.refuseNew(keysOf(this.#sql));
     this.#orphans = undefined;
     for (const set of [this.#suspects, this.#done, this.#bereft]) set.clear();
