@@ -514,6 +514,13 @@ async fn a_file_that_turns_keys_back_on_adds_any_number_of_rows_that_have_their_
     db.import("PRAGMA foreign_keys=OFF; INSERT INTO staff VALUES (0, -9);").await.unwrap();
     db.script(&format!("{switches} {}", hires(2))).await.unwrap();
     assert_eq!(db.rows("SELECT count(*) FROM staff").await, json!([[10_003]]));
+
+    // It stays the same orphan when its column is renamed, and hides no new one.
+    let rename = "ALTER TABLE staff RENAME COLUMN boss TO chief;";
+    let swap = format!("DELETE FROM staff WHERE id = 0; {rename} INSERT INTO staff VALUES (0, -9);");
+    let error = db.import(&format!("{switches} {swap}")).await.unwrap_err();
+    assert!(error.contains("FOREIGN KEY constraint failed"), "{error}");
+    db.import(&format!("{switches} {} {rename}", hires(1))).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -188,6 +188,9 @@ class Orphans {
     return counts;
   }
 
+  /** @type {(from: string, to: string) => void} */
+  rename = (from, to) => void this.#old.set(to, this.#old.get(from) ?? new Map());
+
   /** @param {Key} key */
   hadAny = (key) => Boolean(this.#old.get(key.name)?.size);
 
@@ -225,6 +228,8 @@ export class UnenforcedKeys {
   #bereft = new Set();
   /** @type {{ statement: string, keys: Key[], changesBefore: number, onlyAdds: boolean } | undefined} The last write, and the keys that it may break. */
   #last;
+  /** @type {Key[] | undefined} As they were before the last statement, if that renamed a column. */
+  #renamed;
   #checks = 0;
 
   /** @param {SqlStorage} sql */
@@ -235,6 +240,7 @@ export class UnenforcedKeys {
   /** @param {string} statement One that is about to run. */
   before(statement) {
     this.#afterWrite();
+    this.#afterRename();
     const wanted = switched(statement);
     if (wanted === false) this.endPart();
     this.#areWanted = wanted ?? this.#areWanted;
@@ -245,6 +251,20 @@ export class UnenforcedKeys {
     if (changesSchema || /^pragma\b/i.test(statement)) this.#check();
     if (this.#areWanted && /^(insert|replace|update|delete|with|drop)\b/i.test(statement)) this.#beforeWrite(statement);
     if (changesSchema) this.#schema = undefined;
+    const words = this.#orphans && /^alter\b/i.test(statement) ? tokensOf(statement).map(({ text }) => folded(text)) : [];
+    if (words.at(-2) === "to" && words.at(-3) !== "rename") this.#renamed = keysOf(this.#sql);
+  }
+
+  /** A key's name holds its columns, and its old orphans must not pass for new ones. */
+  #afterRename() {
+    if (!this.#renamed) return;
+    for (const [at, { name }] of keysOf(this.#sql).entries()) {
+      const old = this.#renamed[at].name;
+      this.#orphans?.rename(old, name);
+      for (const deed of ["break", "mend"]) if (this.#done.delete(`${deed} ${old}`)) this.#done.add(`${deed} ${name}`);
+      if (this.#bereft.delete(old)) this.#bereft.add(name);
+    }
+    this.#renamed = undefined;
   }
 
   /** @param {string} statement */
@@ -307,6 +327,7 @@ export class UnenforcedKeys {
 
   endPart() {
     this.#afterWrite();
+    this.#afterRename();
     this.#orphans?.refuseNew(keysOf(this.#sql));
     this.#orphans = undefined;
     for (const set of [this.#suspects, this.#done, this.#bereft]) set.clear();
