@@ -26,7 +26,7 @@ This was thought through before the code was written. The right column is what c
 
 Nothing in S3's answer to a put names the bucket's contents. The testers' cases keep the server, its keys and its deployment, and swap a folder.
 
-So the evidence is a *look*: a get of a small file that must be there, the *anchor*. Three ways were built, and COMMIT has them all behind a variable. The losers live on as broken variants in the simulation.
+So the evidence is a *look*: a get of a small file that must be there, the *anchor*. Three ways were built, and df2eb5d has them all behind a variable. The losers live on as broken variants in the simulation.
 
 | Way | Seeds of 16 that lose a write | Store requests/s | Write p50; p99, ms | With 20 ms added to each request |
 | --- | --- | --- | --- | --- |
@@ -87,6 +87,9 @@ writes beside the folder. A first start draws none: its layout stays that of eve
 A process that misses its anchor waits, and doesn't end. If it ended, its supervisor would start it again, and it would found a new, empty cluster on the empty bucket.
 
 ## What still slips
+
+A model tester showed the first three on real processes. An anchor put that slips in the first way stalls its process until a restart. A new process's first anchor is in every copy; the leader
+could refuse it shards until it has seen that node's log through its own anchor.
 
 - A wrong store that comes and goes between two looks of a process, which are at most 5 s apart, can take the put that is under way as it goes.
 - A copy that has a process's anchor is that process's store. So a node that has been at rest since the copy was made, or that starts on it, confirms writes into it, and they are lost if the original comes back.
