@@ -18,7 +18,7 @@ use futures::{
     future::try_join_all,
     stream::{self, FuturesUnordered},
 };
-use leasehold_bucket::{BYTES_PER_SECOND, Backoff, BucketError};
+use leasehold_bucket::{BYTES_PER_SECOND, Backoff, BucketError, on_answer};
 use leasehold_model::{Slot, Tick, flaw};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -70,6 +70,8 @@ enum Outcome {
 
 struct Sent {
     first_sent: Tick,
+    /// When it last landed or was read back. The wait for the look that follows is a new one.
+    answered_at: Option<Tick>,
     saved_through: Slot,
     outcome: Outcome,
     /// `None` once the store has taken its bytes and refused them. To send it is then no sign that it will be saved.
@@ -228,6 +230,7 @@ impl LogWriter {
         }
         state.sent.push_back(Sent {
             first_sent: at,
+            answered_at: None,
             saved_through,
             outcome: Outcome::Pending,
             movement: None,
@@ -283,6 +286,18 @@ impl Shared {
         Some(until)
     }
 
+    fn note_answer(&self, slot: Slot) {
+        let mut state = self.state.lock();
+        let Some(sent) = state.sent_mut(slot) else { return };
+        sent.answered_at = Some(self.log.env.now());
+        let is_failing = sent.outcome == Outcome::Failing;
+        drop(state);
+        // Only this slot's own task changes its outcome, and that is the caller.
+        if is_failing {
+            self.record(slot, Outcome::Failing);
+        }
+    }
+
     fn record(&self, slot: Slot, outcome: Outcome) {
         let mut state = self.state.lock();
         let Some(index) = slot.0.checked_sub(state.saved_through.0) else { return };
@@ -309,7 +324,7 @@ impl Shared {
             deposed: oldest.is_some_and(|sent| sent.outcome == Outcome::Taken),
             failing_since: oldest
                 .filter(|sent| sent.outcome == Outcome::Failing)
-                .map(|sent| sent.first_sent.max(moved_at)),
+                .map(|sent| sent.answered_at.unwrap_or(sent.first_sent).max(moved_at)),
         };
         self.progress.send_if_modified(|before| std::mem::replace(before, now) != now);
     }
@@ -325,7 +340,9 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     let send = || {
         movement.watch(async {
             let (began, own) = (env.now(), leasehold_bucket::Progress::new(env));
-            let answer = own.watch(attempt(&log, &key, &bytes)).await;
+            let told = writer.clone();
+            let tell = move || told.upgrade().into_iter().for_each(|shared| shared.note_answer(slot));
+            let answer = own.watch(on_answer(tell, attempt(&log, &key, &bytes))).await;
             if let Some(shared) = writer.upgrade() {
                 let mut state = shared.state.lock();
                 if answer.is_ok() {

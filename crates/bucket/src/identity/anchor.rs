@@ -40,7 +40,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 const LONGEST_UNSEEN: Duration = Duration::from_secs(5);
 /// How long after a request the next anchor is put. A copy that is older than this is told from the store.
 const NEW_ANCHOR_AFTER: Duration = Duration::from_secs(5);
-/// A stray "not found" must not undo every request that is under way.
+/// One miss puts the requests that are under way in doubt. It takes this many to stop new ones.
 const MISSES_IN_A_ROW: u32 = 3;
 /// How much of a file is read to see that it is there. It covers a slot's header, which has the checksum of the rest.
 const SAMPLE_BYTES: usize = 1024;
@@ -52,7 +52,18 @@ pub enum Hint {
     AnyAnswer,
 }
 
-tokio::task_local!(static HINT: Hint);
+tokio::task_local! {
+    static HINT: Hint;
+    static ON_ANSWER: Box<dyn Fn() + Send + Sync>;
+}
+
+/// Calls `tell` when some store has carried out a request, before it is known which store that was.
+pub fn on_answer<F: Future>(
+    tell: impl Fn() + Send + Sync + 'static,
+    request: F,
+) -> impl Future<Output = F::Output> {
+    ON_ANSWER.scope(Box::new(tell), request)
+}
 
 impl Hint {
     /// Spares such answers to `requests` a look of their own. An outer caller may spare more.
@@ -157,14 +168,15 @@ impl Anchored {
             match measured("look", self.store.get(&key, None)).await {
                 Ok(found) if found == content => return self.note_sight(stretch).map(|()| misses == 0),
                 Err(outage @ BucketError::Unavailable(_)) => return Err(outage),
-                _ => hang_up(),
+                _ => {
+                    hang_up();
+                    let mut state = self.state.lock();
+                    // An anchor that has just been replaced is rightly gone.
+                    state.stretch += u64::from(state.anchor.key == key);
+                }
             }
         }
-        let was_missing = {
-            let mut state = self.state.lock();
-            state.stretch += 1;
-            std::mem::replace(&mut state.is_missing, true)
-        };
+        let was_missing = std::mem::replace(&mut self.state.lock().is_missing, true);
         if !was_missing {
             tracing::error!(
                 cause = %self.unsure(),
@@ -237,6 +249,7 @@ impl Anchored {
             self.state.lock().has_failed = true;
             return Err(outage);
         }
+        _ = ON_ANSWER.try_with(|tell| answer.is_ok().then(tell));
         let is_hint = match &answer {
             // Its caller reads the file next.
             Err(BucketError::Exists) => true,
@@ -308,6 +321,8 @@ impl Anchored {
                 let was_tidy = std::mem::take(&mut this.state.lock().is_tidy);
                 let put = measured("put", this.store.put(&next.key, next.content.clone()));
                 on_one_connection(this.between_looks(put)).await?.if_sure(&this)?;
+                // To take one that went astray would stall this process for good.
+                measured("look", this.store.get(&next.key, None)).await?;
                 Ok::<_, BucketError>((next, was_tidy))
             };
             if let Ok(next) = first_answer(&env, 0, put).await {

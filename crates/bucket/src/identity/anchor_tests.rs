@@ -179,3 +179,44 @@ async fn on_amazon_a_put_is_one_request_and_an_emptied_bucket_is_soon_an_outage(
         assert!(is_outage(bucket.put("file", "write".into()).await) || put <= 100);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_miss_puts_every_request_that_is_under_way_in_doubt() {
+    let (address, bucket) = Address::entered().await;
+    *address.put_time.lock() = Duration::from_secs(3);
+    // The put, and the look that is sent while it waits.
+    *address.route.lock() = vec![true, true, false];
+    assert!(is_outage(bucket.put("state/1", "pack".into()).await));
+}
+
+/// An open bug. Nothing in the put's answer says where it went.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_store_that_stands_in_for_one_put_is_noticed() {
+    let (address, bucket) = Address::entered().await;
+    *address.route.lock() = vec![true, false];
+    assert!(bucket.create("logs/1", "write".into()).await.is_err(), "the put was confirmed");
+}
+
+/// An open bug. Its anchor is in every copy since its last request.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_process_at_rest_tells_an_old_copy_from_its_bucket() {
+    let (address, bucket) = Address::entered().await;
+    bucket.create("logs/1", "write".into()).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    address.copy().await;
+    sleep(Duration::from_secs(3600)).await;
+    *address.route.lock() = vec![true];
+    assert!(bucket.create("logs/2", "write".into()).await.is_err(), "the put was confirmed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_that_goes_astray_is_not_taken() {
+    let (address, bucket) = Address::entered().await;
+    bucket.create("logs/1", "write".into()).await.unwrap();
+    *address.route.lock() = vec![true, false];
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(address.wrong.list(ANCHORS).await.unwrap().len(), 1);
+    assert_eq!(bucket.create("logs/2", "write".into()).await, Ok(()));
+}

@@ -24,7 +24,7 @@ mod mark;
 #[cfg(test)]
 mod tests;
 
-pub use anchor::Hint;
+pub use anchor::{Hint, on_answer};
 use bytes::Bytes;
 pub(crate) use entrance::Entrance;
 pub use entrance::{enter, enter_by};
