@@ -57,7 +57,10 @@ A look after *every* answer failed five of the simulation's timed tests.
 | The store takes 1 to 4 s; longest stall | 11 s | All 40 s | 28 s. The writer had dropped its attempts after 7.5 s, just short of their end. It now lets them finish |
 | The leader is lost in a hand-over, at 20 ms a request (two tests) | 0.78 s | 1.21 s | 1.17 s, so nothing. About twenty requests follow each other there |
 
-The last two can't meet their limits with two round trips. Those tests keep their limits on a simulated Amazon, and on any other store at half the latency.
+Two tests of a saturated fleet failed too. With late messages, 1 or 2 nodes of 60 were expired for a stalled log, so a stall now counts from the put's answer. With pauses, one seed of 24 expired a node that
+paused before more than three others had. That has nothing to do with the store, and went when another change redrew the runs, so it can come back.
+
+The table's last two can't meet their limits with two round trips. Those tests keep their limits on a simulated Amazon, and on any other store at half the latency.
 
 Next to try: let the writer send its next slot, and a sealer its next claim, once a put is answered, and wait for the looks only before confirming.
 
@@ -88,8 +91,8 @@ A process that misses its anchor waits, and doesn't end. If it ended, its superv
 
 ## What still slips
 
-A model tester showed the first three on real processes. An anchor put that slips in the first way stalls its process until a restart. A new process's first anchor is in every copy; the leader
-could refuse it shards until it has seen that node's log through its own anchor.
+A model tester showed the first three on real processes. A new process's first anchor is in every copy, and so is a standby's in a log bucket. The leader could refuse a node shards until it has
+seen that node's log through its own anchor, and standbys could touch log buckets. The tester also stalled a process by diverting one anchor's put, so a new anchor is now read back.
 
 - A wrong store that comes and goes between two looks of a process, which are at most 5 s apart, can take the put that is under way as it goes.
 - A copy that has a process's anchor is that process's store. So a node that has been at rest since the copy was made, or that starts on it, confirms writes into it, and they are lost if the original comes back.
