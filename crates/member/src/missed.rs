@@ -23,7 +23,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Once a look has taken this long, the next begins beside it.
 const SLOW_LOOK: Duration = Duration::from_millis(500);
 /// A look is given up when this many later ones have begun.
-const MOST_LOOKS: usize = 10;
+const MOST_LOOKS: usize = 20;
 /// How long a request waits for a change that this node lacks, and half of its wait for a witness.
 const CATCH_UP: Duration = Duration::from_secs(2);
 
@@ -216,7 +216,9 @@ async fn look(shared: Arc<Shared>, witness: Witness, turn: u64) -> Option<()> {
             }
         }
     };
-    let newest = env.timeout(LONG_POLL, ask).await.ok()??;
+    // A bucket's answer takes two requests, since it must be known to be the right store's.
+    let patience = if witness == Witness::Leader { LONG_POLL } else { 2 * LONG_POLL };
+    let newest = env.timeout(patience, ask).await.ok()??;
     looks.seen.send_modify(|seen| {
         seen.turns[witness as usize] = turn.max(seen.turns[witness as usize]);
         (seen.newest, seen.has_no_witness) = (newest.max(seen.newest), false);
