@@ -32,8 +32,8 @@ pub trait Store: Send + Sync + 'static {
     /// A range is cut short at the end of the file.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError>;
     /// For a file that is the same in any store that has it.
-    async fn get_named(&self, key: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
-        self.get(key, Some(range)).await
+    async fn get_named(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.get(key, range).await
     }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError>;
     /// Puts only if the key is free, atomically.
@@ -97,7 +97,12 @@ impl Bucket {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        measured("get", self.store.get_named(key, range)).await
+        measured("get", self.store.get_named(key, Some(range))).await
+    }
+
+    /// The whole of a file that is the same in any store that has it.
+    pub async fn get_named(&self, key: &str) -> Result<Bytes, BucketError> {
+        measured("get", self.store.get_named(key, None)).await
     }
 
     pub async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {

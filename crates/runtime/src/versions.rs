@@ -108,7 +108,7 @@ impl Versions {
         let key = key(id);
         let read = || async {
             let _turn = self.reads.acquire().await;
-            read_named(&Env::system(), 0, || self.bucket.get(&key)).await
+            read_named(&Env::system(), 0, || self.bucket.get_named(&key)).await
         };
         let file = patiently(id, read).await?;
         counter!("leasehold_runtime_code_reads_total", "from" => "bucket").increment(1);

@@ -355,9 +355,9 @@ impl Store for Anchored {
         }
     }
 
-    async fn get_named(&self, key: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
-        match self.store.get(key, Some(range.clone())).await {
-            Err(BucketError::NotFound) => self.get(key, Some(range)).await,
+    async fn get_named(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        match self.store.get(key, range.clone()).await {
+            Err(BucketError::NotFound) => self.get(key, range).await,
             answer => answer,
         }
     }

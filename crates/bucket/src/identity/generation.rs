@@ -67,7 +67,7 @@ impl Store for Within {
         self.store.get(&self.key(key), range).await
     }
 
-    async fn get_named(&self, key: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
+    async fn get_named(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         self.store.get_named(&self.key(key), range).await
     }
 

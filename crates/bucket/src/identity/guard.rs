@@ -46,7 +46,7 @@ impl Store for Guarded {
         self.store().await?.get(key, range).await
     }
 
-    async fn get_named(&self, key: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
+    async fn get_named(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         self.store().await?.get_named(key, range).await
     }
 
