@@ -149,9 +149,9 @@ impl Fleet {
         fleet.started(coordinators, nodes).await
     }
 
-    /// On a [steady](Minio::steady) store, with whole groups.
+    /// With whole groups.
     pub async fn steady(coordinators: usize, nodes: Vec<Launch>) -> Self {
-        Self::empty(Minio::steady().await).started(coordinators, nodes).await
+        Self::empty(Minio::start().await).started(coordinators, nodes).await
     }
 
     pub fn with_group_width(self, group_width: u16) -> Self {

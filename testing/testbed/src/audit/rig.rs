@@ -78,7 +78,7 @@ impl Rig {
         if audit.namespaces {
             Hosts::prepare();
         }
-        let mut fleet = Fleet::empty(Minio::steady().await);
+        let mut fleet = Fleet::empty(Minio::start().await);
         fleet.binary = fleet.scratch.join("leasehold");
         link(audit.upgrade_from.as_ref().unwrap_or(&audit.binary), &fleet.binary);
         let hosts = audit.namespaces.then(|| Hosts::new(fleet.scratch.path()));

@@ -95,7 +95,7 @@ async fn history(shop: &App, path: &str, field: &str) -> Vec<Value> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_drill_under_load_restores_everything_beside_the_original() {
-    let mut fleet = Fleet::empty(Minio::steady().await).with_group_width(leasehold_testbed::EVERY_NODE);
+    let mut fleet = Fleet::empty(Minio::start().await).with_group_width(leasehold_testbed::EVERY_NODE);
     let logs = fleet.minio.add_bucket("logs");
     fleet.add_node(Launch::default().env("LEASEHOLD_LOG_BUCKET", logs)).await;
     fleet.replenish(1, 3).await;

@@ -5,7 +5,7 @@ use leasehold_testbed::{Cut, EVERY_NODE, Fleet, Launch, Minio, Process, STORE, T
 use super::{cuts, nodes};
 
 async fn trial(nodes: usize) -> Trial {
-    let fleet = Fleet::empty(Minio::steady().await).with_group_width(EVERY_NODE);
+    let fleet = Fleet::empty(Minio::start().await).with_group_width(EVERY_NODE);
     Trial::on(fleet.started(3, vec![Launch::default(); nodes]).await, 400.0).await
 }
 

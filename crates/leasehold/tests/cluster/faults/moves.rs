@@ -22,7 +22,7 @@ async fn a_fifth_more_nodes_are_added_and_then_every_process_is_restarted_in_tur
 }
 
 async fn grow_and_roll(from: PathBuf) {
-    let mut fleet = Fleet::empty(Minio::steady().await);
+    let mut fleet = Fleet::empty(Minio::start().await);
     fleet.binary = from;
     fleet.replenish(3, 5).await;
     let mut trial = Trial::on(fleet, 400.0).await;

@@ -40,7 +40,7 @@ struct World {
 impl World {
     async fn start() -> Self {
         let (mut fleet, mut regions) =
-            (Fleet::empty(Minio::steady().await).with_group_width(EVERY_NODE), Vec::<Region>::new());
+            (Fleet::empty(Minio::start().await).with_group_width(EVERY_NODE), Vec::<Region>::new());
         for (name, size) in REGIONS {
             let launch = Launch::default().env("LEASEHOLD_REGION", name);
             let coordinator = fleet.add_coordinator(launch.clone()).await.ip;

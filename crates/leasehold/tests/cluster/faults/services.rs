@@ -61,7 +61,7 @@ async fn write(record: Arc<Mutex<Record>>, service: &'static str, writer: usize)
 impl Run {
     async fn start(launch: Launch) -> Self {
         // Each node in turn is struck, so each must be an owner.
-        let fleet = Fleet::empty(Minio::steady().await).with_group_width(EVERY_NODE);
+        let fleet = Fleet::empty(Minio::start().await).with_group_width(EVERY_NODE);
         let shop = Shop::on(fleet.started(3, vec![launch; NODES]).await).await;
         // With no retries, a message that a fault cost an attempt would be lost.
         shop.add_consumer(json!({"max_wait_time_ms": 100, "max_retries": 0})).await;

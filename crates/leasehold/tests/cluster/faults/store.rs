@@ -94,7 +94,7 @@ async fn puts_land_but_time_out() {
 /// No request fails and no connection closes, so only the bucket's files show the swaps.
 #[tokio::test(flavor = "multi_thread")]
 async fn swapped_for_an_empty_one_and_back_while_an_owner_is_lost() {
-    let empty = Minio::steady().await;
+    let empty = Minio::start().await;
     let trial = Trial::on(Fleet::steady(3, vec![Launch::default(); 3]).await, 400.0).await;
     let (victim, address) = (trial.busiest(), empty.address);
     for seconds in [1.0, 6.0] {

@@ -60,7 +60,7 @@ async fn upgrade_coordinators(trial: &mut Trial) {
 /// A stocked cluster of the last release under load. Processes that start from now on are of this build.
 async fn last_release(nodes: usize) -> Trial {
     let release = tools::last_release();
-    let mut fleet = Fleet::empty(Minio::steady().await).with_group_width(EVERY_NODE);
+    let mut fleet = Fleet::empty(Minio::start().await).with_group_width(EVERY_NODE);
     fleet.binary = release;
     fleet.replenish(3, nodes).await;
     let shop = Shop::on(fleet).await;
@@ -121,7 +121,7 @@ async fn a_region_with_scribes_is_upgraded_and_nodes_die_before_and_after() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_roll_can_be_taken_back_until_the_format_rises_and_then_the_last_release_is_shut_out() {
     let (old, new) = (tools::last_release(), tools::leasehold());
-    let mut fleet = Fleet::empty(Minio::steady().await).with_group_width(EVERY_NODE);
+    let mut fleet = Fleet::empty(Minio::start().await).with_group_width(EVERY_NODE);
     fleet.binary = old.clone();
     fleet.replenish(1, 2).await;
     let shop = Shop::on(fleet).await;
