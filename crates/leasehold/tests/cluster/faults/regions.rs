@@ -67,6 +67,8 @@ impl World {
             let host = hosts.push_mut(format!("tickets.{name}.localhost"));
             App::new(host, doors.clone()).get_when_served("/").await;
         }
+        // A node that has stored code in the control bucket puts an anchor there up to 5 s later. That is no call's doing.
+        wait(3).await;
         let mut sales = Vec::new();
         for (region, host) in regions.iter().zip(hosts) {
             let mut on_sale = OnSale::default();
