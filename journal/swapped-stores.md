@@ -60,7 +60,10 @@ A look after *every* answer failed five of the simulation's timed tests.
 Two tests of a saturated fleet failed too. With late messages, 1 or 2 nodes of 60 were expired for a stalled log, so a stall now counts from the put's answer. With pauses, one seed of 24 expired a node that
 paused before more than three others had. That has nothing to do with the store, and went when another change redrew the runs, so it can come back.
 
-The table's last two can't meet their limits with two round trips. Those tests keep their limits on a simulated Amazon, and on any other store at half the latency.
+The table's last two can't meet their limits with two round trips. At first we ran them on a simulated Amazon, or at half the latency, which hid that. Each is back as it was, as an expected failure,
+and those forms stand beside it. The search of 3,000 seeds for a hand-over of just over 1 s stays on Amazon, since elsewhere the third seed takes 1.37 s.
+
+A cron run on a store that takes 4 s was ended too, since a witness was given up after 5 s. A bucket now gets twice that.
 
 Next to try: let the writer send its next slot, and a sealer its next claim, once a put is answered, and wait for the looks only before confirming.
 
@@ -88,6 +91,20 @@ A restore draws a folder, and the bucket's `identity` names it. Release 0.3.0 ca
 writes beside the folder. A first start draws none: its layout stays that of every existing bucket, and of every operator's scripts.
 
 A process that misses its anchor waits, and doesn't end. If it ended, its supervisor would start it again, and it would found a new, empty cluster on the empty bucket.
+
+## On the main job
+
+Release 0.3.0 and a build with the look after each put ran in turn in one rig, on 32 AMD EPYC cores, with MinIO in memory and no `sync`. The command was
+`cargo xtask bench many-tenants --binary PATH --no-floor --rounds 1 --rate R`. No answer was wrong.
+
+| Requests/s | Build | Saved writes/s | Write p50, ms | Write p99, ms | CPU a request, ms | Gave up |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,300 | 0.3.0 | 541; 538; 538 | 37; 35; 23 | 274; 786; 104 | 3.20; 3.15; 3.03 | 0; 0; 0 |
+| 3,300 | New | 537; 534; 531 | 21; 40; 53 | 54; 811; 2,490 | 2.81; 3.18; 3.21 | 0; 0; 1,461 |
+| 4,000 | 0.3.0 | 646; 628; 651 | 28; 139; 36 | 721; over 1% gave up; 172 | 2.71; 2.96; 2.77 | 78; 10,311; 0 |
+| 4,000 | New | 647; 650; 646 | 60; 51; 27 | 2,490; 1,262; 133 | 2.82; 2.81; 2.59 | 2,001; 39; 0 |
+
+The virtual machine's cores waited 21 to 240 s for their host in each pair of runs. So these show no change in CPU, give no peak for either build, and don't rule out a worse tail.
 
 ## What still slips
 
