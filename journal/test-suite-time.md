@@ -70,3 +70,4 @@ The first run took 905 s, with nothing cached but downloads:
 | `a_stored_object_whose_process_cannot_start` | It read the node's log right after an answer. A thread of its own writes the log, so the line can come later. The test now waits for the line |
 | `calls_stay_at_home` | 143 bytes crossed between regions. We first took them for the end of an answer, and then for a ping. A count for each link showed a put of 1 byte and a deletion of 142: the [anchor](swapped-stores.md) of a node that had stored or read code 5 s before. Reading code now needs no anchor, and the load starts 3 s after the last deploy |
 | `a_drain_waits_for_work` | Not traced. Beside the ordinary tests, with the machine 98% busy, a facet's finished payment was logged as cut after the 0.4 s that background work gets. Tests that rest on that time are now timed ones |
+| `silent_and_then_late_with_everything` | A stateless request took 2 s on four cores, while clients made 10,000 retries. We take the lane for too narrow, though its idle thread waited only 6 ms. The tests that silence the store have their eight cores back |
