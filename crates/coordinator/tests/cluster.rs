@@ -491,7 +491,7 @@ async fn scribes_keep_to_their_jurisdiction_and_the_leader_reads_nothing_that_th
     for name in inside.into_iter().chain(outside) {
         let mut config = NodeConfig::new(name, name.into());
         config.jurisdictions.extend(inside.contains(&name).then_some(Jurisdiction::Eu));
-        (config.storage.scribes_from, config.storage.scribes_from_rate) = (Some(3), 0);
+        (config.storage.scribes_from, config.storage.scribes_from_rate) = (3, 0);
         let member =
             Member::start(cluster.env.clone(), cluster.buckets.clone(), cluster.network.clone(), config);
         cluster.network.0.lock().insert(name.into(), Process::Node(member.clone()));
@@ -539,7 +539,7 @@ async fn a_node_that_is_behind_the_map_does_not_keep_the_others_from_scribes() {
     let lagging = Arc::new(Lagging { network: cluster.network.clone(), is_behind: false.into() });
     for name in ["n0", "n1", "n2"] {
         let mut config = NodeConfig::new(name, name.into());
-        (config.storage.scribes_from, config.storage.scribes_from_rate) = (Some(3), 0);
+        (config.storage.scribes_from, config.storage.scribes_from_rate) = (3, 0);
         let network: Arc<dyn Transport> =
             if name == "n0" { lagging.clone() } else { cluster.network.clone() };
         let member = Member::start(cluster.env.clone(), cluster.buckets.clone(), network, config);

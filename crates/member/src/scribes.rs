@@ -45,7 +45,7 @@ fn scribes_for(map: &Map, owner: &Node, fewest_nodes: usize) -> Vec<(Incarnation
 
 /// Passes each map on to the storage.
 pub(super) async fn run(shared: Arc<Shared>, transport: Arc<dyn Transport>) {
-    let Some(fewest_nodes) = shared.config.storage.scribes_from else { return };
+    let fewest_nodes = shared.config.storage.scribes_from;
     let mut views = shared.view.subscribe();
     while views.changed().await.is_ok() {
         let view = views.borrow_and_update().clone();

@@ -54,7 +54,7 @@ fn draw_shape(sim: &Sim) -> Shape {
             window: dice.pick(&[1, 4, 8]),
             fold_interval: dice.millis(200..4000),
             fold_slots: dice.pick(&[4, 16, 512]),
-            scribes_from: Some(if has_scribes { 2 } else { 12 }),
+            scribes_from: if has_scribes { 2 } else { 12 },
             scribes_from_rate: dice.pick(&[0, 0, 0, 4]),
             ..Options::default()
         },

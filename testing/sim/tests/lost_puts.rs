@@ -48,8 +48,7 @@ impl Scene {
     /// The owner has scribes or is about to, and the leader hears no more from it.
     async fn start(sim: Sim, scribes_from_rate: u32) -> Self {
         let fold_interval = millis(600_000);
-        let storage =
-            Options { scribes_from: Some(2), scribes_from_rate, fold_interval, ..Options::default() };
+        let storage = Options { scribes_from: 2, scribes_from_rate, fold_interval, ..Options::default() };
         let cluster = Cluster::start(sim.clone(), Shape { nodes: 6, storage, ..Shape::default() }).await;
         sim.sleep(millis(20_000) + sim.dice.millis(0..1000)).await;
         // The last in the map are the scribes.

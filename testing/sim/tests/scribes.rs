@@ -115,7 +115,7 @@ fn a_small_region_and_a_quiet_owner_write_no_shared_log() {
 #[test]
 fn scribes_start_in_mid_roll_under_a_leader_that_has_just_taken_over() {
     let play = async |sim: Sim| {
-        let storage = Options { scribes_from: Some(4), scribes_from_rate: 0, ..Options::default() };
+        let storage = Options { scribes_from: 4, scribes_from_rate: 0, ..Options::default() };
         let shape = Shape { storage, starts_old: true, objects: 2, ..Shape::default() };
         let cluster = Cluster::start(sim.clone(), shape).await;
         Clients::start(&cluster, 2, 1000);

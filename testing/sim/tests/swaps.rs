@@ -16,11 +16,8 @@ const AN_OLD_COPY: StandIn = StandIn::Copy(Duration::from_secs(12));
 
 fn run(seed: u64, stand_in: StandIn, swap_ms: Range<u64>) -> Result<(), Violation> {
     Sim::run(seed, async move |sim: Sim| {
-        let storage = Options {
-            scribes_from: Some(sim.dice.pick(&[2, 12])),
-            scribes_from_rate: 0,
-            ..Options::default()
-        };
+        let storage =
+            Options { scribes_from: sim.dice.pick(&[2, 12]), scribes_from_rate: 0, ..Options::default() };
         let shape = Shape { nodes: 4, regions: sim.dice.pick(&[1, 2]), storage, ..Shape::default() };
         let cluster = Cluster::start(sim.clone(), shape).await;
         let clients = Clients::start(&cluster, 100, 800);

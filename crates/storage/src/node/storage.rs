@@ -44,8 +44,8 @@ pub struct Options {
     pub fold_interval: Duration,
     pub fold_slots: u64,
     pub fold_bytes: u64,
-    /// Scribes are used among this many nodes that share a region and a bucket. With `None` the node uses none.
-    pub scribes_from: Option<usize>,
+    /// Scribes are used among this many nodes that share a region and a bucket.
+    pub scribes_from: usize,
     /// An owner with fewer batches a second than this keeps to its own log.
     pub scribes_from_rate: u32,
 }
@@ -60,7 +60,7 @@ impl Default for Options {
             fold_interval: Duration::from_secs(4),
             fold_slots: 512,
             fold_bytes: 16 << 20,
-            scribes_from: Some(12),
+            scribes_from: 12,
             scribes_from_rate: 10,
         }
     }
