@@ -134,7 +134,8 @@ export async function look(work, { hasFacets, agoMs }, answered) {
   const { poke } = work;
   work.poke = undefined;
   poke?.();
-  if (poke) await answered();
+  // Another look of the same batch may have poked it.
+  await answered();
   const [all, then] = [allOf(work, hasFacets), now() - agoMs];
   if (all.some(({ promised }) => hasRecent(promised, then))) return "promised";
   if (work.poke || work.promised.size > 0 || all.some(({ blocks }) => hasRecent(blocks, now()))) return "background";

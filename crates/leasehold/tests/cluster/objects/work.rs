@@ -127,6 +127,19 @@ async fn a_deploy_lets_any_work_finish_that_no_caller_waits_for() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
+/// Each object is asked about its work for its own sake and for its process's. Among so many, those often meet.
+#[tokio::test]
+async fn a_deploy_lets_the_timers_of_many_objects_finish() {
+    let shops = Shops::start().await;
+    let app = shops.deploy(&["timer"], CURRENT).await.remove(0).1;
+    join_all((0..100).map(async |shop| app.get_when_served(&format!("/{shop}/order/timer/4000")).await))
+        .await;
+    shops.redeploy("timer").await;
+    sleep(Duration::from_secs(5)).await;
+    let states = join_all((0..100).map(|shop| call(&app, format!("/{shop}/state")))).await;
+    assert_eq!(states.iter().filter(|it| it["state"] != "paid").count(), 0);
+}
+
 #[tokio::test]
 async fn work_that_must_be_cut_is_logged_and_an_endless_timer_stalls_no_caller() {
     let shops = Shops::start().await;
