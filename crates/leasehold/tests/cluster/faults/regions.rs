@@ -2,13 +2,18 @@
 //! control bucket is in the first. Each region is cut off in turn.
 
 use std::{
+    collections::HashMap,
     net::{IpAddr, SocketAddr},
     ops::Range,
+    sync::{
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     time::Duration,
 };
 
 use leasehold_check::{Load, Options, Pace, Summary, apps, workload::OnSale};
-use leasehold_testbed::{App, Cut, EVERY_NODE, Fleet, Launch, Minio, STORE, client, eventually};
+use leasehold_testbed::{App, Cut, EVERY_NODE, Fleet, Launch, Minio, STORE, Treatment, client, eventually};
 
 /// The last has more nodes than can fail together by coincidence.
 const REGIONS: [(&str, usize); 3] = [("east", 2), ("north", 2), ("west", 4)];
@@ -34,6 +39,7 @@ impl Region {
 struct World {
     sales: Vec<Load<OnSale>>,
     regions: Vec<Region>,
+    writes_across: mpsc::Receiver<String>,
     fleet: Fleet,
 }
 
@@ -60,6 +66,7 @@ impl World {
             }
         }
         fleet.ready().await;
+        let writes_across = watch_writes_across(&fleet, &regions);
         let mut hosts = Vec::new();
         for Region { name, doors, .. } in &regions {
             let account = fleet.operator().tenant(&client(), name, Some(name)).await.unwrap();
@@ -67,8 +74,6 @@ impl World {
             let host = hosts.push_mut(format!("tickets.{name}.localhost"));
             App::new(host, doors.clone()).get_when_served("/").await;
         }
-        // A node that has stored code in the control bucket puts an anchor there up to 5 s later. That is no call's doing.
-        wait(3).await;
         let mut sales = Vec::new();
         for (region, host) in regions.iter().zip(hosts) {
             let mut on_sale = OnSale::default();
@@ -78,7 +83,7 @@ impl World {
         }
         wait(4).await;
         sales.iter_mut().for_each(Load::end_warm_up);
-        Self { sales, regions, fleet }
+        Self { sales, regions, writes_across, fleet }
     }
 
     fn second(&self) -> usize {
@@ -89,10 +94,10 @@ impl World {
         self.regions.iter().filter(move |region| region.name != self.regions[index].name)
     }
 
-    /// What nodes have sent to, or had from, other regions' nodes and buckets.
+    /// What nodes have sent to, or had from, other regions' nodes.
     fn bytes_across(&self) -> u64 {
         let from = |index: usize| {
-            let far = self.others(index).flat_map(|other| other.nodes.iter().chain(&other.buckets).copied());
+            let far = self.others(index).flat_map(|other| other.nodes.iter().copied());
             pairs(&self.regions[index].nodes, &Vec::from_iter(far))
         };
         let links = (0..self.regions.len()).flat_map(from);
@@ -127,6 +132,30 @@ impl World {
     }
 }
 
+/// Lists what nodes write to other regions' buckets. A node that has stored code in the control bucket puts an
+/// anchor there some seconds later, and deletes an old one. That is no call's doing.
+fn watch_writes_across(fleet: &Fleet, regions: &[Region]) -> mpsc::Receiver<String> {
+    let homes = regions.iter().flat_map(|region| region.nodes.iter().map(|ip| (*ip, region.name)));
+    let homes = HashMap::<_, _>::from_iter(homes.map(|(ip, home)| (ip, (home, AtomicBool::new(false)))));
+    let (tell, writes) = mpsc::channel();
+    fleet.store.treat(move |request| {
+        let bucket = request.path.split('/').nth(1);
+        let (place, _) = REGIONS.iter().find(|(name, _)| Some(*name) == bucket).unwrap_or(&REGIONS[0]);
+        if let Some((home, has_put_anchor)) = homes.get(&request.sender)
+            && home != place
+            && !request.method.is_safe()
+        {
+            let is_anchor = request.path.contains("/anchors/");
+            let deletes_anchor = has_put_anchor.swap(is_anchor, Relaxed) && request.method == "POST";
+            if !is_anchor && !deletes_anchor {
+                _ = tell.send(request.path.into());
+            }
+        }
+        Treatment::Pass
+    });
+    writes
+}
+
 fn pairs(ones: &[IpAddr], others: &[IpAddr]) -> Vec<(IpAddr, IpAddr)> {
     ones.iter().flat_map(|one| others.iter().map(move |other| (*one, *other))).collect()
 }
@@ -147,8 +176,9 @@ fn assert_undisturbed(name: &str, summary: &Summary, seconds: Range<usize>) {
 async fn calls_stay_at_home_and_every_region_serves_while_each_is_cut_off_with_its_buckets() {
     let world = World::start().await;
     let (from, before) = (world.second() + 1, world.bytes_across());
+    world.writes_across.try_iter().for_each(drop);
     wait(4).await;
-    let crossed = world.bytes_across() - before;
+    let (crossed, written) = (world.bytes_across() - before, Vec::from_iter(world.writes_across.try_iter()));
     for (index, region) in world.regions.iter().enumerate() {
         let outside = Vec::from_iter(world.others(index).flat_map(Region::everything));
         world.cut(&format!("{} is cut off", region.name), &region.everything(), &outside);
@@ -161,7 +191,7 @@ async fn calls_stay_at_home_and_every_region_serves_while_each_is_cut_off_with_i
     for ((name, _), summary) in REGIONS.iter().zip(&summaries) {
         assert_undisturbed(name, summary, from..until);
     }
-    assert_eq!((crossed, fleet.expiries()), (0, 0));
+    assert_eq!((crossed, written, fleet.expiries()), (0, vec![], 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]
