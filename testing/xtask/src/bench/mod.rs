@@ -7,6 +7,7 @@ mod fleet;
 mod floor;
 mod many_tenants;
 mod on_sale;
+mod opening;
 mod peak;
 mod restore;
 mod rig;
@@ -57,6 +58,8 @@ enum Measure {
     Restore,
     /// The same with one function and two heirs (only when named)
     RestoreOnTwo,
+    /// Sales open beside other tenants, in 1 and 10 s, on 5 and 20 nodes (only when named)
+    Opening,
     /// Many tenants, with a chat on WebSockets (only when named)
     ManyChats,
     /// Many tenants, with a function that uses KV and D1 (only when named)
@@ -92,7 +95,7 @@ impl Measure {
     fn suits(self, system: &System) -> bool {
         match system {
             System::Leasehold(_) => true,
-            System::Peer => self.app().is_none(),
+            System::Peer => self.app().is_none() && self != Self::Opening,
             System::Floor => self.app().is_some_and(|app| app != App::Orders),
         }
     }
@@ -123,12 +126,14 @@ pub struct Bench {
     /// Of the services, measure only this one
     #[arg(long, value_parser = services::NAMES)]
     only: Option<String>,
-    /// The sizes of cluster [default: 3 for many tenants, and 3,10,20,30,100 for `scaling`]
+    /// The sizes of cluster [default: 3 for many tenants, 5,20 for `opening`, and 3,10,20,30,100 for `scaling`]
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: Vec<u16>,
     /// Seat maps for each of the many tenants' shops
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     events: u64,
+    #[command(flatten)]
+    openings: opening::Openings,
     /// How many nodes `fleet` starts
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(6..=1000))]
     fleet_size: u16,
@@ -172,7 +177,11 @@ impl Bench {
                 "{measure:?} takes one number of nodes"
             );
             let nodes = usize::from(self.nodes.first().copied().unwrap_or(3));
-            let cores = Cores::split(&cores, measure.app().map_or(6, |_| nodes * many_tenants::NODE_CORES))?;
+            let node_cores = match measure {
+                Measure::Opening => self.openings.node_cores.into(),
+                _ => measure.app().map_or(6, |_| nodes * many_tenants::NODE_CORES),
+            };
+            let cores = Cores::split(&cores, node_cores)?;
             let mut clients = CpuSet::new();
             cores.clients.iter().for_each(|core| clients.set(*core));
             sched_setaffinity(None, &clients)?;
@@ -246,6 +255,13 @@ impl Bench {
                 shape.peak(contender, rate).await
             }
             Measure::OnSale => on_sale::peak(contender, rate).await,
+            Measure::Opening => {
+                let mut figures = Vec::new();
+                for &nodes in if self.nodes.is_empty() { &[5, 20] } else { &self.nodes[..] } {
+                    figures.extend(self.openings.on(contender, nodes, rate).await?);
+                }
+                Ok(figures)
+            }
             Measure::SlowStore => on_sale::with_slow_store(contender, rate).await,
             Measure::Tail => on_sale::tail(contender, rate).await,
             Measure::Failover => on_sale::failover(contender, rate).await,
