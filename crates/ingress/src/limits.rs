@@ -67,7 +67,7 @@ pub(crate) fn drop_if_unread(response: &mut Response<Body>) {
         response.headers_mut().entry(CONTENT_LENGTH).or_insert(length.into());
     }
     let (frames, mut taken) = mpsc::channel(1);
-    tokio::spawn(async move {
+    leasehold_tasks::spawn(async move {
         while let Ok(Ok(place)) = timeout(BODY_PAUSE_TIMEOUT, frames.reserve()).await {
             let frame = tokio::select! {
                 frame = source.frame() => frame,

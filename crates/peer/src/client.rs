@@ -1,4 +1,4 @@
-//! Calls to peers, on one connection each that is made on demand, shared by all callers, and closed
+//! Calls to peers, on connections that are made on demand, shared by all callers, and closed
 //! when idle. A failure says whether the peer can have seen the request.
 
 use std::{
@@ -13,7 +13,7 @@ use std::{
 use axum::body::{Body, to_bytes};
 use bytes::Bytes;
 use http::{Request, Response, Uri, uri::Scheme};
-use hyper::client::conn::http2;
+use hyper::{client::conn::http2, rt::Executor};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use leasehold_model::{Address, CallError, Transport, look_up};
 use parking_lot::Mutex;
@@ -26,7 +26,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{
     CONNECTION_WINDOW_BYTES, CONTROL_PATH, Credentials, MAX_CONTROL_BYTES, MAX_FRAME_BYTES, MAX_HEADER_BYTES,
-    STREAM_WINDOW_BYTES, abortive::Abortive, tls,
+    STREAM_WINDOW_BYTES, abortive::Abortive, server::traffic::Traffic, tls,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,7 +56,7 @@ struct Shared {
     credentials: Credentials,
     connector: TlsConnector,
     source: Option<IpAddr>,
-    links: Mutex<HashMap<Address, Link>>,
+    links: Mutex<HashMap<(Address, Traffic), Link>>,
 }
 
 #[derive(Clone)]
@@ -78,15 +78,20 @@ impl Peers {
 
     /// Sends a request, of whose URI only the path and query count. Bodies stream both ways at
     /// once, and dropping the future or the response's body cancels the call.
-    pub async fn request(
+    pub async fn request(&self, to: &Address, request: Request<Body>) -> Result<Response<Body>, CallError> {
+        self.send(to, Traffic::Requests, request).await
+    }
+
+    async fn send(
         &self,
         to: &Address,
+        traffic: Traffic,
         mut request: Request<Body>,
     ) -> Result<Response<Body>, CallError> {
         let mut uri = std::mem::take(request.uri_mut()).into_parts();
         (uri.scheme, uri.authority) = (Some(Scheme::HTTPS), Some(http::uri::Authority::from_static("peer")));
         *request.uri_mut() = Uri::from_parts(uri).map_err(|error| CallError::NotSent(error.to_string()))?;
-        match self.sender(to).await?.try_send_request(request).await {
+        match self.sender(to, traffic).await?.try_send_request(request).await {
             Ok(response) => Ok(response.map(Body::new)),
             Err(failure) if failure.message().is_some() => {
                 Err(CallError::NotSent(explain(to, failure.error())))
@@ -98,7 +103,7 @@ impl Peers {
     /// Waits until there is a connection for [`request`](Self::request). A caller that gives up
     /// on this knows that it has sent nothing.
     pub async fn reach(&self, to: &Address) -> Result<(), CallError> {
-        self.sender(to).await.map(drop)
+        self.sender(to, Traffic::Requests).await.map(drop)
     }
 
     /// Opens a connection of the caller's own, for a protocol other than HTTP. The peer hands it
@@ -109,26 +114,27 @@ impl Peers {
             .map_err(|e| CallError::NotSent(explain(to, &e)))
     }
 
-    async fn sender(&self, to: &Address) -> Result<http2::SendRequest<Body>, CallError> {
+    async fn sender(&self, to: &Address, traffic: Traffic) -> Result<http2::SendRequest<Body>, CallError> {
         let attempt = {
-            let (mut links, used) = (self.0.links.lock(), Instant::now());
-            if let Some(link) = links.get_mut(to).filter(|link| link.is_usable()) {
+            let (mut links, key, used) = (self.0.links.lock(), (to.clone(), traffic), Instant::now());
+            if let Some(link) = links.get_mut(&key).filter(|link| link.is_usable()) {
                 link.used = used;
                 link.attempt.clone()
             } else {
                 let attempt = Arc::<Attempt>::default();
-                if links.insert(to.clone(), Link { attempt: attempt.clone(), used }).is_none() {
-                    tokio::spawn(forget_when_idle(Arc::downgrade(&self.0), to.clone()));
+                if links.insert(key.clone(), Link { attempt: attempt.clone(), used }).is_none() {
+                    tokio::spawn(forget_when_idle(Arc::downgrade(&self.0), key));
                 }
                 attempt
             }
         };
-        let made = attempt.get_or_init(async || self.connect(to).await.map_err(|error| explain(to, &error)));
+        let made = attempt
+            .get_or_init(async || self.connect(to, traffic).await.map_err(|error| explain(to, &error)));
         made.await.clone().map_err(CallError::NotSent)
     }
 
-    async fn connect(&self, to: &Address) -> io::Result<http2::SendRequest<Body>> {
-        let (sender, connection) = http2::Builder::new(leasehold_tasks::Executor)
+    async fn connect(&self, to: &Address, traffic: Traffic) -> io::Result<http2::SendRequest<Body>> {
+        let (sender, connection) = http2::Builder::new(traffic)
             .timer(TokioTimer::new())
             .keep_alive_interval(PING_AFTER)
             .keep_alive_timeout(PING_TIMEOUT)
@@ -141,7 +147,7 @@ impl Peers {
             .handshake(TokioIo::new(Abortive::new(self.dial(to, None).await?)?))
             .await
             .map_err(io::Error::other)?;
-        leasehold_tasks::spawn(connection);
+        traffic.execute(connection);
         Ok(sender)
     }
 
@@ -186,7 +192,7 @@ async fn addresses_of(peer: &Address) -> io::Result<Vec<SocketAddr>> {
     Ok(look_up(host).await?.into_iter().map(|ip| SocketAddr::new(ip, port)).collect())
 }
 
-async fn forget_when_idle(peers: Weak<Shared>, peer: Address) -> Option<()> {
+async fn forget_when_idle(peers: Weak<Shared>, peer: (Address, Traffic)) -> Option<()> {
     loop {
         tokio::time::sleep(IDLE / 2).await;
         let peers = peers.upgrade()?;
@@ -206,7 +212,7 @@ fn explain(to: &Address, error: &(dyn Error + 'static)) -> String {
 impl Transport for Peers {
     async fn call(&self, to: &Address, message: Bytes) -> Result<Bytes, CallError> {
         let request = Request::post(CONTROL_PATH).body(message.into()).expect("the path is valid");
-        let response = self.request(to, request).await?;
+        let response = self.send(to, Traffic::Control, request).await?;
         if !response.status().is_success() {
             return Err(CallError::NotSent(format!("{to} is not a coordinator ({})", response.status())));
         }
@@ -221,6 +227,12 @@ impl Transport for Peers {
     }
 
     fn reconnect(&self, peer: &Address) {
-        self.0.links.lock().entry(peer.clone()).and_modify(|link| link.attempt = Arc::default());
+        for traffic in [Traffic::Control, Traffic::Requests] {
+            self.0
+                .links
+                .lock()
+                .entry((peer.clone(), traffic))
+                .and_modify(|link| link.attempt = Arc::default());
+        }
     }
 }

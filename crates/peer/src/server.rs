@@ -1,10 +1,16 @@
 //! Hears peers. A connection that can't prove the cluster secret, or isn't admitted, reaches no handler.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+pub(crate) mod traffic;
+
+use std::{future::poll_fn, net::SocketAddr, sync::Arc, task::Poll, time::Duration};
 
 use axum::{Router, extract::DefaultBodyLimit, routing::post};
 use bytes::Bytes;
-use hyper::server::conn::http2;
+use hyper::{
+    Request,
+    server::conn::http2,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -12,6 +18,7 @@ use hyper_util::{
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::server::TlsStream;
 
+use self::traffic::{Heard, Traffic};
 use crate::{
     CONNECTION_WINDOW_BYTES, CONTROL_PATH, Credentials, MAX_CONTROL_BYTES, MAX_FRAME_BYTES, MAX_HEADER_BYTES,
     STREAM_WINDOW_BYTES, tls,
@@ -49,7 +56,30 @@ pub async fn serve(
     let credentials = credentials.into();
     let acceptor = tls::acceptor(&credentials);
     let on_stream = Arc::new(on_stream);
-    let mut http = http2::Builder::new(leasehold_tasks::Executor);
+    loop {
+        let (stream, from) = accept(&listener).await;
+        let (accepting, credentials) = (acceptor.accept(stream), credentials.clone());
+        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, async move {
+            let mut stream = accepting.await?;
+            credentials.admit(tls::peer_greets(stream.get_ref().1), &mut stream).await?;
+            std::io::Result::Ok(stream)
+        });
+        let (router, on_stream) = (router.clone(), on_stream.clone());
+        tokio::spawn(async move {
+            match handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                Ok(stream) if stream.get_ref().1.alpn_protocol() == Some(STREAM_PROTOCOL) => {
+                    on_stream(stream)
+                }
+                Ok(stream) => serve_http(stream, router).await,
+                Err(error) => tracing::debug!(%from, %error, "refused a peer connection"),
+            }
+        });
+    }
+}
+
+async fn serve_http(stream: TlsStream<TcpStream>, router: Router) {
+    let heard = Heard::default();
+    let mut http = http2::Builder::new(heard.clone());
     http.timer(TokioTimer::new())
         .keep_alive_interval(PING_AFTER)
         .max_concurrent_streams(None)
@@ -60,27 +90,18 @@ pub async fn serve(
         .max_pending_accept_reset_streams(usize::MAX)
         .max_local_error_reset_streams(None)
         .auto_date_header(false);
-    loop {
-        let (stream, from) = accept(&listener).await;
-        let (accepting, credentials) = (acceptor.accept(stream), credentials.clone());
-        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, async move {
-            let mut stream = accepting.await?;
-            credentials.admit(tls::peer_greets(stream.get_ref().1), &mut stream).await?;
-            std::io::Result::Ok(stream)
-        });
-        let (http, router, on_stream) = (http.clone(), router.clone(), on_stream.clone());
-        leasehold_tasks::spawn(async move {
-            match handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-                Ok(stream) if stream.get_ref().1.alpn_protocol() == Some(STREAM_PROTOCOL) => {
-                    on_stream(stream)
-                }
-                Ok(stream) => {
-                    let _ =
-                        http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await;
-                }
-                Err(error) => tracing::debug!(%from, %error, "refused a peer connection"),
-            }
-        });
+    let (router, noting) = (TowerToHyperService::new(router), heard.clone());
+    let service = service_fn(move |request: Request<_>| {
+        noting.note(request.uri().path());
+        router.call(request)
+    });
+    let mut connection = Box::pin(http.serve_connection(TokioIo::new(stream), service));
+    let carries_requests = poll_fn(|context| match connection.as_mut().poll(context) {
+        Poll::Pending if heard.traffic() == Traffic::Control => Poll::Pending,
+        polled => Poll::Ready(polled.is_pending()),
+    });
+    if carries_requests.await {
+        leasehold_tasks::spawn(connection);
     }
 }
 

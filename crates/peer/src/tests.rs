@@ -134,7 +134,8 @@ async fn an_idle_connection_is_closed_once_its_last_call_has_ended() {
         }
         finish.send_replace(true);
     };
-    let (answer, ()) = tokio::join!(peers.call(&address, "slow".into()), idle);
-    assert_eq!(answer.unwrap(), "slow");
+    let request = http::Request::post(CONTROL_PATH).body("slow".into()).unwrap();
+    let (answer, ()) = tokio::join!(peers.request(&address, request), idle);
+    assert_eq!(axum::body::to_bytes(answer.unwrap().into_body(), 4).await.unwrap(), "slow");
     tokio::time::timeout(Duration::from_secs(10), server).await.expect("it is still open").unwrap();
 }

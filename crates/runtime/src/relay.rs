@@ -59,7 +59,7 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
         let (events, compression) =
             (life.events.clone(), is_compressed.then(|| life.buffers.for_compression()));
         let socket = splice(visitor, hyper::upgrade::on(&mut response), move || events.add());
-        tokio::spawn(async move {
+        leasehold_tasks::spawn(async move {
             booking.hold_for_socket(socket).await;
             drop(compression);
         });

@@ -153,7 +153,7 @@ async fn accept<F>(
                     continue;
                 };
                 let (turn, serve) = (Turn::wait().await, serve.clone());
-                tokio::spawn(async move {
+                leasehold_tasks::spawn(async move {
                     if let Ok(stream) = turn.hold(stream, purpose).await {
                         serve(stream).await;
                     }

@@ -5,6 +5,9 @@
 //! queue, which tokio sees as a single task, the *runner*. A further runner starts, up to one a core, only when
 //! the task at the head has waited too long. Each ends when it finds the queue empty.
 //!
+//! That also keeps tenants' work behind the node's own. Renewals, pings, the log and hand-overs are tokio's tasks, and wait
+//! for one turn of a runner however long this queue is. So a task for each request, call or connection belongs here.
+//!
 //! journal/the-path-apart.md has the reasons.
 
 use std::{
