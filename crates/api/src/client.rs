@@ -47,6 +47,8 @@ impl Client {
         if url.scheme() == "http" {
             // A proxy would see the token, and a machine may have no certificates to load.
             http = http.no_proxy().tls_certs_only([]);
+        } else {
+            http = http.tls_backend_preconfigured(leasehold_peer::outside_tls(&[]));
         }
         Ok(Self { http: http.build()?, url, token: token.to_owned() })
     }

@@ -14,7 +14,7 @@ use leasehold_annex::{Held, Purpose, afford, descriptor_limit};
 use leasehold_model::{Shares, TenantId};
 use leasehold_streams::{Brake, Braked};
 use rustls::{
-    ClientConfig, RootCertStore,
+    ClientConfig,
     pki_types::{CertificateDer, ServerName},
 };
 use tokio::{
@@ -164,14 +164,7 @@ impl Line {
     }
 
     pub fn tls(&self) -> Arc<ClientConfig> {
-        let load = || {
-            let mut roots = RootCertStore::empty();
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-            roots.add_parsable_certificates(self.network.authorities.iter().cloned());
-            let builder = ClientConfig::builder_with_provider(leasehold_peer::crypto());
-            let builder = builder.with_safe_default_protocol_versions().expect("the provider has them");
-            Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
-        };
+        let load = || Arc::new(leasehold_peer::outside_tls(&self.network.authorities));
         self.network.tls.get_or_init(load).clone()
     }
 }

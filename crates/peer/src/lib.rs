@@ -9,6 +9,7 @@ mod secret;
 mod server;
 mod shunned;
 mod tls;
+mod trust;
 
 pub use admission::{Admission, Credentials};
 pub use client::Peers;
@@ -17,6 +18,7 @@ pub use secret::{Secret, SecretError};
 pub use server::{accept, control_router, serve};
 pub use shunned::Shunned;
 pub use tls::crypto;
+pub use trust::outside_tls;
 
 /// Where [`leasehold_model::Transport`] messages are posted.
 const CONTROL_PATH: &str = "/control";

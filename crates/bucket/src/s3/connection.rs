@@ -1,11 +1,6 @@
 //! Connections to a store, which keep little that is unsent, so that an upload's progress can be seen.
 
-use std::{
-    io,
-    os::fd::AsRawFd,
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{io, os::fd::AsRawFd, time::Duration};
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use http::Uri;
@@ -14,7 +9,7 @@ use hyper_util::{
     client::legacy::connect::{HttpConnector, dns::Name},
     rt::TokioIo,
 };
-use rustls::{ClientConfig, RootCertStore};
+use leasehold_peer::outside_tls;
 use tokio::net::TcpStream;
 use tower::{ServiceExt, service_fn, util::BoxCloneSyncService};
 
@@ -30,19 +25,9 @@ const LONGEST_RESEND_MS: libc::c_int = 1000;
 
 pub(super) type Connector = HttpsConnector<BoxCloneSyncService<Uri, TokioIo<TcpStream>, io::Error>>;
 
-static AUTHORITIES: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    roots.into()
-});
-
 pub(super) fn connector() -> Connector {
-    let tls = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()
-        .expect("the provider has them")
-        .with_root_certificates(AUTHORITIES.clone())
-        .with_no_client_auth();
-    let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1();
+    let connector =
+        HttpsConnectorBuilder::new().with_tls_config(outside_tls(&[])).https_or_http().enable_http1();
     connector.wrap_connector(BoxCloneSyncService::new(service_fn(connect)))
 }
 

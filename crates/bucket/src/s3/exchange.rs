@@ -44,6 +44,7 @@ impl Exchanger {
             return Ok(Self::Direct(Pool::new()));
         }
         let client = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).http1_only();
+        let client = client.tls_backend_preconfigured(leasehold_peer::outside_tls(&[]));
         Ok(Self::Proxied(client.connect_timeout(CONNECT_TIMEOUT).build()?))
     }
 

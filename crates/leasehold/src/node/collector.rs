@@ -72,7 +72,10 @@ pub fn start(settings: &Settings, member: &Member) -> anyhow::Result<Option<Arc<
         307 | 308 if next.previous().len() <= MOST_REDIRECTS => next.follow(),
         _ => next.stop(),
     });
-    let client = Client::builder().default_headers(headers).redirect(redirects).timeout(PATIENCE).build()?;
+    let client = Client::builder().default_headers(headers).redirect(redirects).timeout(PATIENCE);
+    let mut tls = leasehold_peer::outside_tls(&[]);
+    tls.alpn_protocols = vec!["h2".into(), "http/1.1".into()];
+    let client = client.tls_backend_preconfigured(tls).build()?;
     let (records, waiting) = mpsc::unbounded_channel();
     tokio::spawn(send_forever(client, url, member.config().name.clone(), waiting));
     Ok(Some(Arc::new(Exporter { member: member.clone(), room: Shares::new(WAITING_BYTES), records })))

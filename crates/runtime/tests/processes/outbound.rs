@@ -94,7 +94,12 @@ struct Server {
 
 impl Server {
     async fn start() -> Self {
-        let certified = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+        // It calls itself an authority, as one from `openssl req -x509` does.
+        let mut parameters = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+        parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        let signing_key = rcgen::KeyPair::generate().unwrap();
+        let certified =
+            rcgen::CertifiedKey { cert: parameters.self_signed(&signing_key).unwrap(), signing_key };
         let mut authority = tempfile::NamedTempFile::new().unwrap();
         authority.write_all(["\u{feff}", &certified.cert.pem()].concat().as_bytes()).unwrap();
         let key = PrivateKeyDer::try_from(certified.signing_key.serialize_der()).unwrap();
