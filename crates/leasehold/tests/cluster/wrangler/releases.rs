@@ -207,12 +207,14 @@ async fn a_field_handler_or_rule_that_nothing_reads_is_named(project: Project) {
     config["unsafe"] = json!({ "metadata": next });
     project.configure("shop", config);
     project.folder.write("public/_redirects", "/old /new\n/older /new 301!");
-    project.folder.write("index.js", "export class Cart {} export default { fetch() {}, email() {} };");
+    project
+        .folder
+        .write("index.js", "export class Cart {} export default { fetch() {}, email() {}, trace() {} };");
     let printed = project.run("deploy").await;
     for said in [
         "code_update_strategy, limits.next_year, observability.logs.destinations.",
         "Skipped in _redirects: line 2",
-        "never calls these handlers: email.",
+        "never calls these handlers: email, trace.",
     ] {
         assert!(printed.contains(said), "{printed}");
     }
