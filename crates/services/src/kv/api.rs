@@ -1,7 +1,7 @@
 //! KV's data in Cloudflare's API, which `wrangler kv key` and `wrangler kv bulk` use. Reads here
 //! bypass the cache.
 
-use std::{collections::HashMap, convert::Infallible};
+use std::convert::Infallible;
 
 use axum::response::Response;
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -24,6 +24,9 @@ use crate::{
 
 const BULK_WRITES: usize = 10_000;
 const BULK_BYTES: usize = 100 << 20;
+/// An [`envelope`] in two halves, for an answer that is never whole in memory.
+const AROUND_VALUES: [&str; 2] =
+    [r#"{"success":true,"errors":[],"messages":[],"result":{"values":"#, r#"},"result_info":null}"#];
 
 #[derive(Deserialize)]
 struct Pair {
@@ -82,8 +85,7 @@ impl Kv {
             (&Method::PUT, "values", key) => self.put_one(table, key, &request, body).await.map(envelope),
             (&Method::DELETE, "values", key) => self.delete(table, vec![key.to_owned()]).await.map(envelope),
             (&Method::POST, "bulk", "get") => {
-                let (values, share) = self.bulk_get(table, body.json(1 << 20).await?, false).await?;
-                Ok(wire::keeping(share, envelope(HashMap::from([("values", values)]))))
+                self.bulk_get(table, body.json(1 << 20).await?, false, AROUND_VALUES).await
             }
             (&Method::PUT, "bulk", "") => {
                 let (pairs, done) = bulk(&body.read_all(BULK_BYTES).await?)?;
@@ -187,6 +189,6 @@ pub fn fuzz(input: &[u8]) {
         let _ = (put.check(1_800_000_000_000, 1_800_000_000_000), wire::decode_key(&pair.key));
     }
     if let Ok(get) = serde_json::from_slice::<super::rules::BulkGet>(input) {
-        let _ = (get.check(), get.render(input));
+        let _ = (get.check(), super::bulk::render(&get, Bytes::copy_from_slice(input)).map(Iterator::count));
     }
 }

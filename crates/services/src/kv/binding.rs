@@ -85,8 +85,7 @@ impl Kv {
                 self.delete(table, vec![key.into_owned()]).await.map(IntoResponse::into_response)
             }
             Method::POST if path == "/bulk/get" => {
-                let (values, share) = self.bulk_get(table, body.json(1 << 20).await?, true).await?;
-                Ok(wire::keeping(share, Json(values).into_response()))
+                self.bulk_get(table, body.json(1 << 20).await?, true, [""; 2]).await
             }
             _ => Err(Error::no_route()),
         }

@@ -2,6 +2,7 @@
 
 mod api;
 mod binding;
+mod bulk;
 mod cache;
 mod news;
 mod rules;
@@ -11,14 +12,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use bytes::Bytes;
-use futures::{
-    Stream, StreamExt, TryStreamExt,
-    future::try_join_all,
-    stream::{self, BoxStream},
-};
-use leasehold_model::{Share, Shares};
-use leasehold_native::Failure;
-use serde_json::{Value, value::RawValue};
+use futures::{Stream, stream::BoxStream};
+use leasehold_model::Shares;
 
 pub use self::{
     api::fuzz,
@@ -26,6 +21,7 @@ pub use self::{
     service::{KIND, is_kv_write},
 };
 use self::{
+    bulk::BULK_BYTES,
     cache::{Found, ReadCache},
     news::CacheKey,
     rules::{BulkGet, Put, VALUE_BYTES, check_key, metadata},
@@ -34,10 +30,6 @@ use crate::{
     table::{self, Entry, Item, Keep, Query, Sink, Table, Tables, Upload, UploadError},
     wire::{self, Error, Result},
 };
-
-/// The values of all bulk gets that are under way. Each is copied a few times on its way into the JSON.
-const BULK_BYTES: u64 = 128 << 20;
-const BULK_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub(crate) struct Kv {
@@ -129,41 +121,5 @@ impl Kv {
         let last = page.items.last().filter(|_| page.truncated);
         let cursor = last.map(|item| BASE64.encode(table::after(&item.name)));
         Ok((page.items, cursor))
-    }
-
-    /// A JSON object with a member for each key, in the order asked. Keep the share until it has been sent.
-    async fn bulk_get(
-        &self,
-        table: &Table,
-        request: BulkGet,
-        cached: bool,
-    ) -> Result<(Box<RawValue>, Share)> {
-        let stale = Some(request.check()?).filter(|_| cached);
-        let found = try_join_all(request.keys.iter().map(|key| self.get(table, key, stale))).await?;
-        let bytes: u64 = found.iter().flat_map(|found| &found.entry).map(|entry| entry.content.size()).sum();
-        if bytes > VALUE_BYTES {
-            return Err(Error::too_large("Total size of request exceeds the limit of 25MB"));
-        }
-        let room = tokio::time::timeout(BULK_WAIT, self.bulk_gets.wait(table.tenant, bytes));
-        let share = room.await.map_err(|_| Failure::Overloaded)?;
-        let members =
-            request.keys.iter().zip(found).map(|(key, found)| self.member(table, &request, key, found));
-        let members: Vec<_> = stream::iter(members.collect::<Vec<_>>()).buffered(16).try_collect().await?;
-        RawValue::from_string(format!("{{{}}}", members.join(",")))
-            .map(|json| (json, share))
-            .map_err(Error::bad)
-    }
-
-    async fn member(&self, table: &Table, request: &BulkGet, key: &str, found: Found) -> Result<String> {
-        let name = Value::from(key);
-        let Some(entry) = found.entry else { return Ok(format!("{name}:null")) };
-        let pieces: Vec<_> =
-            self.value(table, key, &entry).try_collect().await.map_err(|_| UploadError::Store)?;
-        let value = request.render(&pieces.concat())?;
-        if !request.with_metadata {
-            return Ok(format!("{name}:{value}"));
-        }
-        let metadata = metadata(&entry.head).map_or("null", RawValue::get);
-        Ok(format!(r#"{name}:{{"value":{value},"metadata":{metadata}}}"#))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::StatusCode;
 use serde::Deserialize;
-use serde_json::{Value, value::RawValue};
+use serde_json::value::RawValue;
 
 use crate::wire::{Error, Result};
 
@@ -98,13 +98,8 @@ impl BulkGet {
         cache_ttl(self.cache_ttl.as_deref())
     }
 
-    /// A value as JSON of the type asked for.
-    pub fn render(&self, value: &[u8]) -> Result<String> {
-        if self.r#type.as_deref() != Some("json") {
-            return Ok(Value::from(String::from_utf8_lossy(value)).to_string());
-        }
-        let not_json = |_| Error::bad("At least one of the requested keys corresponds to a non-json value");
-        serde_json::from_slice(value).map(|json: &RawValue| json.get().to_owned()).map_err(not_json)
+    pub fn wants_json(&self) -> bool {
+        self.r#type.as_deref() == Some("json")
     }
 }
 

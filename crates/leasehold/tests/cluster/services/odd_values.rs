@@ -75,6 +75,28 @@ async fn bulk_gets_of_large_values_take_turns_at_the_nodes_memory() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn bulk_gets_that_nobody_reads_hold_their_values_and_not_their_escapes() {
+    const VALUE_BYTES: usize = 8 << 20;
+    let shop = Shop::start(1).await;
+    let request = |method, path| {
+        shop.account.request(&client(), method, &format!("/storage/kv/namespaces/{}/{path}", shop.kv))
+    };
+    api_result(request(Method::PUT, "values/zeros").body(vec![0; VALUE_BYTES])).await.unwrap();
+    let get = || request(Method::POST, "bulk/get").json(&json!({"keys": ["zeros"]}));
+    let mut unread = Vec::new();
+    let ask = async {
+        for _ in 0..10 {
+            unread.push(get().send().await.unwrap().error_for_status().unwrap());
+        }
+    };
+    // The values are 80 MiB, and the answers 480.
+    let grown = growth_mib(&shop, ask).await;
+    assert!(grown < 400, "{grown} MiB");
+    drop(unread);
+    assert!(api_result(get()).await.unwrap()["values"]["zeros"] == "\0".repeat(VALUE_BYTES));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cache_match_misses_when_its_node_has_lost_its_folder() {
     let code = "export default { fetch: () => new Response(new ReadableStream({ async start(stream) {
         const say = (text) => stream.enqueue(new TextEncoder().encode(text));
