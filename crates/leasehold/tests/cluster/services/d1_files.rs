@@ -524,6 +524,26 @@ async fn a_file_that_turns_keys_back_on_adds_any_number_of_rows_that_have_their_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_turns_keys_back_on_may_add_several_rows_in_each_statement() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows("CREATE TABLE staff (id INTEGER PRIMARY KEY, boss REFERENCES staff, photo)").await;
+    let switches = "PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON;";
+    // Too large for a number of JavaScript.
+    let first = 1_i64 << 60;
+    let pair =
+        |id, boss| format!("INSERT INTO staff VALUES ({id}, {boss}, zeroblob(4000)), ({id} + 1, {id}, 0);");
+    let pairs = String::from_iter((first..first + 2000).step_by(2).map(|id| pair(id, id + 1)));
+    db.import(&format!("{switches} {pairs}")).await.unwrap();
+    for id in [0, first + 2000] {
+        let error =
+            db.import(&format!("{switches} {} {}", pair(id, id + 2), pair(id + 2, id))).await.unwrap_err();
+        assert!(error.contains("FOREIGN KEY constraint failed"), "{error}");
+    }
+    assert_eq!(db.rows("SELECT count(*) FROM staff").await, json!([[2000]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_dump_by_todays_sqlite3_loads_and_an_error_names_its_line() {
     let shop = Shop::start(1).await;
     let db = Database::new(&shop, "db").await;

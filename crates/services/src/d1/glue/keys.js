@@ -166,6 +166,19 @@ function orphansQuery({ child, parent }) {
   return `SELECT ${values.map((value) => `quote(${value})`)} FROM ${quoted(child.table)} AS child WHERE ${conditions.join(" AND ")}`;
 }
 
+/**
+ * A condition that finds the rows which the last statement added, if there is a cheap one. Its parameter is `rowidBefore`.
+ * @param {SqlStorage} sql
+ * @param {string} table
+ * @param {number} count
+ * @param {SqlStorageValue} rowidBefore The highest that the table had.
+ */
+function addedRows(sql, table, count, rowidBefore) {
+  if (count <= 1) return "child._rowid_ = coalesce(last_insert_rowid(), ?)";
+  const atEnd = "child._rowid_ > CAST(? AS INTEGER)";
+  return sql.exec(`SELECT count(*) AS count FROM ${quoted(table)} AS child WHERE ${atEnd}`, rowidBefore).one().count === count ? atEnd : undefined;
+}
+
 /** The rows that had no parent at some moment. */
 class Orphans {
   #sql;
@@ -211,7 +224,7 @@ class Orphans {
  *
  * SQLite looks for orphans at the end of each statement. An orphan stays one until a write mends it, so it
  * is as good to look just before a write that may mend a key which an earlier one may have broken.
- * A statement that only added one row has broken nothing if that row has its parent, which is cheap to see.
+ * A statement that only added rows has broken nothing if those have their parents, which is cheap to see.
  */
 export class UnenforcedKeys {
   #sql;
@@ -226,7 +239,7 @@ export class UnenforcedKeys {
   #done = new Set();
   /** @type {Set<string>} The keys whose parent this part has dropped. */
   #bereft = new Set();
-  /** @type {{ statement: string, keys: Key[], changesBefore: number, onlyAdds: boolean } | undefined} The last write, and the keys that it may break. */
+  /** @type {{ statement: string, keys: Key[], changesBefore: number, rowidBefore?: SqlStorageValue } | undefined} The last write, and the keys that it may break. */
   #last;
   /** @type {Key[] | undefined} As they were before the last statement, if that renamed a column. */
   #renamed;
@@ -285,17 +298,19 @@ export class UnenforcedKeys {
       if (mayMend) this.#note("mend", key, statement);
     }
     const onlyAdds = writes.length === 1 && writes[0].event === "insert";
-    if (broken.length > 0) this.#last = { statement, keys: broken, changesBefore: totalChanges(this.#sql), onlyAdds };
+    if (broken.length === 0) return;
+    // As text, since a number would be rounded.
+    const highest = `SELECT CAST(coalesce(max(_rowid_), 0) AS TEXT) AS id FROM ${quoted(broken[0].child.table)}`;
+    const rowidBefore = onlyAdds && broken[0].hasRowids ? this.#sql.exec(highest).one().id : undefined;
+    this.#last = { statement, keys: broken, changesBefore: totalChanges(this.#sql), rowidBefore };
   }
 
   #afterWrite() {
     if (!this.#last) return;
-    const { statement, keys, changesBefore, onlyAdds } = this.#last;
+    const { statement, keys, changesBefore, rowidBefore } = this.#last;
     this.#last = undefined;
-    const addedOneAtMost = onlyAdds && totalChanges(this.#sql) - changesBefore <= 1;
-    const isSound = (/** @type {Key} */ key) =>
-      addedOneAtMost && key.hasRowids && this.#sql.exec(`${orphansQuery(key)} AND child._rowid_ = last_insert_rowid()`).toArray().length === 0;
-    const broken = keys.filter((key) => !isSound(key));
+    const added = rowidBefore && addedRows(this.#sql, keys[0].child.table, totalChanges(this.#sql) - changesBefore, rowidBefore);
+    const broken = keys.filter((key) => !added || this.#sql.exec(`${orphansQuery(key)} AND ${added} LIMIT 1`, rowidBefore).toArray().length > 0);
     for (const key of broken) this.#note("break", key, statement);
     if (broken.length === 0 || this.#sql.exec("PRAGMA defer_foreign_keys").one().defer_foreign_keys === 1) return;
     for (const key of broken) if (!key.isDeferred) this.#suspects.add(key.name);
