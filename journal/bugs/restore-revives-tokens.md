@@ -1,4 +1,4 @@
-# A restore brought revoked tokens back
+# A restore brought revoked tokens and deleted tenants back
 
 **Found by.** A model tester, who read the code.
 
@@ -7,7 +7,10 @@
 **Fix.** `restore` leaves all tenants' tokens out, unless it is given `--keep-tokens`. Serving needs none, so the cost is a new token for each tenant before its next deploy.
 Reading the revocations from newer backups, or from the original's bucket, was ruled out: the one that matters most is made after the last backup, and that bucket may be gone.
 
-**What is left.** Tenants that were deleted or suspended since come back as they were. Undoing a deletion is what a backup is for, and no record of the later change need survive.
-The command says so, with the backup's time.
+**Tenants** that were deleted or suspended since came back serving, with their cron triggers and queues. Those that the newest readable backup shows as deleted or suspended are now restored suspended, and named.
+They are not left out, since undoing a deletion is what a backup is for.
 
-**Test.** `data::backups::a_restore_brings_back_no_token_unless_it_is_told_to`.
+No record need survive of a change after the last backup, so the command gives that backup's time. Suspending every tenant, as every token is dropped, was ruled out: a restore after a disaster would then serve nobody.
+Writing each deletion to the backups' place would need the cluster to hold keys to it, and whoever took the cluster could then reach its backups.
+
+**Tests.** `data::backups::a_restore_brings_back_no_token_unless_it_is_told_to` and `a_restore_serves_no_tenant_that_a_later_backup_knows_to_be_deleted_or_suspended`.

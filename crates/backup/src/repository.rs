@@ -21,7 +21,10 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError};
 use leasehold_coordinator::Seed;
-use leasehold_model::{catalog::Edit, record::Record};
+use leasehold_model::{
+    catalog::{Edit, Tenant},
+    record::Record,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{SECRET_CHECK, patiently};
@@ -72,6 +75,15 @@ impl Backup {
         let hashes = Vec::from_iter(self.seed.catalog.tokens().map(|token| token.hash));
         hashes.iter().for_each(|hash| self.seed.catalog.apply(Edit::DeleteToken(*hash)));
         hashes.len()
+    }
+
+    /// Suspends the tenants that were deleted or suspended by the time of a `later` backup, and gives their names.
+    pub fn suspend_stopped_tenants(&mut self, later: &Self) -> Vec<String> {
+        let is_stopped = |id| later.seed.catalog.tenant(id).is_none_or(|tenant| tenant.suspended);
+        let stopped = self.seed.catalog.tenants().filter(|it| !it.suspended && is_stopped(it.id));
+        let stopped = Vec::from_iter(stopped.map(|it| Tenant { suspended: true, ..Tenant::clone(it) }));
+        stopped.iter().for_each(|tenant| self.seed.catalog.apply(Edit::PutTenant(tenant.clone())));
+        stopped.into_iter().map(|tenant| tenant.name).collect()
     }
 
     /// Counting the files that it shares with others.

@@ -1,6 +1,6 @@
 //! `leasehold backup`, `backups` and `restore`.
 
-use leasehold_backup::{Options, Progress, Taken};
+use leasehold_backup::{Backup, Options, Progress, Repository, Taken};
 use leasehold_bucket::BucketUrl;
 
 use super::{
@@ -94,6 +94,9 @@ pub async fn restore(
     let ((repository, mut backup), progress) = (from.backup(number).await?, Progress::default());
     backup.problems.iter().for_each(|problem| println!("Missing from this backup: {problem}"));
     let dropped = if keep_tokens { 0 } else { backup.drop_tokens() };
+    let later = newest_after(&repository, backup.number).await?;
+    let stopped = later.as_ref().map_or_else(Vec::new, |later| backup.suspend_stopped_tenants(later));
+    let known_until = time(later.as_ref().unwrap_or(&backup).started_ms);
     let (number, size, taken) = (backup.number, megabytes(backup.size()), time(backup.started_ms));
     let work = leasehold_backup::restore(&repository, backup, to.create()?, accept_damage, &progress);
     let problems =
@@ -108,7 +111,25 @@ pub async fn restore(
             "Tokens left out, since any may have been revoked: {dropped}. Make new ones with `leasehold tenant token create`."
         );
     }
-    println!("Tenants are as they were at {taken}. Delete or suspend again any that have been since.");
+    for name in stopped {
+        println!(
+            "The tenant {name} was later deleted or suspended, so it is restored suspended. `leasehold tenant resume {name}` serves it."
+        );
+    }
+    println!(
+        "Tenants are as they were at {taken}. Delete or suspend again any that have been since {known_until}."
+    );
     println!("Restored backup {number}, {size}. Start a cluster on {} with the original's secret.", to.0);
     Ok(())
+}
+
+/// A damaged record may be the very reason for restoring an older backup, so it is passed over.
+async fn newest_after(repository: &Repository, number: u64) -> anyhow::Result<Option<Backup>> {
+    for later in repository.numbers().await?.into_iter().rev().filter(|later| *later > number) {
+        match repository.backup(Some(later)).await {
+            Ok(backup) => return Ok(Some(backup)),
+            Err(error) => eprintln!("Backup {later} can't say which tenants were deleted: {error:#}"),
+        }
+    }
+    Ok(None)
 }

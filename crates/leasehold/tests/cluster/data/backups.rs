@@ -166,6 +166,28 @@ async fn a_restore_brings_back_no_token_unless_it_is_told_to() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_serves_no_tenant_that_a_later_backup_knows_to_be_deleted_or_suspended() {
+    let (fleet, scratch) = (Fleet::start(1, 1).await, Scratch::default());
+    let (place, bucket) = (scratch.join("backups"), scratch.join("restored"));
+    let created = [["create", "kept"], ["create", "deleted"], ["create", "stopped"]];
+    let ended = [["delete", "deleted"], ["suspend", "stopped"]];
+    for actions in [&created[..], &ended, &[]] {
+        for [action, name] in actions {
+            succeeds(fleet.run(&["tenant", action, name]).await, "");
+        }
+        succeeds(offline(&fleet.minio, &["backup", text(&place)]).await, "Backup");
+    }
+    flip_a_bit(&place.join("backups/0000000003"));
+    let restore = ["restore", text(&place), text(&bucket), "--number=1"];
+    succeeds(offline(&fleet.minio, &restore).await, "`leasehold tenant resume deleted` serves it");
+    let restored = super::damaged::on_folder(&bucket).await;
+    let listed = succeeds(restored.run(&["tenant", "list"]).await, "");
+    for (name, state) in [("kept", "active"), ("deleted", "suspended"), ("stopped", "suspended")] {
+        assert!(listed.lines().any(|line| line.contains(name) && line.contains(state)), "{listed}");
+    }
+}
+
 fn flip_a_bit(file: &Path) {
     let mut bytes = fs::read(file).unwrap();
     let middle = bytes.len() / 2;
