@@ -27,6 +27,7 @@ No step carries a time, and merges drop those in between, so at first a backup f
 | --- | --- | --- |
 | The estate from which a dead owner had adopted the shard | It has the shard as of that owner's epoch or a later one | That estate ends where the epoch begins. A restored cluster counts epochs anew, so its original's backups show nothing |
 | The start of the history of an object that is known to be hit | That start's checksum ends one of the backup's earlier steps | Merges only remove steps, so every step that is left from before a backup is a step in it |
+| Any history in a shard that has lost a pack's index, with the node that knew it | The backup's history passes through both ends of its last step, in order, and goes on | The same. An object that has returned to an earlier state since the backup did so from a later one, which the step's start shows |
 
 Otherwise the readable state stays: `revert --name` can still put the backup over it, and the reverse can't be done. What was ruled out:
 
@@ -36,9 +37,11 @@ Otherwise the readable state stays: `revert --name` can still put the backup ove
 | Compare checksums in every barred shard | An object can return to an earlier state, byte for byte. One that lost nothing would be wound back. For one that is known to be hit, both candidates are out of date anyway |
 | Compare the names of packs | A merge, or the copy to a new log bucket half a minute after adoption, changes them |
 | Compare files' ages | A merge makes a new file of old state |
+| Note where the lost pack lay among the others | The heir's merges move that place, and a bar for each object before it could be millions of records |
 
-So one gap stays. If a pack is lost and its node then goes too, nobody knows which objects it had, and one with no later write keeps the state from before that pack.
-There are two prices. An object whose deletion has left no trace comes back, in the shards that were hit. And the earlier estate is let go before the backup's packs have been read,
+The mark of a lost index is a whole-shard loss with a fixed cause, so it too outlives moves and needs no new format.
+
+There are three prices. In a shard with that mark, an object that has returned byte for byte to a state in the backup's history, and whose steps have since been merged, gets the backup's state. An object whose deletion has left no trace comes back, in the shards that were hit. And the earlier estate is let go before the backup's packs have been read,
 so if those are damaged, the shard gets an older backup's state.
 
 A KV or R2 partition is put back whole, which `revert` avoids because a deletion of its bodies may be under way. Here its only owner is gone. The bodies that the cluster has deleted since are

@@ -9,8 +9,7 @@ tenant had moved since the last sweep, and for good in a restored cluster in whi
 
 **Fix.** [Epochs and checksums show when the backup is newer](../putting-back.md#which-state-wins).
 
-**Still open.** A pack that is lost with its node leaves no word of which objects it had, so an older pack's state of one of them still wins:
-`losses::expected_failure_a_pack_that_is_lost_with_its_node_leaves_nothing_older_than_the_backup`. The backup could order them if it still has that pack.
+A pack that is lost with its node leaves no word of which objects it had, so at first an older pack's state of one of them still won. The heir now marks such a shard, and all its objects are compared with the backup.
 
 **Tests.** `losses::the_owner_before_a_lost_one_is_gone_back_to_only_if_no_backup_is_newer`, `losses::a_backup_improves_on_what_a_lost_pack_leaves_only_if_that_is_from_before_it`,
-and `data::damaged::what_a_live_node_has_lost_serves_neither_empty_nor_older_than_its_backup`.
+`losses::a_pack_that_is_lost_with_its_node_leaves_nothing_older_than_the_backup` and `data::damaged::what_a_live_node_has_lost_serves_neither_empty_nor_older_than_its_backup`.

@@ -37,13 +37,15 @@ impl Frozen {
     }
 }
 
-/// What is left of an object that has lost writes.
+/// What is left of an object that has lost writes, or may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Remains {
     /// Not even its deletion.
     Nothing,
     /// The state with this checksum, which was not its last.
     Earlier([u8; 8]),
+    /// A history that ends with the step between these checksums, unless a pack that is lost had more of it.
+    MaybeEarlier { before: [u8; 8], after: [u8; 8] },
 }
 
 #[derive(Default)]
@@ -156,12 +158,16 @@ impl Holdings {
         self.replace(std::slice::from_ref(layer), left);
     }
 
-    /// `None` if the object isn't barred, or has a state that may be its latest.
+    /// `None` if the object isn't barred, or if all that it may have lost is the last moments of a log.
     pub fn remains(&self, place: &Place) -> Option<Remains> {
         let chain = self.chain(place);
         let is_hit = chain.has_gap() || self.losses_of(place).any(|loss| loss.object.is_some());
         match chain.before_gap().finished().last() {
-            Some(last) => is_hit.then_some(Remains::Earlier(last.step.after.checksum.0)),
+            Some(last) if is_hit => Some(Remains::Earlier(last.step.after.checksum.0)),
+            Some(Link { step, .. }) => {
+                let remains = Remains::MaybeEarlier { before: step.before.0, after: step.after.checksum.0 };
+                self.losses_of(place).any(Loss::is_of_index).then_some(remains)
+            }
             None => (is_hit || self.check_loss(place).is_err()).then_some(Remains::Nothing),
         }
     }

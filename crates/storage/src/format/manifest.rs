@@ -78,6 +78,20 @@ pub struct Loss {
 
 wire_struct!(Loss { shard, object, cause });
 
+impl Loss {
+    /// It is stored, and later releases must know it.
+    const OF_INDEX: &str = "the index of one of its shard's packs is lost";
+
+    /// Nobody can say which of the shard's objects that pack had, nor how old its commits were.
+    pub fn of_index(shard: ShardId) -> Self {
+        Self { shard, object: None, cause: Self::OF_INDEX.into() }
+    }
+
+    pub fn is_of_index(&self) -> bool {
+        *self.cause == *Self::OF_INDEX
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Manifest {
     pub epochs: Epochs,

@@ -1,6 +1,10 @@
 //! How a shard's state passes from one owner to the next: by pointer, never by listing or copying.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 use futures::future::join_all;
 use leasehold_model::{Epoch, ShardId};
@@ -8,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Fault,
-    format::{Epochs, FileId, Manifest, ShardSet},
+    format::{Epochs, FileId, Loss, Manifest, ShardSet},
     packs::Files,
 };
 
@@ -75,12 +79,18 @@ pub async fn load_indexes(
 ) -> (Manifest, Faults) {
     let loaded = join_all(manifest.layers.iter().map(|layer| files.load(layer))).await;
     manifest.layers.clear();
+    let mut left_out = BTreeSet::new();
     for (layer, unreadable) in loaded {
         manifest
             .layers
             .extend(layer.narrowed(|shard| unreadable.iter().all(|(hit, _)| !hit.contains(shard))));
-        unreadable.into_iter().for_each(|(hit, fault)| blame(&mut faults, &hit, fault, forgiven));
+        for (hit, fault) in unreadable {
+            left_out.extend(hit.iter().filter(|shard| forgiven.contains(*shard)));
+            blame(&mut faults, &hit, fault, forgiven);
+        }
     }
+    manifest.losses.extend(left_out.into_iter().map(Loss::of_index));
+    manifest.losses.sort_by_key(|loss| loss.shard);
     manifest.epochs.retain(|shard, _| !faults.contains_key(shard));
     (manifest.narrowed(manifest.epochs.clone()), faults)
 }

@@ -121,10 +121,17 @@ impl Portion {
     /// Whether the object is known to have gone further here than what `remains` of it elsewhere. Merges only remove
     /// steps, so a state that is left from before a backup ends one of that backup's steps.
     pub fn improves_on(&self, shard: ShardId, key: ObjectKey, remains: Remains) -> bool {
-        let Remains::Earlier(checksum) = remains else { return true };
         let chain = self.holdings.chain(&(shard, key));
-        chain.head().checksum.0 != checksum
-            && chain.finished().iter().any(|link| link.step.after.checksum.0 == checksum)
+        let (steps, after) = match remains {
+            Remains::Nothing => return true,
+            Remains::Earlier(after) => (chain.finished(), after),
+            // One that has come back to an earlier state since the backup did so from a later one.
+            Remains::MaybeEarlier { before, after } => {
+                let from = chain.finished().iter().position(|link| link.step.before.0 == before);
+                (from.map_or(&[][..], |from| &chain.finished()[from..]), after)
+            }
+        };
+        chain.head().checksum.0 != after && steps.iter().any(|link| link.step.after.checksum.0 == after)
     }
 
     /// Rebuilds the wanted objects, checks each against its checksum, and gives the sound ones to

@@ -412,6 +412,16 @@ async fn the_objects_of_a_live_nodes_lost_pack_stay_barred_and_those_with_nothin
     assert_eq!(heir.read(ends_there).await, b"first");
 }
 
+/// Returns the key of the pack that has these writes.
+async fn fold(world: &World, node: &TestNode, writes: &[(Place, &[u8])]) -> String {
+    let earlier = world.keys("state/").await;
+    for (place, content) in writes {
+        node.write(*place, content).await;
+    }
+    sleep(seconds(5)).await;
+    world.keys("state/").await.into_iter().find(|key| !earlier.contains(key)).unwrap()
+}
+
 async fn back_up(world: &World) -> World {
     let backup = World::seeded(1);
     let copy = async |portion: Portion| {
@@ -456,14 +466,7 @@ async fn a_backup_improves_on_what_a_lost_pack_leaves_only_if_that_is_from_befor
     let world = World::new();
     let node = world.owner_of(1);
     let [outdated, newer] = [0, 1].map(|it| place(0, it));
-    let fold = async |writes: &[(Place, &[u8])]| {
-        let earlier = world.keys("state/").await;
-        for (place, content) in writes {
-            node.write(*place, content).await;
-        }
-        sleep(seconds(5)).await;
-        world.keys("state/").await.into_iter().find(|key| !earlier.contains(key)).unwrap()
-    };
+    let fold = async |writes: &[(Place, &[u8])]| fold(&world, &node, writes).await;
     // So large that it is not merged with those that follow.
     fold(&[(outdated, b"first"), (newer, b"first"), (place(0, 2), &world.noise(4 << 20))]).await;
     let second = fold(&[(outdated, b"second")]).await;
@@ -494,22 +497,37 @@ async fn a_shard_that_no_survey_has_shown_is_neither_isolated_nor_offered_for_ac
     assert_eq!((Vec::from_iter(isolated.shards.into_keys()), isolated.whole), (shards(0..1), 4));
 }
 
-/// An open bug. Only the dead node knew which objects the pack had.
+/// Only the dead node knew which objects the pack had.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a state from before the backup would serve")]
-async fn expected_failure_a_pack_that_is_lost_with_its_node_leaves_nothing_older_than_the_backup() {
+async fn a_pack_that_is_lost_with_its_node_leaves_nothing_older_than_the_backup() {
     let world = World::new();
-    let (node, (shard, key)) = (world.owner_of(1), place(0, 0));
-    node.write((shard, key), b"first").await;
-    sleep(seconds(5)).await;
-    let earlier = world.keys("state/").await;
-    node.write((shard, key), b"second").await;
-    sleep(seconds(5)).await;
-    let pack = world.keys("state/").await.into_iter().find(|key| !earlier.contains(key)).unwrap();
-    let backed_up = back_up(&world).await.archive().copied_epochs(|_| true).await.unwrap();
+    let node = world.owner_of(1);
+    let all @ [outdated, untouched, newer, returned] = [0, 1, 2, 3].map(|it| place(0, it));
+    // So large that it is not merged with those that follow.
+    node.write(place(0, 4), &world.noise(4 << 20)).await;
+    fold(&world, &node, &all.map(|place| (place, &b"first"[..]))).await;
+    let pack = fold(&world, &node, &[(outdated, b"later")]).await;
+    fold(&world, &node, &[(returned, b"later")]).await;
+    let backup = back_up(&world).await;
+    fold(&world, &node, &[(newer, b"later"), (returned, b"first")]).await;
     world.store.files.delete(vec![pack]).await.unwrap();
 
+    let backed_up = backup.archive().copied_epochs(|_| true).await.unwrap();
     let heir = world.fail_over(&node).await;
     assert_eq!(heir.isolate_losses(&backed_up).await.unwrap().whole, 1);
-    assert!(heir.storage.remains(shard, key).is_some(), "a state from before the backup would serve");
+    // The run is cut short, and its repeat finds another heir.
+    heir.storage.stop();
+    let heir = world.fail_over(&heir).await;
+    assert_eq!(heir.isolate_losses(&backed_up).await.unwrap().whole, 1);
+    let judge = async |portion: Portion| {
+        let improves = |(shard, key)| {
+            heir.storage.remains(shard, key).is_some_and(|remains| portion.improves_on(shard, key, remains))
+        };
+        assert!(improves(outdated), "a state from before the backup would serve");
+        assert_eq!([untouched, newer, returned].map(improves), [false; 3]);
+        Ok(Vec::new())
+    };
+    backup.archive().read_confirmed(|_| true, judge).await.unwrap();
+    assert_eq!(heir.accept_losses().await, Ok(1));
+    assert_eq!([heir.read(newer).await, heir.read(returned).await], [b"later", b"first"]);
 }
