@@ -10,7 +10,7 @@
 chunks once its caller has lost a change since that time. A time is needed because the node may read the loss from the ring before it reads the call from the socket.
 
 **Other outputs.** `objects::undone` sends a stream out in twelve ways, from an object and a facet, and loses the write in three. Arguments, requests in arguments, callbacks' results, service bindings and passed stubs are all
-this one bug. HTTP bodies (`fetch`, KV, R2, the cache) did not leak in these, even on stock workerd. [In a busy process some do](binding-stream-tells-of-failed-commit.md).
+this one bug. HTTP bodies (`fetch`, KV, R2, the cache) did not leak in these, even on stock workerd. [In a busy process some did](binding-stream-tells-of-failed-commit.md).
 
 **Tests.** Those, `objects::arguments`, and `another_objects_lost_write_breaks_no_stream`.
 

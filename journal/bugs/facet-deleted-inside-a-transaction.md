@@ -1,4 +1,4 @@
-# A transaction that deleted or cloned a facet and awaited I/O stalled, or was split (open if it starts that facet)
+# A transaction that deleted or cloned a facet and awaited I/O stalled, or was split
 
 **Found by** reading, as a lead of [the fix for removals](deletion-saved-without-its-turn.md). The split was found while fixing the stall.
 
@@ -21,11 +21,19 @@ kept its deletion, though it may have been about to write. That now counts as a 
 
 **Tests.** `a_transaction_that_deletes_a_facet_may_await_a_call_in_a_busy_process`, `a_transaction_that_deletes_a_facet_and_awaits_is_whole_or_absent` and `a_transaction_that_clones_a_facet_and_awaits_is_whole_or_absent`.
 
-**Still open.** A transaction that goes on to start the facet, or to clone from it, behaves as before (`a_transaction_that_starts_the_facet_that_it_replaced_is_whole_or_absent`, an expected failure). The facet is then an instance with
-commits and output of its own, and the transaction may be awaiting that output. So one of three things must give:
+**A transaction that goes on to start the facet** could still be split. The facet is then an instance with commits and output of its own, and the transaction may be awaiting that output.
 
 | Way | Price |
 | --- | --- |
-| Save the facet's commits, with the removal before them. We do, once the loop is idle | The transaction can be split, as in stock workerd |
+| Save the facet's commits, with the removal before them, as 0.3.0 does once the loop is idle | The transaction can be split, as in stock workerd. In a busy process it stalls for 30 s |
 | Hold its output until the transaction ends | One that awaits it never ends |
 | Keep its commits back with the transaction, and let its output go | It could tell of a write that is undone, which breaks the gate's invariant |
+| Throw when it starts the facet | The rollback keeps the removal, so the split becomes certain |
+| End the process | Nothing is saved, but the error is retryable, and each retry resets the neighbours |
+| **Make the change only as the transaction ends, and throw if it gets the facet first** (`calls/staging.js`) | Chosen. Such a transaction now always fails, with an error that says what to do. A clone in any transaction is copied twice |
+
+A clone can't simply be put off, since its source may change meanwhile: copying a facet and then migrating it is an obvious use. So it is made at once under a hidden name, and cloned from there at the end.
+That also lets a transaction clone from a facet that it has replaced. `facets.get` itself throws, though a stub starts nothing until it is called. Otherwise a call that nobody awaits would be cut, without a word, by the late deletion.
+
+`a_transaction_that_starts_the_facet_that_it_replaced_is_refused_and_saves_nothing` and `a_transaction_that_clones_from_the_facet_that_it_replaced_is_whole_or_absent` test it.
+The first caught our first version, which left a facet broken once its start had been refused.

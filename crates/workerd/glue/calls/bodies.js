@@ -33,6 +33,26 @@ const obeysClients = Cloudflare?.compatibilityFlags?.request_signal_passthrough;
 const lengthOf = (/** @type {ReadableStream} */ stream) => /** @type {bigint | undefined} */ (LENGTH && Reflect.get(stream, LENGTH));
 const pipeFor = (/** @type {bigint | undefined} */ length) => (length === undefined ? new PlainPipe() : new SizedPipe(length));
 
+let isBesideObjects = false;
+
+/** Only a body that goes through a writer waits for an object's commits, as puts.js explains. */
+export const copyEveryBody = () => void (isBesideObjects = true);
+
+/**
+ * A stream like `source`, which is left alone until `start`. That fails if the source does.
+ * @param {ReadableStream} source
+ */
+export function gatedCopy(source) {
+  const length = lengthOf(source);
+  const { readable, writable } = pipeFor(length);
+  const writer = writable.getWriter();
+  const fail = (/** @type {unknown} */ error) => {
+    writer.abort(error).catch(() => {});
+    throw error;
+  };
+  return { readable, start: () => copy(source, writer, Number(length)).catch(fail) };
+}
+
 /**
  * What must be given again beside a `Request` that was made with `init`.
  * @param {any} init
@@ -70,7 +90,7 @@ function sendWatched(args, isGlobal, send) {
   const length = lengthOf(body);
   const hasOwnFetcher = !(init instanceof SentRequest) && init?.fetcher;
   // A server outside sees for itself that a body is short, and its connection is closed.
-  if (isGlobal && length !== undefined && !hasOwnFetcher) return send(...args);
+  if (isGlobal && length !== undefined && !hasOwnFetcher && !isBesideObjects) return send(...args);
   let request;
   try {
     request = new SentRequest(input, init);
@@ -86,7 +106,8 @@ function sendWatched(args, isGlobal, send) {
   const mayBeSentAgain = (given === undefined || init instanceof SentRequest) && request.redirect === "follow";
   // No new body can be given to a `GET`.
   const keepsBody = request.method === "GET" || request.method === "HEAD";
-  if (keepsBody || (mayBeSentAgain && length !== undefined && (length <= MOST_COPIED_BYTES || isAtHand(request)))) {
+  const mostCopied = isBesideObjects ? 0 : MOST_COPIED_BYTES;
+  if (keepsBody || (mayBeSentAgain && length !== undefined && (length <= mostCopied || isAtHand(request)))) {
     const twin = /** @type {ReadableStream} */ (request.clone().body);
     // Only a stream that the program made loses its length when it is cloned.
     if (keepsBody || lengthOf(twin) !== undefined) {
@@ -97,11 +118,11 @@ function sendWatched(args, isGlobal, send) {
   }
   // A `fetcher` sends even a global `fetch` to a stub, unless it came with a handler's request, which follows no redirects.
   const goesOut = isGlobal && (!request.fetcher || request.redirect === "manual") && !hasOwnFetcher;
-  const lastWord = goesOut ? randomness.randomUUID() : undefined;
+  const lastWord = goesOut && length === undefined ? randomness.randomUUID() : undefined;
   if (lastWord) request.headers.set(LAST_WORD_HEADER, lastWord);
   const { readable, writable } = pipeFor(length);
   let mayBeMisread = !goesOut && length === undefined;
-  copy(request.body, writable, Number(length), lastWord).then(() => (mayBeMisread = false), cancel);
+  copy(request.body, writable.getWriter(), Number(length), lastWord).then(() => (mayBeMisread = false), cancel);
   return send(request, { ...options, body: readable }).then((response) => (mayBeMisread ? tiedToRequest(response, options.encodeResponseBody) : response));
 }
 
@@ -204,15 +225,15 @@ function readerOf(source) {
 }
 
 /**
- * Fails only if `source` does, and then leaves `sink` open. A receiver may stop reading and still answer.
+ * Fails only if `source` does, and then leaves `writer` open. A receiver may stop reading and still answer.
  * @param {ReadableStream | null} source
- * @param {WritableStream} sink
+ * @param {WritableStreamDefaultWriter} writer
  * @param {number} left The bytes that `source` has promised, or NaN.
  * @param {string} [lastWord]
  */
-async function copy(source, sink, left, lastWord) {
+async function copy(source, writer, left, lastWord) {
   if (!source) return;
-  const [reader, writer] = [readerOf(source), sink.getWriter()];
+  const reader = readerOf(source);
   for (let next = await readOn(reader, left); !next.done; next = await readOn(reader, left)) {
     const value = typeof next.value === "string" ? chunkEncoder.encode(next.value) : next.value;
     const isBytes = ArrayBuffer.isView(value) || value instanceof ArrayBuffer;

@@ -3,6 +3,7 @@
 
 import { namedId } from "leasehold:namespaces";
 import { apply, defineProperty, deleteProperty, getPrototypeOf, ownKeys } from "leasehold:primordials";
+import { refuseIfStaged, stageChanges } from "leasehold:staging";
 import { watchResets, watchStreamsOfFacets } from "leasehold:streams";
 
 const MARK = "__leasehold_facet";
@@ -15,9 +16,15 @@ let isMarking = false;
  * @param {(options: any) => unknown} change
  */
 const changing = (native, change) =>
-  /** @type {(this: unknown, facet: string, start: unknown) => unknown} */
+  /** @type {(this: object, facet: string, start: () => unknown) => unknown} */
   function get(facet, start) {
-    return apply(native, this, [facet, typeof start === "function" ? async () => change(await start()) : start]);
+    refuseIfStaged(this, facet);
+    const starting = async () => {
+      // A stub starts its facet with its first call, and may be from before the change.
+      refuseIfStaged(this, facet);
+      return change(await start());
+    };
+    return apply(native, this, [facet, typeof start === "function" ? starting : start]);
   };
 
 /** @param {DurableObjectState} anyContext */
@@ -26,6 +33,7 @@ export function markFacets(anyContext) {
   if (isMarking || !facets) return;
   isMarking = true;
   const prototype = getPrototypeOf(facets);
+  stageChanges(getPrototypeOf(anyContext.storage), prototype);
   watchResets(getPrototypeOf(anyContext), prototype);
   // Only a class that has a namespace is wrapped by the glue, which takes the mark off again.
   prototype.get = changing(prototype.get, (options) => {

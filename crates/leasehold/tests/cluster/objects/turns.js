@@ -1,6 +1,7 @@
 import { DurableObject } from "cloudflare:workers";
 
 const ROWS = 10;
+let processLife;
 
 class Store extends DurableObject {
   fill(version) {
@@ -78,7 +79,17 @@ class Store extends DurableObject {
 
   transact(acts, { isAborted, isBusy }) {
     const { facets } = this.ctx;
-    const steps = { write: () => this.fill(10), delete: () => facets.delete("copy"), clone: () => facets.clone("original", "copy"), start: () => this.store("copy").fill(20) };
+    let kept;
+    const steps = {
+      write: () => this.fill(10),
+      delete: () => facets.delete("copy"),
+      clone: () => facets.clone("original", "copy"),
+      thereAndBack: () => (facets.clone("copy", "spare"), facets.delete("copy"), facets.clone("spare", "copy")),
+      start: () => this.store("copy").fill(20),
+      tryToStart: () => Promise.try(steps.start).catch(() => {}),
+      keep: () => void (kept = this.store("copy")),
+      startKept: () => kept.fill(20),
+    };
     return this.ctx.storage.transaction(async () => {
       for (const act of acts) await steps[act]();
       if (isBusy) this.spin();
@@ -155,6 +166,10 @@ export class Root extends Store {
       facets.abort("left", "done");
       await this.store("left").version();
     }
+  }
+
+  processLife() {
+    return (processLife ??= crypto.randomUUID());
   }
 
   alarm() {}

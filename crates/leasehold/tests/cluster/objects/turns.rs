@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use leasehold_testbed::{Reply, expected_failure};
+use leasehold_testbed::Reply;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use reqwest::Method;
 use serde::Serialize;
@@ -231,18 +231,28 @@ async fn a_transaction_that_clones_a_facet_and_awaits_is_whole_or_absent() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_transaction_that_starts_the_facet_that_it_replaced_is_whole_or_absent() {
+async fn a_transaction_that_starts_the_facet_that_it_replaced_is_refused_and_saves_nothing() {
     let rig = Rig::start().await;
     let before = rig.fill(1).await;
-    assert!(
-        rig.try_to(json!(["transact", ["write", "clone", "start"], {"isAborted": true}])).await.is_none()
-    );
-    let after = rig.state().await;
-    assert_eq!(after["root"], before["root"]);
-    expected_failure("the facet was saved alone", async {
-        assert!(after == before, "the facet was saved alone")
-    })
-    .await;
+    let life = rig.insist(json!(["processLife"])).await;
+    for acts in
+        ["write clone start", "delete write start", "keep write clone startKept", "write delete tryToStart"]
+    {
+        let call = json!(["transact", Vec::from_iter(acts.split(' ')), {}]);
+        let said = rig.app.post("/", call.to_string()).await.text();
+        assert!(said.contains("Get the facet after the transaction"), "{call}: {said}");
+        assert_eq!(rig.state().await, before, "{call}");
+    }
+    assert_eq!(rig.insist(json!(["processLife"])).await, life);
+    rig.cluster.process().runtimes().into_iter().for_each(|process| process.kill());
+    assert_eq!(rig.state().await, before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_clones_from_the_facet_that_it_replaced_is_whole_or_absent() {
+    let rig = Rig::start().await;
+    rig.check_transaction("write clone thereAndBack", 4).await;
+    rig.check_transaction("delete thereAndBack write", 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

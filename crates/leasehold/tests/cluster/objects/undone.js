@@ -126,7 +126,7 @@ export class Service extends WorkerEntrypoint {
 }
 
 export class Part extends DurableObject {
-  async open({ way, kind = "source", isSized, name }) {
+  async open({ way, kind = "source", isSized, name, server }) {
     const { SERVICE, KV, R2 } = this.env;
     const hearer = hearerOf(this.env, name);
     const [stream, finish] = await KINDS[kind]();
@@ -144,6 +144,8 @@ export class Part extends DurableObject {
       facet: () => this.on(true, "listenLater", [body, name]),
       passed: async () => (await hearer.echo(hearer)).listen(body),
       body: () => hearer.fetch("http://hearer/", { method: "POST", body }),
+      outside: () => fetch(`${server}/${name}`, { method: "POST", body }),
+      outsideRequest: () => fetch(new Request(`${server}/${name}`, { method: "POST", body })),
       kv: () => KV.put(name, body),
       r2: () => R2.put(name, body),
       cache: () => caches.default.put(`http://cache.test/${name}`, new Response(body, { headers: { "cache-control": "max-age=600" } })),
@@ -356,7 +358,10 @@ export default {
     const { way, name, isFacet, ending, meanwhile } = plan;
     const [seller, hearer] = [() => env.SELLERS.getByName(name), hearerOf(env, name)];
     const life = await seller().processLife();
+    const askServer = async () => (await fetch(`${plan.server}/${name}`)).text();
     const stored = {
+      outside: askServer,
+      outsideRequest: askServer,
       kv: () => env.KV.get(name),
       r2: async () => (await env.R2.get(name))?.text(),
       cache: async () => (await caches.default.match(`http://cache.test/${name}`))?.text(),

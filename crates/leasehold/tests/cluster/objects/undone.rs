@@ -1,5 +1,11 @@
 //! No stream tells of a write that is then lost, however it leaves its object. Other output goes on.
 
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+};
+
+use axum::http::Uri;
 use leasehold_testbed::{api_result, client, expected_failure};
 use reqwest::Method;
 
@@ -8,26 +14,31 @@ use super::*;
 const ENDINGS: [&str; 4] = ["return", "abort", "throw", "violate"];
 
 async fn start() -> (Fleet, App) {
+    let script = |name| Script::new(name, include_str!("undone.js"));
+    let far = json!({"type": "durable_object_namespace", "name": "FAR_HEARERS", "class_name": "Hearer", "script_name": "far"});
     let fleet = Fleet::start(1, 1).await;
+    fleet.deploy(dated(script("far")).object("HEARERS", "Hearer")).await;
+    let script = script("undone").binding(far).object("SELLERS", "Seller").object("HEARERS", "Hearer");
+    let service = json!({"type": "service", "name": "SERVICE", "service": "undone", "entrypoint": "Service"});
+    let app = deploy_with_stores(&fleet, script.binding(service)).await;
+    (fleet, app)
+}
+
+fn dated(script: Script) -> Script {
+    script.set("compatibility_date", json!("2026-12-01"))
+}
+
+async fn deploy_with_stores(fleet: &Fleet, script: Script) -> App {
     let account = fleet.account().await;
     let create = async |path, body: Value| {
         api_result(account.request(&client(), Method::POST, path).json(&body)).await.unwrap()
     };
     let kv = create("/storage/kv/namespaces", json!({"title": "news"})).await;
     create("/r2/buckets", json!({"name": "news"})).await;
-    let script =
-        |name| Script::new(name, include_str!("undone.js")).set("compatibility_date", json!("2026-12-01"));
-    fleet.deploy(script("far").object("HEARERS", "Hearer")).await;
-    let far = json!({"type": "durable_object_namespace", "name": "FAR_HEARERS", "class_name": "Hearer", "script_name": "far"});
-    let script = script("undone")
-        .binding(far)
-        .object("SELLERS", "Seller")
-        .object("HEARERS", "Hearer")
-        .binding(json!({"type": "service", "name": "SERVICE", "service": "undone", "entrypoint": "Service"}))
+    let script = dated(script)
         .binding(json!({"type": "kv_namespace", "name": "KV", "namespace_id": kv["id"]}))
         .binding(json!({"type": "r2_bucket", "name": "R2", "bucket_name": "news"}));
-    let app = fleet.deploy(script).await;
-    (fleet, app)
+    fleet.deploy(script).await
 }
 
 /// The sale is heard of if it is saved, and only then. The process goes on, unless it may have been heard of there.
@@ -83,17 +94,62 @@ async fn a_body_or_a_result_tells_of_no_lost_write() {
     check_ways(&["body", "result", "response", "kv", "r2", "cache"]).await;
 }
 
-/// A few in a hundred leak while the process is busy, so the first rounds find one.
+/// Left to workerd's pump, about one in a hundred leaks while the process is busy.
+async fn check_while_busy(app: &App, mut plan: Value) {
+    (plan["ending"], plan["isSized"]) = ("return".into(), true.into());
+    check(app, plan.clone()).await;
+    plan["ending"] = "violate".into();
+    for _ in 0..10 {
+        futures::future::join_all((0..40).map(|_| check(app, plan.clone()))).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_to_a_binding_in_a_busy_process_tells_of_no_commit_that_fails() {
     let (_fleet, app) = start().await;
-    let plan = json!({"way": "kv", "ending": "violate", "isSized": true});
-    expected_failure("an undone write was heard of", async {
-        for _ in 0..100 {
-            futures::future::join_all((0..40).map(|_| check(&app, plan.clone()))).await;
-        }
-    })
-    .await;
+    for way in ["kv", "r2", "cache"] {
+        check_while_busy(&app, json!({"way": way})).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_to_a_server_from_a_busy_process_tells_of_no_commit_that_fails() {
+    let (fleet, app) = start().await;
+    let listener = tokio::net::TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let server = format!("http://{}", listener.local_addr().unwrap());
+    let bodies = Arc::new(Mutex::new(HashMap::<Uri, String>::new()));
+    let keep = async move |uri: Uri, body: String| {
+        let mut bodies = bodies.lock().unwrap();
+        let heard = bodies.entry(uri).or_default();
+        *heard += &body;
+        heard.clone()
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(keep)).into_future());
+    for way in ["outside", "outsideRequest"] {
+        check_while_busy(&app, json!({"way": way, "server": server})).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_that_an_object_puts_behaves_as_if_it_were_not_copied() {
+    let fleet = Fleet::start(1, 1).await;
+    let app =
+        deploy_with_stores(&fleet, Script::new("puts", include_str!("puts.js")).object("PUTTERS", "Putter"))
+            .await;
+    let expected = json!({
+        "size": 3 << 20,
+        "whole": ["ab", 1],
+        "failed": ["it broke", null],
+        "empty": ["", 0],
+        "refused": "unread",
+        "unmet": null,
+        "tooLarge": "KV PUT failed: 413 Value length of 27262976 exceeds limit of 26214400.",
+        "parts": "part",
+        "cached": [404, "zipped", true],
+        "uncached": ["it broke", null],
+        "redirected": ["", "", "a", "a", "text", "text", "blob", "blob"],
+    });
+    assert_eq!(app.post("/", vec![0; 3 << 20]).await.ok().json(), expected);
 }
 
 #[tokio::test(flavor = "multi_thread")]
