@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::FileTypeExt};
 
-use leasehold_runtime::{Exit, RunError};
+use leasehold_runtime::{Exit, RunError, Tools};
 
 use crate::bench::Bench;
 
@@ -30,7 +30,7 @@ async fn a_process_has_no_privilege_network_or_view() {
     let environment = read("environ");
     let names: Vec<_> =
         environment.split_terminator('\0').filter_map(|entry| entry.split('=').next()).collect();
-    assert_eq!(names, ["GLIBC_TUNABLES", "TZ", "LD_LIBRARY_PATH"]);
+    assert_eq!(names, ["GLIBC_TUNABLES", "TZ", "LD_LIBRARY_PATH", "LD_PRELOAD"]);
 
     for mount in read("mounts").lines() {
         let [_, path, _, options, ..] = mount.split(' ').collect::<Vec<_>>()[..] else { panic!("{mount}") };
@@ -42,6 +42,19 @@ async fn a_process_has_no_privilege_network_or_view() {
 }
 
 /// A data folder keeps its path in the sandbox.
+/// Whether it then gets them is up to the kernel.
+#[tokio::test]
+async fn a_process_of_handlers_asks_for_its_code_in_huge_pages() {
+    let aligned = Tools::new(Tools::default_cache()).aligned_workerd().await.unwrap();
+    let bench = Bench::with(|options| options.workerd = aligned).await;
+    let version = bench.deploy(bench.script(HELLO)).await;
+    assert_eq!(bench.get(version, "/").await, "hello");
+    let mappings = fs::read_to_string(format!("/proc/{}/smaps", bench.process(version).await.pid())).unwrap();
+    let is_advised =
+        |line: &str| line.starts_with("VmFlags:") && line.contains(" ex") && line.contains(" hg");
+    assert_eq!(mappings.lines().any(is_advised), fs::exists("/sys/kernel/mm/transparent_hugepage").unwrap());
+}
+
 #[tokio::test]
 async fn the_nodes_sockets_take_no_name_that_a_data_folder_might_have() {
     let bench = Bench::new().await;
