@@ -27,7 +27,7 @@ impl Switches {
             let (node, serving) = (node.clone(), switch.clone());
             leasehold_tasks::spawn(async move {
                 match node.runtimes.connect_debug_port(process).await {
-                    Ok((stream, events, buffers)) => serving.serve_callee(stream, events, buffers).await,
+                    Ok((stream, port)) => serving.serve_callee(stream, port).await,
                     Err(_) => serving.disconnect(),
                 }
                 node.switches.0.lock().remove(&process);

@@ -2,7 +2,7 @@
 //! under way goes out in the next, so a busy connection makes few system calls.
 //!
 //! Two thirds of a call's round trips only tidy up after it, and nobody waits for those. They are
-//! kept back for a moment, to travel with the next call and wake no process of their own.
+//! kept back, to travel with the next call and wake no process of their own.
 
 use std::{io, time::Duration};
 
@@ -21,13 +21,16 @@ const FULL_BYTES: usize = 1 << 20;
 /// A buffer that grew beyond this is given back after its write.
 const KEPT_BYTES: usize = 64 << 10;
 
-/// How long bytes that can wait do so.
+/// How long bytes that can wait do so. They may run a disposer, or tell that a caller has left.
 const WAIT: Duration = Duration::from_millis(4);
+/// The same for bytes that only free memory. An idle object is put to sleep up to this much later.
+const LONG_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     #[default]
     Nothing,
+    CanWaitLong,
     CanWait,
     Now,
 }
@@ -85,6 +88,10 @@ impl Outbox {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queue.lock().bytes.is_empty()
+    }
+
     pub async fn room(&self) {
         let is_full = || self.queue.lock().bytes.len() >= FULL_BYTES;
         while is_full() {
@@ -99,8 +106,10 @@ impl Outbox {
     pub async fn write_to(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
         let mut batch = BytesMut::new();
         loop {
-            self.until(Urgency::CanWait).await;
-            let _ = timeout(WAIT, self.until(Urgency::Now)).await;
+            self.until(Urgency::CanWaitLong).await;
+            if timeout(LONG_WAIT, self.until(Urgency::CanWait)).await.is_ok() {
+                let _ = timeout(WAIT, self.until(Urgency::Now)).await;
+            }
             {
                 let mut queue = self.queue.lock();
                 std::mem::swap(&mut batch, &mut queue.bytes);
@@ -154,6 +163,13 @@ mod tests {
             outbox.append(Urgency::of, |out| build::refusal(out, 2, Refusal::Exception(&Failure::LOST)));
             let (both, waited) = next_write().await;
             assert!(both > 2 * one && waited.is_zero());
+
+            let free = || outbox.append(|_| Urgency::CanWaitLong, |out| build::finish(out, 1, true));
+            free();
+            assert_eq!(next_write().await, (one, LONG_WAIT));
+            free();
+            tidy();
+            assert_eq!(next_write().await, (2 * one, WAIT));
         };
         tokio::select! {
             () = check => {}

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use leasehold_model::{catalog::Tenant, version::Version};
 use leasehold_sandbox::{Child, Manner};
 use metrics::{Counter, counter};
@@ -99,6 +100,8 @@ fn limits(tenant: &Tenant, version: &Version, role: Role) -> Limits {
     Limits { cpu: cpu_limit(tenant, version), memory_bytes }
 }
 
+type Chore = Box<dyn Fn() -> BoxFuture<'static, ()> + Send>;
+
 pub(crate) struct Life {
     pub id: ProcessId,
     pub version: Arc<Version>,
@@ -124,6 +127,7 @@ pub(crate) struct Life {
     budget_bytes: u64,
     pub objects: AtomicU32,
     pub polls_and_calls: OnceLock<Box<dyn Fn() -> (u32, u32) + Send + Sync>>,
+    pub end_answered_calls: Mutex<Option<Chore>>,
     pub alarm_signs: AtomicU64,
     /// As of its last answer to an order. Unlike `alarm_signs`, it counts alarms that threw.
     pub alarms_ended: AtomicU32,
@@ -186,6 +190,7 @@ impl Life {
             connections: Arc::default(),
             objects: 0.into(),
             polls_and_calls: OnceLock::new(),
+            end_answered_calls: Mutex::default(),
             alarm_signs: 0.into(),
             alarms_ended: 0.into(),
             is_traced: traced,

@@ -2,6 +2,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
+use futures::future::OptionFuture;
 use leasehold_model::ObjectKey;
 use serde_json::json;
 
@@ -84,6 +85,10 @@ impl Process {
             };
             json!({ "do": verb, "namespace": key.namespace, "id": key.id, "name": name })
         };
+        if orders.iter().any(|order| matches!(order, Order::Look(_))) {
+            let ended = self.life().end_answered_calls.lock().as_ref().map(|end| end());
+            OptionFuture::from(ended).await;
+        }
         let body = orders.iter().map(encode).collect::<serde_json::Value>().to_string();
         let (errors, alarms_ended): (Vec<Option<String>>, u32) = self.call("/", body.into()).await?;
         self.life().alarms_ended.fetch_max(alarms_ended, Relaxed);

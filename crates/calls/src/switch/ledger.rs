@@ -130,6 +130,11 @@ impl Ledger {
         self.0.iter().map(|page| page.questions.len() + page.exports.len() + page.embargoes.len()).sum()
     }
 
+    /// Whether all that is live is what this end has exported.
+    pub fn has_only_exports_of(&self, end: End) -> bool {
+        self.entries() == self.0[end as usize].exports.len()
+    }
+
     pub fn posting<'a>(&'a mut self, line: LineId, index: &'a mut Index, from: End) -> Posting<'a> {
         Posting { pages: &mut self.0, line, index, from }
     }

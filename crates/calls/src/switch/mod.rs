@@ -6,17 +6,19 @@
 //! [`Reception`], or the node, through [`Switch::dial`].
 
 mod bridge;
+mod course;
 mod ledger;
 mod reception;
 mod table;
 #[cfg(test)]
 mod tests;
 
-use std::{io, pin::Pin, sync::Arc};
+use std::{cell::Cell, io, pin::Pin, sync::Arc};
 
 use bytes::{Buf, BytesMut};
+use futures::{FutureExt, future::OptionFuture};
 use leasehold_annex::Held;
-use leasehold_runtime::{Buffers, EventCount, Gate};
+use leasehold_runtime::{DebugPort, EventCount, Gate};
 use parking_lot::Mutex;
 use tokio::{io::AsyncRead, net::UnixStream};
 use tokio_util::io::poll_read_buf;
@@ -55,7 +57,7 @@ impl Switch {
     /// A switch for a process's debug port.
     pub fn for_callee(translator: StubTranslator) -> Arc<Self> {
         let switch = Self::for_caller(translator);
-        switch.outbox.append(Urgency::of, |out| build::bootstrap(out, table::DEBUG_PORT));
+        switch.edit(|_, out| build::bootstrap(out, table::DEBUG_PORT));
         switch
     }
 
@@ -94,17 +96,30 @@ impl Switch {
 
     fn edit_with_bridge<T>(&self, edit: impl FnOnce(&mut Table, &mut Bridge, &mut BytesMut) -> T) -> T {
         let (table, bridge) = &mut *self.state.lock();
-        self.outbox.append(Urgency::of, |out| {
+        let is_awaited = Cell::new(false);
+        let urgency = |frames: &[u8]| match Urgency::of(frames) {
+            Urgency::CanWait if !is_awaited.get() => Urgency::CanWaitLong,
+            urgency => urgency,
+        };
+        self.outbox.append(urgency, |out| {
             let start = out.len();
             let edited = edit(table, bridge, out);
             bridge.intercept(table, out, start);
+            is_awaited.set(std::mem::take(&mut table.is_awaited));
             edited
         })
     }
 
     /// Carries a callee's lines until the connection ends.
-    pub async fn serve_callee(&self, stream: UnixStream, events: EventCount, buffers: Buffers) {
-        self.state.lock().0.buffers = buffers;
+    pub async fn serve_callee(self: &Arc<Self>, stream: UnixStream, port: DebugPort) {
+        let (switch, events) = (Arc::downgrade(self), port.events());
+        self.edit(|table, _| {
+            (table.buffers, table.events_may_end_late) = (port.buffers(), !port.is_traced())
+        });
+        port.end_answered_calls_with(move || {
+            let switch = switch.upgrade().filter(|switch| !switch.outbox.is_empty());
+            OptionFuture::from(switch.map(async |switch| switch.ping().await)).map(drop).boxed()
+        });
         self.serve(stream.into(), events, BytesMut::new(), |frames| {
             self.take(frames, |table, message, frame, out| {
                 table.receive(table.line_of(message), false, message, frame, out)

@@ -7,7 +7,10 @@ use foldhash::HashMap;
 use leasehold_runtime::{Buffers, Download, EventCount};
 use smallvec::SmallVec;
 
-use super::ledger::{End, Index, Ledger, Stray, bounce};
+use super::{
+    course::Course,
+    ledger::{End, Index, Ledger, Stray, bounce},
+};
 use crate::{
     backlog::Backlog,
     failure::Failure,
@@ -27,9 +30,20 @@ pub const DEBUG_PORT: u32 = 0;
 
 struct Entry {
     ledger: Ledger,
+    course: Course,
     inbox: Arc<Inbox>,
     /// Present if the process is the callee.
     event: Option<Event>,
+}
+
+impl Entry {
+    /// All that the caller of a plain call exports is a means to answer it.
+    fn is_over(&self) -> bool {
+        match self.course {
+            Course::Answered { by } => self.ledger.has_only_exports_of(by),
+            _ => self.ledger.entries() == 0,
+        }
+    }
 }
 
 /// The questions that start an event, by the steps in [`workerd`].
@@ -80,6 +94,10 @@ pub struct Table {
     /// For the watchdog: what starts a caller's code, and what a callee holds for its answers.
     pub events: EventCount,
     pub buffers: Buffers,
+    /// Whether an object's event may end long after its answer. A tail would show that.
+    pub events_may_end_late: bool,
+    /// Set when something is queued for a call that is not both plain and answered.
+    pub is_awaited: bool,
     lines: HashMap<LineId, Entry>,
     index: Index,
     backlog: Backlog,
@@ -104,8 +122,9 @@ impl Table {
         }
         self.last_line += 1;
         let inbox = Inbox::new(&self.backlog);
-        self.lines
-            .insert(self.last_line, Entry { ledger: Ledger::default(), inbox: inbox.clone(), event: None });
+        let entry =
+            Entry { ledger: Ledger::default(), course: Course::Unasked, inbox: inbox.clone(), event: None };
+        self.lines.insert(self.last_line, entry);
         Ok((self.last_line, inbox))
     }
 
@@ -124,6 +143,10 @@ impl Table {
         if let Some(entry) = self.lines.get_mut(&line) {
             let download = Download::default();
             entry.event = Some(Event { own, opening: Step::Expected, delivery: Step::Expected, download });
+            // The end of an entrypoint's event cancels whatever it has not given to `waitUntil`.
+            if !(self.events_may_end_late && matches!(recipient, Recipient::Object { .. })) {
+                entry.course = Course::Watched;
+            }
         }
         Ok((line, inbox))
     }
@@ -166,6 +189,7 @@ impl Table {
         if message != *original {
             message.rewrite(frame)?;
         }
+        entry.course.follow(End::Process, &message, frame);
         if let (Message::Call(call), Some(event)) = (&message, &mut entry.event)
             && call.method == workerd::BODY_WRITE
         {
@@ -241,6 +265,8 @@ impl Table {
             if matches!(&message, Message::Call(call) if workerd::starts_code(call.method)) {
                 self.events.add();
             }
+            entry.course.follow(End::Far, &original, frame);
+            self.is_awaited |= !entry.course.is_answered();
             message.rewrite(frame)?;
             out.extend_from_slice(frame);
         }
@@ -248,15 +274,16 @@ impl Table {
     }
 
     fn close_if_due(&mut self, line: LineId, out: &mut BytesMut) {
-        match self.lines.get(&line).map(|entry| entry.ledger.entries()) {
-            Some(0) => self.close(line, &Failure::LOST, out),
-            Some(MAX_ENTRIES..) => self.close(line, &Failure::BACKLOG, out),
+        match self.lines.get(&line) {
+            Some(entry) if entry.is_over() => self.close(line, &Failure::LOST, out),
+            Some(entry) if entry.ledger.entries() >= MAX_ENTRIES => self.close(line, &Failure::BACKLOG, out),
             _ => {}
         }
     }
 
     pub fn close(&mut self, line: LineId, failure: &Failure, out: &mut BytesMut) {
         let Some(entry) = self.lines.remove(&line) else { return };
+        self.is_awaited |= !entry.course.is_answered();
         entry.ledger.close(line, &mut self.index, failure, out);
         for question in entry.event.into_iter().flat_map(|event| event.own).rev() {
             build::finish(out, question, true);

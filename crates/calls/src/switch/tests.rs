@@ -13,6 +13,7 @@ use crate::{
     wire::{
         Cap, Frames, Message,
         build::{self, Pipelined, Refusal},
+        values,
         workerd::{self, Recipient},
     },
 };
@@ -158,6 +159,50 @@ fn a_line_ends_by_itself_once_nothing_on_it_is_live() {
     }
     assert!(!callee.0.is_empty());
     callee.receive(frame(|out| build::release(out, export.value, 1)));
+    assert!(callee.0.is_empty());
+}
+
+#[test]
+fn only_the_end_of_a_plain_and_answered_call_to_an_object_can_wait_long() {
+    let object = Recipient::Object { class: "Room", id: ObjectId([7; 32]) };
+    let entrypoint = Recipient::Entrypoint { name: None, props: None };
+    // Whether it is tailed, a stub that is passed, and whether the result has a disposer, if there is a result.
+    for (recipient, is_traced, stub, has_disposer, is_awaited) in [
+        (object, false, None, Some(false), false),
+        (object, false, None, Some(true), true),
+        (object, false, None, None, true),
+        (object, false, Some(&b"token"[..]), Some(false), true),
+        (object, true, None, Some(false), true),
+        (entrypoint, false, None, Some(false), true),
+    ] {
+        let mut callee = Callee::default();
+        callee.0.events_may_end_late = !is_traced;
+        let (line, _) = callee.0.open_event(recipient, None, &mut BytesMut::new()).unwrap();
+        let asked = callee.send(line, values::question("method", stub));
+        callee.receive(frame(|out| build::empty_result(out, question(&asked[0]))));
+        callee.0.is_awaited = false;
+        if let Some(has_disposer) = has_disposer {
+            callee.receive(frame(|out| {
+                let (mut answer, results) = build::result(out, question(&asked[1]));
+                let [_value] = answer.structure(results, &[has_disposer.into()]);
+            }));
+        } else {
+            callee.close(line);
+        }
+        assert!(callee.0.is_empty());
+        assert_eq!(callee.0.is_awaited, is_awaited, "{is_traced} {stub:?} {has_disposer:?}");
+    }
+}
+
+/// Otherwise a move would wait for it, and it would come to count as a socket.
+#[test]
+fn a_plain_call_is_over_before_its_process_hears_so() {
+    let mut callee = Callee::default();
+    callee.0.events_may_end_late = true;
+    let (_, _, asked) = callee.start();
+    for asked in &asked {
+        callee.receive(frame(|out| build::empty_result(out, question(asked))));
+    }
     assert!(callee.0.is_empty());
 }
 

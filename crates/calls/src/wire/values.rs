@@ -71,6 +71,16 @@ fn value(frame: &[u8]) -> Option<Struct<'_>> {
     }
 }
 
+/// Whether an RPC's arguments, or its outcome, hold no stub, stream or disposer.
+pub fn is_only_data(frame: &[u8]) -> bool {
+    let has_disposer = || {
+        let answer = Struct::root(frame).filter(|root| root.u16(0) == tag::RETURN)?.child(0)?;
+        Some(answer.u16(6) == 0 && answer.child(0)?.child(0)?.bit(0))
+    };
+    let mut externals = value(frame).and_then(|value| value.children(1)).into_iter().flatten();
+    externals.next().is_none() && has_disposer() != Some(true)
+}
+
 /// Each token in a frame, with the position of the pointer to it.
 fn tokens_in(frame: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
     let externals = value(frame).and_then(|value| value.children(1)).into_iter().flatten().flatten();
