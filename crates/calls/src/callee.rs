@@ -7,7 +7,7 @@ use std::{
 };
 
 use leasehold_member::Miss;
-use leasehold_model::Epoch;
+use leasehold_model::{Epoch, Format};
 use leasehold_objects::{Caller, Refusal, Visit};
 use parking_lot::Mutex;
 use tokio::{
@@ -18,6 +18,7 @@ use tokio::{
 use crate::{
     CallsNode,
     caller::still_wanted,
+    credit::{Debt, Debtor},
     failure::{Failure, Severity},
     line::{Line, Progress, Verdict},
     trunk::{ObjectCall, Trunk},
@@ -31,16 +32,27 @@ const LINGER: Duration = Duration::from_millis(500);
 /// Serves the calls of one peer.
 pub async fn serve(node: Arc<CallsNode>, stream: impl AsyncRead + AsyncWrite) {
     let trunk = Trunk::new(node.backlogs.clone());
-    let arrive =
-        |line, epoch, call| leasehold_tasks::spawn(answer(node.clone(), trunk.clone(), line, epoch, call));
+    let debtor = Debtor::new(node.debtors.clone());
+    let arrive = |line, epoch, call| {
+        let tenant = node.tenant_of(&call).filter(|_| node.member.format() >= Format::V0_4);
+        let debt = tenant.map(|tenant| debtor.arrive(tenant, |credit| trunk.give_credit(tenant, credit)));
+        leasehold_tasks::spawn(answer(node.clone(), trunk.clone(), line, epoch, call, debt));
+    };
     if let Err(error) = trunk.serve(stream, Some(&arrive)).await {
         tracing::debug!(%error, "lost the connection for calls from a peer");
     }
 }
 
-async fn answer(node: Arc<CallsNode>, trunk: Arc<Trunk>, line: Line, epoch: Epoch, call: ObjectCall) {
+async fn answer(
+    node: Arc<CallsNode>,
+    trunk: Arc<Trunk>,
+    line: Line,
+    epoch: Epoch,
+    call: ObjectCall,
+    debt: Option<Debt>,
+) {
     let started = async {
-        let call = call;
+        let (call, _debt) = (call, debt);
         let first = line.receive().await.map_err(Miss::Failed)?;
         node.member.hosting(call.shard, epoch).await?;
         start(&node, &call, &line, &first.frames).await

@@ -15,13 +15,14 @@ use std::{
 
 use bytes::{Buf, BufMut, BytesMut};
 use foldhash::HashMap;
-use leasehold_model::{Epoch, Kind, NamespaceId, ObjectId, ObjectKey, ShardId};
+use leasehold_model::{Epoch, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, TenantId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use crate::{
     backlog::Backlogs,
+    credit::Credits,
     failure::Failure,
     line::{Carrier, Inbox, Line, LineId, Progress, Verdict},
     outbox::{Outbox, Urgency},
@@ -73,9 +74,12 @@ enum Record<Call> {
     NotHere(LineId, Epoch),
     Frames(LineId),
     Close(LineId, Option<Failure>),
+    /// A tenant, and its [credit](crate::credit) from now on. Sent from format 3.
+    Credit([u8; 16], u16),
 }
 
 pub struct Trunk {
+    pub credits: Credits,
     lines: Mutex<Lines>,
     outbox: Outbox,
     backlogs: Arc<Backlogs>,
@@ -92,6 +96,7 @@ struct Lines {
 impl Trunk {
     pub fn new(backlogs: Arc<Backlogs>) -> Arc<Self> {
         Arc::new(Self {
+            credits: Credits::default(),
             lines: Mutex::default(),
             outbox: Outbox::default(),
             backlogs,
@@ -114,6 +119,15 @@ impl Trunk {
         }
     }
 
+    pub fn give_credit(&self, tenant: TenantId, credit: u16) {
+        self.write(&Record::Credit(tenant.0, credit), &[]);
+    }
+
+    /// Whether the peer has sent nothing for a whole beat.
+    pub fn is_silent(&self) -> bool {
+        self.silent_beats.load(Relaxed) > 1
+    }
+
     fn add(self: &Arc<Self>, id: Option<LineId>, call: &ObjectCall) -> Option<Line> {
         let inbox = Inbox::new(&self.backlogs.of_namespace(call.key().namespace));
         let mut lines = self.lines.lock();
@@ -129,7 +143,7 @@ impl Trunk {
     fn write(&self, record: &Record<&ObjectCall>, frames: &[u8]) {
         let urgency = match record {
             Record::Frames(_) => Urgency::of(frames),
-            Record::Close(_, None) => Urgency::CanWait,
+            Record::Close(_, None) | Record::Credit(..) => Urgency::CanWait,
             _ => Urgency::Now,
         };
         self.outbox.append(
@@ -233,6 +247,7 @@ impl Trunk {
             }
             Record::Accepted(line) => decide(line, Verdict::Accepted),
             Record::NotHere(line, epoch) => decide(line, Verdict::NotHere(epoch)),
+            Record::Credit(tenant, credit) => self.credits.set(TenantId(tenant), credit),
             Record::Frames(line) => push(line),
             Record::Close(line, failure) => drop(self.end(line, failure.unwrap_or(Failure::LOST))),
         }

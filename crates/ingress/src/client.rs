@@ -12,9 +12,7 @@ use http::{
 use ipnet::IpNet;
 use leasehold_model::catalog::MAX_HOST_BYTES;
 
-use crate::{
-    Connection, Locator, admission::Fingerprint, cf, location::is_location_header, refusal::Refusal,
-};
+use crate::{Connection, Locator, cf, location::is_location_header, refusal::Refusal};
 
 pub(crate) const RAY: HeaderName = HeaderName::from_static("cf-ray");
 const CONNECTING_IP: HeaderName = HeaderName::from_static("cf-connecting-ip");
@@ -125,13 +123,6 @@ impl ClientIdentifier {
         headers.insert(VISITOR, HeaderValue::from_static(visitor));
         headers.insert(FORWARDED_PROTO, HeaderValue::from_static(proto));
         Ok(())
-    }
-
-    /// Does just enough of [`Self::introduce`] for the request to be matched to its function, and refused.
-    pub fn glance(&self, connection: Connection, request: &mut Request<Body>) -> Option<Fingerprint> {
-        absolutize(request, Scheme::HTTP)?;
-        let client = self.client_address(connection.peer, request.headers());
-        Some(Fingerprint::new(client.to_string().as_bytes(), request.uri()))
     }
 
     fn trusts(&self, address: IpAddr) -> bool {

@@ -11,7 +11,6 @@ use leasehold_control::Node;
 
 use crate::{
     Ingress,
-    admission::Fingerprint,
     homes::{Rate, detours},
     listener::Place,
     refusal::Refusal,
@@ -36,7 +35,7 @@ impl Ingress {
                 return Box::pin(self.forwarder.send(&self.member, &node, &target, request)).await;
             }
             if !self.runtimes.is_warm(target.version)
-                && let Some(home) = Box::pin(self.find_process(&target, rate)).await
+                && let Some(home) = Box::pin(self.find_process(&target, rate)).await?
             {
                 return Box::pin(self.forwarder.send(&self.member, &home, &target, request)).await;
             }
@@ -45,13 +44,17 @@ impl Ingress {
     }
 
     /// Another node for a request, if this one shouldn't start its function.
-    async fn find_process(&self, target: &Target, rate: Rate) -> Option<Arc<Node>> {
-        for node in self.homes.elsewhere(&self.member, target, rate, &self.runtimes) {
+    async fn find_process(&self, target: &Target, rate: Rate) -> Result<Option<Arc<Node>>, Refusal> {
+        let nodes = self.homes.elsewhere(&self.member, target, rate, &self.runtimes);
+        if !nodes.is_empty() {
+            self.admission.before_forwarding(target.function)?;
+        }
+        for node in nodes {
             if self.forwarder.offer(&self.member, &node.address, target).await {
-                return Some(node);
+                return Ok(Some(node));
             }
         }
-        None
+        Ok(None)
     }
 
     /// Another node for a request, if this one has lost a cut and that one can still reach every owner.
@@ -74,7 +77,6 @@ impl Ingress {
         &Target { ref tenant, function, version, depth }: &Target,
         request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
-        let fingerprint = Fingerprint::of(&request);
         let run = pin!(async {
             let code = self.runtimes.versions().get(version).await.map_err(|error| {
                 tracing::warn!(%version, %error, "could not load a function's code");
@@ -92,10 +94,9 @@ impl Ingress {
                 },
             })
         });
-        let admitted = self.admission.admit(tenant, function, fingerprint, run);
-        match self.runtimes.replacement(function, version).filter(|_| depth == 0) {
-            Some(start) => Box::pin(self.admission.lobby().after(start, tenant, Box::pin(admitted))).await,
-            None => admitted.await,
+        if let Some(start) = self.runtimes.replacement(function, version).filter(|_| depth == 0) {
+            Box::pin(self.admission.wait_for(start)).await;
         }
+        self.admission.admit(tenant, function, run).await
     }
 }

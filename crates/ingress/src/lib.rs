@@ -47,7 +47,7 @@ use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
 use crate::{
-    admission::{Admission, Fingerprint},
+    admission::Admission,
     client::{ClientIdentifier, RAY, is_local},
     encoding::Accepted,
     forward::Forwarder,
@@ -135,19 +135,6 @@ impl Ingress {
             }
             let mark = hops_left.and_then(|_| marked_depth(request.headers()));
             let is_developer = self.is_dev && is_local(connection, request.headers());
-            if self.admission.is_shedding()
-                && let Some(fingerprint) = self.identifier.glance(connection, &mut request)
-                && let Ok(Destination::Function(target)) = resolve(
-                    &self.member.catalog(),
-                    &self.base_domain,
-                    is_developer,
-                    request.uri(),
-                    request.headers(),
-                )
-            {
-                tenant = Some(target.tenant);
-                self.admission.check(target.function, fingerprint)?;
-            }
             self.identifier.introduce(connection, ray.clone(), &mut request)?;
             let (url, headers) = (request.uri(), request.headers());
             let find = || resolve(&self.member.catalog(), &self.base_domain, is_developer, url, headers);
@@ -164,8 +151,7 @@ impl Ingress {
                         return Err(Refusal::Loop);
                     }
                     (tenant, function) = (Some(target.tenant.clone()), Some(target.function));
-                    let fingerprint = Fingerprint::of(&request);
-                    self.admission.settle(target.function, fingerprint, self.dispatch(target, request).await)
+                    self.admission.settle(target.function, self.dispatch(target, request).await)
                 }
                 Destination::Origin(id, origin) => {
                     tenant = self.member.catalog().tenant(id).cloned();

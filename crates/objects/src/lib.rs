@@ -15,15 +15,13 @@
 //! | `intake` | Every whole commit of a granted object reaches storage, in order |
 //! | `gate` | Nothing that follows a commit leaves the node before that commit is saved |
 //! | `host` | A process is reaped and its ring drained before its objects run elsewhere |
-//! | `admission` | An object's queue of calls is bounded |
-//! | `pace` | That queue stands in the node, which drops the calls that nobody waits for |
+//! | `pace` | A busy object's queue stands in the node, which drops the calls that nobody waits for |
 //! | `room` | Objects stay within the memory budget |
 //! | `thinning` | A move holds calls only while the objects in use leave |
 //! | `doors` | A move doesn't begin while its objects wait on each other |
 //! | `suspects` | An alarm that ends its process is given up, and its neighbours' alarms are not |
 //! | `follow` | Deploys, due alarms and failovers take effect with no call to prompt them |
 
-mod admission;
 mod disk_shares;
 mod doors;
 mod follow;

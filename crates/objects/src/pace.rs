@@ -6,11 +6,12 @@
 //! have *started*: calls that wait for the store, a timer or each other never keep another out.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
-use tokio::{sync::Mutex, time::Instant};
+use leasehold_turns::{Queue, SHORT_WAIT, Turn};
+use tokio::time::Instant;
 
 use crate::Caller;
 
@@ -22,75 +23,59 @@ const BATCH_TIME: Duration = Duration::from_millis(100);
 /// A burst of calls is served whole while their callers stay. This is in the process's CPU time, since
 /// one that only lacks a core is not overloaded by its calls.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
-/// Once several have left, a call that has waited this long would probably finish too late for its own.
-const SHORT_WAIT: Duration = Duration::from_millis(500);
-const SEVERAL: u32 = 4;
-/// The short wait holds until the object has caught up, or no call has been dropped for this long.
-const REMEMBERED: Duration = Duration::from_secs(5);
+const MOST_IN_FLIGHT: usize = 1024;
 
-#[derive(Default)]
+/// A call's part of the number that its object may have in flight.
+pub type Flight = Turn<(), Caller>;
+
+/// The queue has one turn, and only the call that has it reads the counts.
 pub struct Pace {
-    state: Mutex<State>,
-    has_caught_up: AtomicBool,
+    queue: Queue<(), Caller>,
+    batch: AtomicUsize,
+    given: AtomicUsize,
 }
 
-struct State {
-    batch: usize,
-    given: usize,
-    callers_lost: u32,
-    last_dropped: Instant,
-}
-
-impl Default for State {
+impl Default for Pace {
     fn default() -> Self {
-        Self { batch: LEAST_BATCH, given: 0, callers_lost: 0, last_dropped: Instant::now() }
+        Self { queue: Queue::new(1), batch: LEAST_BATCH.into(), given: 0.into() }
     }
 }
 
 impl Pace {
-    /// The object has no call in flight. Its next crowd owes nothing to the callers of the last, or to their calls' cost.
+    /// The object has no call in flight. Its next crowd owes nothing to the cost of the last one's calls.
     pub fn catch_up(&self) {
-        self.has_caught_up.store(true, Relaxed);
+        self.batch.store(LEAST_BATCH, Relaxed);
+        self.given.store(0, Relaxed);
     }
 
-    /// Waits for a call's turn, and says whether to start it.
-    ///
-    /// Only outside callers show how patient callers are. Objects also leave in crowds when their process ends.
+    /// Waits for a call's turn. `None` if it must not start.
     pub async fn admit(
         &self,
         caller: Caller,
         ping: impl Future<Output = ()>,
-        has_left: impl FnOnce() -> bool,
+        has_left: impl Fn() -> bool,
         cpu_time: impl Fn() -> Duration,
-    ) -> bool {
+    ) -> Option<Flight> {
         let (arrived, cpu_before) = (Instant::now(), cpu_time());
-        let mut state = self.state.lock().await;
-        if self.has_caught_up.swap(false, Relaxed) {
-            *state = State::default();
-        }
-        if state.given >= state.batch {
+        // Only outside callers show how patient callers are. Objects also leave in crowds when their process ends.
+        let is_too_late = |waited| {
+            caller == Caller::Outside && has_left()
+                || waited > LONGEST_WAIT && cpu_time().saturating_sub(cpu_before) > LONGEST_WAIT
+        };
+        let mut turn = self.queue.enter(((), caller), MOST_IN_FLIGHT, is_too_late).await?;
+        let batch = self.batch.load(Relaxed);
+        if self.given.load(Relaxed) >= batch {
             let sent = Instant::now();
             ping.await;
             let scale = BATCH_TIME.div_duration_f64(sent.elapsed()).min(2.0);
-            state.batch = ((state.batch as f64 * scale) as usize).clamp(LEAST_BATCH, MOST_BATCH);
-            state.given = 0;
-        }
-        if state.last_dropped.elapsed() > REMEMBERED {
-            state.callers_lost = 0;
+            self.batch.store(((batch as f64 * scale) as usize).clamp(LEAST_BATCH, MOST_BATCH), Relaxed);
+            self.given.store(0, Relaxed);
         }
         let waited = arrived.elapsed();
-        if waited > SHORT_WAIT {
-            let has_left = has_left();
-            state.callers_lost =
-                state.callers_lost.saturating_add((has_left && caller == Caller::Outside).into());
-            let is_too_late = waited > LONGEST_WAIT && cpu_time().saturating_sub(cpu_before) > LONGEST_WAIT;
-            if has_left || state.callers_lost >= SEVERAL || is_too_late {
-                state.last_dropped = Instant::now();
-                return false;
-            }
-        }
-        state.given += 1;
-        true
+        let starts = waited <= SHORT_WAIT || !(has_left() || is_too_late(waited));
+        self.given.fetch_add(starts.into(), Relaxed);
+        turn.step_aside();
+        starts.then_some(turn)
     }
 }
 
@@ -109,8 +94,8 @@ mod tests {
             let deadline = Instant::now() + patience;
             let backlog_end = || *clear_at.lock();
             let ping = async { sleep_until(backlog_end()).await };
-            pace.admit(Caller::Outside, ping, || Instant::now() > deadline, Duration::default).await.then(
-                || {
+            pace.admit(Caller::Outside, ping, || Instant::now() > deadline, Duration::default).await.map(
+                |_| {
                     let mut clear_at = clear_at.lock();
                     *clear_at = Instant::now().max(*clear_at) + Duration::from_millis(10);
                     *clear_at <= deadline
@@ -132,7 +117,7 @@ mod tests {
         let call = |number| {
             pace.admit(Caller::Object, sleep(SHORT_WAIT * 2), move || number < 100, Duration::default)
         };
-        let started = join_all((0..120).map(call)).await;
+        let started = Vec::from_iter(join_all((0..120).map(call)).await.iter().map(Option::is_some));
         assert_eq!(started, [&[true; LEAST_BATCH][..], &[false; 100 - LEAST_BATCH], &[true; 20]].concat());
     }
 
@@ -143,7 +128,7 @@ mod tests {
             let call =
                 |_| pace.admit(Caller::Outside, sleep(SHORT_WAIT * 2), move || have_left, Duration::default);
             let started = join_all((0..40).map(call)).await;
-            assert_eq!(started.contains(&false), have_left);
+            assert_eq!(started.iter().any(Option::is_none), have_left);
             pace.catch_up();
         }
     }
@@ -154,7 +139,7 @@ mod tests {
             let (pace, start) = (Pace::default(), Instant::now());
             let cpu_time = || start.elapsed().mul_f64(cpu_share);
             let call = |_| pace.admit(Caller::Outside, sleep(LONGEST_WAIT * 2), || false, cpu_time);
-            assert_eq!(join_all((0..=LEAST_BATCH).map(call)).await[LEAST_BATCH], is_started);
+            assert_eq!(join_all((0..=LEAST_BATCH).map(call)).await[LEAST_BATCH].is_some(), is_started);
         }
     }
 

@@ -1,21 +1,12 @@
-//! Sheds excess load at the door, where a refusal costs least.
+//! Sheds excess load at the door, before any handler runs.
 //!
-//! | Module | Where | Decides |
-//! | --- | --- | --- |
-//! | `lobby` | On the node that runs a request | When those that met a deploy come to the door |
-//! | `pressure` | The same | How many run at once, and how long the rest may wait |
-//! | `turns`, `queue` | The same | Whose request is next |
-//! | `throttle` | Where it came in | Whether it is worth sending on, and when a refused client should return |
+//! Requests take [turns](leasehold_turns) on the node that runs them. Many at once are no sign of overload: they may be
+//! waiting on a slow upstream, or on objects that are failing over. So there are few turns only while the node's processors
+//! are full. The node is one process among its runtimes, and with more inside them it could not read requests fast enough to refuse them.
 
-mod lobby;
-mod pressure;
-mod queue;
-mod retries;
 mod throttle;
-mod turns;
 
 use std::{
-    collections::HashMap,
     num::NonZero,
     sync::{
         Arc,
@@ -27,136 +18,106 @@ use std::{
 use axum::response::Response;
 use leasehold_model::{FunctionId, TenantId, catalog::Tenant};
 use leasehold_runtime::Runtimes;
-use lobby::Lobby;
+use leasehold_turns::{MOST_WAITING, Queue};
 use parking_lot::Mutex;
-use pressure::TICK;
-pub(crate) use retries::Fingerprint;
-use retries::Retries;
 use throttle::Throttle;
-use tokio::{sync::oneshot, time::timeout};
-use turns::{Key, Turns};
+use tokio::sync::Semaphore;
 
 use crate::{processors::Processors, refusal::Refusal, unsent::Unsent};
 
+const TICK: Duration = Duration::from_millis(100);
+/// For each core: the turns while the processors stay full, and while they have long been free.
+const LEAST_TURNS: usize = 24;
+const USUAL_TURNS: usize = 96;
+/// How long a slow request keeps its turn. `turns / hold` requests a second get in however slow they are,
+/// so the hold is longer when slowness is likely to be overload.
+const HOLD: Duration = Duration::from_millis(250);
+const HOLD_WHEN_FULL: Duration = Duration::from_secs(1);
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
+
 /// The node that the request came in at decides how long its client should stay away.
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_seconds: 1 };
+const NOT_FORWARDED: Refusal = Refusal::Overloaded { retry_seconds: 0 };
 
 type Answer = Result<Response, Refusal>;
 
-struct State {
-    turns: Turns<oneshot::Sender<()>>,
-    throttle: Throttle,
-    /// Requests that have a turn or once had one, and whose answer has not ended.
-    in_progress: HashMap<TenantId, u32>,
-    retries: Retries,
-}
-
 struct Shared {
-    state: Mutex<State>,
+    queue: Queue<TenantId, FunctionId>,
+    are_processors_full: AtomicBool,
+    throttle: Mutex<Throttle>,
+    /// Whether the throttle knows of any function.
     is_shedding: AtomicBool,
-    lobby: Lobby,
+    /// For requests that wait for a deploy's new process.
+    room_to_wait: Semaphore,
 }
 
 pub(crate) struct Admission(Arc<Shared>);
 
-/// A request's place among the running requests, or its claim to one.
-struct Turn<'a> {
-    state: &'a Mutex<State>,
-    key: Key,
-    awaited: Option<oneshot::Receiver<()>>,
-}
-
-/// A request until its end. One that ends with no answer may come back.
-struct Attempt<'a> {
-    state: &'a Mutex<State>,
-    key: Key,
-    request: Fingerprint,
-    took: Option<Duration>,
-}
-
-/// A request's place within its tenant's limit.
-struct Counted(Arc<Shared>, TenantId);
-
-impl State {
-    fn promote(&mut self) {
-        while let Some((key, waiter)) = self.turns.promote() {
-            if waiter.send(()).is_err() {
-                self.turns.leave(key);
-            }
-        }
-    }
-}
-
-impl Shared {
-    fn tick(&self, are_processors_full: bool) {
-        let state = &mut *self.state.lock();
-        state.turns.tick(are_processors_full);
-        state.promote();
-        state.throttle.tick();
-        state.retries.tick();
-        self.is_shedding.store(state.throttle.is_in_use(), Relaxed);
+fn next_turns(turns: usize, cores: usize, are_processors_full: bool, running: usize) -> usize {
+    match are_processors_full {
+        true => (turns * 3 / 4).max(LEAST_TURNS * cores),
+        false => (turns * 3 / 2).min((USUAL_TURNS * cores).max(2 * running)),
     }
 }
 
 impl Admission {
     pub fn start(runtimes: Runtimes) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let state = State {
-            turns: Turns::new(cores),
-            throttle: Throttle::new(cores),
-            in_progress: HashMap::new(),
-            retries: Retries::default(),
-        };
-        let shared =
-            Arc::new(Shared { state: state.into(), is_shedding: false.into(), lobby: Lobby::default() });
+        let mut turns = USUAL_TURNS * cores;
+        let shared = Arc::new(Shared {
+            queue: Queue::new(turns),
+            are_processors_full: false.into(),
+            throttle: Mutex::default(),
+            is_shedding: false.into(),
+            room_to_wait: Semaphore::new(2 * MOST_WAITING),
+        });
         let watched = Arc::downgrade(&shared);
         // A thread of its own, so that it keeps time when the tasks are behind.
         std::thread::spawn(move || {
             let mut processors = Processors::now();
             while let Some(shared) = watched.upgrade() {
-                let idle = shared.state.lock().turns.is_idle();
-                shared.tick(!idle && processors.were_full(Processors::now(), || runtimes.busy_cores()));
-                runtimes.set_overloaded(shared.state.lock().throttle.has_crowd());
+                let Shared { queue, throttle, .. } = &*shared;
+                let are_full =
+                    !queue.is_idle() && processors.were_full(Processors::now(), || runtimes.busy_cores());
+                shared.are_processors_full.store(are_full, Relaxed);
+                turns = next_turns(turns, cores, are_full, queue.running());
+                queue.set_turns(turns);
+                let mut throttle = throttle.lock();
+                throttle.tick();
+                shared.is_shedding.store(throttle.is_in_use(), Relaxed);
+                runtimes.set_overloaded(throttle.has_crowd());
+                drop(throttle);
                 std::thread::sleep(TICK);
             }
         });
         Self(shared)
     }
 
-    pub fn lobby(&self) -> &Lobby {
-        &self.0.lobby
+    /// Refuses to send a request on to another node, if it would probably be refused there.
+    pub fn before_forwarding(&self, function: FunctionId) -> Result<(), Refusal> {
+        let passes = !self.0.is_shedding.load(Relaxed) || self.0.throttle.lock().pass(function);
+        passes.then_some(()).ok_or(NOT_FORWARDED)
     }
 
-    /// Whether [`Self::check`] is worth its cost.
-    pub fn is_shedding(&self) -> bool {
-        self.0.is_shedding.load(Relaxed)
-    }
-
-    /// Refuses a client's request before any work is done on it, if it would probably be refused later.
-    pub fn check(&self, function: FunctionId, request: Fingerprint) -> Result<(), Refusal> {
-        let State { throttle, retries, .. } = &mut *self.0.state.lock();
-        throttle.pass(function, || retries.since(request).is_some()).map_err(|retry_seconds| {
-            retries.failed(request);
-            Refusal::Overloaded { retry_seconds }
-        })
-    }
-
-    /// Learns from the answer to a client's request, wherever that ran.
-    pub fn settle(&self, function: FunctionId, request: Fingerprint, answer: Answer) -> Answer {
-        if let Err(Refusal::Overloaded { .. }) = answer {
-            let mut state = self.0.state.lock();
-            state.retries.failed(request);
+    /// Learns from the answer to a client's request, wherever that ran, and says when a refused client should return.
+    pub fn settle(&self, function: FunctionId, answer: Answer) -> Answer {
+        if let Err(refusal @ Refusal::Overloaded { .. }) = answer {
+            let mut throttle = self.0.throttle.lock();
             self.0.is_shedding.store(true, Relaxed);
-            return Err(Refusal::Overloaded { retry_seconds: state.throttle.refused(function) });
+            let longest = throttle.refused(function, refusal != NOT_FORWARDED);
+            return Err(Refusal::Overloaded { retry_seconds: rand::random_range(longest / 2 + 1..=longest) });
         }
-        if self.is_shedding() {
-            let mut state = self.0.state.lock();
-            state.throttle.answered(function);
-            if is_answered(&answer) {
-                state.retries.answered(request);
-            }
+        if self.0.is_shedding.load(Relaxed) {
+            self.0.throttle.lock().answered(function);
         }
         answer
+    }
+
+    /// Waits for the process of a function's new version. With a turn, requests would use up their tenant's limit meanwhile.
+    pub async fn wait_for(&self, start: impl Future<Output = ()>) {
+        if let Ok(_room) = self.0.room_to_wait.try_acquire() {
+            start.await;
+        }
     }
 
     /// Runs `work` when it is the request's turn, or refuses without having started it.
@@ -164,83 +125,31 @@ impl Admission {
         &self,
         tenant: &Tenant,
         function: FunctionId,
-        request: Fingerprint,
-        mut work: impl Future<Output = Answer> + Unpin,
+        work: impl Future<Output = Answer> + Unpin,
     ) -> Answer {
-        let (state, key) = (&self.0.state, (tenant.id, function));
-        let mut attempt = Attempt { state, key, request, took: None };
-        let (mut turn, hold) = self.arrive(key, request);
-        if let Some(awaited) = &mut turn.awaited {
-            awaited.await.or(Err(OVERLOADED))?;
-            turn.awaited = None;
-        }
-        let (counted, turn) = match self.count(tenant) {
-            Some(counted) => (counted, Some(turn)),
-            None => {
-                drop(turn);
-                (self.0.lobby.place(tenant, || self.count(tenant)).await.ok_or(OVERLOADED)?, None)
-            }
-        };
+        let (key, limit) = ((tenant.id, function), tenant.limits.concurrent_requests as usize);
+        let mut turn =
+            self.0.queue.enter(key, limit, |waited| waited > LONGEST_WAIT).await.ok_or(OVERLOADED)?;
+        let hold = if self.0.are_processors_full.load(Relaxed) { HOLD_WHEN_FULL } else { HOLD };
         let start = Instant::now();
-        let early = timeout(hold, &mut work).await;
-        drop(turn);
-        let answer = match early {
-            Ok(answer) => answer,
-            Err(_) => work.await,
-        };
-        attempt.took = is_answered(&answer).then(|| start.elapsed());
+        let response = turn.during(hold, work).await?;
+        if !response.status().is_server_error() {
+            turn.took(start.elapsed());
+        }
         // A streamed answer holds its process's connection until its end.
-        answer.map(|response| response.map(|body| Unsent::track(body, Arc::new(counted))))
-    }
-
-    fn arrive(&self, key: Key, request: Fingerprint) -> (Turn<'_>, Duration) {
-        let State { turns, retries, .. } = &mut *self.0.state.lock();
-        let mut awaited = None;
-        let hold = turns.arrive(key, || {
-            let (waiter, turn) = oneshot::channel();
-            awaited = Some(turn);
-            (retries.since(request), waiter)
-        });
-        (Turn { state: &self.0.state, key, awaited }, hold)
-    }
-
-    fn count(&self, tenant: &Tenant) -> Option<Counted> {
-        let mut state = self.0.state.lock();
-        let in_progress = state.in_progress.entry(tenant.id).or_default();
-        if *in_progress >= tenant.limits.concurrent_requests {
-            return None;
-        }
-        *in_progress += 1;
-        Some(Counted(self.0.clone(), tenant.id))
+        Ok(response.map(|body| Unsent::track(body, Arc::new(turn))))
     }
 }
 
-fn is_answered(answer: &Answer) -> bool {
-    answer.as_ref().is_ok_and(|response| !response.status().is_server_error())
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        let mut state = self.state.lock();
-        // Turns are handed out under the same lock, so this one has come already or never will.
-        if self.awaited.take().is_none_or(|mut awaited| awaited.try_recv().is_ok()) {
-            state.turns.leave(self.key);
-            state.promote();
-        }
-    }
-}
-
-impl Drop for Counted {
-    fn drop(&mut self) {
-        self.0.state.lock().in_progress.entry(self.1).and_modify(|in_progress| *in_progress -= 1);
-    }
-}
-
-impl Drop for Attempt<'_> {
-    fn drop(&mut self) {
-        let mut state = self.state.lock();
-        let Some(took) = self.took else { return state.retries.failed(self.request) };
-        state.retries.answered(self.request);
-        state.turns.answered(self.key, took);
+    #[test]
+    fn turns_are_few_only_while_the_processors_are_full() {
+        let after_a_second = |turns, are_full| (0..10).fold(turns, |it, _| next_turns(it, 4, are_full, it));
+        assert_eq!(after_a_second(4 * USUAL_TURNS, true), 4 * LEAST_TURNS);
+        assert!(after_a_second(4 * LEAST_TURNS, false) > 5000);
+        assert_eq!(next_turns(5000, 4, false, 0), 4 * USUAL_TURNS);
     }
 }

@@ -1,112 +1,85 @@
-//! Refuses a request where it comes in, if the place that would run it has been refusing its function's.
+//! What the node that a request comes in at does about a function whose requests are being refused.
 //!
-//! A refusal there costs a wait, and usually a hop, on a node that has no time for either. So such a function
-//! may have only as many requests under way from here as are being served, and a few more to find new room.
+//! A refusal on another node costs a hop there, and that node has no time for it. So such a function may have only
+//! as many requests forwarded from here as are being served, and a few more to find new room.
 //!
-//! Every refused client comes back. Each is told to come after those before it, at a pace that leaves room
-//! for new requests. So a crowd is refused about once, and doesn't keep the node full after its spike.
+//! Every refused client comes back. It is kept away for longer the larger the excess, but never for longer than
+//! the overload has lasted, which is the best guess at what is left of it.
 
 use std::collections::HashMap;
 
 use leasehold_model::FunctionId;
 
-use super::pressure::TICK;
+use super::TICK;
 
 /// A request spends one credit, and its answer earns this many. So about one in nine is refused further on.
 const CREDITS_AN_ANSWER: f64 = 1.125;
 const CREDITS_A_TICK: f64 = 0.1;
-/// How long a function is held back after the last refusal from further on.
+/// How long a function is held back after the last refusal at a door.
 const REMEMBERED_TICKS: u32 = 30;
-/// The part of the node's rate of answers at which refused clients are asked to return.
-const RETURNING_SHARE: f64 = 0.5;
-/// What a core is taken to be good for. A node that is cold answers far less than it soon will.
-const LEAST_ANSWERS_A_TICK: f64 = 40.0;
-const LONGEST_RETRY_SECONDS: f64 = 60.0;
+/// Of `Retry-After`, for each refusal that there is for each answer.
+const SECONDS_AN_EXCESS: f64 = 4.0;
+const LONGEST_RETRY_SECONDS: f64 = 30.0;
+/// What is kept of the counts at each tick, so that they are about a second's.
+const FADING: f64 = 0.9;
 
-pub(super) struct Throttle {
-    functions: HashMap<FunctionId, Held>,
-    least_answers_a_tick: f64,
-    answers_a_tick: f64,
-    answered: u32,
-    /// How long it would take those who have been refused to return, and how much of that is from this tick.
-    backlog_seconds: f64,
-    added_seconds: f64,
-}
+#[derive(Default)]
+pub(super) struct Throttle(HashMap<FunctionId, Held>);
 
 #[derive(Default)]
 struct Held {
     credits: f64,
+    ticks: u32,
     quiet_ticks: u32,
-    refusals: u16,
-    was_returning: bool,
+    answered: f64,
+    refused: f64,
+}
+
+impl Held {
+    /// Refusals for each answer. A function that is seldom asked has no crowd, even if it is always refused.
+    fn excess(&self) -> f64 {
+        self.refused / self.answered.max(10.0)
+    }
 }
 
 impl Throttle {
-    pub fn new(cores: usize) -> Self {
-        Self {
-            functions: HashMap::new(),
-            least_answers_a_tick: LEAST_ANSWERS_A_TICK * cores as f64,
-            answers_a_tick: 0.0,
-            answered: 0,
-            backlog_seconds: 0.0,
-            added_seconds: 0.0,
-        }
-    }
-
     pub fn is_in_use(&self) -> bool {
-        !self.functions.is_empty()
+        !self.0.is_empty()
     }
 
-    /// Whether clients are being refused faster than they could return.
     pub fn has_crowd(&self) -> bool {
-        self.backlog_seconds > 1.0
+        self.0.values().any(|held| held.excess() > 1.0)
     }
 
-    /// An error gives the seconds after which to try again. A request that has failed before may borrow
-    /// the next credit, so those take turns with new ones however few they are.
-    pub fn pass(&mut self, function: FunctionId, is_returning: impl FnOnce() -> bool) -> Result<(), u16> {
-        let Some(held) = self.functions.get_mut(&function) else { return Ok(()) };
-        let borrows = held.credits < 1.0;
-        if borrows && (held.was_returning || !is_returning()) {
-            return Err(self.retry_seconds(function));
-        }
-        (held.credits, held.was_returning) = (held.credits - 1.0, borrows);
-        Ok(())
+    /// Whether to forward a request.
+    pub fn pass(&mut self, function: FunctionId) -> bool {
+        self.0
+            .get_mut(&function)
+            .is_none_or(|held| (held.credits >= 1.0).then(|| held.credits -= 1.0).is_some())
     }
 
     pub fn answered(&mut self, function: FunctionId) {
-        self.answered += 1;
-        self.functions.entry(function).and_modify(|held| held.credits += CREDITS_AN_ANSWER);
+        if let Some(held) = self.0.get_mut(&function) {
+            (held.credits, held.answered) = (held.credits + CREDITS_AN_ANSWER, held.answered + 1.0);
+        }
     }
 
-    /// A request that had passed was refused. Gives the seconds after which to try again.
-    pub fn refused(&mut self, function: FunctionId) -> u16 {
-        self.functions.entry(function).or_default().quiet_ticks = 0;
-        self.retry_seconds(function)
-    }
-
-    fn retry_seconds(&mut self, function: FunctionId) -> u16 {
-        let returning_a_tick = RETURNING_SHARE * self.answers_a_tick.max(self.least_answers_a_tick);
-        self.added_seconds += TICK.as_secs_f64() / returning_a_tick;
-        let seconds = match self.backlog_seconds + self.added_seconds {
-            seconds @ ..LONGEST_RETRY_SECONDS => seconds,
-            _ => rand::random_range(LONGEST_RETRY_SECONDS / 2.0..LONGEST_RETRY_SECONDS),
-        };
-        // A function that is seldom refused is not behind the crowd.
-        let held = self.functions.entry(function).or_default();
-        held.refusals = held.refusals.saturating_add(1);
-        (seconds as u16 + 1).min(held.refusals)
+    /// Gives the most seconds for which to keep the client away.
+    pub fn refused(&mut self, function: FunctionId, had_passed: bool) -> u16 {
+        let held = self.0.entry(function).or_default();
+        held.refused += 1.0;
+        if had_passed {
+            held.quiet_ticks = 0;
+        }
+        let lasted = (TICK * held.ticks).as_secs_f64();
+        lasted.min(SECONDS_AN_EXCESS * held.excess()).clamp(1.0, LONGEST_RETRY_SECONDS) as u16
     }
 
     pub fn tick(&mut self) {
-        self.answers_a_tick = 0.7 * self.answers_a_tick + 0.3 * f64::from(std::mem::take(&mut self.answered));
-        self.backlog_seconds = match std::mem::take(&mut self.added_seconds) - TICK.as_secs_f64() {
-            growth @ 0.0.. => (self.backlog_seconds + growth).min(LONGEST_RETRY_SECONDS),
-            // Many of them will have given up.
-            _ => self.backlog_seconds * 0.9,
-        };
-        self.functions.retain(|_, held| {
-            (held.credits, held.quiet_ticks) = (held.credits + CREDITS_A_TICK, held.quiet_ticks + 1);
+        self.0.retain(|_, held| {
+            (held.ticks, held.quiet_ticks) = (held.ticks.saturating_add(1), held.quiet_ticks + 1);
+            (held.answered, held.refused) = (FADING * held.answered, FADING * held.refused);
+            held.credits += CREDITS_A_TICK;
             held.quiet_ticks < REMEMBERED_TICKS
         });
     }
@@ -114,8 +87,6 @@ impl Throttle {
 
 #[cfg(test)]
 mod tests {
-    use leasehold_model::FunctionId;
-
     use super::*;
 
     const SHOP: FunctionId = FunctionId([1; 16]);
@@ -124,11 +95,12 @@ mod tests {
     /// One tick, in which the far end answers up to 200 of the requests that the last one passed on.
     /// Gives how many pass now, and the last wait that was asked for.
     fn tick(throttle: &mut Throttle, under_way: usize, arrivals: usize) -> (usize, u16) {
-        (200..under_way).for_each(|_| _ = throttle.refused(SHOP));
+        (200..under_way).for_each(|_| _ = throttle.refused(SHOP, true));
         (0..under_way.min(200)).for_each(|_| throttle.answered(SHOP));
-        let verdicts = Vec::from_iter((0..arrivals).map(|_| throttle.pass(SHOP, || false)));
+        let passed = (0..arrivals).filter(|_| throttle.pass(SHOP)).count();
+        let seconds = (passed..arrivals).fold(0, |_, _| throttle.refused(SHOP, false));
         throttle.tick();
-        (verdicts.iter().flatten().count(), verdicts.iter().rev().find_map(|it| it.err()).unwrap_or(0))
+        (passed, seconds)
     }
 
     fn after(ticks: usize, arrivals: usize, throttle: &mut Throttle) -> (usize, u16) {
@@ -137,32 +109,23 @@ mod tests {
 
     #[test]
     fn a_spike_is_refused_here_and_the_usual_load_passes_as_soon_as_it_ends() {
-        let mut throttle = Throttle::new(4);
+        let mut throttle = Throttle::default();
         let (under_way, _) = after(100, 2000, &mut throttle);
         assert!((201..230).contains(&under_way), "{under_way}");
-        assert_eq!(throttle.pass(OTHER, || false), Ok(()));
+        assert!(throttle.pass(OTHER) && throttle.has_crowd());
         assert_eq!(tick(&mut throttle, under_way, 150), (150, 0));
         after(REMEMBERED_TICKS as usize, 150, &mut throttle);
         assert!(!throttle.is_in_use());
     }
 
     #[test]
-    fn clients_are_kept_away_for_as_long_as_those_before_them_need() {
-        let seconds = [(260, 200), (2000, 5), (2000, 200)]
-            .map(|(arrivals, ticks)| after(ticks, arrivals, &mut Throttle::new(4)).1);
-        assert!(matches!(seconds, [1, 8..=12, 31..=60]), "{seconds:?}");
+    fn clients_are_kept_away_for_long_only_by_a_spike_that_is_both_large_and_long() {
+        let seconds = [(260, 200), (2000, 10), (2000, 35), (2000, 600)]
+            .map(|(arrivals, ticks)| after(ticks, arrivals, &mut Throttle::default()).1);
+        assert_eq!(seconds, [1, 1, 3, 30]);
 
-        let mut throttle = Throttle::new(4);
+        let mut throttle = Throttle::default();
         after(200, 2000, &mut throttle);
-        assert_eq!(throttle.refused(OTHER), 1);
-    }
-
-    #[test]
-    fn those_who_return_get_every_second_credit() {
-        let mut throttle = Throttle::new(4);
-        throttle.refused(SHOP);
-        assert_eq!([false, true, true].map(|it| throttle.pass(SHOP, || it).is_ok()), [false, true, false]);
-        (0..2).for_each(|_| throttle.answered(SHOP));
-        assert_eq!([false, false, true].map(|it| throttle.pass(SHOP, || it).is_ok()), [true, false, true]);
+        assert_eq!(throttle.refused(OTHER, true), 1);
     }
 }

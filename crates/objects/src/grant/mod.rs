@@ -28,11 +28,12 @@ use std::{
 use leasehold_model::{ObjectKey, ShardId, Share, TenantId, VersionId};
 use leasehold_runtime::{Order, Process, ProcessId};
 use leasehold_storage::OpenObject;
+use leasehold_turns::MOST_WAITING;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub use self::{life::live, size::Size};
-use crate::{Refusal, Visit, admission::Admission, gate::ObjectGate, host::Host, pace::Pace};
+use crate::{Refusal, Visit, gate::ObjectGate, host::Host, pace::Pace};
 
 /// An object that has been called lately.
 pub struct Busy {
@@ -63,7 +64,7 @@ struct State {
     /// What it runs, from when it serves until it has left that process.
     version: Option<VersionId>,
     /// Callers that wait for a phase or are in flight.
-    admission: Admission,
+    callers: usize,
     in_flight: usize,
     /// Whether the hand-over that has been asked for may be called off.
     may_stay: bool,
@@ -83,7 +84,7 @@ struct State {
 
 impl State {
     fn is_idle_for(&self, time: Duration) -> bool {
-        self.visits == 0 && self.admission.is_empty() && self.visited.elapsed() >= time
+        self.visits == 0 && self.callers == 0 && self.visited.elapsed() >= time
     }
 }
 
@@ -121,7 +122,7 @@ pub struct Ticket(Option<Arc<Grant>>);
 impl Drop for Ticket {
     fn drop(&mut self) {
         if let Some(grant) = &self.0 {
-            grant.state.lock().admission.finish();
+            grant.state.lock().callers -= 1;
         }
     }
 }
@@ -137,7 +138,7 @@ impl Grant {
         let state = State {
             phase: Phase::Opening,
             version: None,
-            admission: Admission::default(),
+            callers: 0,
             in_flight: 0,
             may_stay: false,
             calls: 0,
@@ -167,8 +168,9 @@ impl Grant {
         name: Option<&str>,
         version: impl Fn() -> Option<VersionId>,
     ) -> Result<Option<Visit>, Refusal> {
-        if !self.state.lock().admission.admit(Instant::now) {
-            return Err(Refusal::Overloaded);
+        match &mut self.state.lock().callers {
+            MOST_WAITING.. => return Err(Refusal::Overloaded),
+            callers => *callers += 1,
         }
         let mut ticket = Ticket(Some(self.clone()));
         let visit = loop {
@@ -257,7 +259,7 @@ impl Grant {
 
     fn has_waiting_calls(&self) -> bool {
         let state = self.state.lock();
-        state.admission.len() > state.in_flight
+        state.callers > state.in_flight
     }
 
     pub fn found_working(&self) -> Option<Instant> {
@@ -311,7 +313,7 @@ impl Grant {
 
     pub fn finish_call(&self) {
         let mut state = self.state.lock();
-        state.admission.finish();
+        state.callers -= 1;
         state.calls += 1;
         state.in_flight -= 1;
         if state.in_flight == 0 && matches!(state.phase, Phase::Leaving) {

@@ -1,0 +1,149 @@
+//! The one queue for overload. It stands wherever more can be asked than done.
+//!
+//! | Where | A turn is | Parties | Their lanes |
+//! | --- | --- | --- | --- |
+//! | A node's door | A request that runs | Tenants | Functions |
+//! | A caller, for each owner and tenant | A call that is sent and has not started | One | Objects |
+//! | A busy object | A call that is being handed to its process | One | Handlers, and other objects |
+//!
+//! Turns are shared evenly among parties, and a party's among its lanes. A burst waits in order and is served whole.
+//! Nothing tells it from an overload but that waiting stops paying: waiters are *lost*, as their callers leave or their
+//! time runs out. That party's newest then go first, since their callers are still there, and the rest are refused after
+//! [`SHORT_WAIT`]. journal/one-queue.md has the reasons.
+
+mod rules;
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+pub use rules::{MOST_WAITING, Name, SHORT_WAIT};
+use rules::{Rules, Stage};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout, timeout_at},
+};
+
+/// Work that takes this many times its lane's quickest is waiting for something else.
+const SLOW: u32 = 4;
+
+type State<Party, Lane> = Rules<Party, Lane, oneshot::Sender<()>>;
+
+#[derive(Clone)]
+pub struct Queue<Party, Lane>(Arc<Mutex<State<Party, Lane>>>);
+
+/// A turn, and a part of its party's limit. Dropping it gives both back. If it has not stepped aside, its work was given up.
+pub struct Turn<Party: Name, Lane: Name> {
+    queue: Queue<Party, Lane>,
+    key: (Party, Lane),
+    stage: Stage,
+    arrived: Instant,
+    promoted: Instant,
+}
+
+impl<Party: Name, Lane: Name> Queue<Party, Lane> {
+    pub fn new(turns: usize) -> Self {
+        Self(Arc::new(Mutex::new(Rules::new(turns))))
+    }
+
+    pub fn set_turns(&self, turns: usize) {
+        self.change(|rules| rules.limit = turns);
+    }
+
+    pub fn running(&self) -> usize {
+        self.0.lock().running()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.0.lock().is_idle()
+    }
+
+    /// Waits for a turn, while the party has under `most_open`. `None` is a refusal.
+    ///
+    /// From [`SHORT_WAIT`] on, `is_too_late` is asked now and then, with the time waited.
+    pub async fn enter(
+        &self,
+        key: (Party, Lane),
+        most_open: usize,
+        is_too_late: impl Fn(Duration) -> bool,
+    ) -> Option<Turn<Party, Lane>> {
+        let (arrived, mut promotion) = (Instant::now(), None);
+        let stage = self.0.lock().arrive(key, most_open, arrived, || {
+            let (waiter, promoted) = oneshot::channel();
+            promotion = Some(promoted);
+            waiter
+        })?;
+        let mut turn = Turn { queue: self.clone(), key, stage, arrived, promoted: arrived };
+        let Some(mut promotion) = promotion else { return Some(turn) };
+        loop {
+            let is_promoted = timeout(SHORT_WAIT, &mut promotion).await.is_ok();
+            let now = Instant::now();
+            let is_shed = !is_promoted && self.0.lock().sheds(key.0, now);
+            if is_shed || now - arrived >= SHORT_WAIT && is_too_late(now - arrived) {
+                return None;
+            }
+            if is_promoted {
+                (turn.stage, turn.promoted) = (Stage::Running, now);
+                return Some(turn);
+            }
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State<Party, Lane>)) {
+        let (now, mut rules) = (Instant::now(), self.0.lock());
+        change(&mut rules);
+        while let Some(waiter) = rules.promote(now) {
+            // One that is being dropped gives the turn back.
+            _ = waiter.send(());
+        }
+    }
+}
+
+impl<Party: Name, Lane: Name> Turn<Party, Lane> {
+    /// Gives the turn back, and keeps the part of the party's limit.
+    pub fn step_aside(&mut self) {
+        if std::mem::replace(&mut self.stage, Stage::Open) == Stage::Running {
+            self.queue.change(|rules| rules.step_aside(self.key));
+        }
+    }
+
+    /// Steps aside when `work` ends. Work that is stuck must not keep others out, so it does that sooner
+    /// once `work` has taken `hold`, and far longer than its lane's quickest.
+    pub async fn during<T>(&mut self, hold: Duration, work: impl Future<Output = T>) -> T {
+        let (began, mut work) = (Instant::now(), pin!(work));
+        let mut early = timeout_at(began + hold, &mut work).await;
+        if early.is_err() {
+            let quickest = self.queue.0.lock().quickest(self.key);
+            early = timeout_at(began + quickest * SLOW, &mut work).await;
+        }
+        self.step_aside();
+        match early {
+            Ok(done) => done,
+            Err(_) => work.await,
+        }
+    }
+
+    /// Says how long its work took to succeed.
+    pub fn took(&self, time: Duration) {
+        self.queue.0.lock().took(self.key, time);
+    }
+}
+
+impl<Party: Name, Lane: Name> Drop for Turn<Party, Lane> {
+    fn drop(&mut self) {
+        let waited_in_vain = match self.stage {
+            Stage::Waiting(_) => self.arrived.elapsed(),
+            // If these didn't count, each that left would start the next, just before that one left too.
+            Stage::Running => self.promoted - self.arrived,
+            Stage::Open => Duration::ZERO,
+        };
+        self.queue.change(|rules| {
+            if waited_in_vain >= SHORT_WAIT {
+                rules.lose(self.key.0, self.stage == Stage::Running, Instant::now());
+            }
+            rules.leave(self.key, self.stage);
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests;
