@@ -81,6 +81,14 @@ pub struct Wanted {
     pub settings: Settings,
     /// Whether the upload warns that it does nothing until the operator names a collector.
     pub needs_collector: bool,
+    pub defined: Option<Defined>,
+}
+
+/// For a resource that is part of a function, as a workflow is. That function's own upload creates it.
+pub struct Defined {
+    /// The function's name. `None` is the one that is being uploaded.
+    pub by: Option<String>,
+    pub settings: Settings,
 }
 
 impl Wanted {

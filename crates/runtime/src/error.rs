@@ -37,7 +37,7 @@ impl RunError {
 impl From<Unfit> for RunError {
     fn from(unfit: Unfit) -> Self {
         match unfit {
-            Unfit::NoCode => Self::Script(unfit.to_string()),
+            Unfit::NoCode | Unfit::NoModules => Self::Script(unfit.to_string()),
             Unfit::FolderName => Self::not_started(unfit),
         }
     }

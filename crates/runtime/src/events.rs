@@ -1,4 +1,4 @@
-//! Runs `scheduled` and `queue` handlers, through the dispatcher in `glue/dispatcher.js`.
+//! Runs `scheduled` and `queue` handlers, through the dispatcher in `glue/dispatcher.js`, and workflows.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -6,13 +6,13 @@ use std::{
 };
 
 use bytes::{BufMut, Bytes};
-use leasehold_model::{VersionId, catalog::Tenant, version::Code};
+use leasehold_model::{Incarnation, VersionId, catalog::Tenant, version::Code};
 use leasehold_sandbox::Status;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::json;
 use tokio::time::timeout;
 
-use crate::{Booking, Exit, Gate, Process, RunError, Runtimes, config::Role};
+use crate::{Booking, EventCount, Exit, Gate, Process, Request, Response, RunError, Runtimes, config::Role};
 
 /// Cloudflare's limit on the wall time of these handlers.
 const EVENT_TIME: Duration = Duration::from_secs(15 * 60);
@@ -178,6 +178,21 @@ impl Runtimes {
             Err(RunError::Failed(_)) if is_to_blame(process, cpu_before).await => Ok(QueueOutcome::default()),
             ran => ran.map(QueueOutcome::from),
         }
+    }
+
+    /// Starts a run of a workflow, which lasts as long as the request's body and the response's do.
+    pub async fn workflow(
+        &self,
+        tenant: &Arc<Tenant>,
+        version: VersionId,
+        (runner, gate): (Incarnation, Arc<dyn Gate>),
+        lane: u8,
+        request: Request,
+    ) -> Result<(Response, EventCount), RunError> {
+        let role = Role::Workflows { traced: self.pool.is_traced(version).await, runner, lane };
+        let booking = self.pool.book(tenant, (version, role), Some(&gate)).await?;
+        let events = booking.process().life().events.clone();
+        Ok((booking.fetch(request).await?, events))
     }
 
     /// workerd gives a batch that finds no handler the outcome of one whose handler threw. This tells

@@ -23,6 +23,7 @@ mod table;
 #[cfg(test)]
 mod testing;
 mod wire;
+mod workflow;
 
 use std::sync::{Arc, LazyLock};
 
@@ -56,6 +57,7 @@ static SERVICES: LazyLock<Vec<Listed>> = LazyLock::new(|| {
         listed::<cache::Cache>(),
         listed::<rate_limit::RateLimits>(),
         listed::<analytics::Analytics>(),
+        listed::<workflow::Workflows>(),
     ]
 });
 

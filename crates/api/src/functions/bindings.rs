@@ -8,7 +8,7 @@ use leasehold_model::{
     NamespaceId,
     catalog::{Catalog, Detail},
     json::from_javascript,
-    service::PlatformBinding,
+    service::{PlatformBinding, ResourceDetail},
     version::{Binding, Version},
 };
 use serde_json::{Value, json};
@@ -18,8 +18,8 @@ use super::{classes, release::Recipe};
 use crate::{
     auth::Call,
     change::Draft,
-    envelope::{ApiError, Result, ensure},
-    service::{Naming, Offers, ResourceType, Wanted},
+    envelope::{ApiError, Result, ensure, parse_id},
+    service::{Defined, Naming, Offers, ResourceType, Wanted},
 };
 
 pub const SECRET: &str = "secret_text";
@@ -92,6 +92,7 @@ pub fn resolve(
             Declared::Platform { r#type, of, wanted } => {
                 let title = format!("{}-{name}", version.function_name).to_lowercase().replace('_', "-");
                 let resource = of.zip(wanted.resource.as_ref()).map(|(of, reference)| {
+                    define(call, draft, version, of, reference, wanted)?;
                     of.named_by_config(call, draft, reference, &title).map(|id| (of.kind, id))
                 });
                 let resource = (resource.transpose()).map_err(|error| {
@@ -116,6 +117,27 @@ pub fn resolve(
     }
     ensure(bindings.len() <= MAX_BINDINGS, too_many)?;
     Ok(bindings)
+}
+
+/// Creates a resource that the version's own function defines, if it is missing. An id only ever finds one.
+fn define(
+    call: &Call,
+    draft: &mut Draft,
+    version: &Version,
+    of: &ResourceType,
+    name: &str,
+    wanted: &Wanted,
+) -> Result<()> {
+    let Some(Defined { by, settings }) = &wanted.defined else { return Ok(()) };
+    let is_own = by.as_ref().is_none_or(|by| *by == version.function_name);
+    if is_own
+        && parse_id::<NamespaceId>(name).is_none()
+        && of.find(&draft.catalog, draft.tenant, name).is_err()
+    {
+        let (function, settings) = (Some(version.function), settings.clone());
+        of.create(call, draft, name, ResourceDetail { function, settings, ..ResourceDetail::new(of.kind) })?;
+    }
+    Ok(())
 }
 
 /// Of the resources that are bound by name. One that is gone keeps the name that it had in `latest`.

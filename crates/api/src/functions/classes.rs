@@ -249,7 +249,9 @@ impl<'a> Editor<'a> {
 
     /// Makes the classes as `exports` declares them. What is already so is left alone.
     pub fn reconcile(&mut self, exports: &Exports) -> Result<()> {
-        let mut entries: Vec<_> = exports.iter().filter(|(_, export)| export.r#type != "worker").collect();
+        // Wrangler describes a workflow in a request of its own.
+        let is_class = |export: &Export| !matches!(export.r#type.as_str(), "worker" | "workflow");
+        let mut entries: Vec<_> = exports.iter().filter(|(_, export)| is_class(export)).collect();
         ensure(entries.len() <= MAX_CHANGES, too_many_changes)?;
         entries.sort_by_key(|(_, export)| export.state);
         for (name, export) in entries {

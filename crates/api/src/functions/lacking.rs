@@ -1,28 +1,20 @@
 //! What Wrangler asks about the resources behind bindings that Leasehold lacks. Each answer lets the
 //! deploy go on, whose upload warns that the binding throws.
 
-use axum::{
-    Router,
-    routing::{get, put},
-};
+use axum::{Router, routing::get};
 use serde_json::json;
 
 use crate::{
     Api,
     auth::Call,
-    envelope::{ApiError, Reply, ok, ok_but},
+    envelope::{ApiError, Reply, ok_but},
 };
 
 pub fn routes() -> Router<Api> {
     Router::new()
-        .route("/workflows/{workflow}", put(async |_: Call| ok(json!({}))).get(no_workflow))
         .route("/workers/dispatch/namespaces", get(no_dispatch_namespaces))
         .route("/ai-search/namespaces/{namespace}", get(stand_in))
         .route("/agent-memory/namespaces/{namespace}", get(stand_in))
-}
-
-async fn no_workflow(_: Call) -> ApiError {
-    ApiError::missing(10200, "Leasehold runs no Workflows")
 }
 
 /// After any other refusal, Wrangler stops.

@@ -45,6 +45,11 @@ async fn services_on_one_owner() {
 }
 
 #[tokio::test]
+async fn workflows() {
+    compare(&Cluster::start(NODES).await, "workflows").await;
+}
+
+#[tokio::test]
 async fn turns() {
     compare(&Cluster::start(1).await, "turns").await;
 }

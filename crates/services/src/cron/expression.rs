@@ -12,7 +12,7 @@ const MINUTE_MS: u64 = 60_000;
 const SEARCH_DAYS: usize = 41 * 366;
 
 #[derive(Clone, Debug)]
-pub(super) struct Expression {
+pub(crate) struct Expression {
     minutes: Set,
     hours: Set,
     months: Set,

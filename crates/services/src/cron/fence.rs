@@ -30,12 +30,12 @@ const SLOW_PROOF_LASTS: Duration = Duration::from_secs(30);
 const SLOW_PASS: Duration = Duration::from_millis(500);
 
 /// Longer than a proof lasts, even if the two nodes' clocks run at different rates.
-pub(super) fn heirs_wait(is_slow: bool) -> Duration {
+pub(crate) fn heirs_wait(is_slow: bool) -> Duration {
     (if is_slow { SLOW_PROOF_LASTS } else { PROOF_LASTS }) * 5 / 4
 }
 
 /// What the fences of a node share, since one callee's process serves all of its runs.
-pub(super) struct Pace {
+pub(crate) struct Pace {
     /// The runs in progress that are not saved as slow.
     pub brisk_runs: TaskTracker,
     /// Told of each slow passing with no lease.
@@ -56,7 +56,7 @@ impl Default for Pace {
 pub(super) type Retired = Arc<OnceLock<Incarnation>>;
 
 #[derive(Clone)]
-pub(super) struct Fence {
+pub(crate) struct Fence {
     env: Env,
     runner: Incarnation,
     storage: Storage,

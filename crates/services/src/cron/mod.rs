@@ -28,9 +28,13 @@ use leasehold_storage::Storage;
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
-use self::{
+pub(crate) use self::{
     expression::Expression,
-    fence::{Fence, Pace, Retired, heirs_wait},
+    fence::{Fence, Pace, heirs_wait},
+    routes::{WrittenSchedule, checked_schedules},
+};
+use self::{
+    fence::Retired,
     schedule::{Claim, Finish, MarkSlow, Offer, Run, Schedule},
 };
 use crate::service::{Definition, Layout, Node, Service};

@@ -23,7 +23,7 @@ async fn show(call: Call) -> Reply {
 }
 
 #[derive(Deserialize)]
-struct Schedule {
+pub struct WrittenSchedule {
     cron: String,
 }
 
@@ -35,18 +35,24 @@ pub fn check_cron(text: &str) -> Result<(), String> {
     Expression::parse(text)?.next_after(0).map(drop).ok_or_else(|| "it never matches".to_owned())
 }
 
-async fn set(call: Call, Json(list): Json<Vec<Schedule>>) -> Reply {
+/// The distinct expressions.
+pub fn checked_schedules(list: Vec<WrittenSchedule>) -> Result<Vec<String>, ApiError> {
     ensure(list.len() <= MAX_CRONS, || {
         ApiError::invalid(format!("a Worker may have {MAX_CRONS} schedules at most"))
     })?;
     let mut crons = Vec::new();
-    for Schedule { cron } in list {
+    for WrittenSchedule { cron } in list {
         check_cron(&cron)
             .map_err(|why| ApiError::refused(10100, format!("the schedule {cron:?} is not valid: {why}")))?;
         if !crons.contains(&cron) {
             crons.push(cron);
         }
     }
+    Ok(crons)
+}
+
+async fn set(call: Call, Json(list): Json<Vec<WrittenSchedule>>) -> Reply {
+    let crons = checked_schedules(list)?;
     let change = call.edit(call.tenant.id, |draft| {
         draft.put_function(Function { crons: crons.clone(), ..draft.function(call.param("function"))? });
         Ok(())

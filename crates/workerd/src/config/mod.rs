@@ -7,6 +7,7 @@ mod exports;
 mod platform;
 mod script;
 mod tree;
+mod workflows;
 
 use std::path::Path;
 
@@ -21,6 +22,7 @@ pub use platform::{Wiring, Wirings};
 use script::prepend;
 use serde_json::json;
 pub use tree::*;
+pub use workflows::{WORKFLOW_VALUES, joined};
 
 /// The service that runs the tenant's code.
 pub const FUNCTION: &str = "function";
@@ -70,6 +72,13 @@ pub enum Role {
         /// It runs one event at a time, so a crash is that event's doing.
         alone: bool,
     },
+    /// The runs of workflows, behind the gate of this incarnation.
+    Workflows {
+        traced: bool,
+        runner: leasehold_model::Incarnation,
+        /// Above 0, it has only instances whose last run broke off.
+        lane: u8,
+    },
     Objects,
     /// Shows that a version starts, and says what it exports.
     Check,
@@ -85,7 +94,12 @@ impl Role {
     }
 
     pub fn is_traced(self) -> bool {
-        matches!(self, Self::Requests { traced: true, .. } | Self::Events { traced: true, .. })
+        matches!(
+            self,
+            Self::Requests { traced: true, .. }
+                | Self::Events { traced: true, .. }
+                | Self::Workflows { traced: true, .. }
+        )
     }
 }
 
@@ -94,6 +108,8 @@ impl Role {
 pub enum Unfit {
     #[error("The function has no code.")]
     NoCode,
+    #[error("A service-worker script can't export a workflow.")]
+    NoModules,
     #[error("the data folder's name is not UTF-8")]
     FolderName,
 }
@@ -168,6 +184,7 @@ impl Plan<'_> {
         match role {
             Role::Requests { .. } | Role::Objects | Role::Flags => {}
             Role::Events { .. } => config.add_dispatcher(),
+            Role::Workflows { .. } => workflows::wire(&mut worker, &mut config)?,
             Role::Check => exports::describe(&mut worker, &mut config, version),
         }
         config.services.push((FUNCTION.into(), Service::Worker(worker.into())));

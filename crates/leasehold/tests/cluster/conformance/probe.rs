@@ -24,7 +24,7 @@ export default {
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// The body that creates its resource.
+    /// The body that creates its resource, unless one of `requests` puts it.
     pub create: Option<Value>,
     /// As an upload has it, with no name. The probe finds it as `env.IT`.
     pub binding: Option<Value>,
@@ -85,7 +85,12 @@ impl Probe {
             });
             let probe = Self { service, name: service.name.replace('_', "-"), config, code };
             let (config, offer) = (probe.config(), service.offer);
-            let has = [config.binding.is_some(), config.class.is_some(), config.create.is_some()];
+            let own_path = offer.resource.map(|of| format!("{}/{}", of.path, probe.name));
+            let is_put = config
+                .requests
+                .iter()
+                .any(|(method, path, _)| method == "PUT" && Some(path) == own_path.as_ref());
+            let has = [config.binding.is_some(), config.class.is_some(), config.create.is_some() || is_put];
             let needs = [offer.binding.is_some(), offer.binding.is_some(), offer.resource.is_some()];
             assert_eq!(has, needs, "{}: binding, class and create", service.name);
             probe

@@ -15,6 +15,7 @@ mod queue_repeats;
 mod queues;
 mod r2;
 mod r2_deletion;
+mod workflows;
 
 use futures::future::join_all;
 use leasehold_testbed::{Account, App, Fleet, Reply, Script, api_result, client, reqwest::Method};

@@ -6,6 +6,7 @@ mod data;
 mod releases;
 mod resources;
 mod traffic;
+mod workflows;
 
 use std::{path::PathBuf, process::Stdio};
 

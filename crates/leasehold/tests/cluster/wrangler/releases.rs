@@ -123,10 +123,7 @@ async fn refusals_change_nothing(project: Project) {
     project.folder.write("index.js", format!("{flow} {}", super::answering("'clever'")));
     let (succeeded, stdout, stderr) = project.attempt("deploy", "").await;
     assert!(succeeded, "{stdout}{stderr}");
-    assert!(
-        stdout.contains("logpush.") && stdout.contains("BRAIN (ai), FLOW (workflow)."),
-        "{stdout}{stderr}"
-    );
+    assert!(stdout.contains("logpush.") && stdout.contains("BRAIN (ai)."), "{stdout}{stderr}");
     assert_eq!(project.served("clever").await, "clever");
 }
 

@@ -1,0 +1,177 @@
+//! Workflows through the death, pause and drain of their nodes, a deploy, and a neighbour that ends their process.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use axum::{Json, Router, extract::Path, routing::get};
+use futures::future::join_all;
+use leasehold_testbed::{Fleet, Member, Script, Signal, eventually};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+const ORDERS: usize = 24;
+
+struct Orders {
+    fleet: Fleet,
+    server: String,
+    /// What each instance's steps have said, with repeats in a row of the held step left out.
+    heard: Arc<Mutex<BTreeMap<String, Vec<String>>>>,
+    is_open: Arc<AtomicBool>,
+}
+
+impl Orders {
+    async fn start(nodes: usize) -> Self {
+        let fleet = Fleet::start(1, nodes).await;
+        let listener = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+        let server = format!("http://{}", listener.local_addr().unwrap());
+        let orders = Self { fleet, server, heard: Arc::default(), is_open: Arc::default() };
+        let (heard, is_open) = (orders.heard.clone(), orders.is_open.clone());
+        let hear = async move |Path((id, what)): Path<(String, String)>| {
+            let mut heard = heard.lock();
+            let said = heard.entry(id).or_default();
+            said.push(what);
+            said.dedup_by(|a, b| a == b && a.starts_with("held"));
+            Json(is_open.load(Relaxed))
+        };
+        tokio::spawn(axum::serve(listener, Router::new().route("/{id}/{what}", get(hear))).into_future());
+        orders.fleet.deploy(orders.script("old")).await;
+        orders
+    }
+
+    fn script(&self, release: &str) -> Script {
+        Script::new("orders", include_str!("workflows.js"))
+            .var("SERVER", &self.server)
+            .var("RELEASE", release)
+            .binding(
+                json!({"type": "workflow", "name": "FLOW", "workflow_name": "flow", "class_name": "Flow"}),
+            )
+    }
+
+    /// Starts the orders, and waits until each is in its held step.
+    async fn place(&self) {
+        let app = self.fleet.app("orders");
+        join_all((0..ORDERS).map(async |id| app.get(&format!("/order/{id}")).await.ok())).await;
+        eventually("all are held", async || (self.count("held-1") == ORDERS).then_some(())).await;
+    }
+
+    fn count(&self, what: &str) -> usize {
+        self.heard.lock().values().flatten().filter(|said| *said == what).count()
+    }
+
+    /// The node with the most runs, and how many it has.
+    async fn busiest(&self) -> (&Member, usize) {
+        let runs = async |node| (node, self.fleet.metric(node, "leasehold_workflow_runs").await as usize);
+        join_all(self.fleet.nodes.iter().map(runs)).await.into_iter().max_by_key(|it| it.1).unwrap()
+    }
+
+    async fn ended(&self, id: &str) -> Value {
+        eventually("the instance has ended", async || {
+            let status = self.fleet.app("orders").get_when_served(&format!("/status/{id}")).await.json();
+            (status["status"] == "complete" || status["status"] == "errored").then_some(status)
+        })
+        .await
+    }
+
+    async fn run(&self, flow: &str) -> Value {
+        self.fleet.app("orders").get(&format!("/{flow}/{flow}")).await.ok();
+        self.ended(flow).await
+    }
+
+    /// Lets the orders end, with nobody asking after them. No saved step has run twice, and no two attempts have overlapped.
+    async fn finish(&self, last_release: &str) {
+        self.is_open.store(true, Relaxed);
+        eventually("all reach their last step", async || (self.count("last") >= ORDERS).then_some(())).await;
+        for id in (0..ORDERS).map(|id| id.to_string()) {
+            assert_eq!(self.ended(&id).await["output"], json!(["old", last_release, 20_007, true]));
+            let said = &self.heard.lock()[&id];
+            assert!(said.is_sorted_by(|a, b| a < b), "{id}: {said:?}");
+        }
+    }
+
+    async fn until_repeated(&self, count: usize) {
+        eventually("the cut attempts are repeated", async || (self.count("held-2") >= count).then_some(()))
+            .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn instances_resume_by_themselves_after_their_nodes_death() {
+    let orders = Orders::start(2).await;
+    orders.place().await;
+    let (node, runs) = orders.busiest().await;
+    node.destroy();
+    orders.until_repeated(runs).await;
+    orders.finish("old").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_nodes_attempts_send_nothing_beside_their_heirs() {
+    let orders = Orders::start(2).await;
+    orders.place().await;
+    let (node, runs) = orders.busiest().await;
+    node.pause();
+    orders.until_repeated(runs).await;
+    node.resume();
+    let is_empty = async || (orders.fleet.metric(node, "leasehold_workflow_runs").await == 0.0).then_some(());
+    eventually("the old runs have ended", is_empty).await;
+    orders.finish("old").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_and_a_drain_cut_no_attempt_and_later_steps_run_the_new_code() {
+    let orders = Orders::start(2).await;
+    orders.place().await;
+    orders.fleet.deploy(orders.script("new")).await;
+    let (node, _) = orders.busiest().await;
+    node.signal(Signal::TERM);
+    let is_draining = async || std::fs::read_to_string(&node.log).unwrap().contains("draining").then_some(());
+    eventually("the node drains", is_draining).await;
+    orders.is_open.store(true, Relaxed);
+    node.ended().await;
+    orders.finish("new").await;
+    assert_eq!(orders.count("held-2"), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_step_that_ends_its_process_fails_alone() {
+    let orders = Orders::start(1).await;
+    orders.fleet.deploy(orders.script("old").set("limits", json!({"cpu_ms": 1000}))).await;
+    orders.place().await;
+    assert_eq!(
+        orders.run("spin").await["error"]["message"],
+        "WorkflowInternalError: Attempt 2 of step \"spin\" did not finish"
+    );
+    orders.finish("old").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn instances_that_are_too_much_for_a_process_together_all_complete() {
+    let orders = Orders::start(1).await;
+    let app = orders.fleet.app("orders");
+    join_all((0..100).map(async |id| app.get(&format!("/heavy/{id}")).await.ok())).await;
+    for id in 0..100 {
+        assert_eq!(orders.ended(&id.to_string()).await["output"], 1 << 20);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_takes_the_same_turns_and_limits_are_named() {
+    let orders = Orders::start(1).await;
+    let (race, limits, unsaved) =
+        tokio::join!(orders.run("race"), orders.run("limits"), orders.run("unsaved"));
+    assert_eq!(race["output"], true);
+    orders.fleet.app("orders").get("/again/race").await.ok();
+    assert_eq!(orders.ended("race").await["output"], true);
+    assert_eq!(
+        limits["error"]["message"],
+        "WorkflowInternalError: Step large-1 output is too large. Maximum allowed size is 2MiB. \
+         WorkflowFatalError: A step may wait for 365 days at most."
+    );
+    assert!(unsaved["error"]["message"].as_str().unwrap().ends_with("is not serialisable"), "{unsaved}");
+}

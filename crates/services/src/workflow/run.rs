@@ -1,0 +1,307 @@
+//! One run on its node. It passes the questions of `glue/workflows/driver.js` to the partition, holds those
+//! that must wait, and ends the run once nothing else is going on in it.
+
+use std::{collections::BTreeMap, convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures::{
+    FutureExt, Stream, StreamExt, TryStreamExt,
+    future::BoxFuture,
+    stream::{self, FuturesUnordered},
+};
+use leasehold_bucket::Backoff;
+use leasehold_model::{Incarnation, VersionId, json::from_javascript};
+use leasehold_native::{Call, Place};
+use leasehold_runtime::{Closed, Gate, RunError};
+use leasehold_storage::Storage;
+use leasehold_streams::Brake;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
+};
+use tokio_util::{io::StreamReader, task::task_tracker::TaskTrackerToken};
+
+use super::{
+    VALUE_BYTES, Workflows,
+    asks::{Act, Answer, Ask, EndRun, Ending, PAGE_BYTES},
+    partition::{Duty, Partition},
+    runner::Room,
+    settings::{WorkflowSettings, runnable},
+};
+use crate::{
+    cron::{Fence, Pace},
+    service::Resource,
+};
+
+/// How long a run stays once all its steps wait, unless others need its room. Code outside steps may still be
+/// working, which can't be seen.
+const LINGER: Duration = Duration::from_secs(30);
+/// How often a run looks at the catalog.
+const TICK: Duration = Duration::from_secs(1);
+/// How long `run()` may go with no step in progress and none waiting. It is the limit on other handlers.
+const STEPLESS: Duration = Duration::from_secs(15 * 60);
+/// A run that can't start keeps its room this long, which bounds how often that is tried.
+const START_AGAIN: Duration = Duration::from_secs(5);
+/// Suspects are spread over this many processes, anew each time, so that the guilty one soon fails alone.
+const SUSPECTS_LANES: u64 = 8;
+/// A value that is one character too long, with each character in three bytes.
+const QUESTION_BYTES: u32 = 3 * VALUE_BYTES as u32 + BESIDE_VALUE_BYTES as u32;
+/// Enough for a step's name and two errors.
+const BESIDE_VALUE_BYTES: usize = 64 << 10;
+/// Roughly what a question takes while it waits, and the most that the usual answer does.
+const HELD_BYTES: u32 = 1 << 10;
+const ANSWER_BYTES: u32 = 20 << 10;
+
+pub(super) struct Run {
+    pub workflows: Workflows,
+    pub place: Place,
+    pub duty: Duty,
+    pub me: Incarnation,
+    pub storage: Storage,
+}
+
+struct Question {
+    number: u64,
+    ask: Ask,
+    memory: OwnedSemaphorePermit,
+}
+
+/// An answer on its way to the process.
+struct Line {
+    text: Vec<u8>,
+    _memory: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Line {
+    fn as_ref(&self) -> &[u8] {
+        &self.text
+    }
+}
+
+impl Run {
+    pub async fn go(self, room: Option<Arc<Room>>, news: watch::Receiver<u64>) {
+        let running = metrics::gauge!("leasehold_workflow_runs");
+        running.increment(1);
+        let ending = match room {
+            Some(room) => {
+                let _admitted = room.admit(self.duty.crashes).await;
+                self.start(&room, news).await
+            }
+            None => Some(Ending::GaveWay),
+        };
+        if let Some(Ending::BrokeOff(cause)) = &ending {
+            metrics::counter!("leasehold_workflow_runs_broken_total").increment(1);
+            tracing::debug!(workflow = %self.place.key.namespace, cause, "a run broke off");
+        }
+        if let Some(ending) = ending {
+            self.insist(EndRun(self.duty.run, ending)).await;
+        }
+        running.decrement(1);
+    }
+
+    /// Nobody else may touch a run that this incarnation holds, so it asks for as long as it lives.
+    async fn insist<C: Call<Object = Partition>>(&self, call: C) -> Option<C::Reply> {
+        let (partitions, mut backoff) = (&self.workflows.partitions, Backoff::default());
+        loop {
+            if let Ok(reply) = partitions.call(self.place, call.clone()).await {
+                return Some(reply);
+            }
+            partitions.node().member.catalog().namespace(self.place.key.namespace)?;
+            (!self.storage.is_deposed()).then_some(())?;
+            backoff.wait(&partitions.node().env).await;
+        }
+    }
+
+    fn code(&self) -> Option<(Resource, VersionId)> {
+        runnable(&self.workflows.partitions.node().member.catalog(), self.place.key.namespace)
+    }
+
+    /// `None` if the partition has ended the run.
+    async fn start(&self, room: &Room, news: watch::Receiver<u64>) -> Option<Ending> {
+        let node = self.workflows.partitions.node();
+        let (answers, mut lines) = mpsc::unbounded_channel();
+        let started = async {
+            node.member.check_up_to_date(|| Some(self.code()?.0.tenant.id)).await.map_err(|_| None)?;
+            let (workflow, version) = self.code().ok_or(None)?;
+            let settings = WorkflowSettings::of(&workflow.namespace);
+            let lane = if self.duty.crashes > 0 { 1 + (node.env.random() % SUSPECTS_LANES) as u8 } else { 0 };
+            let names = [("workflow", &workflow.namespace.name), ("class", &settings.class)];
+            let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(names).finish();
+            let body = Body::from_stream(
+                stream::poll_fn(move |cx| lines.poll_recv(cx)).map(Ok::<Bytes, Infallible>),
+            );
+            let request =
+                http::Request::post(format!("http://glue/?{query}")).body(body).map_err(|_| None)?;
+            let gate = Arc::new(RunGate::new(self));
+            let talk =
+                self.workflows.runtimes.workflow(&workflow.tenant, version, (self.me, gate), lane, request);
+            Ok((talk.await.map_err(Some)?, workflow, version, settings))
+        };
+        let ((response, events), workflow, version, settings) = match started.await {
+            Ok(started) => started,
+            Err(Some(error @ RunError::Failed(_))) => return Some(Ending::BrokeOff(error.to_string())),
+            Err(_) => return self.unfit().await,
+        };
+        let reader = StreamReader::new(response.into_body().into_data_stream().map_err(io::Error::other));
+        let questions = stream::unfold(reader, async |mut reader| {
+            Some((read_question(&mut reader, &room.tenant.bytes).await, reader))
+        });
+        // Each step has the function's whole limit on CPU time.
+        let mut questions = pin!(questions.inspect(|_| events.add()));
+        let is_current = || {
+            let (now, now_version) = self.code()?;
+            let is_same = now_version == version && now.namespace.detail == workflow.namespace.detail;
+            Some(is_same && self.workflows.may_run(&workflow, &settings))
+        };
+        let ending = self.converse(&mut questions, answers, news, room, is_current).await;
+        // The driver ends its response once the answers have ended, which keeps the connection for another run.
+        _ = node.env.timeout(TICK, async { while let Some(Ok(_)) = questions.next().await {} }).await;
+        ending
+    }
+
+    async fn unfit(&self) -> Option<Ending> {
+        self.workflows.partitions.node().env.sleep(START_AGAIN).await;
+        Some(Ending::GaveWay)
+    }
+
+    /// `is_current` is false if the run should end between two steps, and `None` if it must end at once.
+    async fn converse(
+        &self,
+        questions: &mut (impl Stream<Item = io::Result<Question>> + Unpin),
+        answers: mpsc::UnboundedSender<Bytes>,
+        mut news: watch::Receiver<u64>,
+        room: &Room,
+        is_current: impl Fn() -> Option<bool>,
+    ) -> Option<Ending> {
+        let env = &self.workflows.partitions.node().env;
+        let send = async |question: Question| {
+            let act = Act { run: self.duty.run, nonce: env.random(), ask: question.ask.clone() };
+            (self.insist(act).await.unwrap_or(Answer::Over), question)
+        };
+        let mut calls = FuturesUnordered::new();
+        // By when to ask again. Each was told to wait as of the news `seen`.
+        let (mut held, mut seen) = (BTreeMap::<(u64, u64), Question>::new(), self.duty.news);
+        let (mut attempts, mut last_active) = (0_usize, env.now());
+        let (mut answered, mut is_quiet) = (0, false);
+        loop {
+            let next_ms = held.first_key_value().map(|((until_ms, _), _)| *until_ms);
+            let Some(is_current) = is_current() else { return Some(Ending::GaveWay) };
+            if attempts > 0 || !calls.is_empty() {
+                last_active = env.now();
+            } else {
+                let idle = env.now() - last_active;
+                match next_ms {
+                    _ if !is_current => return Some(Ending::GaveWay),
+                    Some(until_ms)
+                        if is_quiet && (idle >= LINGER || room.is_crowded() || self.duty.crashes > 0) =>
+                    {
+                        return Some(Ending::Rested { until_ms, news: seen });
+                    }
+                    _ if idle >= STEPLESS => {
+                        return Some(Ending::BrokeOff("it took no step for 15 minutes".into()));
+                    }
+                    _ => {}
+                }
+            }
+            let pause =
+                next_ms.map_or(TICK, |ms| TICK.min(Duration::from_millis(ms.saturating_sub(env.wall_ms()))));
+            let mut latest = seen;
+            tokio::select! {
+                biased;
+                heard = news.changed() => latest = heard.ok().map(|()| *news.borrow_and_update())?,
+                Some((answer, question)) = calls.next() => {
+                    let (answer, mut question): (Answer, Question) = (answer, question);
+                    last_active = env.now();
+                    match (&answer, &question.ask) {
+                        (Answer::Over, _) => return None,
+                        (Answer::Attempt(_), _) => attempts += 1,
+                        (Answer::Ended(_) | Answer::Saved, Ask::End { .. }) => attempts = attempts.saturating_sub(1),
+                        _ => {}
+                    }
+                    if let Answer::Pending { until_ms, news } = answer {
+                        latest = news;
+                        let until_ms = if news < seen { 0 } else { until_ms.unwrap_or(u64::MAX) };
+                        let kept = HELD_BYTES as usize + question.ask.value_bytes();
+                        drop(question.memory.split(question.memory.num_permits().saturating_sub(kept)));
+                        held.insert((until_ms, question.number), question);
+                    } else {
+                        let mut text = serde_json::to_vec(&(question.number, answer)).expect("it is plain data");
+                        text.push(b'\n');
+                        (answered, is_quiet) = (answered + 1, false);
+                        _ = answers.send(Bytes::from_owner(Line { text, _memory: question.memory }));
+                    }
+                }
+                Some(question) = questions.next() => match question {
+                    Ok(Question { ask: Ask::Unfit, .. }) => return self.unfit().await,
+                    Ok(Question { ask: Ask::Quiet(heard), .. }) => is_quiet = heard == answered,
+                    Ok(question) => {
+                        is_quiet = false;
+                        calls.push(send(question));
+                    }
+                    Err(_) => {
+                        // The results that it has sent are still saved.
+                        calls.count().await;
+                        return Some(Ending::BrokeOff("its process ended, as for a limit on memory or CPU time".into()));
+                    }
+                },
+                () = env.sleep(pause) => {}
+            }
+            let due_ms = if latest > seen { u64::MAX } else { env.wall_ms() };
+            seen = seen.max(latest);
+            calls.extend(
+                held.extract_if(..=(due_ms, u64::MAX), |_, _| true).map(|(_, question)| send(question)),
+            );
+        }
+    }
+}
+
+/// Waits for the tenant's share of memory to have room for the question, and for its answer.
+async fn read_question(
+    reader: &mut (impl AsyncRead + Unpin),
+    share: &Arc<Semaphore>,
+) -> io::Result<Question> {
+    let take = async |bytes| share.clone().acquire_many_owned(bytes).await.map_err(io::Error::other);
+    let length = Some(reader.read_u32().await?)
+        .filter(|it| *it <= QUESTION_BYTES)
+        .ok_or(io::ErrorKind::InvalidData)?;
+    let (memory, mut text) = (take(length + HELD_BYTES + ANSWER_BYTES).await?, vec![0; length as usize]);
+    reader.read_exact(&mut text).await?;
+    let (number, ask): (u64, Ask) = from_javascript(&text)?;
+    if leasehold_native::cbor::encode(&ask).len() > ask.value_bytes() + BESIDE_VALUE_BYTES {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let answer_bytes = match ask {
+        Ask::Read { .. } => VALUE_BYTES,
+        Ask::Open | Ask::Recall(_) => PAGE_BYTES,
+        _ => return Ok(Question { number, ask, memory }),
+    };
+    drop(memory);
+    Ok(Question { number, ask, memory: take(answer_bytes as u32).await? })
+}
+
+/// The fence of a cron run that is never marked as slow. A run acts only on answers that are saved, so under a
+/// lease its output need not wait for the node's other commits.
+struct RunGate {
+    fence: Fence,
+    storage: Storage,
+    _brisk: TaskTrackerToken,
+}
+
+impl RunGate {
+    fn new(run: &Run) -> Self {
+        let (pace, env) = (Pace::default(), run.workflows.partitions.node().env.clone());
+        let (_brisk, storage) = (pace.brisk_runs.token(), run.storage.clone());
+        Self { fence: Fence::new(env, run.me, storage.clone(), Arc::default(), pace.into()), storage, _brisk }
+    }
+}
+
+impl Gate for RunGate {
+    fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
+        if self.storage.is_leased() { futures::future::ok(()).boxed() } else { self.fence.pass() }
+    }
+
+    fn brake(&self) -> Option<Arc<dyn Brake>> {
+        self.fence.brake()
+    }
+}

@@ -1,0 +1,59 @@
+// Runs a workflow's `run()` for as long as the node's request lasts. crates/services/src/workflow/run.rs is the other end.
+
+import { faultOf, shownFault } from "./attempts.js";
+import { Steps } from "./steps.js";
+import { talkThrough } from "./talk.js";
+import { decode, errorOf } from "./values.js";
+
+const UNHANDLED = "The execution of the Workflow instance was terminated, as a step threw an NonRetryableError and it was not handled";
+
+/**
+ * @param {(question: object | string) => Promise<any>} ask
+ * @param {(event: object, step: object) => unknown} run
+ * @param {string | null} workflowName
+ */
+async function drive(ask, run, workflowName) {
+  const { id, createdMs, params, schedule, past, undo } = (await ask("open")).opened;
+  const payload = decode(params ?? (await ask({ read: { part: 0 } })).text);
+  const event = { payload, timestamp: new Date(createdMs), instanceId: id, workflowName, ...(schedule && { schedule }) };
+  const steps = new Steps(ask, past);
+  const rollBack = async (/** @type {any[]} */ done, /** @type {unknown} */ cause) => {
+    for (const step of done) if (!(await steps.rollBack(step, cause).catch(() => false))) return ask({ rolledBack: false });
+    return ask({ rolledBack: true });
+  };
+
+  const running = (async () => run(event, steps.forUser()))();
+  if (undo) {
+    // This run only finds the steps' handlers again.
+    running.catch(() => {});
+    return rollBack(undo.steps, errorOf(undo.cause));
+  }
+  try {
+    // Only a refusal is answered.
+    throw errorOf((await ask({ finish: await steps.encodeOrEnd(await running, "run()") })).refused);
+  } catch (error) {
+    console.error(`The instance "${id}" of the workflow "${workflowName}" failed:`, error);
+    const failed = await ask({ fail: { cause: faultOf(error), shown: shownFault(error, () => UNHANDLED) } });
+    return rollBack(failed.undo.steps, error);
+  }
+}
+
+/** @param {Record<string, any>} exported The function's main module. */
+export const driver = (exported) => ({
+  /**
+   * @param {Request} request
+   * @param {unknown} env
+   * @param {ExecutionContext} ctx
+   */
+  fetch(request, env, ctx) {
+    const [{ ask, response }, { searchParams }] = [talkThrough(request), new URL(request.url)];
+    const [workflow, name] = [searchParams.get("workflow"), searchParams.get("class") ?? ""];
+    if (typeof exported[name] === "function") {
+      void drive(ask, (event, step) => new exported[name](ctx, env).run(event, step), workflow);
+    } else {
+      console.error(`The instances of the workflow "${workflow}" wait for a version that exports the class "${name}".`);
+      void ask("unfit");
+    }
+    return response;
+  },
+});

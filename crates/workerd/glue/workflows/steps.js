@@ -1,0 +1,246 @@
+// The `step` that a workflow's `run()` is given. The node decides what each step does next, and saves it first.
+
+import { configOf, failureOf, fatal, shownConfig, within } from "./attempts.js";
+import { Past } from "./past.js";
+import { decode, durationMs, encode, errorOf, savedStream, thrownAs, toBase64, wholeMs } from "./values.js";
+
+/**
+ * @typedef {{ kind: string, name: string, count: number }} StepName
+ * @typedef {(ctx: import("./attempts.js").Context) => unknown} Callback
+ * @typedef {{ handler: Function, config: unknown, ctx: object, outcome: () => Promise<import("./past.js").Outcome | undefined> }} Undo
+ */
+
+const PART_BYTES = 512 << 10;
+/** How long a replay may take to reach a step that is to be rolled back. */
+const REACH_MS = 30_000;
+
+const keyOf = (/** @type {StepName} */ { kind, count, name }) => `${kind}:${count}:${name}`;
+
+export class Steps {
+  #ask;
+  #past;
+  /** @type {Map<string, number>} */
+  #counts = new Map();
+  /** @type {Map<string, PromiseWithResolvers<Undo>>} */
+  #undos = new Map();
+  /** @type {Map<string, Promise<unknown>>} */
+  #attempting = new Map();
+
+  /**
+   * @param {(question: object) => Promise<any>} ask
+   * @param {import("./past.js").Page} past
+   */
+  constructor(ask, past) {
+    this.#ask = async (/** @type {object} */ question) => {
+      const answer = await ask(question);
+      if (answer.refused) throw thrownAs(answer.refused);
+      return answer === "parked" ? new Promise(() => {}) : answer;
+    };
+    this.#past = new Past(past, async (from) => (await ask({ recall: from })).past);
+  }
+
+  forUser() {
+    return {
+      do: (/** @type {string} */ name, /** @type {any[]} */ ...rest) =>
+        typeof rest[0] === "function" ? this.#do(name, {}, rest[0], rest[1]) : this.#do(name, rest[0], rest[1], rest[2]),
+      sleep: (/** @type {string} */ name, /** @type {unknown} */ duration) => this.#wait("sleep", name, () => ({ ms: this.#span(duration) })),
+      sleepUntil: (/** @type {string} */ name, /** @type {Date | number} */ time) =>
+        this.#wait("sleep", name, () => ({ ms: this.#span(+new Date(time) - Date.now()) })),
+      waitForEvent: (/** @type {string} */ name, /** @type {{ type?: string, timeout?: unknown } | undefined} */ options) =>
+        this.#wait("waitForEvent", name, () => ({ ms: this.#span(options?.timeout ?? "24 hours"), event: `${options?.type}`.slice(0, 1000) })),
+    };
+  }
+
+  /** @param {unknown} duration */
+  #span(duration) {
+    const ms = durationMs(duration);
+    if (Number.isNaN(ms)) throw new TypeError(`Invalid duration "${duration}"`);
+    if (ms < 0) throw new Error("You can't sleep until a time in the past, time-traveler");
+    return wholeMs(ms);
+  }
+
+  /**
+   * @param {string} kind
+   * @param {string} given
+   */
+  #name(kind, given) {
+    if (typeof given !== "string" || given.length > 256 || [...given].some((character) => character < " ")) {
+      throw thrownAs(fatal(`Step name "${given}" exceeds max length (256 chars) or invalid characters found`));
+    }
+    const name = given.toWellFormed();
+    const count = (this.#counts.get(`${kind}:${name}`) ?? 0) + 1;
+    this.#counts.set(`${kind}:${name}`, count);
+    return { kind, name, count };
+  }
+
+  /**
+   * Every kind of step takes as many microtasks from its past to its caller, which keeps their order.
+   * @param {StepName} step
+   * @param {() => Promise<import("./past.js").Outcome>} take
+   * @param {(outcome: import("./past.js").Outcome) => void} [note]
+   */
+  async #once(step, take, note) {
+    const outcome = (await this.#past.take(keyOf(step))) ?? (await take());
+    note?.(outcome);
+    if (outcome.error) throw thrownAs(outcome.error);
+    return { value: await this.#valueOf(step, outcome), outcome };
+  }
+
+  /**
+   * @param {StepName} step
+   * @param {import("./past.js").Outcome} outcome
+   */
+  async #valueOf(step, { value, isLarge, parts }) {
+    const read = async (/** @type {number} */ part) => (await this.#ask({ read: { step, part } })).text;
+    return parts == null ? decode(value ?? (isLarge ? await read(0) : undefined)) : savedStream(parts, read);
+  }
+
+  /**
+   * @param {string} kind
+   * @param {string} name
+   * @param {() => { ms: number, event?: string }} terms
+   */
+  async #wait(kind, name, terms) {
+    const step = this.#name(kind, name);
+    // A wait that has begun keeps its deadline, which may be past by now.
+    const take = async () => (await this.#ask({ wait: { step, ...(this.#past.hasBegun(keyOf(step)) ? { ms: 0 } : terms()) } })).ended;
+    const { value, outcome: { event } } = await this.#once(step, take);
+    return event ? { type: event.type, payload: value, timestamp: new Date(event.sentMs) } : undefined;
+  }
+
+  /**
+   * @param {string} name
+   * @param {unknown} given
+   * @param {Callback} callback
+   * @param {{ rollback?: Function, rollbackConfig?: unknown }} [options]
+   */
+  async #do(name, given, callback, options) {
+    if (typeof callback !== "function") throw thrownAs(fatal(`Step "${name}" requires a callback function`));
+    const [config, handler] = [configOf(name, given), options?.rollback];
+    const undoConfig = handler && configOf(name, options?.rollbackConfig);
+    const step = this.#name("do", name);
+    /** @type {import("./past.js").Outcome | undefined} */
+    let ended;
+    if (handler) {
+      const outcome = async () => /** @type {any} */ (await this.#attempting.get(keyOf(step))) ?? ended;
+      this.#undoOf(step).resolve({ handler, config: undoConfig, ctx: { step: { name, count: step.count }, config: shownConfig(config) }, outcome });
+    }
+    const { value } = await this.#once(step, () => this.#attempts(step, config, callback, !!handler), (outcome) => handler && (ended = outcome));
+    return value;
+  }
+
+  /**
+   * @param {StepName} step
+   * @param {import("./attempts.js").Config} config
+   * @param {Callback} callback
+   * @returns {Promise<import("./past.js").Outcome>}
+   */
+  async #attempts(step, config, callback, hasRollback = false) {
+    const terms = { config: JSON.stringify(shownConfig(config, { delay: "[dynamic]" })), retries: wholeMs(config.retries.limit), hasRollback, isSensitive: !!config.sensitive };
+    for (;;) {
+      const { attempt, ended } = await this.#ask({ begin: { step, terms } });
+      if (ended) return ended;
+      const attempting = this.#attempt(step, config, callback, attempt);
+      this.#attempting.set(keyOf(step), attempting);
+      const outcome = await attempting;
+      if (!outcome || !hasRollback) this.#attempting.delete(keyOf(step));
+      if (outcome) return outcome;
+    }
+  }
+
+  /**
+   * @param {StepName} step
+   * @param {import("./attempts.js").Config} config
+   * @param {Callback} callback
+   * @param {number} attempt
+   * @returns {Promise<import("./past.js").Outcome | undefined>} Nothing if there will be another.
+   */
+  async #attempt(step, config, callback, attempt) {
+    const context = () => ({ step: { name: step.name, count: step.count }, attempt, config: shownConfig(config) });
+    const end = async (/** @type {object} */ how) => (await this.#ask({ end: { step, attempt, how } })).ended;
+    const limitMs = durationMs(config.timeout);
+    try {
+      const lateness = () => errorOf({ name: "WorkflowTimeoutError", message: `Execution timed out after ${limitMs}ms` });
+      const { result, parts } = await within(limitMs, lateness, async () => {
+        const result = await callback(context());
+        return result instanceof ReadableStream ? { parts: await this.#saveStream(step, attempt, result) } : { result };
+      });
+      if (parts !== undefined) return await end({ streamed: parts });
+      const value = await this.encodeOrEnd(result, `the step "${step.name}"`);
+      return { ...(await end({ returned: value })), value };
+    } catch (error) {
+      return end({ threw: await failureOf(config, context(), error) });
+    }
+  }
+
+  /**
+   * @param {unknown} result
+   * @param {string} source
+   */
+  async encodeOrEnd(result, source) {
+    try {
+      // The node refuses what is this long, and needn't be sent more.
+      return result === undefined ? null : encode(result).slice(0, (2 << 20) + 1);
+    } catch {
+      const error = fatal(`The execution of the Workflow instance was terminated, as ${source} returned a value which is not serialisable`);
+      return this.#ask({ abort: error });
+    }
+  }
+
+  /**
+   * @param {StepName} step
+   * @param {number} attempt
+   * @param {ReadableStream} stream
+   */
+  async #saveStream(step, attempt, stream) {
+    const buffer = new Uint8Array(PART_BYTES);
+    let [parts, filled] = [0, 0];
+    const flush = async () => {
+      await this.#ask({ write: { step, attempt, part: ++parts, text: toBase64(buffer.subarray(0, filled)) } });
+      filled = 0;
+    };
+    for await (const chunk of stream) {
+      const isView = ArrayBuffer.isView(chunk);
+      if (!isView && !(chunk instanceof ArrayBuffer)) throw new TypeError("A stream that a step returns must be of bytes.");
+      let rest = isView ? new Uint8Array(chunk.buffer, chunk.byteOffset, chunk.byteLength) : new Uint8Array(chunk);
+      while (rest.length > 0) {
+        const piece = rest.subarray(0, PART_BYTES - filled);
+        buffer.set(piece, filled);
+        [filled, rest] = [filled + piece.length, rest.subarray(piece.length)];
+        if (filled === PART_BYTES) await flush();
+      }
+    }
+    if (filled > 0) await flush();
+    return parts;
+  }
+
+  /** @param {StepName} step */
+  #undoOf(step) {
+    const undo = this.#undos.get(keyOf(step)) ?? Promise.withResolvers();
+    this.#undos.set(keyOf(step), undo);
+    return undo;
+  }
+
+  /**
+   * Runs a step's rollback, as a step of its own, and says whether it succeeded.
+   * @param {StepName} done
+   * @param {unknown} error
+   */
+  async rollBack(done, error) {
+    const step = { ...done, kind: "rollback" };
+    const take = async () => {
+      const missing = () => errorOf({ name: "RollbackMissing", message: "Rollback function not available in registry" });
+      /** @type {Undo | undefined} */
+      const undo = await within(REACH_MS, missing, () => this.#undoOf(done).promise).catch(() => undefined);
+      if (!undo) return this.#attempts(step, configOf(step.name, { retries: { limit: 0, delay: 0 } }), () => Promise.reject(missing()));
+      // The replay has registered the step, and now learns how it ended. An attempt that is in progress ends first.
+      await this.#past.settled();
+      const outcome = await undo.outcome();
+      return this.#attempts(step, /** @type {any} */ (undo.config), async () => {
+        const output = outcome && (await this.#valueOf(done, outcome));
+        await undo.handler({ ctx: { ...undo.ctx, attempt: outcome?.attempts ?? 1 }, error, output, stepName: `${step.name}-${step.count}` });
+      });
+    };
+    return !((await this.#past.take(keyOf(step))) ?? (await take())).error;
+  }
+}
