@@ -20,7 +20,7 @@ use crate::{
     caller::still_wanted,
     credit::{Debt, Debtor},
     failure::{Failure, Severity},
-    line::{Line, Progress, Verdict},
+    line::{Line, Progress},
     trunk::{ObjectCall, Trunk},
     wire::workerd::Recipient,
 };
@@ -51,6 +51,7 @@ async fn answer(
     call: ObjectCall,
     debt: Option<Debt>,
 ) {
+    let is_alone = call.is_alone;
     let started = async {
         let (call, _debt) = (call, debt);
         let first = line.receive().await.map_err(Miss::Failed)?;
@@ -59,12 +60,12 @@ async fn answer(
     };
     match started.await {
         Ok(started) => {
-            trunk.decide(line.id, Verdict::Accepted);
+            trunk.accept(line.id, is_alone);
             let failure = started.relay(&line).await;
             line.fail(failure);
         }
-        Err(Miss::NotHere { epoch }) => trunk.decide(line.id, Verdict::NotHere(epoch)),
-        Err(Miss::NotSent) => trunk.decide(line.id, Verdict::NotHere(epoch)),
+        Err(Miss::NotHere { epoch }) => trunk.refuse(line.id, epoch),
+        Err(Miss::NotSent) => trunk.refuse(line.id, epoch),
         Err(Miss::Failed(failure)) => line.fail(failure),
     }
 }
@@ -96,11 +97,13 @@ pub async fn start(
         })?;
     still_wanted(began, from, frames)?;
     let switch = node.switches.to(node, visit.process().id(), visit.process().version());
+    let recipient = Recipient::Object { class: visit.class(), id: key.id };
     let import = async {
         if visit.is_in_crowd() {
             let turn = Box::pin(visit.take_turn(caller, switch.ping(), || from.is_given_up(frames)));
             turn.await.or(Err(Failure::OVERLOADED))?;
         }
+        switch.wait_for_session(recipient, frames).await;
         switch.import(frames).await
     };
     let mut frames = tokio::select! {
@@ -108,7 +111,6 @@ pub async fn start(
         () = visit.cut() => return Err(Miss::NotHere { epoch: node.member.epoch(call.shard) }),
         frames = import => frames.map_err(Miss::Failed)?,
     };
-    let recipient = Recipient::Object { class: visit.class(), id: key.id };
     let object = switch.dial(recipient, call.cf.as_deref(), &mut frames, Some(visit.gate()));
     Ok(StartedCall { object: object.map_err(Miss::Failed)?, visit })
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     address::{Address, Target},
-    wire::{Frames, Message, http, only_tidy_up, values, workerd},
+    wire::{Frames, Message, answer_with_exception, http, is_exception, only_tidy_up, values, workerd},
 };
 
 /// What a tenant's process may send on its socket.
@@ -17,6 +17,10 @@ pub fn wire(input: &[u8]) {
     while let Ok(Some(frame)) = frames.pop() {
         let _ = (workerd::first_text(frame), values::buffer_argument(frame));
         let _ = (http::response_head(frame), http::written(frame));
+        let _ = workerd::called_method(frame);
+        if is_exception(frame) {
+            let _ = answer_with_exception(frame, 1);
+        }
         if let Ok(message) = Message::parse(frame) {
             let _ = message.rewrite(frame);
         }

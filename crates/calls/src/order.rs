@@ -10,6 +10,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Bound::{Excluded, Unbounded},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -183,6 +184,13 @@ impl Turn {
         }
     }
 
+    /// Whether a later call on its stub has arrived.
+    pub fn is_followed(&self) -> bool {
+        let lanes = self.order.lanes.lock();
+        let next = lanes.unstarted.range((Excluded(self.position), Unbounded)).next();
+        next.is_some_and(|((stub, ..), _)| *stub == self.position.0)
+    }
+
     pub fn fail(self, failure: Failure) {
         let waiting = self.order.lanes.lock().unstarted.remove(&self.position);
         waiting.into_iter().flatten().for_each(|next| drop(next.send(failure.clone())));
@@ -217,6 +225,7 @@ mod tests {
     async fn a_call_waits_for_its_own_stub_alone() {
         let order = Arc::default();
         let (first, mut second, mut other) = (join(&order, 1), join(&order, 1), join(&order, 2));
+        assert_eq!([&first, &second, &other].map(Turn::is_followed), [true, false, false]);
         assert_eq!(other.wait().now_or_never(), Some(Ok(())));
         let mut waiting = Box::pin(second.wait());
         assert!(poll!(&mut waiting).is_pending());

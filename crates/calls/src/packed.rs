@@ -9,6 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::BytesMut;
+use leasehold_model::Format;
 use leasehold_runtime::Requester;
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
@@ -19,8 +20,7 @@ use crate::{
     line::{Batch, Line},
     pipe::pipe,
     wire::{
-        self, Malformed, Message,
-        build::{self, Refusal},
+        self, Malformed, Message, build,
         http::{self, RequestHead, ResponseHead, id},
         values,
         workerd::{BODY_END, BODY_WRITE, JS_RPC_CALL, JS_RPC_SESSION, START_RESPONSE},
@@ -35,7 +35,6 @@ const BODY_PATIENCE: Duration = Duration::from_millis(2);
 /// The RPC, and the node's end of the `fetch` that it stands for.
 pub struct Packed {
     rpc: Line,
-    session: u32,
     call: u32,
     follows: bool,
     fetch: Line,
@@ -67,15 +66,9 @@ impl Packed {
 
         let (line, fetch) = pipe(&first.backlog(), requester.gate.clone());
         fetch.send(&mut http::request(&head, body)).await;
-        let packed = Self {
-            rpc,
-            session: session.question.value,
-            call: call.question.value,
-            follows: head.follows,
-            fetch,
-        };
+        let packed = Self { rpc, call: call.question.value, follows: head.follows, fetch };
         // If the caller has given up already, the object still gets the request, as it would natively.
-        if finishes(&first, packed.session) {
+        if finishes(&first, session.question.value) {
             return Ok((Self { fetch: pipe(&first.backlog(), None).1, ..packed }, line, head.cf));
         }
         Ok((packed, line, head.cf))
@@ -88,15 +81,18 @@ impl Packed {
             Ok(whole) => whole,
             Err(failure) => return self.rpc.fail(failure),
         };
-        let Self { rpc, session, call, fetch, .. } = self;
+        let Self { rpc, call, fetch, .. } = self;
         if let Some((result, answers)) = whole {
             metrics::counter!("leasehold_packed_fetches_total", "response" => "packed").increment(1);
-            tokio::join!(end_rpc(rpc, session, call, &result), end_fetch(fetch, &received, answers));
+            answer_rpc(rpc, call, &result).await;
+            if node.member.format() < Format::V0_4 {
+                end_fetch(fetch, &received, answers).await;
+            }
         } else {
             metrics::counter!("leasehold_packed_fetches_total", "response" => "collected").increment(1);
             let (ticket, collected) = node.tickets.issue(requester.process, fetch, received);
-            let result = pack(&ticket.to_string(), &[]);
-            tokio::join!(end_rpc(rpc, session, call, &result), collected);
+            answer_rpc(rpc, call, &pack(&ticket.to_string(), &[])).await;
+            collected.await;
         }
     }
 
@@ -185,19 +181,12 @@ fn finishes(batch: &Batch, id: u32) -> bool {
         .any(|it| matches!(it, Message::Finish { question, .. } if question.value == id))
 }
 
-/// The caller cancels the session once it has the result. Ending it sooner could revoke that on its way.
-async fn end_rpc(rpc: Line, session: u32, call: u32, result: &[u8]) {
+/// Its switch sees an answered call to its end.
+async fn answer_rpc(rpc: Line, call: u32, result: &[u8]) {
     rpc.send(&mut values::buffer_result(call, result)).await;
-    while let Ok(batch) = rpc.receive_as_sent().await {
-        if finishes(&batch, session) {
-            let mut out = BytesMut::new();
-            build::refusal(&mut out, session, Refusal::Cancelled);
-            return rpc.send(&mut out).await;
-        }
-    }
 }
 
-/// Dropping the line before the callee has returned would tell it that its client had gone.
+/// An owner's switch does this itself when the line is dropped. One of 0.3 would tell the object that its client had gone.
 async fn end_fetch(fetch: Line, received: &[u8], mut answers: BytesMut) {
     let returns = |bytes: &[u8]| {
         wire::messages(bytes).any(|it| matches!(it, Message::Return(it) if it.answer.value == id::REQUEST))

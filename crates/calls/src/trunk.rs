@@ -47,6 +47,9 @@ pub struct ObjectCall {
     pub cf: Option<String>,
     /// Whether the caller is an object too.
     pub nested: bool,
+    /// Whether no other call waits for it to start. It travels as [`Record::OpenAlone`].
+    #[serde(skip)]
+    pub is_alone: bool,
 }
 
 impl ObjectCall {
@@ -57,7 +60,7 @@ impl ObjectCall {
         cf: Option<String>,
         nested: bool,
     ) -> Self {
-        Self { shard, namespace: key.namespace.0, id: key.id.0, name, cf, nested }
+        Self { shard, namespace: key.namespace.0, id: key.id.0, name, cf, nested, is_alone: false }
     }
 
     pub fn key(&self) -> ObjectKey {
@@ -76,6 +79,8 @@ enum Record<Call> {
     Close(LineId, Option<Failure>),
     /// A tenant, and its [credit](crate::credit) from now on. Sent from format 3.
     Credit([u8; 16], u16),
+    /// As `Open`, for a call whose `Accepted` can wait a moment to travel with its answer. Sent from format 3.
+    OpenAlone(LineId, Epoch, Call),
 }
 
 pub struct Trunk {
@@ -108,15 +113,17 @@ impl Trunk {
     pub async fn open(self: &Arc<Self>, epoch: Epoch, call: &ObjectCall, frames: &[u8]) -> Option<Line> {
         self.outbox.room().await;
         let line = self.add(None, call)?;
-        self.write(&Record::Open(line.id, epoch, call), frames);
+        let open = if call.is_alone { Record::OpenAlone } else { Record::Open };
+        self.write(&open(line.id, epoch, call), frames);
         Some(line)
     }
 
-    pub fn decide(&self, line: LineId, verdict: Verdict) {
-        match verdict {
-            Verdict::Accepted => self.write(&Record::Accepted(line), &[]),
-            Verdict::NotHere(epoch) => self.write(&Record::NotHere(line, epoch), &[]),
-        }
+    pub fn accept(&self, line: LineId, is_alone: bool) {
+        self.write_with(if is_alone { Urgency::CanWait } else { Urgency::Now }, &Record::Accepted(line), &[]);
+    }
+
+    pub fn refuse(&self, line: LineId, epoch: Epoch) {
+        self.write(&Record::NotHere(line, epoch), &[]);
     }
 
     pub fn give_credit(&self, tenant: TenantId, credit: u16) {
@@ -146,6 +153,10 @@ impl Trunk {
             Record::Close(_, None) | Record::Credit(..) => Urgency::CanWait,
             _ => Urgency::Now,
         };
+        self.write_with(urgency, record, frames);
+    }
+
+    fn write_with(&self, urgency: Urgency, record: &Record<&ObjectCall>, frames: &[u8]) {
         self.outbox.append(
             |_| urgency,
             |out| {
@@ -237,14 +248,16 @@ impl Trunk {
             Some(Err(failure)) => self.close(line, &failure),
             None => {}
         };
+        let open = |id, epoch, call| {
+            if let Some((arrive, line)) = arrive.zip(self.add(Some(id), &call)) {
+                push(id);
+                arrive(line, epoch, call);
+            }
+        };
         match record {
             Record::Beat => {}
-            Record::Open(id, epoch, call) => {
-                if let Some((arrive, line)) = arrive.zip(self.add(Some(id), &call)) {
-                    push(id);
-                    arrive(line, epoch, call);
-                }
-            }
+            Record::Open(id, epoch, call) => open(id, epoch, call),
+            Record::OpenAlone(id, epoch, call) => open(id, epoch, ObjectCall { is_alone: true, ..call }),
             Record::Accepted(line) => decide(line, Verdict::Accepted),
             Record::NotHere(line, epoch) => decide(line, Verdict::NotHere(epoch)),
             Record::Credit(tenant, credit) => self.credits.set(TenantId(tenant), credit),

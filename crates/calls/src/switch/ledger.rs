@@ -78,8 +78,21 @@ impl Index {
         }
     }
 
-    pub fn forget_alias(&mut self, alias: u32) {
+    fn forget_alias(&mut self, alias: u32) {
         self.aliases.remove(&alias);
+    }
+
+    /// An id for a question of the switch's own. Line 0 doesn't exist, so no message is ever routed by it.
+    pub fn own_question(&mut self) -> u32 {
+        self.alias(0, 0)
+    }
+
+    /// Ends such questions, the last first.
+    pub fn finish(&mut self, own: &[u32], out: &mut BytesMut) {
+        for question in own.iter().rev() {
+            build::finish(out, *question, true);
+            self.forget_alias(*question);
+        }
     }
 
     #[cfg(test)]
@@ -130,9 +143,15 @@ impl Ledger {
         self.0.iter().map(|page| page.questions.len() + page.exports.len() + page.embargoes.len()).sum()
     }
 
-    /// Whether all that is live is what this end has exported.
+    /// Whether all that is live is what this end has exported, and questions whose answers it no longer wants.
     pub fn has_only_exports_of(&self, end: End) -> bool {
-        self.entries() == self.0[end as usize].exports.len()
+        let Page { questions, exports, .. } = &self.0[end as usize];
+        self.entries() == exports.len() + questions.values().filter(|question| question.finished).count()
+    }
+
+    /// The questions of this end that have had no answer.
+    pub fn unanswered(&self, end: End) -> impl Iterator<Item = u32> {
+        self.0[end as usize].questions.iter().filter(|(_, question)| !question.returned).map(|(id, _)| *id)
     }
 
     pub fn posting<'a>(&'a mut self, line: LineId, index: &'a mut Index, from: End) -> Posting<'a> {
@@ -144,8 +163,12 @@ impl Ledger {
         let [process, far] = self.0;
         for (id, question) in process.questions {
             index.questions.remove(&id);
-            if !question.returned {
-                build::refusal(out, id, Refusal::of(question.is_tail_call, failure));
+            match question {
+                Question { returned: true, .. } => {}
+                Question { finished: true, is_tail_call: false, .. } => {
+                    build::refusal(out, id, Refusal::Cancelled)
+                }
+                _ => build::refusal(out, id, Refusal::of(question.is_tail_call, failure)),
             }
         }
         for export in far.exports.into_values() {

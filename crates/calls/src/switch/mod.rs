@@ -7,24 +7,32 @@
 
 mod bridge;
 mod course;
+mod event;
 mod ledger;
 mod reception;
+mod sessions;
 mod table;
 #[cfg(test)]
 mod tests;
 
-use std::{cell::Cell, io, pin::Pin, sync::Arc};
+use std::{cell::Cell, io, mem::take, pin::Pin, sync::Arc};
 
 use bytes::{Buf, BytesMut};
 use futures::{FutureExt, future::OptionFuture};
 use leasehold_annex::Held;
 use leasehold_runtime::{DebugPort, EventCount, Gate};
 use parking_lot::Mutex;
-use tokio::{io::AsyncRead, net::UnixStream};
+use tokio::{
+    io::AsyncRead,
+    net::UnixStream,
+    sync::Notify,
+    time::{Instant, sleep},
+};
 use tokio_util::io::poll_read_buf;
 
 use bridge::Bridge;
 pub use reception::{Arrival, Reception};
+use sessions::{KEPT, Purpose};
 use table::Table;
 
 use crate::{
@@ -40,6 +48,10 @@ const READ_BYTES: usize = 32 << 10;
 pub struct Switch {
     state: Mutex<(Table, Bridge)>,
     outbox: Outbox,
+    /// An object has had a plain RPC, when none had of late.
+    called: Notify,
+    /// A callee's process has written.
+    heard: Notify,
     translator: StubTranslator,
 }
 
@@ -50,6 +62,8 @@ impl Switch {
         Arc::new(Self {
             state: Mutex::new((table, Bridge::default())),
             outbox: Outbox::default(),
+            called: Notify::new(),
+            heard: Notify::new(),
             translator,
         })
     }
@@ -73,6 +87,17 @@ impl Switch {
         self.translator.ping().await;
     }
 
+    /// Waits until a call could use one of its object's spare sessions, if it need only wait for the process to read.
+    pub async fn wait_for_session(&self, recipient: Recipient<'_>, frames: &[u8]) {
+        loop {
+            let heard = self.heard.notified();
+            if !self.state.lock().0.sessions.is_worth_a_wait(recipient, frames) {
+                return;
+            }
+            heard.await;
+        }
+    }
+
     /// Starts an event in the process and queues the caller's first frames for it. Events start
     /// in the order in which they were dialled.
     pub fn dial(
@@ -83,7 +108,11 @@ impl Switch {
         gate: Option<Arc<dyn Gate>>,
     ) -> Result<Line, Failure> {
         let (line, inbox) = self.edit(|table, out| {
-            let (line, inbox) = table.open_event(recipient, cf, out)?;
+            let purpose = Purpose::of(recipient, frames);
+            if purpose.is_some() && table.sessions.is_empty() {
+                self.called.notify_one();
+            }
+            let (line, inbox) = table.open_event(recipient, cf, purpose, out)?;
             table.send(line, frames, out);
             Ok::<_, Failure>((line, inbox))
         })?;
@@ -96,16 +125,20 @@ impl Switch {
 
     fn edit_with_bridge<T>(&self, edit: impl FnOnce(&mut Table, &mut Bridge, &mut BytesMut) -> T) -> T {
         let (table, bridge) = &mut *self.state.lock();
-        let is_awaited = Cell::new(false);
+        let waits_long_up_to = Cell::new(Urgency::Nothing);
         let urgency = |frames: &[u8]| match Urgency::of(frames) {
-            Urgency::CanWait if !is_awaited.get() => Urgency::CanWaitLong,
+            urgency if urgency <= waits_long_up_to.get() => urgency.min(Urgency::CanWaitLong),
             urgency => urgency,
         };
         self.outbox.append(urgency, |out| {
             let start = out.len();
             let edited = edit(table, bridge, out);
             bridge.intercept(table, out, start);
-            is_awaited.set(std::mem::take(&mut table.is_awaited));
+            waits_long_up_to.set(match (take(&mut table.only_acknowledges), take(&mut table.is_awaited)) {
+                (true, _) => Urgency::Now,
+                (false, false) => Urgency::CanWait,
+                (false, true) => Urgency::Nothing,
+            });
             edited
         })
     }
@@ -117,15 +150,33 @@ impl Switch {
             (table.buffers, table.events_may_end_late) = (port.buffers(), !port.is_traced())
         });
         port.end_answered_calls_with(move || {
-            let switch = switch.upgrade().filter(|switch| !switch.outbox.is_empty());
+            let switch = switch.upgrade().inspect(|switch| switch.expire_sessions(Instant::now()));
+            let switch = switch.filter(|switch| !switch.outbox.is_empty());
             OptionFuture::from(switch.map(async |switch| switch.ping().await)).map(drop).boxed()
         });
-        self.serve(stream.into(), events, BytesMut::new(), |frames| {
-            self.take(frames, |table, message, frame, out| {
-                table.receive(table.line_of(message), false, message, frame, out)
-            })
-        })
-        .await;
+        let serve = self.serve(stream.into(), events, BytesMut::new(), |frames| {
+            self.take(frames, Table::receive_from_callee).inspect(|()| self.heard.notify_waiters())
+        });
+        tokio::select! {
+            biased;
+            () = serve => {}
+            () = self.end_unused_sessions() => {}
+        }
+    }
+
+    async fn end_unused_sessions(&self) {
+        loop {
+            self.called.notified().await;
+            while !self.state.lock().0.sessions.is_empty() {
+                let then = Instant::now();
+                sleep(KEPT).await;
+                self.expire_sessions(then);
+            }
+        }
+    }
+
+    fn expire_sessions(&self, then: Instant) {
+        self.edit(|table, out| table.expire_sessions(then, out));
     }
 
     /// Carries a caller's lines until the connection ends, and hands each new one to `arrive`.
@@ -193,6 +244,7 @@ impl Switch {
     pub fn disconnect(&self) {
         self.state.lock().0.disconnect();
         self.outbox.close();
+        self.heard.notify_waiters();
     }
 
     async fn read(
@@ -230,7 +282,7 @@ impl Carrier for Switch {
     }
 
     fn close(&self, line: LineId, failure: &Failure) {
-        self.edit(|table, out| table.close(line, failure, out));
+        self.edit(|table, out| table.hang_up(line, failure, out));
     }
 
     fn translator(&self) -> Option<&StubTranslator> {

@@ -4,19 +4,22 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use foldhash::HashMap;
-use leasehold_runtime::{Buffers, Download, EventCount};
+use leasehold_runtime::{Buffers, EventCount};
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use super::{
     course::Course,
+    event::{Event, Start, Step},
     ledger::{End, Index, Ledger, Stray, bounce},
+    sessions::{News, Purpose, Sessions, Way},
 };
 use crate::{
     backlog::Backlog,
     failure::Failure,
     line::{Inbox, LineId, Progress},
     wire::{
-        Frames, Malformed, Message, Reference, build,
+        self, Frames, Malformed, Message, Reference, build,
         workerd::{self, Recipient},
     },
 };
@@ -34,52 +37,19 @@ struct Entry {
     inbox: Arc<Inbox>,
     /// Present if the process is the callee.
     event: Option<Event>,
+    /// Why the far end has left, if that was once the call had its whole answer. The table then sees it to its end.
+    left: Option<Failure>,
 }
 
 impl Entry {
     /// All that the caller of a plain call exports is a means to answer it.
     fn is_over(&self) -> bool {
-        match self.course {
-            Course::Answered { by } => self.ledger.has_only_exports_of(by),
-            _ => self.ledger.entries() == 0,
+        match (&self.event, self.course) {
+            (Some(event), _) if self.left.is_some() => event.delivery == Step::Answered,
+            (Some(event), _) if event.loan().is_some() => false,
+            (_, Course::Answered { by }) => self.ledger.has_only_exports_of(by),
+            _ => self.ledger.entries() == 0 || self.left.is_some(),
         }
-    }
-}
-
-/// The questions that start an event, by the steps in [`workerd`].
-struct Event {
-    /// Steps 2 and 3, which the switch asked itself. The far end can't name them.
-    own: [u32; 2],
-    opening: Step,
-    delivery: Step,
-    download: Download,
-}
-
-/// Step 4 or 5. The far end uses an id again once it has its answer.
-#[derive(PartialEq)]
-enum Step {
-    Expected,
-    Asked(u32),
-    Answered,
-}
-
-impl Event {
-    /// Follows a message to the far end. Returns the progress that it shows, or `None` for the
-    /// answer to step 4, which nobody waits for and which can travel with whatever follows it.
-    fn follow(&mut self, message: &Message) -> Option<Progress> {
-        Some(match message {
-            Message::Call(call) if call.method == workerd::START_WEB_SOCKET => Progress::Answered,
-            Message::Call(call) if call.method == workerd::START_RESPONSE => Progress::Responding,
-            Message::Return(answer) if self.delivery == Step::Asked(answer.answer.value) => {
-                self.delivery = Step::Answered;
-                Progress::Answered
-            }
-            Message::Return(answer) if self.opening == Step::Asked(answer.answer.value) => {
-                self.opening = Step::Answered;
-                return (!matches!(self.delivery, Step::Asked(_))).then_some(Progress::Running);
-            }
-            _ => Progress::Running,
-        })
     }
 }
 
@@ -98,6 +68,9 @@ pub struct Table {
     pub events_may_end_late: bool,
     /// Set when something is queued for a call that is not both plain and answered.
     pub is_awaited: bool,
+    /// Set when all that is queued is the word that a whole response was taken.
+    pub only_acknowledges: bool,
+    pub sessions: Sessions,
     lines: HashMap<LineId, Entry>,
     index: Index,
     backlog: Backlog,
@@ -122,33 +95,95 @@ impl Table {
         }
         self.last_line += 1;
         let inbox = Inbox::new(&self.backlog);
-        let entry =
-            Entry { ledger: Ledger::default(), course: Course::Unasked, inbox: inbox.clone(), event: None };
+        let (ledger, course) = (Ledger::default(), Course::Unasked);
+        let entry = Entry { ledger, course, inbox: inbox.clone(), event: None, left: None };
         self.lines.insert(self.last_line, entry);
         Ok((self.last_line, inbox))
     }
 
-    /// Opens a line whose first call goes to a new event of `recipient`.
+    /// Opens a line whose first call goes to an event of `recipient`. That is a new one, unless the call has a `purpose`.
     pub fn open_event(
         &mut self,
         recipient: Recipient,
         cf: Option<&str>,
+        purpose: Option<Purpose>,
         out: &mut BytesMut,
     ) -> Result<(LineId, Arc<Inbox>), Failure> {
         let (line, inbox) = self.open()?;
-        // Line 0 doesn't exist, so no message is ever routed by these aliases.
-        let own @ [stub, event] = [(); 2].map(|()| self.index.alias(0, 0));
-        workerd::get_stub(out, stub, DEBUG_PORT, recipient);
-        workerd::start_event(out, event, stub, cf);
+        let object = if let Recipient::Object { id, .. } = recipient { Some(id) } else { None };
+        // The end of an entrypoint's event cancels whatever it has not given to `waitUntil`.
+        let may_end_late = self.events_may_end_late && object.is_some();
+        let way =
+            purpose.filter(|_| may_end_late).map(|it| (self.sessions.lend(it, line, Instant::now()), it));
+        let start = if let Some((Way::Kept(session), _)) = way {
+            metrics::counter!("leasehold_calls_in_kept_sessions_total").increment(1);
+            Start::Lent(Some(session))
+        } else {
+            let own @ [stub, event] = [(); 2].map(|()| self.index.own_question());
+            workerd::get_stub(out, stub, DEBUG_PORT, recipient);
+            workerd::start_event(out, event, stub, cf);
+            object.inspect(|object| self.sessions.note_event(*object, line, purpose.is_some()));
+            if let Some((Way::New, purpose)) = way {
+                let session = self.index.own_question();
+                workerd::open_session(out, session, event);
+                self.sessions.add(session, own, purpose, line);
+                Start::Lent(Some(session))
+            } else {
+                Start::Own(own)
+            }
+        };
         if let Some(entry) = self.lines.get_mut(&line) {
-            let download = Download::default();
-            entry.event = Some(Event { own, opening: Step::Expected, delivery: Step::Expected, download });
-            // The end of an entrypoint's event cancels whatever it has not given to `waitUntil`.
-            if !(self.events_may_end_late && matches!(recipient, Recipient::Object { .. })) {
+            entry.event = Some(Event::new(object, start));
+            if !may_end_late {
                 entry.course = Course::Watched;
             }
         }
         Ok((line, inbox))
+    }
+
+    /// Ends the spare sessions that have not been used after `then`.
+    pub fn expire_sessions(&mut self, then: Instant, out: &mut BytesMut) {
+        self.sessions.expire(then, &mut self.index, out);
+    }
+
+    /// Passes on a message from a process that is the callee on all lines.
+    pub fn receive_from_callee(
+        &mut self,
+        message: &Message,
+        frame: &mut [u8],
+        out: &mut BytesMut,
+    ) -> Result<(), Malformed> {
+        let line = self.line_of(message);
+        match self.sessions.hear(line, message, frame, &mut self.index, out) {
+            News::Other => self.receive(line, false, message, frame, out),
+            News::Opened => Ok(()),
+            News::Broken(line) => self.break_session(line, frame, out),
+        }
+    }
+
+    /// The far end then fails the call's stubs and streams with this exception, as if its own session had broken.
+    fn break_session(&mut self, line: LineId, frame: &mut [u8], out: &mut BytesMut) -> Result<(), Malformed> {
+        let Some((opening, _)) = self.lines.get(&line).and_then(|entry| entry.event.as_ref()?.loan()) else {
+            return Ok(());
+        };
+        wire::answer_with_exception(frame, opening)?;
+        match self.end_loan(line, frame, out) {
+            Ok(()) => self.touched.push(line),
+            Err(failure) => self.close(line, &failure, out),
+        }
+        Ok(())
+    }
+
+    /// Takes a line's session back, and answers the far end's question that it stood in for.
+    fn end_loan(&mut self, line: LineId, answer: &[u8], out: &mut BytesMut) -> Result<(), Failure> {
+        let Some(Entry { event: Some(event), course, inbox, .. }) = self.lines.get_mut(&line) else {
+            return Ok(());
+        };
+        let Some((_, session)) = event.loan() else { return Ok(()) };
+        (event.start, event.opening) = (Start::Lent(None), Step::Answered);
+        self.is_awaited |= !course.is_answered();
+        self.sessions.take_back(session, course.is_answered(), &mut self.index, out);
+        inbox.push(answer, Progress::Running).inspect(|()| inbox.wake())
     }
 
     pub fn line_of(&self, message: &Message) -> Option<LineId> {
@@ -195,7 +230,13 @@ impl Table {
         {
             event.download.add(frame.len(), &self.buffers);
         }
-        let progress = entry.event.as_mut().map_or(Some(Progress::Running), |event| event.follow(&message));
+        let progress = entry.event.as_mut().map_or(Some(Progress::Running), |it| it.follow(&message, frame));
+        // It may tell of a reset, and the caller may try again before the object's sessions are heard to break.
+        if let Some(object) = entry.event.as_ref().and_then(|event| event.object)
+            && wire::is_exception(frame)
+        {
+            self.sessions.forget(object, &mut self.index, out);
+        }
         if let Err(failure) = entry.inbox.push(frame, progress.unwrap_or_default()) {
             self.close(line, &failure, out);
         } else if progress.is_some() && self.touched.last() != Some(&line) {
@@ -223,30 +264,41 @@ impl Table {
     }
 
     fn try_send(&mut self, line: LineId, mut frames: Frames, out: &mut BytesMut) -> Result<(), Failure> {
-        let Some(entry) = self.lines.get_mut(&line) else { return Ok(()) };
         while let Some(frame) = frames.pop()? {
+            let Some(entry) = self.lines.get_mut(&line) else { return Ok(()) };
             let original = Message::parse(frame)?;
+            let loan =
+                entry.event.as_ref().and_then(Event::loan).filter(|(it, _)| *it == original.subject().value);
             let mut message = original.clone();
             let mut posting = entry.ledger.posting(line, &mut self.index, End::Far);
             let posted = match (&mut message, &mut entry.event) {
-                (
-                    Message::Call(call),
-                    Some(Event { own: [_, event], opening: opening @ Step::Expected, .. }),
-                ) => {
+                (Message::Call(call), Some(Event { start, opening: opening @ Step::Expected, .. })) => {
                     let (Reference::Answer(target), true) =
                         (&mut call.target, workerd::opens_event(call.method))
                     else {
                         return Err(Malformed.into());
                     };
-                    target.value = *event;
                     *opening = Step::Asked(call.question.value);
+                    let Start::Own([_, event]) = *start else { continue };
+                    target.value = event;
                     posting.ask(call)
                 }
-                (Message::Call(call), Some(Event { delivery: delivery @ Step::Expected, .. }))
-                    if workerd::delivers_event(call.method) =>
-                {
-                    *delivery = Step::Asked(call.question.value);
-                    posting.post(&mut message)
+                (Message::Call(call), Some(Event { delivery, .. })) => {
+                    if *delivery == Step::Expected && workerd::delivers_event(call.method) {
+                        *delivery = Step::Asked(call.question.value);
+                    }
+                    if let (Reference::Answer(target), Some((_, session))) = (&mut call.target, loan) {
+                        target.value = session;
+                        posting.ask(call)
+                    } else {
+                        posting.post(&mut message)
+                    }
+                }
+                (Message::Finish { question, .. }, _) if loan.is_some() => {
+                    let mut answer = BytesMut::new();
+                    build::refusal(&mut answer, question.value, build::Refusal::Cancelled);
+                    self.end_loan(line, &answer, out)?;
+                    continue;
                 }
                 (message, _) => posting.post(message),
             };
@@ -275,9 +327,28 @@ impl Table {
 
     fn close_if_due(&mut self, line: LineId, out: &mut BytesMut) {
         match self.lines.get(&line) {
-            Some(entry) if entry.is_over() => self.close(line, &Failure::LOST, out),
+            Some(entry) if entry.is_over() => {
+                self.close(line, &entry.left.clone().unwrap_or(Failure::LOST), out)
+            }
             Some(entry) if entry.ledger.entries() >= MAX_ENTRIES => self.close(line, &Failure::BACKLOG, out),
             _ => {}
+        }
+    }
+
+    /// The far end has left. If the call has its whole answer by then, the process is not told that it failed.
+    pub fn hang_up(&mut self, line: LineId, failure: &Failure, out: &mut BytesMut) {
+        let Some(entry) = self.lines.get_mut(&line) else { return };
+        entry.left = Some(failure.clone());
+        match &entry.event {
+            // A caller ends its session once it has the result. Ending it sooner could revoke that on its way.
+            None if entry.course.is_answered() => {}
+            Some(event) if event.has_responded => {
+                let mut answers = BytesMut::new();
+                entry.ledger.unanswered(End::Process).for_each(|it| build::empty_result(&mut answers, it));
+                self.only_acknowledges = entry.course != Course::Watched;
+                self.send(line, &mut answers, out);
+            }
+            _ => self.close(line, failure, out),
         }
     }
 
@@ -285,16 +356,17 @@ impl Table {
         let Some(entry) = self.lines.remove(&line) else { return };
         self.is_awaited |= !entry.course.is_answered();
         entry.ledger.close(line, &mut self.index, failure, out);
-        for question in entry.event.into_iter().flat_map(|event| event.own).rev() {
-            build::finish(out, question, true);
-            self.index.forget_alias(question);
+        match entry.event.map(|event| event.start) {
+            Some(Start::Own(own)) => self.index.finish(&own, out),
+            Some(Start::Lent(Some(session))) => self.sessions.take_back(session, false, &mut self.index, out),
+            Some(Start::Lent(None)) | None => {}
         }
         entry.inbox.end(failure.clone());
     }
 
     /// Ends every line, since the process is gone.
     pub fn disconnect(&mut self) {
-        self.is_disconnected = true;
+        (self.is_disconnected, self.sessions) = (true, Sessions::default());
         self.lines.drain().for_each(|(_, entry)| entry.inbox.end(Failure::LOST));
     }
 

@@ -5,15 +5,19 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use leasehold_model::ObjectId;
 use proptest::prelude::*;
+use tokio::time::Instant;
 
-use super::table::{DEBUG_PORT, Table};
+use super::{
+    sessions::Purpose,
+    table::{DEBUG_PORT, Table},
+};
 use crate::{
     failure::Failure,
     line::{Inbox, LineId},
     wire::{
         Cap, Frames, Message,
         build::{self, Pipelined, Refusal},
-        values,
+        http, is_exception, values,
         workerd::{self, Recipient},
     },
 };
@@ -49,7 +53,7 @@ struct Callee(Table);
 impl Callee {
     fn dial(&mut self) -> (LineId, Arc<Inbox>) {
         let recipient = Recipient::Object { class: "Room", id: ObjectId([7; 32]) };
-        self.0.open_event(recipient, None, &mut BytesMut::new()).unwrap()
+        self.0.open_event(recipient, None, None, &mut BytesMut::new()).unwrap()
     }
 
     /// Starts an RPC as questions 1 and 2, and returns what the process is sent.
@@ -67,7 +71,7 @@ impl Callee {
     fn receive(&mut self, mut bytes: BytesMut) -> BytesMut {
         let message = Message::parse(&bytes).unwrap();
         frame(|out| {
-            self.0.receive(self.0.line_of(&message), false, &message, &mut bytes, out).unwrap();
+            self.0.receive_from_callee(&message, &mut bytes, out).unwrap();
             self.0.flush(out);
         })
     }
@@ -177,13 +181,13 @@ fn only_the_end_of_a_plain_and_answered_call_to_an_object_can_wait_long() {
     ] {
         let mut callee = Callee::default();
         callee.0.events_may_end_late = !is_traced;
-        let (line, _) = callee.0.open_event(recipient, None, &mut BytesMut::new()).unwrap();
+        let (line, _) = callee.0.open_event(recipient, None, None, &mut BytesMut::new()).unwrap();
         let asked = callee.send(line, values::question("method", stub));
         callee.receive(frame(|out| build::empty_result(out, question(&asked[0]))));
         callee.0.is_awaited = false;
         if let Some(has_disposer) = has_disposer {
             callee.receive(frame(|out| {
-                let (mut answer, results) = build::result(out, question(&asked[1]));
+                let (mut answer, [results, _]) = build::result(out, question(&asked[1]));
                 let [_value] = answer.structure(results, &[has_disposer.into()]);
             }));
         } else {
@@ -206,6 +210,139 @@ fn a_plain_call_is_over_before_its_process_hears_so() {
     assert!(callee.0.is_empty());
 }
 
+/// What a callee's process is sent for a new event: steps 2 to 5.
+const NEW_EVENT: usize = 4;
+
+impl Callee {
+    /// One with a spare session for `Room.look`, which the process breaks as its export 9.
+    fn with_a_session() -> Self {
+        let mut callee = Self::default();
+        callee.0.events_may_end_late = true;
+        let (line, _, sent) = callee.ask("Room", values::question("look", None));
+        callee.answer(line, &sent);
+        let (line, _, sent) = callee.ask("Room", values::question("look", None));
+        callee.receive(frame(|out| {
+            const SENDER_PROMISE: u64 = 2;
+            let (mut answer, [_, caps]) = build::result(out, question(&sent[2]));
+            answer.single::<1>(caps, SENDER_PROMISE | 9 << 32);
+        }));
+        callee.answer(line, &sent[3..]);
+        callee
+    }
+
+    fn ask(&mut self, class: &str, mut frames: BytesMut) -> (LineId, Arc<Inbox>, Vec<Message>) {
+        let (recipient, mut out) = (Recipient::Object { class, id: ObjectId([7; 32]) }, BytesMut::new());
+        let (line, inbox) =
+            self.0.open_event(recipient, None, Purpose::of(recipient, &frames), &mut out).unwrap();
+        self.0.send(line, &mut frames, &mut out);
+        (line, inbox, parse(out))
+    }
+
+    /// The process answers, and then the caller ends its session.
+    fn answer(&mut self, line: LineId, asked: &[Message]) {
+        asked.iter().for_each(|it| drop(self.receive(frame(|out| build::empty_result(out, question(it))))));
+        self.send(line, frame(|out| build::finish(out, 1, true)));
+    }
+
+    /// Says how many messages the call took.
+    fn call_plainly(&mut self, class: &str, method: &str) -> usize {
+        let (line, _, sent) = self.ask(class, values::question(method, None));
+        self.answer(line, &sent[sent.len() - 1..]);
+        sent.len()
+    }
+
+    /// The third speaker is the process.
+    fn talk_and_close(&mut self, lines: [LineId; 2], talk: Vec<(usize, BytesMut)>) {
+        for (speaker, bytes) in talk {
+            match lines.get(speaker) {
+                Some(line) => drop(self.send(*line, bytes)),
+                None => drop(self.receive(bytes)),
+            }
+        }
+        lines.into_iter().for_each(|line| drop(self.close(line)));
+    }
+
+    fn expire(&mut self) -> Vec<Message> {
+        parse(frame(|out| self.0.expire_sessions(Instant::now(), out)))
+    }
+}
+
+#[test]
+fn a_kept_session_serves_one_method_of_one_class_and_leaves_nothing_when_it_expires() {
+    let mut callee = Callee::with_a_session();
+    let calls = [("Room", "look"), ("Room", "hold"), ("Hall", "look"), ("Room", "look")];
+    assert_eq!(calls.map(|(class, method)| callee.call_plainly(class, method)), [1, NEW_EVENT, NEW_EVENT, 1]);
+    assert_eq!(callee.expire().len(), 3 * (NEW_EVENT - 1));
+    assert!(callee.0.is_empty() && callee.0.sessions.is_empty());
+}
+
+#[test]
+fn a_kept_session_is_not_lent_twice_nor_to_a_call_that_passes_a_stub() {
+    for (stub, messages) in [(None, 1), (Some(&b"token"[..]), NEW_EVENT)] {
+        let mut callee = Callee::with_a_session();
+        assert_eq!(callee.ask("Room", values::question("look", stub)).2.len(), messages);
+        assert_eq!(callee.call_plainly("Room", "look"), NEW_EVENT);
+    }
+}
+
+#[test]
+fn a_call_in_a_kept_session_cannot_overtake_a_new_event() {
+    let (mut callee, look) = (Callee::with_a_session(), values::question("look", None));
+    let (_, _, sent) = callee.ask("Room", values::question("hold", None));
+    let room = Recipient::Object { class: "Room", id: ObjectId([7; 32]) };
+    assert!(callee.0.sessions.is_worth_a_wait(room, &look));
+    callee.receive(frame(|out| build::empty_result(out, question(&sent[3]))));
+    assert!(!callee.0.sessions.is_worth_a_wait(room, &look));
+    assert_eq!(callee.call_plainly("Room", "look"), 1);
+
+    // Nothing need be heard of a `fetch` until it is answered.
+    callee.ask("Room", packed_fetch());
+    assert!(!callee.0.sessions.is_worth_a_wait(room, &look));
+    assert_eq!(callee.call_plainly("Room", "look"), NEW_EVENT);
+}
+
+#[test]
+fn a_session_that_breaks_tells_its_caller_and_is_not_lent_again() {
+    for is_lent in [false, true] {
+        let mut callee = Callee::with_a_session();
+        let inbox = is_lent.then(|| callee.ask("Room", values::question("look", None)).1);
+        callee.receive(frame(|out| build::broken_promise(out, 9, &Failure::RESET)));
+        if let Some(told) = inbox.map(|inbox| inbox.waiting()) {
+            assert!(is_exception(&told));
+            assert!(matches!(&parse(told)[..], [Message::Return(it)] if it.answer.value == 1));
+        }
+        assert_eq!(callee.call_plainly("Room", "look"), NEW_EVENT);
+    }
+}
+
+fn packed_fetch() -> BytesMut {
+    let head =
+        http::RequestHead { method: 0, url: "http://a/".into(), headers: vec![], cf: None, follows: true };
+    http::request(&head, &[])
+}
+
+#[test]
+fn a_hang_up_cancels_a_packed_fetch_only_until_it_has_sent_its_whole_response() {
+    for (last, is_whole) in [(workerd::BODY_WRITE, false), (workerd::BODY_END, true)] {
+        let mut callee = Callee::default();
+        let (line, _, sent) = callee.ask("Room", packed_fetch());
+        let [(Cap::Sender { export: context, .. }, _)] = sent[3].caps() else { panic!("no context") };
+        callee.receive(call_on_export(5, context.value, last));
+        let told = parse(frame(|out| callee.0.hang_up(line, &Failure::LOST, out)));
+        assert_eq!(told.iter().all(|it| matches!(it, Message::Return(_))), is_whole);
+        callee.receive(frame(|out| build::empty_result(out, question(&sent[3]))));
+        assert!(callee.0.is_empty());
+    }
+}
+
+fn call_on_export(question: u32, export: u32, method: (u64, u16)) -> BytesMut {
+    /// Where the target lies in a call that the builder wrote.
+    const TARGET_AT: usize = 80;
+    let mut call = call(question, Pipelined::Result(0), method, None);
+    call[TARGET_AT..][..8].copy_from_slice(&u64::from(export).to_le_bytes());
+    call
+}
+
 fn any_frame() -> impl Strategy<Value = BytesMut> {
     (0..6, 0..12u32, 0..12u32).prop_map(|(kind, a, b)| match kind {
         0 => call(a, Pipelined::Result(b), workerd::JS_RPC_CALL, Some(b)),
@@ -222,13 +359,16 @@ proptest! {
     fn whatever_both_ends_say_closing_leaves_nothing(talk in prop::collection::vec((0..3usize, any_frame()), 0..80)) {
         let mut callee = Callee::default();
         let lines = [callee.start().0, callee.start().0];
-        for (speaker, bytes) in talk {
-            match lines.get(speaker) {
-                Some(line) => drop(callee.send(*line, bytes)),
-                None => drop(callee.receive(bytes)),
-            }
-        }
-        lines.into_iter().for_each(|line| drop(callee.close(line)));
+        callee.talk_and_close(lines, talk);
+        prop_assert!(callee.0.is_empty());
+    }
+
+    #[test]
+    fn whatever_both_ends_say_in_kept_sessions_leaves_nothing(talk in prop::collection::vec((0..3usize, any_frame()), 0..80)) {
+        let mut callee = Callee::with_a_session();
+        let lines = [(); 2].map(|()| callee.ask("Room", values::question("look", None)).0);
+        callee.talk_and_close(lines, talk);
+        callee.expire();
         prop_assert!(callee.0.is_empty());
     }
 }

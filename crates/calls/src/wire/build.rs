@@ -168,14 +168,14 @@ pub fn bootstrap(out: &mut BytesMut, question: u32) {
     let [_] = builder.structure(body, &[question.into()]);
 }
 
-/// Starts an answer that holds no capability, needs no `Finish`, and releases the question's capabilities.
-/// Returns the place for its results.
-pub fn result(out: &mut BytesMut, question: u32) -> (Builder<'_>, Slot) {
+/// Starts an answer that needs no `Finish`, and releases the question's capabilities.
+/// Returns the places for its results and their capabilities.
+pub fn result(out: &mut BytesMut, question: u32) -> (Builder<'_>, [Slot; 2]) {
     const NO_FINISH_NEEDED: u64 = 1 << 33;
     let (mut builder, body) = Builder::new(out, tag::RETURN);
     let [payload] = builder.structure(body, &[u64::from(question) | NO_FINISH_NEEDED, 0]);
-    let [results, _] = builder.structure(payload, &[]);
-    (builder, results)
+    let slots = builder.structure(payload, &[]);
+    (builder, slots)
 }
 
 pub fn empty_result(out: &mut BytesMut, question: u32) {

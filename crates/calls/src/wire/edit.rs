@@ -5,7 +5,7 @@ use bytes::BytesMut;
 use super::{
     Malformed,
     build::{self, Refusal},
-    message::tag,
+    message::{is_exception, tag},
     pointer::Struct,
 };
 use crate::failure::Failure;
@@ -17,15 +17,11 @@ const TOO_LARGE: Failure = Failure::permanent("The call threw an error that is t
 
 /// What is sent in place of a frame, if that holds an exception which no process could be given.
 pub fn shorten_exception(frame: &[u8]) -> Option<BytesMut> {
-    const EXCEPTION: u16 = 1;
-    let root = (frame.len() > MOST_EXCEPTION_BYTES).then(|| Struct::root(frame))??;
-    let (body, mut out) = (root.child(0)?, BytesMut::new());
+    let root = (frame.len() > MOST_EXCEPTION_BYTES && is_exception(frame)).then(|| Struct::root(frame))??;
+    let (id, mut out) = (root.child(0)?.u32(0), BytesMut::new());
     match root.u16(0) {
-        tag::RETURN if body.u16(6) == EXCEPTION => {
-            build::refusal(&mut out, body.u32(0), Refusal::Exception(&TOO_LARGE));
-        }
-        tag::RESOLVE if body.u16(4) == EXCEPTION => build::broken_promise(&mut out, body.u32(0), &TOO_LARGE),
-        _ => return None,
+        tag::RETURN => build::refusal(&mut out, id, Refusal::Exception(&TOO_LARGE)),
+        _ => build::broken_promise(&mut out, id, &TOO_LARGE),
     }
     Some(out)
 }
@@ -47,6 +43,16 @@ pub fn readdress_answer(frame: &mut [u8], question: u32) -> Result<(), Malformed
     const KEEP_PARAM_CAPS: u8 = 1;
     put(frame, 0, question.to_le_bytes())?;
     put(frame, 4, [KEEP_PARAM_CAPS])
+}
+
+/// Makes the exception in a `Return` or a `Resolve` the answer to a question. The two differ only in their first word.
+pub fn answer_with_exception(frame: &mut [u8], question: u32) -> Result<(), Malformed> {
+    const KEEP_PARAM_CAPS_AND_EXCEPTION: [u8; 4] = [1, 0, 1, 0];
+    put(frame, 0, question.to_le_bytes())?;
+    put(frame, 4, KEEP_PARAM_CAPS_AND_EXCEPTION)?;
+    let at = Struct::root(frame).and_then(|root| root.position::<2>(0)).ok_or(Malformed)?;
+    frame[at..at + 2].copy_from_slice(&tag::RETURN.to_le_bytes());
+    Ok(())
 }
 
 /// Turns the parsed descriptor of one of the receiver's exports into that of one of the sender's.

@@ -4,9 +4,10 @@ use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    Message,
     build::{self, Pipelined},
     pointer::Struct,
-    workerd::{BODY_END, BODY_WRITE, GET_HTTP_SERVICE, HTTP_REQUEST, params},
+    workerd::{BODY_END, BODY_WRITE, GET_HTTP_SERVICE, HTTP_REQUEST, START_RESPONSE, params},
 };
 
 /// The ids that the node chooses. workerd's own count up from 0 and from 2^31, so they never meet these.
@@ -98,7 +99,7 @@ pub fn response_head(call: &[u8]) -> Option<ResponseHead<'_>> {
         status: response.u16(0),
         status_text: response.text(0)?,
         headers: headers.collect::<Option<_>>()?,
-        size: (response.u16(2) == FIXED_SIZE).then(|| response.u64(8)),
+        size: body_size(response),
     })
 }
 
@@ -115,4 +116,15 @@ fn header(header: Struct<'_>) -> Option<(&str, &str)> {
 /// The parameter of a body's `write`.
 pub fn written(call: &[u8]) -> Option<&[u8]> {
     params(call)?.bytes(0)
+}
+
+/// Whether this is the last call of a response: the end of its body, or a head that says it has none.
+pub fn ends_response(message: &Message, frame: &[u8]) -> bool {
+    let Message::Call(call) = message else { return false };
+    let size = || body_size(params(frame)?.child(0)?);
+    call.method == BODY_END || call.method == START_RESPONSE && size() == Some(0)
+}
+
+fn body_size(response: Struct) -> Option<u64> {
+    (response.u16(2) == FIXED_SIZE).then(|| response.u64(8))
 }

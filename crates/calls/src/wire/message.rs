@@ -240,6 +240,17 @@ pub fn call_of(bytes: &[u8], method: (u64, u16)) -> Result<(Call, &[u8]), Malfor
     found.ok_or(Malformed)
 }
 
+/// Whether this is a `Return` or a `Resolve` that holds an exception.
+pub fn is_exception(frame: &[u8]) -> bool {
+    const EXCEPTION: u16 = 1;
+    let outcome = |root: Struct| match root.u16(0) {
+        tag::RETURN => Some(root.child(0)?.u16(6)),
+        tag::RESOLVE => Some(root.child(0)?.u16(4)),
+        _ => None,
+    };
+    Struct::root(frame).and_then(outcome) == Some(EXCEPTION)
+}
+
 /// Whether these frames only end questions and let go of capabilities.
 pub fn only_tidy_up(bytes: &[u8]) -> bool {
     const CANCELLED: u16 = 2;

@@ -13,9 +13,11 @@ mod pointer;
 pub mod values;
 pub mod workerd;
 
-pub use edit::{export_in_place, make_plain_call, readdress_answer, shorten_exception};
+pub use edit::{
+    answer_with_exception, export_in_place, make_plain_call, readdress_answer, shorten_exception,
+};
 pub use message::{
-    Call, Cap, Id, Message, Reference, Return, call_of, cancels_event, messages, only_tidy_up,
+    Call, Cap, Id, Message, Reference, Return, call_of, cancels_event, is_exception, messages, only_tidy_up,
 };
 pub use pointer::{Frames, frame_length, frames};
 

@@ -246,6 +246,11 @@ impl<'a> Struct<'a> {
             .then(|| (0..count).map(move |i| Self::new(place.skip((1 + i * stride) as isize)?, element)))
     }
 
+    /// The text in a list of just one.
+    pub fn only_text(self, index: usize) -> Option<&'a str> {
+        self.pointer(index)?.list(POINTER_ELEMENTS).filter(|(_, count)| *count == 1)?.0.place.text()
+    }
+
     /// The first text in a list of them, and the edit that removes it from the list: a position
     /// in the frame and the word to write there.
     pub fn first_text(self, index: usize) -> Option<(&'a str, usize, u64)> {

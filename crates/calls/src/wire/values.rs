@@ -52,7 +52,7 @@ pub fn buffer_result(question: u32, bytes: &[u8]) -> BytesMut {
     let mut serialized = postcard::to_extend(&bytes.len(), b"\xff\x0fB".to_vec()).expect("it is a number");
     serialized.extend_from_slice(bytes);
     let mut out = BytesMut::with_capacity(serialized.len() + 128);
-    let (mut answer, results) = build::result(&mut out, question);
+    let (mut answer, [results, _]) = build::result(&mut out, question);
     let [value] = answer.structure(results, &[]);
     let [slot, _externals] = answer.structure(value, &[]);
     answer.bytes(slot, &serialized);

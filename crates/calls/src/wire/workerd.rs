@@ -46,6 +46,9 @@ pub const BODY_END: Method = (BYTE_STREAM, 1);
 pub const START_RESPONSE: Method = (HTTP_CLIENT_CONTEXT, 0);
 pub const START_WEB_SOCKET: Method = (HTTP_CLIENT_CONTEXT, 1);
 
+/// The member of a JS RPC's parameters that names its method by a list.
+const METHOD_PATH: u16 = 1;
+
 /// Whether this is step 4. The dispatcher's other methods are for supervisors, not for callers.
 pub fn opens_event(method: Method) -> bool {
     method == JS_RPC_SESSION || method == GET_HTTP_SERVICE
@@ -109,12 +112,18 @@ pub fn with_url(bytes: &[u8], url: &str) -> Result<BytesMut, Malformed> {
 
 /// Removes the first name from the method path of a JS RPC call, and reads it with `read`.
 pub fn pop_method_path<T>(call: &mut [u8], read: impl FnOnce(&str) -> T) -> Result<T, Malformed> {
-    const METHOD_PATH: u16 = 1;
     let params = params(call).filter(|params| params.u16(0) == METHOD_PATH);
     let (first, at, pointer) = params.and_then(|params| params.first_text(0)).ok_or(Malformed)?;
     let first = read(first);
     call[at..at + WORD].copy_from_slice(&pointer.to_le_bytes());
     Ok(first)
+}
+
+/// The name of the method that a JS RPC calls, unless it reads a property or follows a longer path.
+pub fn called_method(call: &[u8]) -> Option<&str> {
+    const WITH_ARGUMENTS: u16 = 0;
+    let params = params(call).filter(|params| params.u16(2) == WITH_ARGUMENTS)?;
+    if params.u16(0) == METHOD_PATH { params.only_text(0) } else { params.text(0) }
 }
 
 /// What an event is delivered to within a process.
@@ -172,4 +181,9 @@ pub fn start_event(out: &mut BytesMut, question: u32, stub: u32, cf: Option<&str
     if let Some(cf) = cf {
         call.text(text, cf);
     }
+}
+
+/// Writes an RPC's step 4 as `question`.
+pub fn open_session(out: &mut BytesMut, question: u32, event: u32) {
+    drop(build::question(out, question, Pipelined::Result(event), JS_RPC_SESSION));
 }

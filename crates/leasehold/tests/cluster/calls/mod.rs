@@ -2,6 +2,7 @@
 
 mod crowding;
 mod ends;
+mod kept;
 mod lost_folder;
 mod scripts;
 mod sockets;

@@ -3,6 +3,7 @@ import fetches from "./fetch.js";
 import facetStreams from "./facet-streams.js";
 import handlers from "./handlers.js";
 import ids from "./ids.js";
+import kept from "./kept.js";
 import lifecycle from "./lifecycle.js";
 import order from "./order.js";
 import packed from "./packed.js";
@@ -19,4 +20,4 @@ export { Baseless, Bound, Field, Frozen, FrozenField, FrozenGetter, Getter, Hidd
 export { Desk } from "./properties.js";
 export { Sockets } from "./sockets.js";
 
-export default suite({ ...fetches, ...facetStreams, ...handlers, ...ids, ...lifecycle, ...order, ...packed, ...passing, ...pipes, ...properties, ...rpc, ...sockets, ...streams, ...stubs });
+export default suite({ ...fetches, ...facetStreams, ...handlers, ...ids, ...kept, ...lifecycle, ...order, ...packed, ...passing, ...pipes, ...properties, ...rpc, ...sockets, ...streams, ...stubs });
