@@ -14,7 +14,10 @@ use std::{
 };
 
 use bytes::BytesMut;
-use futures::{FutureExt, future::MaybeDone};
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{MaybeDone, OptionFuture},
+};
 use leasehold_model::Epoch;
 use leasehold_runtime::{Gate, Origin};
 use parking_lot::Mutex;
@@ -236,7 +239,7 @@ impl Line {
     /// As [`Self::receive`], but with the process's own tokens for any stubs.
     pub async fn receive_as_sent(&self) -> Result<Batch, Failure> {
         let batch = self.inbox.next().await?;
-        self.pass().await?;
+        self.pass_to(None).await?;
         if self.tells_of_undone_writes(&batch) { Err(Failure::RESET) } else { Ok(batch) }
     }
 
@@ -274,9 +277,17 @@ impl Line {
         }
     }
 
-    fn pass(&self) -> impl Future<Output = Result<(), Failure>> + Unpin + use<> {
+    fn pass_to(
+        &self,
+        receiver: Option<&Arc<dyn Gate>>,
+    ) -> impl Future<Output = Result<(), Failure>> + Unpin + use<> {
         let gate = self.gate.as_ref().filter(|_| !self.stays_inside.load(Relaxed));
-        let pass = futures::future::OptionFuture::from(gate.map(|gate| gate.pass()));
+        let pass = OptionFuture::from(gate.map(|gate| match receiver.cloned() {
+            Some(to) => {
+                gate.pass_ahead().and_then(async move |ahead| ahead.pass_to(Some(&*to)).await).boxed()
+            }
+            None => gate.pass(),
+        }));
         pass.map(|passed| passed.unwrap_or(Ok(())).map_err(|_| Failure::RESET))
     }
 
@@ -319,7 +330,7 @@ impl Line {
                 }
                 next = self.inbox.next(), if is_open => match next {
                     Ok(batch) => {
-                        let mut pass = MaybeDone::Future(self.pass());
+                        let mut pass = MaybeDone::Future(self.pass_to(to.gate.as_ref()));
                         let _ = futures::poll!(&mut pass);
                         held.push_back((batch, pass));
                     }

@@ -10,20 +10,23 @@
 //! is in the ring by then, and draining it puts that commit ahead of storage's own gate. Where
 //! workerd sends before it commits, the ring says so by then, and the gate waits for that commit too.
 
-use std::sync::{Arc, Weak};
-
-use futures::{
-    FutureExt,
-    future::{BoxFuture, OptionFuture},
+use std::{
+    any::Any,
+    sync::{Arc, Weak},
 };
+
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use leasehold_model::{ObjectKey, flaw};
-use leasehold_runtime::{Closed, Gate, Order, Origin};
+use leasehold_runtime::{Ahead, Closed, Gate, Order, Origin, Unsaved};
+use leasehold_storage::JointGate;
 use tokio::sync::OwnedRwLockReadGuard;
 use tokio_util::sync::CancellationToken;
 
 use crate::host::Host;
 
-/// For output that is known to be one object's. It waits for that object's commits alone.
+type Passing<T> = BoxFuture<'static, Result<T, Closed>>;
+
+/// For output that is known to be one object's. It waits for that object's commits, and those that its process has heard of.
 pub struct ObjectGate {
     pub host: Arc<Host>,
     pub key: ObjectKey,
@@ -32,9 +35,9 @@ pub struct ObjectGate {
     pub cut: CancellationToken,
 }
 
-impl Gate for ObjectGate {
-    fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
-        let passed = pass(&self.host, Some((self.key, self.saved.clone())));
+impl ObjectGate {
+    fn pass<T: Default + Send + 'static>(&self, wait: Wait<T>) -> Passing<T> {
+        let passed = pass(&self.host, Some(self), wait);
         // Checked after the drain: until the cut, the object's commits are still this grant's.
         if self.cut.is_cancelled() { closed() } else { passed }
     }
@@ -55,8 +58,16 @@ impl CallGate {
 }
 
 impl Gate for CallGate {
-    fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
-        self.object.pass()
+    fn pass(&self) -> Passing<()> {
+        self.object.pass(SAVED)
+    }
+
+    fn pass_ahead(&self) -> Passing<Ahead> {
+        self.object.pass(AHEAD)
+    }
+
+    fn hear(&self, unsaved: &dyn Unsaved) -> bool {
+        hear(&self.object.host, unsaved)
     }
 
     fn has_undone_writes(&self) -> bool {
@@ -65,13 +76,20 @@ impl Gate for CallGate {
     }
 }
 
-/// For any other output of a process. It waits for all of the process's commits. Whatever the process
-/// has heard from outside has passed a gate already.
+/// For any other output of a process. It waits for all of the process's commits, and those that it has heard of.
 pub struct ProcessGate(pub Weak<Host>);
 
 impl Gate for ProcessGate {
-    fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
-        self.0.upgrade().map_or_else(closed, |host| pass(&host, None))
+    fn pass(&self) -> Passing<()> {
+        self.0.upgrade().map_or_else(closed, |host| pass(&host, None, SAVED))
+    }
+
+    fn pass_ahead(&self) -> Passing<Ahead> {
+        self.0.upgrade().map_or_else(closed, |host| pass(&host, None, AHEAD))
+    }
+
+    fn hear(&self, unsaved: &dyn Unsaved) -> bool {
+        self.0.upgrade().is_some_and(|host| hear(&host, unsaved))
     }
 
     fn has_undone_writes_since(&self, origin: &Origin) -> bool {
@@ -88,34 +106,53 @@ impl Gate for ProcessGate {
 /// Takes the way of a call's answer: behind what the process has been given so far, and through its gate.
 pub async fn probe(host: &Arc<Host>) -> bool {
     tokio::select! {
-        _ = host.orders.change_grant(Order::Check) => pass(host, None).await.is_ok(),
+        _ = host.orders.change_grant(Order::Check) => pass(host, None, SAVED).await.is_ok(),
         () = host.ended() => false,
     }
 }
 
-fn closed() -> BoxFuture<'static, Result<(), Closed>> {
+fn closed<T: Send + 'static>() -> Passing<T> {
     std::future::ready(Err(Closed)).boxed()
 }
 
-fn pass(
-    host: &Arc<Host>,
-    object: Option<(ObjectKey, leasehold_storage::Gate)>,
-) -> BoxFuture<'static, Result<(), Closed>> {
-    if flaw("no-gate") || object.is_none() && host.is_settled() && host.drained().is_ok() {
-        return std::future::ready(Ok(())).boxed();
+struct Commits(leasehold_storage::Unsaved);
+
+impl Unsaved for Commits {
+    fn saved(&self) -> Passing<()> {
+        self.0.pass().map_err(|_| Closed).boxed()
     }
-    // Without a key, it is the whole process that is waited for.
-    let key = object.as_ref().map(|(key, _)| *key);
-    let saved = move |host: &Host| {
-        let own = OptionFuture::from(object.map(|(_, gate)| gate.pass()));
-        let all = OptionFuture::from(key.is_none().then(|| host.saved.pass()));
-        async { own.await.transpose().and(all.await.transpose()).map(drop).map_err(|_| Closed) }
-    };
+}
+
+fn hear(host: &Host, unsaved: &dyn Unsaved) -> bool {
+    (unsaved as &dyn Any).downcast_ref().is_some_and(|Commits(commits)| host.saved.hear(commits))
+}
+
+/// How far output waits for storage, given its process's gate there and its object's.
+type Wait<T> = fn(&JointGate, Option<&leasehold_storage::Gate>) -> Passing<T>;
+
+const SAVED: Wait<()> = |process, object| process.pass(object).map_err(|_| Closed).boxed();
+
+const AHEAD: Wait<Ahead> = |process, object| {
+    let ahead = |unsaved: Option<_>| Ahead(unsaved.map(|it| Box::new(Commits(it)) as _));
+    process.pass_ahead(object).map_ok(ahead).map_err(|_| Closed).boxed()
+};
+
+/// Without an object, it is the whole process that is waited for.
+fn pass<T: Default + Send + 'static>(
+    host: &Arc<Host>,
+    object: Option<&ObjectGate>,
+    wait: Wait<T>,
+) -> Passing<T> {
+    let is_settled = || host.is_settled() && !host.saved.has_heard_of_unsaved();
+    if flaw("no-gate") || object.is_none() && is_settled() && host.drained().is_ok() {
+        return std::future::ready(Ok(T::default())).boxed();
+    }
+    let (key, own) = object.map(|object| (object.key, &object.saved)).unzip();
     if host.storage.has_room() && host.drained().is_ok_and(|intake| intake.unfinished(key.as_ref()).is_none())
     {
-        return saved(host).boxed();
+        return wait(&host.saved, own);
     }
-    let host = host.clone();
+    let (host, own) = (host.clone(), own.cloned());
     async move {
         host.storage.room().await.map_err(|_| Closed)?;
         // Output can follow an operation such as `deleteAll()`, or a write, before its commit.
@@ -124,7 +161,7 @@ fn pass(
             finished.await;
             drop(host.drained()?);
         }
-        saved(&host).await
+        wait(&host.saved, own.as_ref()).await
     }
     .boxed()
 }

@@ -5,6 +5,7 @@
 //! would miss a commit made between the question and the read.
 
 use std::{
+    any::Any,
     io::{self, IoSlice},
     pin::Pin,
     sync::Arc,
@@ -13,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream::FuturesOrdered};
 use leasehold_model::{Incarnation, ObjectKey};
 use leasehold_streams::Brake;
 use tokio::{
@@ -59,9 +60,39 @@ impl Origin {
     }
 }
 
+/// Commits that have their place in the node's log, but are not yet saved.
+pub trait Unsaved: Any + Send + Sync {
+    fn saved(&self) -> BoxFuture<'static, Result<(), Closed>>;
+}
+
+/// What is left of a [`Gate::pass`], for output whose receiver may wait for it instead.
+#[derive(Default)]
+#[must_use]
+pub struct Ahead(pub Option<Box<dyn Unsaved>>);
+
+impl Ahead {
+    /// Finishes once the output may go to the process behind `receiver`, or with no receiver, anywhere.
+    pub async fn pass_to(&self, receiver: Option<&dyn Gate>) -> Result<(), Closed> {
+        match self.0.as_deref() {
+            Some(unsaved) if !receiver.is_some_and(|gate| gate.hear(unsaved)) => unsaved.saved().await,
+            _ => Ok(()),
+        }
+    }
+}
+
 pub trait Gate: Send + Sync + 'static {
     /// Finishes once output that was read before this call may leave the node.
     fn pass(&self) -> BoxFuture<'static, Result<(), Closed>>;
+
+    /// The part of [`Self::pass`] that even output to another object of this node must wait for.
+    fn pass_ahead(&self) -> BoxFuture<'static, Result<Ahead, Closed>> {
+        self.pass().map_ok(|()| Ahead::default()).boxed()
+    }
+
+    /// Makes all later output of the process wait for these commits, and says whether it could.
+    fn hear(&self, _: &dyn Unsaved) -> bool {
+        false
+    }
 
     /// Whether writes were rolled back during this call, as by `ctx.abort()`. Ask after [`Self::pass`]. The
     /// call's error may still leave, but no chunk of a stream, which workerd sends without waiting for the commit.

@@ -43,7 +43,7 @@ pub use check::{Entrypoint, Exports};
 pub use debug_port::DebugPort;
 pub use error::RunError;
 pub use events::{Batch, Format, QueueMessage, QueueOutcome, Retry, ScheduledOutcome};
-pub use gate::{Closed, Gate, Gated, Origin};
+pub use gate::{Ahead, Closed, Gate, Gated, Origin, Unsaved};
 pub use gradual::{VERSION_HEADERS, choose_version};
 pub use leasehold_outbound::{
     ClusterHosts, MOST_FUNCTIONS, Way, count_hop, hops_left, mark_depth, marked_depth,

@@ -26,7 +26,7 @@ pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
 pub use format::{MAX_FILE_BYTES, PAGE_BYTES};
 pub use holdings::Remains;
 pub use node::{
-    Barred, DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage,
+    Barred, DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage, Unsaved,
 };
 pub use recovery::{
     Archive, Assignment, Estate, EstateId, Finding, Known, Portion, Problems, Roots, SweepError, Swept,

@@ -16,6 +16,7 @@ struct Tally {
     next_write: u64,
     avoided: Vec<ProcessId>,
     heeds_readiness: bool,
+    spreads_writes: bool,
     /// By number, when each call was sent that has yet to succeed, or that was slow to.
     disturbed: BTreeMap<u64, Duration>,
     /// For each object, when each write that was confirmed had been sent, and when it was answered.
@@ -59,6 +60,11 @@ impl Clients {
         self.tally.lock().heeds_readiness = true;
     }
 
+    /// Has every second write told to other objects.
+    pub fn spread_writes(&self) {
+        self.tally.lock().spreads_writes = true;
+    }
+
     /// The time by which the last call that failed or was held up should have had its answer.
     pub fn disturbed_until(&self) -> Duration {
         let now = self.cluster.sim.now();
@@ -99,6 +105,9 @@ impl Clients {
             let call = match sim.dice.per_mille(writes) {
                 false => Call::Read,
                 true if sim.dice.per_mille(30) => Call::SetAlarm,
+                true if tally.spreads_writes && tally.next_write.is_multiple_of(2) => {
+                    Call::Tell(tally.next_write)
+                }
                 true => Call::Append(tally.next_write),
             };
             (tally.next_write, call)

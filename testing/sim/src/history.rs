@@ -3,11 +3,19 @@
 //! Each object is a list that writes append unique numbers to, and every answer is the whole list.
 //! Such an object is linearizable exactly if all answers are prefixes of one list, and none is
 //! shorter than an answer that had left before its call began. So no search is needed.
+//!
+//! An answer also shows what its object has heard of others, and what each of its writes followed from.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use leasehold_model::{TenantId, catalog::Catalog};
 use parking_lot::Mutex;
+
+/// By object.
+pub type Lists = BTreeMap<usize, Vec<u64>>;
 
 #[derive(Default)]
 struct Object {
@@ -20,6 +28,8 @@ struct Object {
 
 pub struct History {
     objects: Vec<Mutex<Object>>,
+    /// What each write followed from, until it is shown.
+    causes: Mutex<BTreeMap<u64, Lists>>,
     /// What the last deploy that returned put in the catalog.
     deployed: Mutex<Option<TenantId>>,
     /// While the store hides files, a call may be told of damage. It must pass when the lie does.
@@ -30,6 +40,7 @@ impl History {
     pub fn new(objects: usize) -> Self {
         Self {
             objects: (0..objects).map(|_| Mutex::default()).collect(),
+            causes: Mutex::default(),
             deployed: Mutex::default(),
             damage_excused_until: Mutex::default(),
         }
@@ -58,7 +69,24 @@ impl History {
         self.objects[object].lock().seen.len()
     }
 
+    pub fn follows_from(&self, write: u64, heard: Lists) {
+        self.causes.lock().insert(write, heard);
+    }
+
+    pub fn shown(&self, lists: &Lists) {
+        lists.iter().for_each(|(number, list)| self.answered(*number, 0, list));
+    }
+
     pub fn answered(&self, number: usize, floor: usize, list: &[u64]) {
+        let known = self.floor(number);
+        self.check(number, floor, list);
+        for write in list.iter().skip(known) {
+            let cause = self.causes.lock().remove(write);
+            cause.inspect(|lists| self.shown(lists));
+        }
+    }
+
+    fn check(&self, number: usize, floor: usize, list: &[u64]) {
         let object = &mut *self.objects[number].lock();
         let fork = object.seen.iter().zip(list).position(|(seen, now)| seen != now);
         assert!(fork.is_none(), "lost write: object {number} has changed at entry {}", fork.unwrap_or(0));

@@ -1,27 +1,36 @@
 //! Stands in for the object host: opens objects, runs calls on them, and answers through the gate.
 //!
 //! It does all that the real one may: it commits without waiting, stages large commits, evicts
-//! objects at will, and takes its time to give an object back.
+//! objects at will, takes its time to give an object back, and lets objects tell each other of unsaved
+//! commits. Each instance is a process of its own.
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use futures::StreamExt;
-use leasehold_member::{Member, Miss};
+use leasehold_member::{Member, Miss, Owner};
 use leasehold_model::{Env, Epoch, Kind, ObjectKey, ShardId};
-use leasehold_storage::{Change, CommitError, OpenError, OpenObject, PAGE_BYTES, Storage};
+use leasehold_storage::{Change, CommitError, Deposed, OpenError, OpenObject, PAGE_BYTES, Storage, Unsaved};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Sim, history::History, machine::true_wall_ms};
+use crate::{
+    Sim,
+    history::{History, Lists},
+    machine::true_wall_ms,
+};
 
 const FILE: &str = ".list";
 /// Entries are spaced out, so that a short list has several pages.
 const ENTRY_BYTES: usize = 128;
+/// Sets the writes that follow from a client's apart from all others.
+const NEXT_HEARER: u64 = 1 << 40;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Call {
     Read,
     Append(u64),
+    /// Appends, and then tells another object of the node all that this one knows.
+    Tell(u64),
     SetAlarm,
     /// What an alarm's handler does.
     Ring,
@@ -37,7 +46,16 @@ pub struct Answer {
 pub struct Failed;
 
 pub type Outcome = Result<Answer, Miss<Failed>>;
-type Inbox = mpsc::UnboundedSender<(Call, oneshot::Sender<Outcome>)>;
+type Delivery = (Call, Option<Rumour>, oneshot::Sender<Outcome>);
+type Inbox = mpsc::UnboundedSender<Delivery>;
+
+/// What one object sends another, be it a call or an answer.
+pub struct Rumour {
+    lists: Lists,
+    unsaved: Option<Unsaved>,
+    /// What the hearer appends, if it does.
+    write: u64,
+}
 
 #[derive(Clone)]
 pub struct Host {
@@ -53,6 +71,18 @@ pub struct Host {
 
 impl Host {
     pub async fn call(&self, storage: Storage, object: usize, call: Call) -> Outcome {
+        let outcome = self.deliver(storage, object, call, None);
+        // A call that was still in the inbox when the object closed never ran.
+        outcome.await.unwrap_or(Err(Miss::NotHere { epoch: Epoch::default() }))
+    }
+
+    fn deliver(
+        &self,
+        storage: Storage,
+        object: usize,
+        call: Call,
+        rumour: Option<Rumour>,
+    ) -> oneshot::Receiver<Outcome> {
         let (reply, outcome) = oneshot::channel();
         {
             let mut running = self.running.lock();
@@ -63,10 +93,22 @@ impl Host {
                 self.env.spawn(self.clone().run_object(storage, object, calls));
                 inbox
             });
-            drop(inbox.send((call, reply)));
+            drop(inbox.send((call, rumour, reply)));
         }
-        // A call that was still in the inbox when the object closed never ran.
-        outcome.await.unwrap_or(Err(Miss::NotHere { epoch: Epoch::default() }))
+        outcome
+    }
+
+    async fn tell(
+        self,
+        lists: Lists,
+        write: u64,
+        ahead: impl Future<Output = Result<Option<Unsaved>, Deposed>>,
+    ) {
+        let Ok(unsaved) = ahead.await else { return };
+        let hearer = self.sim.dice.within(0..self.objects.len() as u64) as usize;
+        let Some(Owner::Local(storage)) = self.member.owner(self.objects[hearer].0) else { return };
+        let call = self.sim.dice.pick(&[Call::Read, Call::Append(write)]);
+        self.deliver(storage, hearer, call, Some(Rumour { lists, unsaved, write }));
     }
 
     pub async fn ring_alarms(self) {
@@ -86,12 +128,7 @@ impl Host {
         }
     }
 
-    async fn run_object(
-        self,
-        storage: Storage,
-        number: usize,
-        mut calls: mpsc::UnboundedReceiver<(Call, oneshot::Sender<Outcome>)>,
-    ) {
+    async fn run_object(self, storage: Storage, number: usize, mut calls: mpsc::UnboundedReceiver<Delivery>) {
         let (shard, key) = self.objects[number];
         let open = async {
             let object = storage.open(shard, key).await?;
@@ -107,9 +144,9 @@ impl Host {
             Err(_) => return,
         };
         let mut wanted_back = pin!(object.wanted_back());
-        let mut answers = Vec::new();
+        let (mut answers, process, mut heard) = (Vec::new(), storage.gate().joint(), Lists::default());
         loop {
-            let (call, reply) = tokio::select! {
+            let (call, rumour, reply) = tokio::select! {
                 biased;
                 () = &mut wanted_back => break,
                 Some(next) = calls.recv() => next,
@@ -117,6 +154,17 @@ impl Host {
             };
             if self.sim.dice.per_mille(self.dawdling) {
                 self.env.sleep(self.sim.dice.millis(0..1500)).await;
+            }
+            let mut told = if let Call::Tell(write) = call { Some(write) } else { None };
+            if let Some(Rumour { lists, unsaved, write }) = rumour {
+                if let Some(unsaved) = unsaved.filter(|unsaved| !process.hear(unsaved))
+                    && unsaved.pass().await.is_err()
+                {
+                    continue;
+                }
+                self.history.follows_from(write, lists.clone());
+                heard.extend(lists);
+                told = self.sim.dice.per_mille(600).then_some(write);
             }
             let (floor, is_outdated) =
                 (self.history.floor(number), self.history.is_outdated(&self.member.catalog()));
@@ -128,11 +176,18 @@ impl Host {
                 }
                 Err(error) => panic!("{error}"),
             }
-            let (passed, list, history) = (object.gate().pass(), entries(&file), self.history.clone());
+            let (passed, list, history) =
+                (process.pass(Some(&object.gate())), entries(&file), self.history.clone());
+            if let Some(write) = told {
+                let lists = heard.clone().into_iter().chain([(number, list.clone())]).collect();
+                let ahead = process.pass_ahead(Some(&object.gate()));
+                self.env.spawn(self.clone().tell(lists, write + NEXT_HEARER, ahead));
+            }
             let answer = Answer { has_alarm: object.alarm().is_some() };
-            let storage = storage.clone();
+            let (storage, heard) = (storage.clone(), heard.clone());
             answers.push(self.env.task(async move {
                 let passed = passed.await.map(|()| history.answered(number, floor, &list));
+                passed.iter().for_each(|()| history.shown(&heard));
                 assert!(passed.is_err() || !is_outdated, "old code: object {number} answered after a deploy");
                 // While its node stands, only a release closes a gate, and that must refuse commits too.
                 let was_let_go = passed.is_err() && !storage.is_deposed();
@@ -155,7 +210,7 @@ impl Host {
             Call::Read => return Ok(()),
             Call::SetAlarm => change.set_alarm(Some(true_wall_ms(&self.sim) + self.sim.dice.within(0..5000))),
             Call::Ring => change.set_alarm(None),
-            Call::Append(write) => {
+            Call::Append(write) | Call::Tell(write) => {
                 let (page, old_end) = (file.len() / PAGE_BYTES, file.len());
                 file.extend(write.to_le_bytes().repeat(ENTRY_BYTES / 8));
                 let start = page * PAGE_BYTES;

@@ -40,7 +40,7 @@ pub use store::Weather;
 pub use swaps::StandIn;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 42] = [
+pub const FLAWS: [(&str, &str); 44] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -48,6 +48,8 @@ pub const FLAWS: [(&str, &str); 42] = [
     ("no-second-look", "a seal that fell into a trimmed slot is taken for the end"),
     ("seal-collected", "clean-up deletes a log's seal"),
     ("early-reply", "output doesn't wait for the commits before it"),
+    ("hearer-goes-free", "an object's output doesn't wait for the commits that it has heard of"),
+    ("hearsay-goes-free", "what an object has heard of is passed to a third as if it were saved"),
     ("no-lease-check", "reads are answered on a lease that has run out"),
     ("earlier-put", "a read is confirmed by a put that was sent before it"),
     ("output-after-release", "an object answers after its shard was released"),

@@ -34,7 +34,7 @@ pub struct Report {
 }
 
 pub fn run_seed(seed: u64) -> Result<Report, Violation> {
-    Sim::run(seed, run)
+    Sim::run(seed, move |sim| run(sim, seed % 4 == 3))
 }
 
 fn draw_shape(sim: &Sim) -> Shape {
@@ -64,13 +64,16 @@ fn draw_shape(sim: &Sim) -> Shape {
     }
 }
 
-async fn run(sim: Sim) -> Report {
+async fn run(sim: Sim, objects_call_each_other: bool) -> Report {
     let (dice, shape) = (&sim.dice, draw_shape(&sim));
     let kinds: Vec<_> = (0..dice.within(1..6)).map(|_| dice.pick(&Fault::ALL)).collect();
     tracing::info!(?shape, ?kinds, "drawn");
     let cluster =
         sim.timeout(MENDING, Cluster::start(sim.clone(), shape)).await.expect("the cluster never started");
     let clients = Clients::start(&cluster, dice.pick(&[8, 25]), dice.pick(&[100, 500, 900]));
+    if objects_call_each_other {
+        clients.spread_writes();
+    }
     upgrade::roll(&cluster).await;
     let (end, tenants) = (sim.now() + TORMENT, Arc::new(Mutex::new(vec![0])));
     sim.spawn(WORLD, deploy(cluster.clone(), tenants.clone(), end));

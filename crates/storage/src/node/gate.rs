@@ -9,10 +9,7 @@
 //! delayed while an heir took newer writes.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
@@ -36,11 +33,6 @@ impl Gate {
         self.node.clone().pass(self.last_commit())
     }
 
-    /// A gate on the same node that so far waits for no commit.
-    pub fn joint(&self) -> JointGate {
-        JointGate { node: self.node.clone(), next_slot: Arc::default() }
-    }
-
     /// Whether output that was made before this call may leave at once.
     pub fn is_open(&self) -> bool {
         self.last_commit().is_ok_and(|commit| {
@@ -49,7 +41,7 @@ impl Gate {
         })
     }
 
-    fn last_commit(&self) -> Result<Option<Slot>, Deposed> {
+    pub(super) fn last_commit(&self) -> Result<Option<Slot>, Deposed> {
         let commit = match &self.grant {
             None => self.node.outbox.last_commit(),
             Some(grant)
@@ -66,36 +58,24 @@ impl Gate {
     }
 }
 
-/// The gate of several objects whose outputs can't be told apart.
-#[derive(Clone)]
-pub struct JointGate {
-    node: Arc<StorageNode>,
-    /// One more than the slot of their latest commit, or zero.
-    next_slot: Arc<AtomicU64>,
-}
-
-impl JointGate {
-    /// Makes later output wait for the commits that an object has made so far.
-    pub fn include(&self, object: &Gate) {
-        if let Some(slot) = object.grant.as_ref().and_then(|grant| grant.last_commit()) {
-            self.next_slot.fetch_max(slot.0 + 1, Ordering::SeqCst);
-        }
-    }
-
-    /// Waits until output that was made before this *call* may leave the node.
-    pub fn pass(&self) -> impl Future<Output = Result<(), Deposed>> + Send + use<> {
-        self.node.clone().pass(Ok(self.next_slot.load(Ordering::SeqCst).checked_sub(1).map(Slot)))
-    }
-}
-
 impl Standing {
-    fn saved(&self, slot: Option<Slot>) -> bool {
+    pub(super) fn saved(&self, slot: Option<Slot>) -> bool {
         slot.is_none_or(|slot| slot < self.saved_through)
     }
 }
 
 impl StorageNode {
-    async fn pass(self: Arc<Self>, commit: Result<Option<Slot>, Deposed>) -> Result<(), Deposed> {
+    pub(super) fn pass(
+        self: Arc<Self>,
+        commit: Result<Option<Slot>, Deposed>,
+    ) -> impl Future<Output = Result<(), Deposed>> + Send {
+        if let Ok(Some(batch)) = commit {
+            self.outbox.want(batch);
+        }
+        self.wait(commit)
+    }
+
+    async fn wait(self: Arc<Self>, commit: Result<Option<Slot>, Deposed>) -> Result<(), Deposed> {
         let commit = commit?;
         let mut standing = self.standing.subscribe();
         let mut proof = None;

@@ -5,7 +5,7 @@
 //! | `object` | A holder commits a change, which becomes a record |
 //! | `outbox` | Records of all objects are gathered into numbered batches |
 //! | `ship`, `scribes` | A batch is put on the node's own log, or in a large region first on two shared ones |
-//! | `gate` | Output is let go once its batch is saved |
+//! | `gate`, `joint` | Output is let go once its batch is saved |
 //! | `apply` | The saved records update the holdings and the alarm index |
 //! | `fold` | Every few seconds they become a pack, and the log is trimmed |
 //! | `compact` | Packs are merged |
@@ -17,6 +17,7 @@ mod fold;
 mod gate;
 mod grants;
 mod handover;
+mod joint;
 mod losses;
 mod object;
 mod outbox;
@@ -40,8 +41,9 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot, watch};
 
 pub use alarms::DueAlarm;
-pub use gate::{Gate, JointGate};
+pub use gate::Gate;
 pub use grants::ShardLoad;
+pub use joint::{JointGate, Unsaved};
 pub use losses::Barred;
 pub use object::OpenObject;
 pub use storage::{Health, ObjectInfo, Options, Storage};

@@ -11,6 +11,8 @@ use crate::format::Record;
 
 /// A batch takes no more records once it is this large.
 pub const BATCH_BYTES: u64 = 2 << 20;
+/// A batch this large is sent though nothing waits for it.
+const WORTH_A_PUT_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub struct Batch {
@@ -30,6 +32,8 @@ struct Queue {
     checkpoint: Option<u64>,
     /// The batch of the latest commit.
     last_commit: Option<Slot>,
+    /// The last batch that anything waits for.
+    wanted: Option<Slot>,
     total_bytes: u64,
     /// The batches below this one have been sent to the node's own log.
     cut_through: Slot,
@@ -46,7 +50,7 @@ pub struct Outbox {
 impl Outbox {
     /// Changes the batch that will be first sent after this call, and returns its number.
     fn fill(&self, change: impl FnOnce(&mut Batch)) -> Slot {
-        self.fill_queue(|_, _| {}, change)
+        self.fill_queue(|queue, number| queue.wanted = Some(number), change)
     }
 
     fn fill_queue(&self, note: impl FnOnce(&mut Queue, Slot), change: impl FnOnce(&mut Batch)) -> Slot {
@@ -68,11 +72,31 @@ impl Outbox {
         let note = |queue: &mut Queue, number| {
             queue.total_bytes += bytes;
             queue.last_commit = queue.last_commit.max(is_commit.then_some(number));
+            if !is_commit || queue.batches.back().is_some_and(|batch| batch.bytes >= WORTH_A_PUT_BYTES) {
+                queue.wanted = Some(number);
+            }
         };
         self.fill_queue(note, |batch| {
             batch.records.push(record);
             batch.bytes += bytes;
         })
+    }
+
+    /// Says that output is waiting for a batch.
+    pub fn want(&self, batch: Slot) {
+        let mut queue = self.queue.lock();
+        if batch >= queue.next && queue.wanted < Some(batch) {
+            queue.wanted = Some(batch);
+            drop(queue);
+            self.filled.notify_one();
+        }
+    }
+
+    pub async fn first_is_wanted(&self) {
+        let is_wanted = |queue: &Queue| queue.wanted >= Some(queue.next);
+        while !is_wanted(&self.queue.lock()) {
+            self.filled.notified().await;
+        }
     }
 
     /// A batch that will be first sent after this call.

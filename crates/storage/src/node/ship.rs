@@ -1,7 +1,7 @@
 //! Sends batches on their way to the bucket.
 //!
-//! A batch is sent as soon as the log's window and the budget of puts allow, so a write on an idle
-//! node costs one round trip, and batches grow by themselves as the node gets busy or the store slows.
+//! A batch is sent as soon as something waits for it, and the log's window and the budget of puts allow. So a write
+//! on an idle node costs one round trip, and batches grow by themselves as the node gets busy or the store slows.
 //!
 //! With no scribes each batch is a segment of the node's own log. With scribes it goes to them, and
 //! the own log takes about a second's batches at a time.
@@ -13,6 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::FutureExt;
 use leasehold_model::{Slot, Tick, flaw};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -33,6 +34,8 @@ const INLINE_BYTES: u64 = 128 << 10;
 const SHARED_BYTES: usize = 256 << 10;
 /// The least time from one batch to an empty one, whose only use is to prove that the log is open.
 const EMPTY_GAP: Duration = Duration::from_millis(20);
+/// How long commits that nothing waits for are kept back, so that those which follow from them share their put.
+const UNWANTED_FOR: Duration = Duration::from_millis(5);
 /// How long a batch that scribes have may stay out of the node's own log.
 const UNLOGGED_FOR: Duration = Duration::from_secs(1);
 /// The least time between segments that stand in for scribes who don't answer.
@@ -112,6 +115,9 @@ pub async fn ship(node: Arc<StorageNode>, sent: UnboundedSender<Sent>, errands: 
             outbox.filled.notified().await;
             continue;
         };
+        if is_empty == Some(false) && outbox.first_is_wanted().now_or_never().is_none() {
+            drop(env.timeout(UNWANTED_FOR, outbox.first_is_wanted()).await);
+        }
         if due > env.now() {
             if is_empty != Some(false) {
                 // A commit that joins the batch need not wait.

@@ -146,3 +146,41 @@ async fn a_node_that_cannot_read_its_objects_shows_that_its_log_fails() {
         assert_eq!(heir.read(place(0, 0)).await, b"sold");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_through_two_objects_is_one_put() {
+    let world = World::new();
+    let node = world.owner_of(2);
+    let (seats, cart) = (node.restored(place(0, 0)).await, node.restored(place(1, 0)).await);
+    let (process, before, start) =
+        (node.storage.gate().joint(), world.store.writes.load(Relaxed), Instant::now());
+    let carts_turn = seconds(1) / 500;
+    seats.commit(put(b"held")).unwrap();
+    assert!(process.hear(&process.pass_ahead(Some(&seats.gate())).await.unwrap().unwrap()));
+    sleep(carts_turn).await;
+    cart.commit(put(b"in the cart")).unwrap();
+    assert!(process.has_heard_of_unsaved());
+    process.pass(Some(&cart.gate())).await.unwrap();
+    assert!(!process.has_heard_of_unsaved());
+    assert_eq!((start.elapsed(), world.store.writes.load(Relaxed) - before), (carts_turn + ROUND_TRIP, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_goes_ahead_to_another_log_or_of_a_large_commit_or_a_failing_store() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    let (object, process) = (node.restored(place(0, 0)).await, node.storage.gate().joint());
+    object.commit(put(b"held")).unwrap();
+    let unsaved = process.pass_ahead(Some(&object.gate())).await.unwrap().unwrap();
+    assert!(!world.join().storage.gate().joint().hear(&unsaved));
+
+    let large = node.restored(place(0, 1)).await;
+    large.commit(put(&world.noise(3 << 20))).unwrap();
+    assert!(process.pass_ahead(Some(&large.gate())).await.unwrap().is_none() && large.gate().is_open());
+
+    let late = node.restored(place(0, 2)).await;
+    world.store.down.store(true, Relaxed);
+    late.commit(put(b"sold")).unwrap();
+    sleep(seconds(1)).await;
+    assert!(timeout(seconds(1), process.pass_ahead(Some(&late.gate()))).await.is_err());
+}

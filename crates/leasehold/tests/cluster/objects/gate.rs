@@ -98,3 +98,28 @@ async fn a_chunk_that_is_piped_after_a_write_does_not_leave_if_that_is_undone() 
         assert_eq!(seen, "open", "{way}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_hears_of_anothers_write_at_once_and_nobody_outside_does() {
+    let fleet = Fleet::start(1, 1).await;
+    let app =
+        fleet.deploy(Script::new("hearsay", include_str!("hearsay.js")).object("STALLS", "Stall")).await;
+    app.get_when_served("/neighbour").await;
+    // Short enough that no put counts as failing.
+    let delay = Duration::from_millis(300);
+    fleet.store.treat(move |request| match request.conditional {
+        true => Treatment::DelayRequest(delay),
+        false => Treatment::Pass,
+    });
+    let sink = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    for way in ["rpc", "fetch", "error", "outbound", "neighbour"] {
+        eventually("the cart has its answer before the store does", async || {
+            let (path, began) = (format!("/{way}/{}", sink.local_addr().unwrap()), Instant::now());
+            let told = futures::future::OptionFuture::from((way == "outbound").then(|| mark(&sink)));
+            let (told, answer) = tokio::join!(told, app.get(&path));
+            assert!(told.unwrap_or_else(Instant::now) - began >= delay, "{way} told of an unsaved write");
+            (u128::from(answer.ok().json().as_u64().unwrap()) < delay.as_millis() / 2).then_some(())
+        })
+        .await;
+    }
+}

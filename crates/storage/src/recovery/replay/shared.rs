@@ -203,4 +203,13 @@ mod tests {
         let (batches, damage) = (vec![(Slot(4), "a batch".into())], vec![(Slot(9), "a cause".into())]);
         crate::format::tests::matches_golden("kept.v1", Kept { batches, logged: Slot(3), damage });
     }
+
+    /// One object's commit may follow from another's in an earlier batch.
+    #[test]
+    fn no_batch_counts_after_one_that_is_missing() {
+        let frame = Segment { checkpoint: None, previous: Vec::new(), records: Vec::new() }.to_frame();
+        let batches = [4, 5, 7].map(|number| (Slot(number), frame.clone())).into();
+        let (segments, damage) = Kept { batches, ..Kept::default() }.tail(Slot(4));
+        assert_eq!((segments.len(), damage), (2, None));
+    }
 }
