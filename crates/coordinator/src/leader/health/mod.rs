@@ -40,6 +40,8 @@ use super::Leader;
 
 /// The longest that a failed node's objects may stall.
 const LONGEST_STALL: Duration = Duration::from_secs(15);
+/// The silence after which the log of a node that has exited is settled, to be ready when its lease ends.
+const SETTLING_BEGINS: Duration = EXPIRY.saturating_sub(SUSPICION);
 /// How long a log may stall.
 const LONGEST_LAG: Duration = RENEW_EVERY.saturating_mul(4);
 /// The same, if its bucket is slow.
@@ -131,7 +133,7 @@ impl Leader {
             self.cuts.must_drain(node).then_some(Symptom::CutFromPeers)
         };
         let keeps_pausing = (absence >= MOST_ABSENCE && !is_held_off) || self.only_surfaces(node);
-        if self.is_gone(now, node) {
+        if self.is_gone(now, node, if flaw("early-expiry") { SUSPICION } else { EXPIRY }) {
             Verdict::Seal(Symptom::Silent)
         } else if keeps_pausing && self.state.map.is_replaceable(node) {
             Verdict::Seal(Symptom::KeepsPausing)
@@ -155,9 +157,8 @@ impl Leader {
         }
     }
 
-    /// Whether its lease has run out, and it has been waited for long enough.
-    fn is_gone(&self, now: Tick, node: Incarnation) -> bool {
-        let least = if flaw("early-expiry") { SUSPICION } else { EXPIRY };
+    /// Whether it has been silent for the `least` time, and has been waited for long enough.
+    fn is_gone(&self, now: Tick, node: Incarnation, least: Duration) -> bool {
         let head_start = self.head_start(node);
         let Pauses { count: silences, total: submerged } = self.leases[&node].health.submerged;
         let is_overdue = |silence| {
@@ -197,6 +198,9 @@ impl Leader {
             let (standing, verdict) = (self.state.map.standing(node), self.verdict(now, node));
             self.prolong_hold_off(now, node);
             let is_suspect = self.leases[&node].is_suspect(now);
+            if is_suspect && self.is_gone(now, node, SETTLING_BEGINS) && self.has_exited(now, node) {
+                self.settle_early(node);
+            }
             match (standing, verdict) {
                 (_, Verdict::Seal(Symptom::Silent)) => self.expire(now, node, "its lease ran out"),
                 (Some(Standing::Serving), Verdict::Drain(symptom)) if !is_suspect => {
