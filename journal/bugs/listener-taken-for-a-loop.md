@@ -14,8 +14,14 @@ on the connections that a process makes for its stubs, nor on a client's WebSock
 
 **Cost.** A loop that yields lasts while such messages reach its process, as it does with any other traffic.
 
-**Not covered.** An event counts when it arrives, not when it runs. A listener that falls behind by more than its whole limit of work is still killed. With a limit of 1 s on a saturated
-machine the first case was killed after 28 s, probably for that reason. `a_backlog_of_short_messages_is_not_taken_for_a_loop` shows it with 500 messages sent at once, as an expected failure.
-No fix was tried. The node can't see when an event runs, and a limit for each message that has arrived would let a loop save up time from a client's pings. A body's bytes are no events, so copying one long stream counts toward its request's limit.
+**A backlog.** An event counted when it arrived, not when it ran, so a listener that fell behind by more than its whole limit of work was still killed. In a process of objects, the glue now counts each message as it runs, in the memory
+that the capture library shares with the node. A loop between the two ends of an object's own `WebSocketPair` therefore renews its limit too.
 
-**Tests.** In `isolation::passing`, the three whose names begin with `each_`, and `answers_to_its_own_calls_do_not_save_a_loop`.
+| Other way | Why not |
+| --- | --- |
+| A limit for each message that has arrived | A loop could save up time from a client's pings |
+| Report the count in the answer to an order, as for alarms | That comes twice a second at best, so with a limit of 1 s a late answer would kill the process |
+
+**Not covered.** A backlog in a stateless Worker, or on a facet's hibernating socket. A body's bytes are no events, so copying one long stream counts toward its request's limit.
+
+**Tests.** In `isolation::passing`, those whose names begin with `each_` or `a_backlog_`, and `answers_to_its_own_calls_do_not_save_a_loop`.

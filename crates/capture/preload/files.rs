@@ -261,6 +261,7 @@ impl Files {
         let transactions = &mut self.transactions;
         match (message, Context::running()) {
             (Message::Entrypoint, _) => transactions.listeners.add_entrypoints(),
+            (Message::Received, _) => self.ring.count_message(),
             (Message::Chunk, Some(context)) => transactions.told(context),
             (Message::HiddenSource, Some(context)) => {
                 transactions.listeners.add_hidden_source(context, self.last_inode);

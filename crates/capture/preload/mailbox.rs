@@ -20,6 +20,8 @@ pub enum Message {
     Resetting,
     /// It is about to abort a facet, or all of them.
     AbortingFacets,
+    /// It is being given a WebSocket's message.
+    Received,
 }
 
 #[repr(C)]
@@ -43,6 +45,7 @@ impl Mailbox {
             4 => Some(Message::WhichTransaction),
             5 => Some(Message::Resetting),
             6 => Some(Message::AbortingFacets),
+            7 => Some(Message::Received),
             _ => None,
         }
     }

@@ -56,6 +56,10 @@ impl Ring {
         &self.header.polls
     }
 
+    pub fn count_message(&self) {
+        self.header.messages.fetch_add(1, Release);
+    }
+
     /// Whether the tenant's share of the disk has room for so much more.
     pub fn take_room(&self, bytes: u64) -> bool {
         let is_taken = self.header.room.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(bytes)).is_ok();

@@ -134,10 +134,10 @@ impl Ring {
         self.mapping.header().attached.load(Acquire) != 0
     }
 
-    /// Gives a count that changes as long as the process's event loop turns.
-    pub fn polls(&self) -> impl Fn() -> u32 + Send + Sync + use<> {
+    /// Gives a count that changes as long as the process's event loop turns, and that of the socket messages that have run.
+    pub fn polls_and_messages(&self) -> impl Fn() -> (u32, u32) + Send + Sync + use<> {
         let mapping = self.mapping.clone();
-        move || mapping.header().polls.load(Acquire)
+        move || (mapping.header().polls.load(Acquire), mapping.header().messages.load(Acquire))
     }
 
     /// Sets how much commits may add to files from now on.

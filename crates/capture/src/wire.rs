@@ -69,6 +69,8 @@ pub struct Header {
     pub answer: AtomicU32,
     /// How often the event loop has polled. It does so after any slow turn, however many more are queued.
     pub polls: AtomicU32,
+    /// How many WebSocket messages have been given to a handler.
+    pub messages: AtomicU32,
     /// How many commits the library has refused, for needing more than `room`.
     pub refusals: AtomicU32,
     /// The bytes that commits may yet add to files. The node sets it, and the library takes from it.

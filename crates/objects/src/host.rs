@@ -82,7 +82,7 @@ impl Host {
         let folder = hosts.folder(&version)?;
         let (ring, doorbell, descriptors) = Ring::new()?;
         let saved = storage.gate().joint();
-        let polls = ring.polls();
+        let counts = ring.polls_and_messages();
         let host = Arc::new(Self {
             intake: Mutex::new(Intake::new(ring, folder.namespaces_by_inode.clone(), saved.clone())),
             runner: start.runner.clone(),
@@ -102,7 +102,7 @@ impl Host {
         });
         let settings =
             hosts.settings(host.folder.path(), descriptors, Arc::new(ProcessGate(Arc::downgrade(&host))));
-        tokio::spawn(host.clone().run(start, tenant, settings, doorbell, polls));
+        tokio::spawn(host.clone().run(start, tenant, settings, doorbell, counts));
         Ok(host)
     }
 
@@ -112,13 +112,16 @@ impl Host {
         tenant: Arc<Tenant>,
         settings: ObjectHost,
         doorbell: Doorbell,
-        polls: impl Fn() -> u32 + Send + Sync + 'static,
+        counts: impl Fn() -> (u32, u32) + Send + Sync + 'static,
     ) {
         gauge!("leasehold_object_processes").increment(1);
         match self.spawn(start, &tenant, settings).await {
             Ok(process) => {
                 let calls = self.calls.clone();
-                process.watch_work(move || (polls(), calls.load(Relaxed) as u32));
+                process.watch_work(move || {
+                    let (polls, messages) = counts();
+                    [polls, messages, calls.load(Relaxed) as u32]
+                });
                 _ = self.process.set(Ok(process.clone()));
                 let has_run = || self.intake().take_has_run();
                 let orders = self.orders.send_grants(&process, has_run);

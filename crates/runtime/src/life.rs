@@ -126,7 +126,8 @@ pub(crate) struct Life {
     /// The most that is allowed for those. A process that has its node to itself has no other bound.
     budget_bytes: u64,
     pub objects: AtomicU32,
-    pub polls_and_calls: OnceLock<Box<dyn Fn() -> (u32, u32) + Send + Sync>>,
+    /// Its polls, the socket messages that have run, and the calls that share it.
+    pub activity: OnceLock<Box<dyn Fn() -> [u32; 3] + Send + Sync>>,
     pub end_answered_calls: Mutex<Option<Chore>>,
     pub alarm_signs: AtomicU64,
     /// As of its last answer to an order. Unlike `alarm_signs`, it counts alarms that threw.
@@ -189,7 +190,7 @@ impl Life {
             events,
             connections: Arc::default(),
             objects: 0.into(),
-            polls_and_calls: OnceLock::new(),
+            activity: OnceLock::new(),
             end_answered_calls: Mutex::default(),
             alarm_signs: 0.into(),
             alarms_ended: 0.into(),
@@ -299,7 +300,7 @@ impl Life {
         }
         let requests = self.requests.load(Relaxed);
         let alarms = self.alarm_signs.load(Relaxed) + u64::from(self.alarms_ended.load(Relaxed));
-        let (polls, calls) = self.polls_and_calls.get().map_or((0, 0), |read| read());
+        let [polls, messages, calls] = self.activity.get().map(|read| read()).unwrap_or_default();
         Sample {
             started: self.socket.get().is_some(),
             frozen: false,
@@ -307,7 +308,7 @@ impl Life {
             memory_bytes: self.memory_bytes.load(Relaxed),
             turns: self.turns.load(Relaxed) + u64::from(polls),
             is_probed: watch.probe.is_some(),
-            events: requests + self.events.0.load(Relaxed) + alarms,
+            events: requests + self.events.0.load(Relaxed) + alarms + u64::from(messages),
             in_flight: self.in_flight.load(Relaxed) + calls,
             buffer_bytes: self.buffers.most_bytes().min(self.budget_bytes),
             objects: self.objects.load(Relaxed).max(self.hosts_objects().into()),

@@ -5,7 +5,7 @@ import { uncurry } from "leasehold:primordials";
 const MAILBOX_BYTES = 64 << 10;
 const LABEL = new TextEncoder().encode("leasehold's mail");
 
-export const [CHUNK, HIDDEN_SOURCE, ENTRYPOINT, WHICH_TRANSACTION, RESETTING, ABORTING_FACETS] = [1, 2, 3, 4, 5, 6];
+export const [CHUNK, HIDDEN_SOURCE, ENTRYPOINT, WHICH_TRANSACTION, RESETTING, ABORTING_FACETS, RECEIVED] = [1, 2, 3, 4, 5, 6, 7];
 
 const resize = uncurry(ArrayBuffer.prototype.resize);
 const mailbox = new ArrayBuffer(MAILBOX_BYTES - 1, { maxByteLength: MAILBOX_BYTES });

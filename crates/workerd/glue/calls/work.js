@@ -9,6 +9,7 @@
 // @ts-expect-error The module is internal to workerd, and has no published types.
 import sockets from "cloudflare-internal:sockets";
 import workers from "cloudflare-internal:workers";
+import { RECEIVED, say } from "leasehold:library";
 import { apply, construct, sealed } from "leasehold:primordials";
 import { intercept, watched } from "leasehold:watching";
 import { hasOwnTimeouts, runningTag } from "leasehold:ways";
@@ -84,7 +85,13 @@ intercept(globalThis, "fetch", (...call) => {
   const [answer, work] = [apply(...call), goOut()];
   return work ? answer.finally(begin(work.promised)) : answer;
 });
-const Socket = new Proxy(WebSocket, { construct: (...call) => (goOut(), construct(...call)) });
+
+/** Each renews the limit on CPU time. The node sees when one arrives, but not when it runs. */
+export const countMessage = () => void say(RECEIVED);
+const { addEventListener: listen } = WebSocket.prototype;
+const countingMessages = (/** @type {any} */ socket) => (apply(listen, socket, ["message", countMessage]), socket);
+intercept(WebSocket.prototype, "accept", (native, socket, args) => apply(native, countingMessages(socket), args));
+const Socket = new Proxy(WebSocket, { construct: (...call) => (goOut(), countingMessages(construct(...call))) });
 Socket.prototype.constructor = /** @type {any} */ (globalThis).WebSocket = Socket;
 
 let isWatching = false;

@@ -15,6 +15,15 @@ function upgrade(use) {
 
 const workForEachMessage = (socket) => socket.addEventListener("message", () => socket.send(`${work()}`));
 
+// How many of them were answered before the socket ended.
+const burst = (socket, count) =>
+  new Promise((resolve) => {
+    let answered = 0;
+    socket.addEventListener("message", () => ++answered === count && resolve(answered));
+    for (const end of ["close", "error"]) socket.addEventListener(end, () => resolve(answered));
+    for (let i = 0; i < count; i++) socket.send("news");
+  });
+
 export class Hub extends DurableObject {
   fetch(request) {
     if (!request.headers.has("upgrade")) return new Response(new Blob([new Uint8Array(200_000)]).stream());
@@ -39,14 +48,8 @@ export class Hub extends DurableObject {
     return new Promise(() => {});
   }
 
-  // How many of them were answered before the socket ended.
   burst(count) {
-    return new Promise((resolve) => {
-      let answered = 0;
-      this.socket.addEventListener("message", () => ++answered === count && resolve(answered));
-      for (const end of ["close", "error"]) this.socket.addEventListener(end, () => resolve(answered));
-      for (let i = 0; i < count; i++) this.socket.send("news");
-    });
+    return burst(this.socket, count);
   }
 
   async publish() {
@@ -59,6 +62,16 @@ export class Listener extends DurableObject {
     const response = await this.env.HUB.getByName("a").fetch("http://hub", { headers: { upgrade: "websocket" } });
     response.webSocket.accept();
     workForEachMessage(response.webSocket);
+  }
+
+  fetch() {
+    const [client, server] = Object.values(new WebSocketPair());
+    this.ctx.acceptWebSocket(server);
+    return new Response(null, { status: 101, webSocket: client });
+  }
+
+  webSocketMessage(socket) {
+    socket.send(`${work()}`);
   }
 
   callback() {
@@ -77,6 +90,11 @@ export default {
         return Response.json(await hub.publish());
       case "burst":
         return Response.json(await hub.burst(+way));
+      case "flood": {
+        const { webSocket } = await env.LISTENERS.getByName("a").fetch("http://listener", { headers: { upgrade: "websocket" } });
+        webSocket.accept();
+        return Response.json(await burst(webSocket, +way));
+      }
       case "talk":
         return upgrade(workForEachMessage);
       case "poll":

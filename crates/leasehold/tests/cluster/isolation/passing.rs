@@ -1,6 +1,6 @@
 //! What arrives for a function, or only passes through it, is not held against its limits.
 
-use leasehold_testbed::{api_result, exchange, expected_failure};
+use leasehold_testbed::{api_result, exchange};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
@@ -59,17 +59,15 @@ async fn each_message_from_another_object_renews_the_processor_time() {
 #[tokio::test]
 async fn a_backlog_of_short_messages_is_not_taken_for_a_loop() {
     const MESSAGES: u64 = 500;
-    let (cluster, hub, listener) = start_listener().await;
+    let (_cluster, hub, listener) = start_listener().await;
     listener.get("/listen/socket").await.ok();
-    expected_failure("the listener was killed for its CPU time", async {
-        let answered = hub.get(&format!("/burst/{MESSAGES}")).await.ok().json();
-        if answered != MESSAGES {
-            let is_logged = async || cluster.logs().contains("exceeded its CPU time limit").then_some(());
-            eventually("the log says why the socket ended", is_logged).await;
-            panic!("the listener was killed for its CPU time, after {answered} messages");
-        }
-    })
-    .await;
+    assert_eq!(hub.get(&format!("/burst/{MESSAGES}")).await.ok().json(), MESSAGES);
+}
+
+#[tokio::test]
+async fn a_backlog_on_a_hibernating_socket_is_not_taken_for_a_loop() {
+    let (_cluster, _, listener) = start_listener().await;
+    assert_eq!(listener.get("/flood/200").await.ok().json(), 200);
 }
 
 #[tokio::test]
