@@ -13,6 +13,10 @@ use leasehold_model::{
     version::Class,
 };
 use serde::Deserialize;
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
 
 use crate::{
     change::Draft,
@@ -128,6 +132,27 @@ pub struct Export {
     renamed_to: String,
     transferred_to: String,
     transfer_from: String,
+    /// A workflow's. Wrangler sends its settings again in a request of their own, where they take effect.
+    name: String,
+    #[serde(rename = "limits")]
+    _limits: Value,
+    #[serde(rename = "concurrency")]
+    _concurrency: Value,
+    #[serde(rename = "schedules")]
+    _schedules: Value,
+    #[serde(rename = "default_retention")]
+    _default_retention: Value,
+}
+
+impl Export {
+    /// An exported workflow is bound under a name that `glue/calls/passing.js` moves from `env` to `ctx.exports`.
+    pub fn as_binding(&self, class: &str) -> Option<Box<RawValue>> {
+        let name = (self.r#type == "workflow").then(|| format!("ctx.exports.{class}"))?;
+        to_raw_value(
+            &json!({ "type": self.r#type, "name": name, "workflow_name": self.name, "class_name": class }),
+        )
+        .ok()
+    }
 }
 
 /// In the order in which they are applied, since a rename frees or fills another entry's name.
@@ -249,7 +274,6 @@ impl<'a> Editor<'a> {
 
     /// Makes the classes as `exports` declares them. What is already so is left alone.
     pub fn reconcile(&mut self, exports: &Exports) -> Result<()> {
-        // Wrangler describes a workflow in a request of its own.
         let is_class = |export: &Export| !matches!(export.r#type.as_str(), "worker" | "workflow");
         let mut entries: Vec<_> = exports.iter().filter(|(_, export)| is_class(export)).collect();
         ensure(entries.len() <= MAX_CHANGES, too_many_changes)?;

@@ -123,7 +123,8 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
         ApiError::invalid(format!("{what} is over {} MiB", MAX_METADATA_BYTES >> 20))
     })?;
     let metadata: Metadata = parse_body(what, text).await?;
-    let (offers, written) = (call.offers, metadata.bindings);
+    let (offers, mut written) = (call.offers, metadata.bindings);
+    written.extend(metadata.exports.iter().filter_map(|(class, export)| export.as_binding(class)));
     let read = move || bindings::parse_all(offers, written, &mut form).map(|bindings| (bindings, form));
     let (bindings, mut form) = call.env.offload(read).await?;
     let mut annotations =

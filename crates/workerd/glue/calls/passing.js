@@ -15,6 +15,7 @@ import { fetcher, fitsGateway, gateway, keepingUrl, origin } from "leasehold:way
 
 /** The method by which a stub of this process is asked what it stands for. */
 const IDENTIFY = "__leasehold_identify";
+const EXPORTED = "ctx.exports.";
 /** Stubs whose last call is remembered. When there are more, the longest unused is forgotten. */
 const MAX_ROUTES = 16_384;
 
@@ -30,6 +31,12 @@ let unmarked;
 
 const bindings = current.getCurrentEnv();
 if (bindings?.__leasehold === NOTHING) delete bindings.__leasehold;
+/** The bindings that belong in `ctx.exports`, as an exported workflow's does. */
+const exported = Object.keys(bindings ?? {}).filter((name) => name.startsWith(EXPORTED)).map((name) => {
+  const binding = bindings?.[name];
+  delete bindings?.[name];
+  return { name: name.slice(EXPORTED.length), binding };
+});
 
 /**
  * Takes note of the function's exports, which are left alone until one is passed on.
@@ -42,7 +49,9 @@ export function offer(module) {
   unmarked = module;
   return {
     get fetch() {
-      claimExports(current.getCurrentExports());
+      const exports = current.getCurrentExports();
+      claimExports(exports);
+      for (const { name, binding } of exported.splice(0)) defineProperty(exports ?? {}, name, { get: () => binding, set() {}, enumerable: true });
       void Promise.resolve(undefined).then(claimExports);
       return () => new Response(null, { status: 404 });
     },

@@ -175,3 +175,17 @@ async fn a_replay_takes_the_same_turns_and_limits_are_named() {
     );
     assert!(unsaved["error"]["message"].as_str().unwrap().ends_with("is not serialisable"), "{unsaved}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exported_workflow_needs_no_binding() {
+    let code = "import { WorkflowEntrypoint } from 'cloudflare:workers';
+        export class Flow extends WorkflowEntrypoint { run() { return Object.keys(this.ctx.exports).sort() } }
+        export default { async fetch(_, env, ctx) {
+            const events = await (await ctx.exports.Flow.create()).subscribe({ filter: ['workflow_completed'] });
+            return Response.json([Object.keys(env), (await events.next()).value.output]);
+        } }";
+    let exports = json!({"Flow": {"type": "workflow", "name": "flow"}});
+    let fleet = Fleet::start(1, 1).await;
+    let app = fleet.deploy(Script::new("own", code).set("exports", exports)).await;
+    assert_eq!(app.get("/").await.ok().json(), json!([[], ["Flow", "default"]]));
+}
