@@ -65,8 +65,11 @@ export default {
   async sleeps(step) {
     const start = await step.do("start", async () => Date.now());
     await step.sleep("a", "0.1 seconds");
-    await step.sleepUntil("b", new Date(Date.now() + 1500));
-    return Date.now() - start >= 1600;
+    const [woke, end] = [Date.now(), new Date(Date.now() + 1500)];
+    // On a machine that stalls, the time may have passed before the sleep begins.
+    await caught(step.sleepUntil("b", end));
+    // Clocks are read in whole milliseconds.
+    return [woke + 1 >= start + 100, Date.now() + 1 >= end];
   },
   parallel: (step) => Promise.all(Array.from({ length: 50 }, (_, index) => step.do("each", async (ctx) => index + ctx.step.count))),
   large: async (step) => (await step.do("a", async () => "é".repeat(400_000))).length,
