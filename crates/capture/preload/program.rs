@@ -18,6 +18,7 @@ type OnTrace = unsafe extern "C" fn(c_uint, Opaque, Opaque, Opaque) -> c_int;
 #[repr(C)]
 pub struct Functions {
     pub auto_extension: unsafe extern "C" fn(unsafe extern "C" fn(Opaque, Opaque, Opaque) -> c_int) -> c_int,
+    pub config: unsafe extern "C" fn(c_int, ...) -> c_int,
     pub cache_flush: unsafe extern "C" fn(Opaque) -> c_int,
     pub exec: unsafe extern "C" fn(Opaque, *const c_char, Option<OnRow>, Opaque, Opaque) -> c_int,
     pub rollback_hook: unsafe extern "C" fn(Opaque, Option<unsafe extern "C" fn(Opaque)>, Opaque) -> Opaque,

@@ -23,6 +23,11 @@ use crate::{
 const OK: c_int = 0;
 const TRACE_STATEMENT: c_uint = 1;
 const TRACE_CLOSE: c_uint = 8;
+const CONFIG_PAGE_CACHE: c_int = 7;
+const CONFIG_LOOKASIDE: c_int = 13;
+const LOOKASIDE_SLOT_BYTES: c_int = 1200;
+/// A quarter of SQLite's default. With none, a busy object's statements take a seventh longer.
+const LOOKASIDE_SLOTS: c_int = 10;
 
 thread_local! {
     /// The descriptor of the database that SQLite is opening.
@@ -37,6 +42,19 @@ struct Watched {
     connection: Opaque,
     changes_before_transaction: Cell<i64>,
     aborts_before_last_statement: Cell<u64>,
+}
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static BEFORE_MAIN: extern "C" fn() = allocate_on_demand;
+
+/// SQLite would set aside and touch 128 KB for each database, which is half of all that a small object takes.
+extern "C" fn allocate_on_demand() {
+    // SAFETY: nothing has used SQLite yet, and these are the two options' arguments.
+    unsafe {
+        (PROGRAM.config)(CONFIG_PAGE_CACHE, null_mut::<u8>(), 0, 0);
+        (PROGRAM.config)(CONFIG_LOOKASIDE, LOOKASIDE_SLOT_BYTES, LOOKASIDE_SLOTS);
+    }
 }
 
 pub fn count_abort() {

@@ -38,8 +38,9 @@ pub const LOST_TURN: i32 = 75;
 
 /// The library finds these functions of workerd's in an environment variable. That has each one's distance
 /// from the program's entry point, with commas between.
-pub const FUNCTIONS: [&str; 9] = [
+pub const FUNCTIONS: [&str; 10] = [
     "sqlite3_auto_extension",
+    "sqlite3_config",
     "sqlite3_db_cacheflush",
     "sqlite3_exec",
     "sqlite3_rollback_hook",

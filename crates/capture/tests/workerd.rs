@@ -485,3 +485,21 @@ async fn a_new_instance_can_write_while_a_broken_one_still_has_the_database_open
         }
     }
 }
+
+/// With SQLite's defaults it takes about 250.
+#[tokio::test]
+async fn a_small_object_takes_under_190_kilobytes() {
+    let mut workerd = Workerd::start("").await;
+    let status = format!("/proc/{}/status", workerd.process.id().unwrap());
+    let kilobytes = || -> u64 {
+        let status = fs::read_to_string(&status).unwrap();
+        status.split_once("RssAnon:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap()
+    };
+    workerd.call("first/put").await;
+    let before = kilobytes();
+    for object in 0..500 {
+        workerd.call(&format!("{object}/put")).await;
+    }
+    let each = kilobytes().saturating_sub(before) / 500;
+    assert!(each < 190, "{each} KB");
+}
