@@ -26,7 +26,7 @@ const NEWS = {
   silent: "has stopped renewing its lease",
   expired: "lost its lease; its log is being sealed",
   draining: "is draining",
-  unreachable: "can't be reached by its peers, or can't use its disk",
+  unreachable: "can't be reached by its peers, or has a defect such as a bad disk",
 };
 
 /**

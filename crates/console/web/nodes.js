@@ -83,6 +83,7 @@ function troubleOf(node, figures) {
   if (node.word === "serving" && (node.unrenewed_seconds ?? 0) >= UNRENEWED_SECONDS)
     return { word: "without a lease", tone: "bad" };
   if (node.bad_disk) return { word: "on a bad disk", tone: "bad" };
+  if (node.defect) return { word: `defective (${node.defect.replaceAll("_", " ")})`, tone: "bad" };
   return node.held_off_ms ? { word: "held off", tone: "warn" } : undefined;
 }
 

@@ -11,6 +11,7 @@ interface NodeStatus {
   shards: number;
   log_lag_ms: number;
   bad_disk: boolean;
+  defect?: string;
   held_off_ms: number;
 }
 

@@ -68,6 +68,9 @@ pub struct NodeStatus {
     /// Its disk is full or hung.
     #[serde(default)]
     pub bad_disk: bool,
+    /// Why it can't serve objects, by its own account.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub defect: Option<crate::wire::Defect>,
     /// It lost its shards by a fault, and gets some again once it has been well for this much longer.
     #[serde(default)]
     pub held_off_ms: u64,

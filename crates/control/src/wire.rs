@@ -128,7 +128,10 @@ pub struct Renewal {
     /// By its own clock, if it has just woken from one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pauses: Option<Pauses>,
-    /// Its disk is full or hung.
+    /// The worst that it has found in itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub defect: Option<Defect>,
+    /// The one defect that 0.3.0 knows.
     #[serde(default)]
     pub bad_disk: bool,
     /// How far its log holds saved records, and its last checkpoint.
@@ -143,6 +146,23 @@ pub struct Renewal {
     pub shared_lengths: BTreeMap<u64, Slot>,
     /// Sent with every fourth renewal, or every second one while the node is busy.
     pub load: Option<Load>,
+}
+
+/// Why a node that can renew its lease can't serve objects, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Defect {
+    /// It is full or hung.
+    BadDisk,
+    /// Not even a process with no tenant's code starts.
+    NoStarts,
+    /// Only the store's small answers arrive.
+    NoLargeReads,
+    /// It runs only for moments, between pauses that are each too short to notice.
+    Stutters,
+    /// One that a later release knows.
+    #[serde(other)]
+    Other,
 }
 
 /// The pauses that a node has had since it last ran for long enough to serve.

@@ -83,6 +83,7 @@ fn request() -> Request {
         unreachable: vec![NODE],
         reached: Vec::new(),
         pauses: None,
+        defect: None,
         bad_disk: false,
         needed_slots: Slot(0),
         owners_lengths: Default::default(),

@@ -36,8 +36,8 @@ use leasehold_control::{
     test_write,
     timing::LONG_POLL,
     timing::SUSPICION,
-    watch::{until, update},
-    wire::{Intent, Reply, Request, ScribeReport},
+    watch::until,
+    wire::{Defect, Intent, Reply, Request, ScribeReport},
 };
 use leasehold_model::{
     Address, Env, Format, GroupId, Incarnation, Jurisdiction, Task, Transport, catalog::Catalog,
@@ -136,7 +136,7 @@ struct Shared {
     /// What the storage was last told of scribes.
     advised: Mutex<Option<ScribeReport>>,
     unreachable_peers: watch::Sender<Vec<Incarnation>>,
-    has_bad_disk: watch::Sender<bool>,
+    defects: watch::Sender<BTreeSet<Defect>>,
     is_hurried: AtomicBool,
 }
 
@@ -181,7 +181,7 @@ impl Member {
             peers: Peers::default(),
             advised: Mutex::default(),
             unreachable_peers: watch::Sender::default(),
-            has_bad_disk: watch::Sender::default(),
+            defects: watch::Sender::default(),
             is_hurried: AtomicBool::new(false),
         });
         Self { shared, tasks: Arc::default() }
@@ -207,14 +207,13 @@ impl Member {
         self.shared.is_hurried.store(true, Ordering::Relaxed);
     }
 
-    /// Says whether the disk is full or hung. While it is, the node's shards go to nodes whose
-    /// disks work, if there are any.
-    pub fn set_bad_disk(&self, is_bad: bool) {
-        update(&self.shared.has_bad_disk, is_bad);
+    /// Says whether the node has a defect. While it has any, the leader gives its shards to nodes that could do better.
+    pub fn set_defect(&self, defect: Defect, is_found: bool) {
+        self.shared.set_defect(defect, is_found);
     }
 
     pub fn has_bad_disk(&self) -> bool {
-        *self.shared.has_bad_disk.borrow()
+        self.shared.defects.borrow().contains(&Defect::BadDisk)
     }
 
     /// Waits until the node has joined, and has the map and the catalog as they were then.

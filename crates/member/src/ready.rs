@@ -59,7 +59,7 @@ impl Member {
     pub(super) fn is_well(&self) -> bool {
         let is_saving = |(_, storage): (_, Storage)| storage.health().failing_for < Some(RENEW_EVERY);
         self.incarnation().is_some_and(is_saving)
-            && !self.has_bad_disk()
+            && self.shared.defects.borrow().is_empty()
             && !self.shared.peers.most_neighbours_are_silent()
             && self.is_ready()
     }

@@ -7,14 +7,18 @@
 //! A node that hears nothing back stops renewing, and only says hello until it does. Otherwise a
 //! cut that loses just the answers would leave a node that can't be told anything with its shards.
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use leasehold_control::{
     LEASE,
     timing::RENEW_EVERY,
     watch::update,
-    wire::{Intent, Load, Renewal, Reply, Request, Usage},
+    wire::{Defect, Intent, Load, Renewal, Reply, Request, Usage},
 };
 use leasehold_model::{GroupId, Incarnation};
 use leasehold_storage::{ShardLoad, Storage};
@@ -39,14 +43,14 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
     let Shared { env, link, .. } = shared;
     let (mut leader, mut wish) = (link.leader.subscribe(), shared.wish.subscribe());
     let mut unreachable = shared.unreachable_peers.subscribe();
-    let mut bad_disk = shared.has_bad_disk.subscribe();
+    let mut defects = shared.defects.subscribe();
     let mut in_flight = FuturesUnordered::new();
     let (mut load_taken, mut last_answer) = (env.now(), env.now());
     let mut surrendered = false;
     loop {
         let sent = env.now();
         let load_is_due = sent - load_taken >= REPORT_EVERY;
-        let health = storage.health();
+        let (health, defect) = (storage.health(), defects.borrow().first().copied());
         let mut renewal = || Renewal {
             node,
             intent: if surrendered { Intent::Surrender } else { *wish.borrow() },
@@ -58,7 +62,8 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
             unreachable: unreachable.borrow().clone(),
             reached: shared.peers.reached(sent),
             pauses: Some(shared.pauses.read(sent)).filter(|pauses| pauses.count > 0),
-            bad_disk: *bad_disk.borrow(),
+            defect,
+            bad_disk: defect == Some(Defect::BadDisk),
             needed_slots: storage.needed_slots(),
             checkpoint: storage.last_checkpoint(),
             owners_lengths: storage.owners_lengths(),
@@ -89,7 +94,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
                 }
                 _ = wish.changed() => break,
                 _ = unreachable.changed() => break,
-                _ = bad_disk.changed() => break,
+                _ = defects.changed() => break,
             };
             let Ok(reply) = reply else { continue };
             last_answer = env.now();
@@ -147,6 +152,14 @@ fn take_load(
 }
 
 impl Shared {
+    pub(super) fn set_defect(&self, defect: Defect, is_found: bool) {
+        let note = |all: &mut BTreeSet<_>| if is_found { all.insert(defect) } else { all.remove(&defect) };
+        if self.defects.send_if_modified(note) {
+            tracing::warn!(?defect, is_found, "this node's defects have changed");
+            metrics::gauge!("leasehold_node_defects").set(self.defects.borrow().len() as u8);
+        }
+    }
+
     fn expect_to_inherit(&self, from_suspects: Vec<GroupId>) {
         if let Some(holder) = self.holder.lock().as_mut() {
             holder.from_suspects = from_suspects;

@@ -8,7 +8,7 @@ use leasehold_control::{
     Span, Standing,
     state::{Map, RangeMap},
     watch::{until, update},
-    wire::{Handover, Intent, Request},
+    wire::{Defect, Handover, Intent, Request},
 };
 use leasehold_model::{Epoch, GroupId, Incarnation, ShardId};
 use leasehold_storage::{Assignment, Storage};
@@ -127,13 +127,14 @@ pub(super) async fn release_recalled(
         let runs = view.map.runs_of(node).filter(|(_, holding)| holding.leaving);
         runs.flat_map(|(span, holding)| span.shards().map(move |shard| (shard, holding.epoch))).collect()
     };
+    let has_bad_disk = |defects: &BTreeSet<Defect>| defects.contains(&Defect::BadDisk);
     loop {
         until(&shared.view, |view| !recalled(view).is_empty()).await;
         let shards = Vec::from_iter(recalled(&shared.view.borrow()).into_iter().map(|(shard, _)| shard));
         tokio::select! {
             biased;
             () = until(&shared.view, |view| view.map.standing(node) == Some(Standing::Sidelined)) => {}
-            () = until(&shared.has_bad_disk, |is_bad| *is_bad) => {}
+            () = until(&shared.defects, has_bad_disk) => {}
             // A node that stops has waited already.
             () = until(&shared.wish, |wish| *wish == Intent::Drain) => {}
             () = workload.finish_work(shards) => {}
@@ -145,7 +146,8 @@ pub(super) async fn release_recalled(
         }
         let shards: Vec<_> = held.iter().map(|(shard, _)| *shard).collect();
         if view.map.standing(node) != Some(Standing::Sidelined) {
-            let can_serve = !shared.is_hurried.load(Ordering::Relaxed) && !*shared.has_bad_disk.borrow();
+            let can_serve =
+                !shared.is_hurried.load(Ordering::Relaxed) && !has_bad_disk(&shared.defects.borrow());
             let heirs = heirs_of(&view.map, node);
             let has_heir = !heirs.is_empty();
             let lightened = OptionFuture::from(

@@ -23,7 +23,7 @@ use leasehold_storage::{JointGate, Storage};
 use metrics::{counter, gauge};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
-    sync::{RwLock, SetOnce},
+    sync::{Notify, RwLock, SetOnce},
     time::{sleep, sleep_until, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -102,7 +102,7 @@ impl Host {
         });
         let settings =
             hosts.settings(host.folder.path(), descriptors, Arc::new(ProcessGate(Arc::downgrade(&host))));
-        tokio::spawn(host.clone().run(start, tenant, settings, doorbell, counts));
+        tokio::spawn(host.clone().run(start, tenant, settings, doorbell, counts, hosts.start_failed.clone()));
         Ok(host)
     }
 
@@ -113,6 +113,7 @@ impl Host {
         settings: ObjectHost,
         doorbell: Doorbell,
         counts: impl Fn() -> (u32, u32) + Send + Sync + 'static,
+        start_failed: Arc<Notify>,
     ) {
         gauge!("leasehold_object_processes").increment(1);
         match self.spawn(start, &tenant, settings).await {
@@ -147,6 +148,7 @@ impl Host {
             Err(error) => {
                 tracing::warn!(function = self.version.function_name, %error, "an object process did not start");
                 _ = self.process.set(Err(Refusal::because("its process did not start", error)));
+                start_failed.notify_one();
                 self.runner.kill();
             }
         }

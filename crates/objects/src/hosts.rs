@@ -12,6 +12,7 @@ use leasehold_model::{NamespaceId, VersionId, catalog::Tenant, version::Version}
 use leasehold_runtime::{Gate, ObjectHost, Purpose, Runtimes, Seat};
 use leasehold_storage::Storage;
 use tempfile::TempDir;
+use tokio::sync::Notify;
 
 use crate::{host::Host, library};
 
@@ -19,6 +20,7 @@ pub struct Hosts {
     pub runtimes: Runtimes,
     pub dir: PathBuf,
     pub library: PathBuf,
+    pub start_failed: Arc<Notify>,
     /// The variable that tells the library where workerd's functions are.
     functions: (String, String),
 }
@@ -39,7 +41,7 @@ impl Hosts {
         let dir = dir.canonicalize()?;
         let library = library::install(&dir)?;
         let functions = leasehold_capture::locate_functions(runtimes.workerd())?;
-        Ok(Self { runtimes, dir, library, functions })
+        Ok(Self { runtimes, dir, library, start_failed: Arc::default(), functions })
     }
 
     pub fn folder(&self, version: &Version) -> io::Result<Folder> {

@@ -17,7 +17,7 @@ use leasehold_member::Member;
 use leasehold_model::{
     GroupId, Kind, NamespaceId, ObjectKey, ShardId, Shares, TenantId, catalog::Namespace, version::Version,
 };
-use leasehold_runtime::Runtimes;
+use leasehold_runtime::{Mark, Runtimes};
 use metrics::counter;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout, timeout_at};
@@ -169,6 +169,18 @@ impl Objects {
             })
         };
         self.node.doors.clone().hold(shards, probe).map(with_holds).flatten_stream()
+    }
+
+    /// Waits until a process for objects has failed to start, for whatever reason, since the last call.
+    pub async fn until_a_start_fails(&self) {
+        self.node.hosts.start_failed.notified().await;
+    }
+
+    /// Whether a process with no tenant's code fails too, and not for want of room in the memory budget.
+    pub async fn cannot_start(&self) -> bool {
+        let has_room = || !self.node.runtimes.is_past(Mark::NoStarts);
+        let note = |error: &_| tracing::error!(%error, "a process with no tenant's code did not start");
+        has_room() && probe::check(&self.node.hosts).await.inspect_err(note).is_err() && has_room()
     }
 
     /// The file without which no process for objects can start.

@@ -3,6 +3,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use leasehold_control::wire::Defect;
+
 use crate::{
     Cluster, CutKind, ProcessId, Side, Weather,
     executor::WORLD,
@@ -160,9 +162,9 @@ impl Fault {
             }
             Self::AddNode => {}
             Self::BadDisk => {
-                cluster.on(owner?, async |member| member.set_bad_disk(true)).await;
+                cluster.on(owner?, async |member| member.set_defect(Defect::BadDisk, true)).await;
                 sim.sleep(time).await;
-                cluster.on(owner?, async |member| member.set_bad_disk(false)).await;
+                cluster.on(owner?, async |member| member.set_defect(Defect::BadDisk, false)).await;
             }
             Self::Lag => {
                 cluster.set_lag(victim?, dice.millis(100..2500));

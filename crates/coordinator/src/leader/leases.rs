@@ -10,7 +10,7 @@ use leasehold_control::{
     state::{Change, StateVersion},
     term::Term,
     timing::{RENEW_EVERY, SUSPICION},
-    wire::{Grant, Handover, Intent, Renewal, Reply},
+    wire::{Defect, Grant, Handover, Intent, Renewal, Reply},
 };
 use leasehold_model::{Address, Format, GroupId, Incarnation, Tick};
 
@@ -66,7 +66,7 @@ impl Lease {
 
     /// Whether it could also serve them, by its own account.
     pub fn is_sound(&self, now: Tick) -> bool {
-        self.is_responsive(now) && self.health.bad_disk_since.is_none()
+        self.is_responsive(now) && self.health.defect.is_none()
     }
 }
 
@@ -104,6 +104,7 @@ impl Leader {
             unreachable,
             reached,
             pauses,
+            defect,
             bad_disk,
             load,
             ..
@@ -127,7 +128,7 @@ impl Leader {
         lease.applied = lease.applied.max(applied);
         let is_excused = log_crawls && !self.crawlers.is_alone(now, &self.state.map.nodes[&node].name);
         let log_lag = Duration::from_millis(if is_excused { 0 } else { log_lag_ms });
-        lease.health.note(now, gap, log_lag, bad_disk, &unreachable);
+        lease.health.note(now, gap, log_lag, defect.or(bad_disk.then_some(Defect::BadDisk)), &unreachable);
         let grant = Grant {
             inheriting: lease.inheriting.clone(),
             catalog: self.state.catalog_version,

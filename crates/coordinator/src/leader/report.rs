@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use leasehold_control::{EXPIRY, GroupStatus, Node, NodeStatus, ShardRun, Status};
+use leasehold_control::{EXPIRY, GroupStatus, Node, NodeStatus, ShardRun, Status, wire::Defect};
 use leasehold_model::{Address, Tick};
 
 use super::Leader;
@@ -29,6 +29,7 @@ impl Leader {
             let (shards, load, cpu) = totals.get(&Some(node.incarnation)).copied().unwrap_or_default();
             let used = cpu + self.weights.base(node.incarnation);
             let cut = lease.iter().flat_map(|lease| &lease.health.cannot_reach);
+            let defect = lease.and_then(|lease| Some(lease.health.defect?.0));
             NodeStatus {
                 node: node.clone(),
                 silent_ms: lease.map_or(0, |lease| (now - lease.heard).as_millis() as u64),
@@ -37,7 +38,8 @@ impl Leader {
                 load: load.into(),
                 cpu: self.usages.cores(node.incarnation).map(|cores| (used / cores).into()),
                 log_lag_ms: lease.map_or(0, |lease| lease.health.log_lag.as_millis() as u64),
-                bad_disk: lease.is_some_and(|lease| lease.health.bad_disk_since.is_some()),
+                bad_disk: defect == Some(Defect::BadDisk),
+                defect,
                 held_off_ms: self.held_off_for(now, node.incarnation).as_millis() as u64,
                 cannot_reach: cut.map(|(peer, since)| (*peer, (now - *since).as_millis() as u64)).collect(),
             }

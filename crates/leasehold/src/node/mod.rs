@@ -3,6 +3,7 @@
 mod backend;
 mod code;
 mod collector;
+mod defects;
 mod disk;
 mod folder;
 mod heirs;
@@ -21,6 +22,7 @@ use leasehold_api::Api;
 use leasehold_assets::Assets;
 use leasehold_calls::Calls;
 use leasehold_console::{Console, Registration, RosterEntry};
+use leasehold_control::wire::Defect;
 use leasehold_ingress::{Ingress, Listeners, Locator};
 use leasehold_member::{Member, NodeConfig};
 use leasehold_objects::Objects;
@@ -59,6 +61,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let registration =
         Registration::start(&process.env, process.buckets.control(), RosterEntry::node(member.config()));
     let Process { env, buckets, secret, peers, credentials, .. } = process;
+    let log_bucket = buckets.named(member.config().log_bucket.as_ref())?;
+    tokio::spawn(defects::watch(member.clone(), objects.clone(), log_bucket));
     let watched = member.clone();
     let is_served = move |id| watched.catalog().tenant(id).is_some_and(|tenant| !tenant.suspended);
     let assets = Assets::new(buckets.control().clone(), ASSET_CACHE_BYTES).only_for(is_served);
@@ -160,7 +164,9 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
 
     let folders = folder::EMPTIED.map(|name| settings.data.join(name));
     let disk_lost =
-        disk::watch(folders, objects.library(), |is_bad| member.set_bad_disk(is_bad)).map(Arc::new).shared();
+        disk::watch(folders, objects.library(), |is_bad| member.set_defect(Defect::BadDisk, is_bad))
+            .map(Arc::new)
+            .shared();
     let outcome = tokio::select! {
         () = stop => Ok(()),
         cause = disk_lost.clone() => {

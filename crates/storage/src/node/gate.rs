@@ -121,6 +121,7 @@ impl StorageNode {
             loop {
                 self.env.sleep(SLOW_READ).await;
                 self.outbox.fresh_slot();
+                self.slow_reads.fetch_add(1, Ordering::Relaxed);
             }
         };
         tokio::select! {

@@ -109,6 +109,7 @@ struct StorageNode {
     /// Held while losses are being accepted.
     accepting: Arc<tokio::sync::Mutex<()>>,
     wind_backs: AtomicU64,
+    slow_reads: AtomicU64,
     /// The namespaces that adoptions have brought, until they are asked for.
     inherited: watch::Sender<BTreeSet<(Kind, NamespaceId)>>,
 }

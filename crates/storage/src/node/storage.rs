@@ -72,6 +72,8 @@ pub struct Health {
     /// much a narrow link has held up every write for longer than is allowed.
     pub failing_for: Option<Duration>,
     pub is_crawling: bool,
+    /// It grows while any read is slow.
+    pub slow_reads: u64,
     pub unsaved_bytes: u64,
     /// What an heir would have to replay.
     pub tail_slots: u64,
@@ -148,6 +150,7 @@ impl Storage {
             fold_now: Default::default(),
             accepting: Default::default(),
             wind_backs: Default::default(),
+            slow_reads: Default::default(),
             inherited: Default::default(),
         });
         let (sent, to_apply) = mpsc::unbounded_channel();
@@ -226,6 +229,7 @@ impl Storage {
         Health {
             failing_for: failing_for.or(excess),
             is_crawling: failing_for.is_none() && excess.is_some(),
+            slow_reads: node.slow_reads.load(Relaxed),
             unsaved_bytes: node.outbox.total_bytes() - backlog.applied_bytes,
             tail_slots: backlog.applied_slots.0 - backlog.folded_slots.0,
             tail_bytes: backlog.applied_bytes - backlog.folded_bytes,

@@ -6,7 +6,7 @@
 //! | It keeps pausing | At once | | Once it is away more than it is there |
 //! | It only surfaces between pauses | At once | | As if it were silent, if a third of the fleet is steady |
 //! | Its log stalls, though its bucket is well | At once | | If that lasts |
-//! | Its disk is full or hung | | At once | If it can't let its shards go |
+//! | It has found a [`Defect`] in itself | At once | If few others are out, or it is the disk | If it can't let its shards go |
 //! | It is on the losing side of a [cut](cuts) | At once | If that lasts | If it can't let its shards go |
 //!
 //! Every wait grows by one [`Patience`] while many nodes are in trouble, and every way back is through
@@ -24,7 +24,7 @@ use leasehold_control::{
     EXPIRY, Standing,
     state::Change,
     timing::{RENEW_EVERY, SUSPICION},
-    wire::Pauses,
+    wire::{Defect, Pauses},
 };
 use leasehold_model::{Incarnation, Tick, flaw};
 
@@ -68,7 +68,7 @@ pub(super) enum Symptom {
     Silent,
     KeepsPausing,
     StalledLog,
-    BadDisk,
+    Defect(Defect),
     CutFromPeers,
 }
 
@@ -76,7 +76,8 @@ pub(super) enum Symptom {
 #[derive(Default)]
 pub(super) struct Health {
     pub log_lag: Duration,
-    pub bad_disk_since: Option<Tick>,
+    /// With the time since when it has had one.
+    pub defect: Option<(Defect, Tick)>,
     /// The peers that it says it can't reach, and since when.
     pub cannot_reach: BTreeMap<Incarnation, Tick>,
     /// The peers that it says are well.
@@ -107,13 +108,13 @@ impl Health {
         now: Tick,
         gap: Duration,
         log_lag: Duration,
-        bad_disk: bool,
+        defect: Option<Defect>,
         peers: &[Incarnation],
     ) {
         let more = (self.absence + gap.min(EXPIRY)).min(MOST_ABSENCE);
         self.absence = if gap > SUSPICION { more } else { self.absence.saturating_sub(gap) };
         (self.log_lag, self.is_listening) = (log_lag, None);
-        self.bad_disk_since = bad_disk.then(|| self.bad_disk_since.unwrap_or(now));
+        self.defect = defect.map(|defect| (defect, self.defect.map_or(now, |(_, since)| since)));
         let since = |peer| self.cannot_reach.get(peer).copied().unwrap_or(now);
         self.cannot_reach = peers.iter().map(|peer| (*peer, since(peer))).collect();
     }
@@ -127,11 +128,14 @@ impl Leader {
             |since: Option<Tick>, usual| since.is_some_and(|at| now - at >= patience.extend(usual));
         // In a slow fleet many have been absent, and the rest could not take their share.
         let absence = if patience.is_extended() { Duration::ZERO } else { health.absence };
-        let fault = if self.has_better_owner && has_lasted(health.bad_disk_since, Duration::ZERO) {
-            Some(Symptom::BadDisk)
-        } else {
-            self.cuts.must_drain(node).then_some(Symptom::CutFromPeers)
+        let calls_for_drain = |&(defect, since): &(Defect, Tick)| match defect {
+            Defect::BadDisk => has_lasted(Some(since), Duration::ZERO),
+            // Others that share it have said so by then.
+            _ => has_lasted(Some(since), SUSPICION) && self.is_one_of_few_out(now, node),
         };
+        let defect = health.defect.filter(|defect| self.has_better_owner && calls_for_drain(defect));
+        let fault = (defect.map(|(defect, _)| Symptom::Defect(defect)))
+            .or(self.cuts.must_drain(node).then_some(Symptom::CutFromPeers));
         let keeps_pausing = (absence >= MOST_ABSENCE && !is_held_off) || self.only_surfaces(node);
         if self.is_gone(now, node, if flaw("early-expiry") { SUSPICION } else { EXPIRY }) {
             Verdict::Seal(Symptom::Silent)
@@ -155,6 +159,17 @@ impl Leader {
         } else {
             Verdict::Well
         }
+    }
+
+    /// The cap on drains for a defect. One that comes with the load, as a limit on tasks does, would follow the shards to
+    /// each heir in turn. And unlike a node with no disk, this one still serves the objects that it has open.
+    fn is_one_of_few_out(&self, now: Tick, node: Incarnation) -> bool {
+        let map = &self.state.map;
+        let region = || map.live_nodes().filter(|other| other.region == map.nodes[&node].region);
+        let is_out =
+            |node: &Incarnation| self.leases[node].health.defect.is_some() || self.is_held_off(now, *node);
+        let mut out = region().map(|node| node.incarnation).filter(is_out);
+        map.standing(node) == Some(Standing::Sidelined) || out.nth(few(region().count()).max(1)).is_none()
     }
 
     /// Whether it has been silent for the `least` time, and has been waited for long enough.

@@ -89,7 +89,7 @@ impl Leader {
         let is_in_trouble = |Lease { heard, health, .. }: &&Lease| {
             is_news(now - *heard)
                 || is_news(health.log_lag)
-                || health.bad_disk_since.is_some_and(|since| is_news(now - since + SUSPICION))
+                || health.defect.is_some_and(|(_, since)| is_news(now - since + SUSPICION))
                 || came_back(health)
         };
         // A node that is held off has shown that its trouble is its own.

@@ -252,6 +252,32 @@ fn a_node_with_a_bad_disk_is_emptied_until_it_is_good() {
 }
 
 #[test]
+fn a_node_with_a_defect_is_emptied_until_it_has_none() {
+    let mut world = World::split_over(3);
+    world.actor(0).defect = Some(Defect::NoStarts);
+    world.run(3.0);
+    assert_eq!(world.shards_of(World::nth(0)), 0);
+    // A second is over the cap, and doesn't bring the first back.
+    world.actor(1).defect = Some(Defect::NoStarts);
+    world.run(60.0);
+    assert_eq!(world.owners(GroupId(0)), [World::nth(1), World::nth(2)]);
+    (0..2).for_each(|node| world.actor(node).defect = None);
+    world.run(20.0);
+    assert!(world.shards_of(World::nth(0)) > 0);
+}
+
+#[test]
+fn a_defect_that_many_nodes_share_drains_none() {
+    let mut world = World::split_over(8);
+    for node in 0..6 {
+        world.actor(node).defect = Some(Defect::Stutters);
+        world.run(0.15);
+    }
+    world.run(60.0);
+    assert_eq!((world.leader.shards_failed_over, world.map().serving_nodes().count()), (0, 8));
+}
+
+#[test]
 fn a_node_whose_disk_keeps_it_from_releasing_is_sealed() {
     let mut world = World::split_over(3);
     (world.actor(0).has_bad_disk, world.actor(0).can_release) = (true, false);

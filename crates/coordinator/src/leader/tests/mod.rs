@@ -13,7 +13,7 @@ use leasehold_control::{
     Node, Span, Standing,
     state::{Map, State},
     term::Term,
-    wire::{Handover, Intent, Load, Renewal, Reply},
+    wire::{Defect, Handover, Intent, Load, Renewal, Reply},
 };
 use leasehold_model::{
     Format, GroupId, Incarnation, ShardId, Slot, TenantId, Tick,
@@ -32,6 +32,7 @@ struct Actor {
     stalled_since: Option<Tick>,
     log_crawls: bool,
     has_bad_disk: bool,
+    defect: Option<Defect>,
     can_release: bool,
     unreachable: Vec<Incarnation>,
     inheriting: Vec<GroupId>,
@@ -129,6 +130,7 @@ impl World {
             stalled_since: None,
             log_crawls: false,
             has_bad_disk: false,
+            defect: None,
             can_release: true,
             unreachable,
             inheriting,
@@ -236,6 +238,7 @@ impl World {
                     .filter(|peer| peer != node && !actor.unreachable.contains(peer))
                     .collect(),
                 pauses: None,
+                defect: actor.defect,
                 bad_disk: actor.has_bad_disk,
                 load: loads.remove(&Some(*node)),
             };

@@ -8,7 +8,7 @@ use leasehold_check::apps;
 use leasehold_testbed::reqwest::StatusCode;
 use leasehold_testbed::{
     App, Cut, Fleet, Launch, Minio, STORE, Script, StoreRequest, Treatment, Trial, eventually,
-    expected_failure, printed,
+    expected_failure,
 };
 
 async fn break_the_store(seconds: f64, fault: impl FnOnce(&Trial)) {
@@ -186,19 +186,10 @@ async fn an_heir_that_gets_no_large_answer_from_the_store_loses_its_shards() {
     let others = fleet.nodes.iter().filter(|node| node.ip != owner.ip).map(|node| node.address);
     let app = App::new("blobs.dev.localhost", others.collect());
     let served = tokio::time::timeout(Duration::from_secs(15), app.get_when_served("/")).await.is_ok();
-    if !served {
-        let heir = eventually("a large answer is lost", async || heir.get()).await;
-        let heir = fleet.nodes.iter().position(|node| node.ip == *heir).unwrap();
-        assert_eq!(fleet.shards_of(owner).await.unwrap_or(0), 0, "the dead node has no heirs yet");
-        let blame = format!("node{heir}: it has just failed");
-        let is_blamed = async || {
-            app.get("/").await;
-            printed(&fleet.run(&["status"]).await).contains(&blame).then_some(())
-        };
-        eventually("the heir is seen to fail its reads", is_blamed).await;
-        assert!(fleet.shards_of(&fleet.nodes[heir]).await > Some(0), "the heir lost its shards, but late");
-    }
+    assert!(served, "it stalled for over 15 s");
+    let heir = fleet.nodes.iter().find(|node| Some(&node.ip) == heir.get()).expect("a large answer was lost");
+    let has_defect = async || fleet.metric(heir, "leasehold_node_defects").await > 0.0;
+    assert!(has_defect().await);
     fleet.store.heal();
-    app.get_when_served("/").await;
-    expected_failure("stalled for over 15 s", async { assert!(served, "it stalled for over 15 s") }).await;
+    eventually("the heir finds that it has recovered", async || (!has_defect().await).then_some(())).await;
 }

@@ -110,5 +110,5 @@ async fn a_node_that_cannot_start_processes_gives_up_its_objects() {
 
     limit_stacks(usual.current);
     serve_all().await;
-    expected_failure("kept its objects", async { assert!(is_served, "it kept its objects for 15 s") }).await;
+    assert!(is_served, "it kept its objects for 15 s");
 }
