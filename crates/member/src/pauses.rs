@@ -3,11 +3,17 @@
 
 use std::sync::Arc;
 
-use leasehold_control::{timing::HEARTBEAT, wire::Pauses};
+use leasehold_control::{
+    timing::HEARTBEAT,
+    wire::{Defect, Pauses},
+};
 use leasehold_model::Tick;
 use parking_lot::Mutex;
 
 use super::Shared;
+
+/// A node stutters once this many beats in a row have each taken three times as long as they should.
+const LATE_BEATS: u32 = 5;
 
 /// When the process was last known to run, and its pauses until then.
 #[derive(Default)]
@@ -22,10 +28,13 @@ impl PauseCounter {
 
 pub(super) async fn run(shared: Arc<Shared>) {
     let Shared { env, pauses, .. } = &*shared;
+    let mut late_beats = 0;
     loop {
         let now = env.now();
         let so_far = pauses.read(now);
         *pauses.0.lock() = Some((now, so_far));
         env.sleep(HEARTBEAT).await;
+        late_beats = if env.now() - now > 3 * HEARTBEAT { late_beats + 1 } else { 0 };
+        shared.set_defect(Defect::Stutters, late_beats >= LATE_BEATS);
     }
 }

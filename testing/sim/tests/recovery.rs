@@ -141,10 +141,8 @@ fn an_owner_that_is_cut_from_a_slow_store_loses_its_shards() {
     play("cut from a slow store", Shape::default(), cut).is_within(15.0, 1);
 }
 
-/// An open bug. A pause of under 1.2 s counts as running.
 #[test]
-#[should_panic(expected = "it kept its shards")]
-fn expected_failure_an_owner_that_runs_for_a_moment_each_second_loses_its_shards() {
+fn an_owner_that_runs_for_a_moment_each_second_loses_its_shards() {
     let stutter = async |it: Arc<Scene>| {
         for _ in 0..13 {
             it.cluster.sim.pause(it.owner, 0, seconds(1.0));
