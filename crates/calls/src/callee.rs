@@ -20,7 +20,7 @@ use crate::{
     caller::still_wanted,
     credit::{Debt, Debtor},
     failure::{Failure, Severity},
-    line::{Line, Progress},
+    line::{Line, Opening, Progress},
     trunk::{ObjectCall, Trunk},
     wire::workerd::Recipient,
 };
@@ -54,9 +54,9 @@ async fn answer(
     let is_alone = call.is_alone;
     let started = async {
         let (call, _debt) = (call, debt);
-        let first = line.receive().await.map_err(Miss::Failed)?;
+        let first = line.receive_opening().await.map_err(Miss::Failed)?;
         node.member.hosting(call.shard, epoch).await?;
-        start(&node, &call, &line, &first.frames).await
+        start(&node, &call, &line, &first).await
     };
     match started.await {
         Ok(started) => {
@@ -81,7 +81,7 @@ pub async fn start(
     node: &Arc<CallsNode>,
     call: &ObjectCall,
     from: &Line,
-    frames: &[u8],
+    first: &Opening,
 ) -> Result<StartedCall, Miss<Failure>> {
     let (key, began) = (call.key(), Instant::now());
     let caller = if call.nested { Caller::Object } else { Caller::Outside };
@@ -95,14 +95,15 @@ pub async fn start(
                 Refusal::Unavailable(_) => Failure::new(Severity::Retryable, refusal.to_string()),
             })
         })?;
-    still_wanted(began, from, frames)?;
+    still_wanted(began, from, first)?;
     let switch = node.switches.to(node, visit.process().id(), visit.process().version());
     let recipient = Recipient::Object { class: visit.class(), id: key.id };
     let import = async {
         if visit.is_in_crowd() {
-            let turn = Box::pin(visit.take_turn(caller, switch.ping(), || from.is_given_up(frames)));
+            let turn = Box::pin(visit.take_turn(caller, switch.ping(), || from.is_given_up(first)));
             turn.await.or(Err(Failure::OVERLOADED))?;
         }
+        let frames = first.frames_for(Some(&*visit.gate())).await?;
         switch.wait_for_session(recipient, frames).await;
         switch.import(frames).await
     };

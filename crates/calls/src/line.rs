@@ -19,7 +19,7 @@ use futures::{
     future::{MaybeDone, OptionFuture},
 };
 use leasehold_model::Epoch;
-use leasehold_runtime::{Gate, Origin};
+use leasehold_runtime::{Ahead, Gate, Origin};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -94,6 +94,20 @@ impl Batch {
 impl Drop for Batch {
     fn drop(&mut self) {
         self.backlog.remove(self.frames.len());
+    }
+}
+
+/// A call's first frames. How long they must wait at their gate depends on where they go.
+pub struct Opening {
+    batch: Batch,
+    ahead: Ahead,
+}
+
+impl Opening {
+    /// The frames, once they may go to the process behind `receiver`, or with no receiver, anywhere.
+    pub async fn frames_for(&self, receiver: Option<&dyn Gate>) -> Result<&[u8], Failure> {
+        self.ahead.pass_to(receiver).await.or(Err(Failure::RESET))?;
+        Ok(&self.batch.frames)
     }
 }
 
@@ -219,6 +233,18 @@ impl Line {
         Ok(batch)
     }
 
+    /// As [`Self::receive`], for a call that has yet to be routed.
+    pub async fn receive_opening(&self) -> Result<Opening, Failure> {
+        let mut batch = self.inbox.next().await?;
+        let ahead = OptionFuture::from(self.gate.as_ref().map(|gate| gate.pass_ahead())).await;
+        let ahead = ahead.transpose().or(Err(Failure::RESET))?.unwrap_or_default();
+        if self.tells_of_undone_writes(&batch) {
+            return Err(Failure::RESET);
+        }
+        self.export(&mut batch).await?;
+        Ok(Opening { batch, ahead })
+    }
+
     /// Corrects the URL of the `fetch` whose first frames are waiting to be received.
     pub fn set_url(&self, url: &str) -> Result<(), Failure> {
         let batch = &mut self.inbox.mail.lock().batch;
@@ -227,9 +253,9 @@ impl Line {
     }
 
     /// Whether the caller has given up a call that has not started, and whose `first` frames these are.
-    pub fn is_given_up(&self, first: &[u8]) -> bool {
+    pub fn is_given_up(&self, first: &Opening) -> bool {
         let mail = self.inbox.mail.lock();
-        mail.end.is_some() || wire::cancels_event(&[first, &mail.batch.frames])
+        mail.end.is_some() || wire::cancels_event(&[&first.batch.frames, &mail.batch.frames])
     }
 
     pub fn stay_inside(&self) {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use leasehold_testbed::Treatment;
+use leasehold_testbed::{EVERY_NODE, Launch, Minio, Treatment};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpListener,
@@ -99,26 +99,46 @@ async fn a_chunk_that_is_piped_after_a_write_does_not_leave_if_that_is_undone() 
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_object_hears_of_anothers_write_at_once_and_nobody_outside_does() {
-    let fleet = Fleet::start(1, 1).await;
+/// Short enough that no put counts as failing.
+const SHORT_DELAY: Duration = Duration::from_millis(300);
+
+async fn start_hearsay(nodes: usize, warm_up: &str) -> (Fleet, App, TcpListener) {
+    let fleet = Fleet::empty(Minio::start().await).with_group_width(EVERY_NODE);
+    let fleet = fleet.started(1, vec![Launch::default(); nodes]).await;
     let app =
         fleet.deploy(Script::new("hearsay", include_str!("hearsay.js")).object("STALLS", "Stall")).await;
-    app.get_when_served("/neighbour").await;
-    // Short enough that no put counts as failing.
-    let delay = Duration::from_millis(300);
-    fleet.store.treat(move |request| match request.conditional {
-        true => Treatment::DelayRequest(delay),
+    app.get_when_served(warm_up).await;
+    fleet.store.treat(|request| match request.conditional {
+        true => Treatment::DelayRequest(SHORT_DELAY),
         false => Treatment::Pass,
     });
     let sink = TcpListener::bind((fleet.outside, 0)).await.unwrap();
-    for way in ["rpc", "fetch", "error", "outbound", "neighbour"] {
+    (fleet, app, sink)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_on_any_node_that_are_called_after_a_write_tell_nobody_before_it_is_saved() {
+    let (_fleet, app, sink) = start_hearsay(2, "/spread").await;
+    let (path, began) = (format!("/spread/{}", sink.local_addr().unwrap()), Instant::now());
+    tokio::select! {
+        told = mark(&sink) => assert!(told - began >= SHORT_DELAY),
+        _ = app.get_when_served(&path) => panic!("nobody was told"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_hears_of_anothers_write_at_once_and_nobody_outside_does() {
+    let (_fleet, app, sink) = start_hearsay(1, "/neighbour").await;
+    for way in ["rpc", "call", "fetch", "error", "outbound", "neighbour"] {
         eventually("the cart has its answer before the store does", async || {
             let (path, began) = (format!("/{way}/{}", sink.local_addr().unwrap()), Instant::now());
             let told = futures::future::OptionFuture::from((way == "outbound").then(|| mark(&sink)));
             let (told, answer) = tokio::join!(told, app.get(&path));
-            assert!(told.unwrap_or_else(Instant::now) - began >= delay, "{way} told of an unsaved write");
-            (u128::from(answer.ok().json().as_u64().unwrap()) < delay.as_millis() / 2).then_some(())
+            assert!(
+                told.unwrap_or_else(Instant::now) - began >= SHORT_DELAY,
+                "{way} told of an unsaved write"
+            );
+            (u128::from(answer.ok().json().as_u64().unwrap()) < SHORT_DELAY.as_millis() / 2).then_some(())
         })
         .await;
     }
