@@ -17,6 +17,7 @@ mod graphql;
 mod history;
 mod resources;
 mod routes;
+mod sales;
 pub mod service;
 mod silence;
 mod sweep;
@@ -49,6 +50,7 @@ pub use crate::{
     envelope::{ApiError, Reply, ok},
     functions::ignored::LATER_ANNOTATION,
     history::{History, key as history_key},
+    sales::SaleInfo,
     tenants::{Grant, NewToken, TenantChange, TenantInfo, TokenInfo, domains::parse_base_domain},
 };
 use crate::{
@@ -136,6 +138,7 @@ fn endpoints(secret: &Secret, services: Routes) -> Router<Api> {
         .merge(assets::router())
         .merge(services.account)
         .merge(routes::router())
+        .merge(sales::router())
         .merge(tail::router());
     (account::router())
         .nest("/accounts/{account}", within_account)

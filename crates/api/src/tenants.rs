@@ -154,6 +154,9 @@ async fn add(api: &Api, new: &NewTenant) -> Result<NewToken> {
 
 async fn update(State(api): State<Api>, Path(name): Path<String>, Json(change): Json<TenantChange>) -> Reply {
     let id = named(&api.member.catalog(), &name)?.id;
+    if change.limits.contains_key("sale_rate") {
+        crate::sales::require_format(&api)?;
+    }
     let change = api.edit(id, |draft| {
         let mut tenant = Tenant::clone(&*named(&draft.catalog, &id.to_string())?);
         let mut limits = json!(tenant.limits);

@@ -7,11 +7,13 @@
 //! | --- | --- |
 //! | [`state`] | The replicated state, and the changes that are logged and followed |
 //! | [`wire`] | Requests and replies |
+//! | [`demand`] | The rates of requests that nodes report |
 //! | [`term`] | The claims that say who leads |
 //! | [`timing`] | The lease, and the times that depend on it |
 //! | [`voucher`] | How a node with no lease learns that it has missed no change |
 //! | [`settlement`] | Sealing and folding a dead node's log, which either side may do |
 
+pub mod demand;
 pub mod settlement;
 pub mod state;
 mod status;

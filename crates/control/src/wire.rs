@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Node, Span, Status,
+    demand::Requests,
     settlement::Settlement,
     state::StateVersion,
     term::{Claim, Term},
@@ -23,6 +24,7 @@ use crate::{
 use leasehold_model::record::Record;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most requests are renewals")]
 pub enum Request {
     /// Good only in the term that it names, whose leader remembers who has left. Otherwise a late
     /// copy could bring back an incarnation whose log is sealed.
@@ -144,7 +146,7 @@ pub struct Renewal {
     pub owners_lengths: BTreeMap<Incarnation, Slot>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shared_lengths: BTreeMap<u64, Slot>,
-    /// Sent with every fourth renewal, or every second one while the node is busy.
+    /// Sent once a second, or four times while a crowd is arriving.
     pub load: Option<Load>,
 }
 
@@ -203,6 +205,9 @@ pub struct Load {
     /// How many objects of each group are open.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub open: BTreeMap<GroupId, u32>,
+    /// Of the clients that enter at the node, for any node's groups.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub requests: Vec<(GroupId, Requests)>,
     #[serde(default)]
     pub usage: Usage,
 }

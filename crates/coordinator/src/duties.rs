@@ -67,6 +67,7 @@ pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: V
     let mut running = FuturesUnordered::new();
     loop {
         let (effects, slot) = leadership.decide(|leader, now| {
+            leader.set_wall_clock(leadership.env.wall_ms());
             leader.tick(now);
             leader.take_effects()
         });

@@ -21,13 +21,13 @@ impl Ingress {
     pub(crate) async fn dispatch(
         &self,
         target: Target,
+        rate: Rate,
         mut request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
         Place::claim(&mut request, target.tenant.id)?;
         // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it. A depth is not passed between nodes.
         if !request.headers().contains_key(UPGRADE) && target.depth == 0 {
-            let rate = self.homes.arrive(&self.member, target.function);
             // Rare steps are boxed, here and below, since every request's future is copied several times.
             if !self.member.is_ready()
                 && let Some(node) = Box::pin(self.find_detour(&target)).await

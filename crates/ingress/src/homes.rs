@@ -8,14 +8,14 @@
 //! request enters would start its function, just when the heirs need their cores.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use leasehold_control::Node;
 use leasehold_member::Member;
-use leasehold_model::{FunctionId, VersionId};
+use leasehold_model::{FunctionId, GroupId, VersionId};
 use leasehold_runtime::Runtimes;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -23,8 +23,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::resolve::Target;
 
 const WINDOW: Duration = Duration::from_secs(10);
-/// A function's rate is also timed over this many requests, which shows a spike long before its window does.
-const LAP: u32 = 128;
+/// A function's rate is timed over its last requests. At 100 a second on a node, so many take a quarter of a second.
+const TIMED_REQUESTS: usize = 24;
+/// For this long after one of its requests has failed, a function's rate may be mostly retries.
+const RETRIED_WITHIN: Duration = Duration::from_secs(1);
 /// A function gets one more home for each so many requests a second.
 const RATE_PER_HOME: f64 = 200.0;
 /// A function that is this busy on one node earns a process there, which saves the hop.
@@ -42,34 +44,48 @@ pub(crate) struct Rate {
     here: f64,
     /// If every node of this region gets as many. Most of a tenant's traffic enters in one.
     everywhere: f64,
-}
-
-#[derive(Default)]
-struct Laps {
-    began: Option<Instant>,
-    requests: u32,
-    last_took: Option<Duration>,
-}
-
-impl Laps {
-    /// Counts a request. Gives the requests a second of the last lap, or of this one once that is slower.
-    fn count(&mut self, now: Instant) -> f64 {
-        let mut taken = now - *self.began.get_or_insert(now);
-        self.requests += 1;
-        if self.requests == LAP {
-            *self = Self { began: Some(now), requests: 0, last_took: Some(std::mem::take(&mut taken)) };
-        }
-        // A crowd that comes all at once says little of the next second.
-        self.last_took.map_or(0.0, |last| f64::from(LAP) / last.max(taken).as_secs_f64().max(0.1))
-    }
+    has_retries: bool,
 }
 
 #[derive(Default)]
 struct Known {
-    /// Requests in this window and the one before.
-    now: u32,
-    before: u32,
-    laps: Laps,
+    /// When its last requests came, within the window.
+    arrivals: VecDeque<Instant>,
+    last_failure: Option<Instant>,
+}
+
+impl Known {
+    /// Counts a request, and gives the requests a second before it.
+    fn count(&mut self, now: Instant) -> f64 {
+        while self.arrivals.pop_front_if(|at| now - *at > WINDOW).is_some() {}
+        let requests = self.arrivals.len();
+        let period = self.arrivals.pop_front_if(|_| requests == TIMED_REQUESTS).map_or(WINDOW, |at| now - at);
+        self.arrivals.push_back(now);
+        // A crowd that comes all at once says little of the next second.
+        requests as f64 / period.as_secs_f64().max(0.02)
+    }
+}
+
+/// A client's request, from its arrival. It has failed unless it is [answered](Self::answered).
+pub(crate) struct Attempt<'a> {
+    homes: &'a Homes,
+    function: FunctionId,
+    group: GroupId,
+    pub rate: Rate,
+}
+
+impl Attempt<'_> {
+    pub fn answered(self, member: &Member) {
+        member.count_answer(self.group);
+        std::mem::forget(self);
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        let mut functions = self.homes.functions.lock();
+        functions.known.entry(self.function).and_modify(|known| known.last_failure = Some(Instant::now()));
+    }
 }
 
 #[derive(Default)]
@@ -90,10 +106,7 @@ impl Functions {
     fn turn_window(&mut self, member: &Member) {
         if self.since.is_none_or(|since| since.elapsed() > WINDOW) {
             (self.since, self.region_nodes) = (Some(Instant::now()), member.nodes_in_region().len());
-            self.known.retain(|_, known| {
-                known.before = std::mem::take(&mut known.now);
-                known.before > 0
-            });
+            self.known.retain(|_, known| known.arrivals.back().is_some_and(|at| at.elapsed() <= WINDOW));
         }
     }
 }
@@ -120,15 +133,17 @@ pub(crate) fn detours(member: &Member, target: &Target) -> Vec<Arc<Node>> {
 }
 
 impl Homes {
-    /// Counts a client's request. The rate is its function's before it.
-    pub fn arrive(&self, member: &Member, function: FunctionId) -> Rate {
-        let mut functions = self.functions.lock();
+    /// Counts a client's request, for its function here and for its group's placement.
+    pub fn arrive(&self, member: &Member, target: &Target) -> Attempt<'_> {
+        let (function, group) = (target.function, target.tenant.group);
+        member.count_request(group);
+        let (mut functions, now) = (self.functions.lock(), Instant::now());
         functions.turn_window(member);
         let known = functions.known.entry(function).or_default();
-        let lasting = f64::from(known.before.max(known.now)) / WINDOW.as_secs_f64();
-        let here = lasting.max(known.laps.count(Instant::now()));
-        known.now += 1;
-        Rate { here, everywhere: here * functions.region_nodes as f64 }
+        let (here, has_retries) =
+            (known.count(now), known.last_failure.is_some_and(|at| now - at < RETRIED_WITHIN));
+        let rate = Rate { here, everywhere: here * functions.region_nodes as f64, has_retries };
+        Attempt { homes: self, function, group, rate }
     }
 
     /// The nodes to try in turn, for a function that is cold here. With none, or none that answers, it starts here.
@@ -143,7 +158,7 @@ impl Homes {
         let is_here = |node: &Arc<Node>| node.address == *member.address();
         let is_near = nodes.iter().any(|node| node.region == member.config().region);
         let costs_little = || (is_near || nodes.is_empty()) && self.keep_here(target, runtimes);
-        let earns_process = is_near && rate.here >= RATE_FOR_OWN_PROCESS;
+        let earns_process = is_near && rate.here >= RATE_FOR_OWN_PROCESS && !rate.has_retries;
         let ran_here = || runtimes.runs_other_version(target.function, target.version);
         // A process needs a folder for its sockets.
         if runtimes.has_room() && !member.has_bad_disk() && (earns_process || ran_here() || costs_little()) {
@@ -188,11 +203,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_spike_shows_within_two_laps_and_is_soon_forgotten() {
-        let (mut laps, start) = (Laps::default(), Instant::now());
-        let mut at = |millis: u32| laps.count(start + Duration::from_millis(millis.into())).round();
-        assert!((0..50).all(|second| at(second * 1000) == 0.0));
-        assert_eq!((0..2 * LAP).map(|millis| at(50_000 + millis)).fold(0.0, f64::max), 1000.0);
-        assert_eq!(at(60_000), 13.0);
+    fn a_crowd_shows_within_a_quarter_of_a_second_and_is_soon_forgotten() {
+        let (mut known, start) = (Known::default(), Instant::now());
+        let mut at = |millis: u64| known.count(start + Duration::from_millis(millis)).round();
+        assert!((0..50).all(|second| at(second * 1000) <= 1.0));
+        assert_eq!((0..25).map(|step| at(50_000 + 10 * step)).fold(0.0, f64::max), 100.0);
+        assert_eq!([at(53_000), at(64_000)], [8.0, 0.0]);
     }
 }

@@ -124,7 +124,7 @@ impl Ingress {
         let mut ray = HeaderValue::try_from(&id).expect("hexadecimal is plain text");
         // It never repeats, and would only push other headers out of HTTP/2's table.
         ray.set_sensitive(true);
-        let (mut tenant, mut function) = (None, None);
+        let (mut tenant, mut function, mut attempt) = (None, None, None);
         let (protocol, is_write) = (request.version(), !request.method().is_safe());
         let accepted = Accepted::by(request.headers());
         let answer = async {
@@ -151,7 +151,8 @@ impl Ingress {
                         return Err(Refusal::Loop);
                     }
                     (tenant, function) = (Some(target.tenant.clone()), Some(target.function));
-                    self.admission.settle(target.function, self.dispatch(target, request).await)
+                    let rate = attempt.insert(self.homes.arrive(&self.member, &target)).rate;
+                    self.admission.settle(target.function, self.dispatch(target, rate, request).await)
                 }
                 Destination::Origin(id, origin) => {
                     tenant = self.member.catalog().tenant(id).cloned();
@@ -185,6 +186,8 @@ impl Ingress {
             let function = function.and_then(|id| Some(self.member.catalog().function(id)?.name.clone()));
             let labels = [("tenant", tenant.clone()), ("function", function.unwrap_or_default())];
             metrics::counter!("leasehold_function_failures_total", &labels).increment(1);
+        } else if let Some(attempt) = attempt {
+            attempt.answered(&self.member);
         }
         metrics::counter!("leasehold_requests_total", "tenant" => tenant, "outcome" => outcome).increment(1);
         self.latency.record(took);

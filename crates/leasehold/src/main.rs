@@ -14,6 +14,7 @@ mod dev;
 mod doctor;
 mod node;
 mod process;
+mod sale;
 mod status;
 mod table;
 mod tenant;
@@ -57,6 +58,8 @@ enum Command {
     DeclareDead(declare_dead::Arguments),
     /// Manage tenants, their limits and their tokens
     Tenant(tenant::Arguments),
+    /// Announce, list or cancel sales, for which the cluster spreads and warms a function beforehand
+    Sale(sale::Arguments),
     /// Check the objects, bodies, code and assets in a bucket or a backup; no cluster need be running
     Verify(data::verify::Arguments),
     /// Copy what has changed in a cluster, which may be running, to a folder or another bucket
@@ -91,6 +94,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Doctor(arguments) => doctor::run(arguments).await,
         Command::DeclareDead(arguments) => declare_dead::run(arguments).await,
         Command::Tenant(arguments) => tenant::run(arguments).await,
+        Command::Sale(arguments) => sale::run(arguments).await,
         Command::Verify(arguments) => data::verify::run(arguments).await,
         Command::Backup(arguments) => data::backup::take(arguments).await,
         Command::Backups(arguments) => data::backup::list(arguments).await,

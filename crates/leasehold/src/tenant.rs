@@ -49,6 +49,9 @@ enum Action {
         /// Memory for one function's isolate
         #[arg(long)]
         memory_mb: Option<u32>,
+        /// Requests a second that it may announce for one time
+        #[arg(long)]
+        sale_rate: Option<u32>,
     },
     /// Delete a tenant's unused code and assets now; asset uploads in progress must start again
     Sweep { name: String },
@@ -103,12 +106,13 @@ pub async fn run(Arguments { action, cluster }: Arguments) -> Result<()> {
             api.delete_tenant(&name).await?;
             println!("Deleted {name}");
         }
-        Action::Limits { name, functions, concurrent_requests, cpu_ms, memory_mb } => {
+        Action::Limits { name, functions, concurrent_requests, cpu_ms, memory_mb, sale_rate } => {
             let given = [
                 ("functions", functions),
                 ("concurrent_requests", concurrent_requests),
                 ("cpu_ms", cpu_ms),
                 ("memory_mb", memory_mb),
+                ("sale_rate", sale_rate),
             ];
             let limits =
                 given.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect();
@@ -177,10 +181,11 @@ fn print_tenants(tenants: Vec<TenantInfo>) {
             limits.concurrent_requests.to_string(),
             limits.cpu_ms.to_string(),
             limits.memory_mb.to_string(),
+            limits.sale_rate.to_string(),
         ]
     };
     table::print(
-        ["NAME", "ACCOUNT ID", "STATE", "FUNCTIONS", "REQUESTS", "CPU MS", "MEMORY MB"],
+        ["NAME", "ACCOUNT ID", "STATE", "FUNCTIONS", "REQUESTS", "CPU MS", "MEMORY MB", "SALE RATE"],
         tenants.into_iter().map(row),
     );
 }

@@ -5,6 +5,7 @@
 //! the coordinator changes nothing but the lease: the last map and catalog keep serving.
 
 mod catch_up;
+mod demand;
 mod follow;
 mod life;
 mod link;
@@ -47,8 +48,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::{
-    catch_up::Awaited, link::Link, missed::Looks, pauses::PauseCounter, peers::Peers, shards::Holder,
-    workload::StorageOnly,
+    catch_up::Awaited, demand::Arrivals, link::Link, missed::Looks, pauses::PauseCounter, peers::Peers,
+    shards::Holder, workload::StorageOnly,
 };
 pub use self::{
     missed::OutOfDate,
@@ -122,6 +123,7 @@ struct Shared {
     /// The key of the state's voucher. It is set after the catalog.
     voucher: Mutex<Option<String>>,
     looks: Looks,
+    arrivals: Arrivals,
     storage: watch::Sender<Option<Storage>>,
     inheriting: watch::Sender<BTreeSet<GroupId>>,
     /// Whether the node should go on serving, or drain.
@@ -171,6 +173,7 @@ impl Member {
             awaited: watch::Sender::default(),
             voucher: Mutex::default(),
             looks: Looks::default(),
+            arrivals: Arrivals::default(),
             storage: watch::Sender::default(),
             inheriting: watch::Sender::default(),
             wish: watch::Sender::new(Intent::Serve),

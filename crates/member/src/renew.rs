@@ -46,11 +46,11 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
     let mut defects = shared.defects.subscribe();
     let mut in_flight = FuturesUnordered::new();
     let (mut load_taken, mut last_answer) = (env.now(), env.now());
-    let mut surrendered = false;
+    let (mut surrendered, mut has_news) = (false, false);
     loop {
         let sent = env.now();
-        let load_is_due = sent - load_taken >= REPORT_EVERY;
         let (health, defect) = (storage.health(), defects.borrow().first().copied());
+        let load_is_due = std::mem::take(&mut has_news) || sent - load_taken >= REPORT_EVERY;
         let mut renewal = || Renewal {
             node,
             intent: if surrendered { Intent::Surrender } else { *wish.borrow() },
@@ -95,6 +95,10 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
                 _ = wish.changed() => break,
                 _ = unreachable.changed() => break,
                 _ = defects.changed() => break,
+                () = shared.until_crowd_is_news(), if !is_deaf => {
+                    has_news = true;
+                    break;
+                }
             };
             let Ok(reply) = reply else { continue };
             last_answer = env.now();
@@ -148,7 +152,7 @@ fn take_load(
     }
     usage.sockets.sort_by_key(|(_, sockets)| std::cmp::Reverse(*sockets));
     usage.sockets.truncate(CROWDED_SHARDS);
-    Load { hot, groups, open, usage }
+    Load { hot, groups, open, requests: shared.take_requests(), usage }
 }
 
 impl Shared {

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
-use futures::{StreamExt, future::OptionFuture};
+use futures::StreamExt;
 use leasehold_control::{
     Span, Standing,
     state::{Map, RangeMap},
@@ -130,6 +130,7 @@ pub(super) async fn release_recalled(
     let has_bad_disk = |defects: &BTreeSet<Defect>| defects.contains(&Defect::BadDisk);
     loop {
         until(&shared.view, |view| !recalled(view).is_empty()).await;
+        let began = shared.env.now();
         let shards = Vec::from_iter(recalled(&shared.view.borrow()).into_iter().map(|(shard, _)| shard));
         tokio::select! {
             biased;
@@ -149,24 +150,34 @@ pub(super) async fn release_recalled(
             let can_serve =
                 !shared.is_hurried.load(Ordering::Relaxed) && !has_bad_disk(&shared.defects.borrow());
             let heirs = heirs_of(&view.map, node);
-            let has_heir = !heirs.is_empty();
-            let lightened = OptionFuture::from(
-                (can_serve && has_heir).then(|| workload.on_recall(shards.clone(), heirs)),
-            );
-            futures::join!(
-                shared.env.sleep(if can_serve && has_heir { warm_up(shared, &shards) } else { WARM_UP }),
-                lightened
-            );
+            if !can_serve || heirs.is_empty() {
+                shared.env.sleep(WARM_UP).await;
+            } else if view.map.runs_of(node).any(|(_, holding)| holding.is_urgent) {
+                workload.on_urgent_recall(shards.clone()).await;
+            } else {
+                let lightened = workload.on_recall(shards.clone(), heirs);
+                futures::join!(shared.env.sleep(warm_up(shared, &shards)), lightened);
+            }
         }
         // Released shards have no owner until the leader hears, so don't start without one.
         shared.link.tell(&Request::Ping).await;
+        let served_for = shared.env.now() - began;
         let mut parts = workload.before_release(shards);
         while let Some((shards, prepared)) = parts.next().await {
+            let calls_ended_after = shared.env.now() - began;
             let Ok(estate) = storage.release(&shards).await else { return };
             drop(prepared);
             let shards = BTreeSet::from_iter(shards);
             let released = Vec::from_iter(held.iter().copied().filter(|(shard, _)| shards.contains(shard)));
             shared.link.tell(&Request::Released(node, Handover::new(&released, &estate))).await;
+            let took = shared.env.now() - began;
+            tracing::info!(
+                shards = shards.len(),
+                ?served_for,
+                ?calls_ended_after,
+                ?took,
+                "handed shards over"
+            );
         }
         let spans = Span::gather_by(held);
         let has_left = |view: &View, (span, epoch): &(Span, Epoch)| {

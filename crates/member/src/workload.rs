@@ -30,6 +30,11 @@ pub trait Workload: Send + Sync + 'static {
         async {}.boxed()
     }
 
+    /// Runs in its place if the node is asked for more than it can do. It waits only for what has been promised.
+    fn on_urgent_recall(&self, _shards: Vec<ShardId>) -> BoxFuture<'_, ()> {
+        async {}.boxed()
+    }
+
     /// Runs before each planned release, and must promptly give all the shards, in one part or several.
     /// What comes with a part is dropped once that has been released.
     fn before_release(&self, shards: Vec<ShardId>) -> BoxStream<'_, (Vec<ShardId>, Box<dyn Send>)> {

@@ -6,6 +6,7 @@ mod namespaces;
 mod paths;
 mod records;
 mod routes;
+mod sales;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ pub use self::{
     paths::respelt,
     records::{Detail, Function, Limits, Namespace, Tenant, Token},
     routes::{Route, Scheme},
+    sales::Sale,
 };
 use self::{namespaces::Namespaces, routes::Routes};
 use crate::{

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use leasehold_model::{GroupId, Kind, Shares, catalog::Catalog};
+use leasehold_model::{GroupId, Kind, NamespaceId, Shares, catalog::Catalog};
 use leasehold_runtime::Order;
 use leasehold_storage::{DueAlarm, Storage};
 use metrics::counter;
@@ -204,6 +204,13 @@ pub async fn warm_groups(node: &ObjectsNode, groups: &BTreeSet<GroupId>) {
         .take(MAX_WARMED)
         .collect();
     stream::iter(targets).for_each_concurrent(MAX_WARMING, |target| warm(node, &storage, target)).await;
+}
+
+pub async fn warm_class(node: &ObjectsNode, class: NamespaceId) {
+    let (storage, catalog) = (node.member.storage().borrow().clone(), node.member.catalog());
+    if let Some((storage, target)) = storage.zip(Target::of(&catalog, class).ok()) {
+        warm(node, &storage, target).await;
+    }
 }
 
 async fn warm(node: &ObjectsNode, storage: &Storage, target: Target<'_>) {

@@ -119,8 +119,12 @@ impl Objects {
 
     /// Drops the idle objects of shards that are about to move, and gives the others a moment for their work.
     pub async fn thin_out(&self, shards: Vec<ShardId>) {
-        let work = timeout(WORK_BEFORE_MOVE, self.node.until_work_is_done(&shards, Work::Background));
-        _ = tokio::join!(work, thin_out(&self.node, &shards));
+        tokio::join!(self.finish_work_soon_in(&shards), thin_out(&self.node, &shards));
+    }
+
+    /// Gives the objects of these shards the time for their work that any move allows.
+    pub async fn finish_work_soon_in(&self, shards: &[ShardId]) {
+        _ = timeout(WORK_BEFORE_MOVE, self.node.until_work_is_done(shards, Work::Background)).await;
     }
 
     /// Waits for the work that the objects of these shards have now, before a move that is in no hurry.
@@ -138,6 +142,11 @@ impl Objects {
     /// Starts the processes of groups that are about to come here, and waits until they are ready.
     pub async fn warm(&self, groups: &BTreeSet<GroupId>) {
         follow::warm_groups(&self.node, groups).await;
+    }
+
+    /// The same for the process of one class.
+    pub async fn warm_class(&self, class: NamespaceId) {
+        follow::warm_class(&self.node, class).await;
     }
 
     /// Holds new calls to these shards, and waits for those in progress. Gives the shards in parts, each with its hold, as

@@ -8,9 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketUrl, Buckets, identity::enter_by};
-use leasehold_control::Status;
+use leasehold_control::{Measured, Status, Usage};
 use leasehold_coordinator::{Coordinator, CoordinatorConfig};
-use leasehold_member::{Member, Miss, NodeConfig, Owner, RouteError};
+use leasehold_member::{Member, Miss, NodeConfig, Owner, RouteError, Workload};
 use leasehold_model::{
     Address, CallError, Env, Format, GroupId, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, TenantId,
     Transport,
@@ -23,7 +23,7 @@ use crate::{
     CutKind, ProcessId, Side, Sim, Weather,
     history::History,
     host::{Answer, Call, Failed, Host, Outcome},
-    machine::SimMachine,
+    machine::{SimMachine, true_wall_ms},
     network::Network,
     store::{IDENTITY, SimStore, StoreClient},
 };
@@ -100,6 +100,7 @@ pub struct Cluster {
     pub(crate) history: Arc<History>,
     objects: Arc<[(ShardId, ObjectKey)]>,
     processes: Mutex<BTreeMap<ProcessId, Running>>,
+    measured: Readings,
 }
 
 impl Cluster {
@@ -115,13 +116,20 @@ impl Cluster {
                 id: ObjectId([number as u8; 32]),
             };
             // Two to a shard, and spread over the group.
-            (ShardId((number / 2 * 2 * GroupId::SHARDS as usize / shape.objects) as u32 + 7), key)
+            (
+                ShardId(
+                    ((number / 2 * 2 * GroupId::SHARDS as usize / shape.objects) as u32 + 7)
+                        % GroupId::SHARDS,
+                ),
+                key,
+            )
         };
         let cluster = Arc::new(Self {
             stores: (0..shape.regions).map(store).collect(),
             history: History::new(shape.objects).into(),
             objects: (0..shape.objects).map(object).collect(),
             processes: Mutex::default(),
+            measured: Readings::default(),
             reads: Mutex::new(if shape.starts_old { Format::V0_3 } else { Format::NEWEST }),
             network,
             shape,
@@ -200,13 +208,14 @@ impl Cluster {
         let transport = Arc::new(Socket { cluster: Arc::downgrade(self), process });
         let host = Host {
             sim: self.sim.clone(),
-            member: Member::start(env.clone(), buckets, transport, config),
+            member: Member::new(env.clone(), buckets, transport, config),
             objects: self.objects.clone(),
             history: self.history.clone(),
             dawdling: self.shape.dawdling,
             running: Arc::default(),
             env,
         };
+        host.member.join(Gauge { readings: self.measured.clone(), process });
         host.env.spawn(host.clone().ring_alarms());
         self.processes.lock().insert(process, Running { seat, role: Role::Node(host), machine });
     }
@@ -253,6 +262,15 @@ impl Cluster {
 
     pub fn set_control_weather(&self, weather: Weather) {
         *self.stores[0].weather.lock() = weather;
+    }
+
+    /// What the node reports of its CPU from now on. By default it measures nothing.
+    pub fn set_measured(&self, node: ProcessId, measured: Measured) {
+        self.measured.lock().insert(node, measured);
+    }
+
+    pub fn wall_ms(&self) -> u64 {
+        true_wall_ms(&self.sim)
     }
 
     /// Delays each message to or from a process, as a saturated machine does.
@@ -377,6 +395,19 @@ fn address(process: ProcessId) -> Address {
 
 fn process_at(address: &Address) -> ProcessId {
     ProcessId(address.0.parse().expect("an address is a process number"))
+}
+
+type Readings = Arc<Mutex<BTreeMap<ProcessId, Measured>>>;
+
+struct Gauge {
+    readings: Readings,
+    process: ProcessId,
+}
+
+impl Workload for Gauge {
+    fn usage(&self) -> Usage {
+        Usage { measured: self.readings.lock().get(&self.process).cloned(), ..Usage::default() }
+    }
 }
 
 struct Socket {

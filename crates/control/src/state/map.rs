@@ -70,6 +70,9 @@ pub struct Holding {
     /// While the shard is vacant, the last owner's.
     pub epoch: Epoch,
     pub leaving: bool,
+    /// Its callers wait longer for this owner than they would for a cold heir.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_urgent: bool,
     /// Who is meant to get the shard once it has left.
     pub heir: Option<Incarnation>,
 }
@@ -115,11 +118,17 @@ impl Map {
             Change::Assign(span, owner, epoch) => {
                 self.holdings.set(span, Holding { owner: Some(owner), epoch, ..Holding::default() });
             }
-            Change::Recall(span, heir) => {
-                self.holdings.update(span, |old| Holding { leaving: true, heir, ..old })
+            Change::Recall(span, heir) | Change::RecallAtOnce(span, heir) => {
+                let is_urgent = matches!(change, Change::RecallAtOnce(..));
+                self.holdings.update(span, |old| Holding { leaving: true, is_urgent, heir, ..old })
             }
             Change::Vacate(span, ref estate) => {
-                self.holdings.update(span, |old| Holding { owner: None, leaving: false, ..old });
+                self.holdings.update(span, |old| Holding {
+                    owner: None,
+                    leaving: false,
+                    is_urgent: false,
+                    ..old
+                });
                 self.sources
                     .update(span, |old| estate.clone().or(old.filter(|_| !flaw("silent-heir-was-empty"))));
             }

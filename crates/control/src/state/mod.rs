@@ -50,6 +50,8 @@ pub enum Change {
     Raise(Format),
     /// The file at this key is the [`Voucher`] from now on.
     Vouch(String),
+    /// A [recall](Self::Recall) from an owner that is asked for more than it can do.
+    RecallAtOnce(Span, Option<Incarnation>),
 }
 
 impl Change {
@@ -61,7 +63,7 @@ impl Change {
         match *self {
             Self::AllowScribes => Format::V0_3,
             Self::Raise(format) => format,
-            Self::Vouch(_) => Format::V0_4,
+            Self::Vouch(_) | Self::RecallAtOnce(..) => Format::V0_4,
             _ => Format::FIRST,
         }
     }

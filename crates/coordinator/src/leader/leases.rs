@@ -46,7 +46,6 @@ pub(super) struct Lease {
     pub settled: Option<Handover>,
     /// Since when it has been draining with no shards left.
     pub empty_since: Option<Tick>,
-    pub has_reported_load: bool,
     pub inheriting: Vec<GroupId>,
 }
 
@@ -135,8 +134,7 @@ impl Leader {
             try_every_peer: self.cuts.must_try_every_peer(node),
         };
         if let Some(load) = load {
-            let is_first = !std::mem::replace(&mut lease.has_reported_load, true);
-            self.weights.report(&self.state.map, node, &load, is_first);
+            self.weights.report(now, &self.state.map, node, &load);
             self.usages.report(now, node, &load);
         }
         if intent == Intent::Drain && self.state.map.standing(node) != Some(Standing::Draining) {

@@ -266,7 +266,7 @@ impl Leader {
     }
 
     fn record(&mut self, change: Change) {
-        if matches!(change, Change::Recall(..) | Change::Vacate(..)) {
+        if matches!(change, Change::Recall(..) | Change::RecallAtOnce(..) | Change::Vacate(..)) {
             self.moving_until = self.last_tick + LONGEST_MOVE;
         }
         self.state.apply(&change).expect("only a transaction can conflict");

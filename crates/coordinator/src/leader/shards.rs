@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use leasehold_control::{EXPIRY, Span, Standing, state::Change, timing::SUSPICION, wire::Handover};
-use leasehold_model::{Epoch, Incarnation, Tick};
+use leasehold_model::{Epoch, Format, Incarnation, Tick};
 
 use super::{
     Effect, Leader,
@@ -15,6 +15,8 @@ use super::{
 };
 
 const ROUND: Duration = Duration::from_millis(500);
+/// The same while some group has a surge.
+const QUICK_ROUND: Duration = Duration::from_millis(125);
 /// When a whole cluster starts, its shards wait this long for each further node, within a limit.
 const GATHER: Duration = Duration::from_millis(300);
 /// Nodes and tenants come in bursts. Balancing waits this long for each further one, within a limit.
@@ -33,6 +35,7 @@ pub(super) struct Schedule {
     /// A new leader knows no loads until every node has reported.
     loads_known: Tick,
     pub is_stopping: bool,
+    wall_ms: u64,
     /// When a slot of this term was last saved, if the leader is told.
     pub last_saved: Option<Tick>,
 }
@@ -62,6 +65,7 @@ impl Schedule {
             settling,
             loads_known: now + EXPIRY,
             is_stopping: false,
+            wall_ms: 0,
             last_saved: None,
         }
     }
@@ -84,6 +88,11 @@ impl Schedule {
 }
 
 impl Leader {
+    /// The time of day matters only to announced sales.
+    pub fn set_wall_clock(&mut self, wall_ms: u64) {
+        self.schedule.wall_ms = wall_ms;
+    }
+
     /// An expired node's releases are left to its settling, which finds them in its log.
     pub fn released(&mut self, now: Tick, node: Incarnation, handover: &Handover) {
         if self.leases.contains_key(&node) {
@@ -153,6 +162,7 @@ impl Leader {
         }
         self.end_hold_offs(now, heir, span.group());
         self.rest(now, heir, span);
+        self.usages.rest_group(now, span.group());
         self.record(Change::Assign(span, heir, epoch));
     }
 
@@ -199,7 +209,8 @@ impl Leader {
         if now < self.schedule.next_round {
             return;
         }
-        self.schedule.next_round = now + ROUND;
+        self.weights.look_ahead(now, self.schedule.wall_ms, &self.state.catalog);
+        self.schedule.next_round = now + if self.weights.has_surge() { QUICK_ROUND } else { ROUND };
         if now < self.schedule.loads_known {
             self.weights.presume_unreported(&self.state.map);
         }
@@ -216,6 +227,9 @@ impl Leader {
         let mut balancer = std::mem::take(&mut self.balancer);
         let mut fleet = self.fleet(now);
         fleet.evacuate();
+        if !balancer.shares_cores {
+            fleet.meet_crowds();
+        }
         let Schedule { settling, loads_known, .. } = &self.schedule;
         let is_early =
             !self.unreached_newcomers(now).is_empty() && now < settling.began + SETTLE * BURST_LIMIT;
@@ -227,13 +241,14 @@ impl Leader {
         moves.into_iter().for_each(|planned| self.recall(now, planned));
     }
 
-    fn recall(&mut self, now: Tick, Move { reason, group, donor, heir, spans }: Move) {
+    fn recall(&mut self, now: Tick, Move { reason, group, donor, heir, spans, is_urgent }: Move) {
         let name = |node: Incarnation| self.state.map.nodes[&node].name.as_str();
         let shards: u32 = spans.iter().map(|span| span.count()).sum();
         tracing::info!(
             ?reason,
             group = group.0,
             shards,
+            is_urgent,
             from = name(donor),
             to = heir.map(name),
             "moving shards"
@@ -243,7 +258,9 @@ impl Leader {
             heir.into_iter().chain([donor]).for_each(|node| self.usages.outdate(now, node));
         }
         self.shards_moved += u64::from(shards);
-        spans.into_iter().for_each(|span| self.record(Change::Recall(span, heir)));
+        let at_once = is_urgent && self.state.map.format() >= Format::V0_4;
+        let recall = if at_once { Change::RecallAtOnce } else { Change::Recall };
+        spans.into_iter().for_each(|span| self.record(recall(span, heir)));
     }
 
     /// Works out who would inherit from the suspects, and tells them with their next grant.

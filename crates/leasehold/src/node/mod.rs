@@ -11,6 +11,7 @@ mod machines;
 mod old_code;
 mod ports;
 mod runtimes;
+mod sales;
 mod settings;
 mod usage;
 mod workload;
@@ -58,6 +59,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     member.join(NodeWorkload::new(&member, process.peers.clone(), runtimes.clone(), objects.clone()));
     tokio::spawn(runtimes::stop_barred_tenants(member.clone(), runtimes.clone()));
     tokio::spawn(old_code::stop_while_left_behind(member.clone(), runtimes.clone()));
+    tokio::spawn(sales::keep_warm(process.env.clone(), member.clone(), runtimes.clone(), objects.clone()));
     let registration =
         Registration::start(&process.env, process.buckets.control(), RosterEntry::node(member.config()));
     let Process { env, buckets, secret, peers, credentials, .. } = process;

@@ -65,6 +65,10 @@ impl Workload for NodeWorkload {
         join(self.objects.thin_out(shards), until_warm(heirs, &self.peers)).map(drop).boxed()
     }
 
+    fn on_urgent_recall(&self, shards: Vec<ShardId>) -> BoxFuture<'_, ()> {
+        Box::pin(async move { self.objects.finish_work_soon_in(&shards).await })
+    }
+
     fn before_release(&self, shards: Vec<ShardId>) -> BoxStream<'_, (Vec<ShardId>, Box<dyn Send>)> {
         self.objects.hold_calls(shards).map(|(shards, held)| (shards, Box::new(held) as _)).boxed()
     }

@@ -1,5 +1,7 @@
 //! Placement heeds jurisdictions, and the CPU, sockets and memory that nodes report.
 
+mod sales;
+
 use std::{
     collections::BTreeSet,
     sync::{Arc, Mutex},

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Domains;
+use super::{Domains, Sale};
 use crate::{Digest, FunctionId, GroupId, Kind, NamespaceId, TenantId, VersionId, service::ResourceDetail};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,9 @@ pub struct Tenant {
     /// Read it through [`Catalog::domains_of`](super::Catalog::domains_of).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub domains: Option<Domains>,
+    /// Read them through [`Catalog::sales_of`](super::Catalog::sales_of).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sales: Vec<Sale>,
 }
 
 impl Tenant {
@@ -30,6 +33,7 @@ impl Tenant {
             limits: Limits::default(),
             uploads_from_ms: 0,
             domains: None,
+            sales: Vec::new(),
         }
     }
 }
@@ -43,11 +47,13 @@ pub struct Limits {
     /// CPU time for one request, at most.
     pub cpu_ms: u32,
     pub memory_mb: u32,
+    /// Requests a second that it may announce for one time, over all its sales.
+    pub sale_rate: u32,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { functions: 500, concurrent_requests: 2048, cpu_ms: 300_000, memory_mb: 128 }
+        Self { functions: 500, concurrent_requests: 2048, cpu_ms: 300_000, memory_mb: 128, sale_rate: 10_000 }
     }
 }
 

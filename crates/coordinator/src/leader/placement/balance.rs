@@ -21,12 +21,8 @@ const WORTH_A_MOVE: f32 = 1.0;
 /// When a group comes, this part of its cost is put down to new processes and cold code. It fades to nothing.
 const PASSING: f32 = 0.45;
 const WARMING: Duration = Duration::from_secs(30);
-/// A hot node that is this far above it has a spike, and doesn't wait.
-const SPIKE: f32 = 0.15;
 /// A move's own work counts against the taker's room as if it were spread over this long.
 const PAID_OVER_SECONDS: f32 = 20.0;
-/// A group that needs less of a node is never worth splitting.
-const WORTH_SPLITTING: f32 = 0.3;
 /// A node's largest group stays if it needs more of it, and its neighbours go. On a busy heir it would meet
 /// its whole backlog with cold processes.
 const TOO_BUSY_TO_MOVE: f32 = 0.2;
@@ -96,17 +92,16 @@ impl Balancer {
                     before.remove(&node).unwrap_or(Excess { since: now, until: now, sum: 0.0 });
                 let sum = sum + over * (now - until).as_secs_f32();
                 self.excesses.insert(node, Excess { since, until: now, sum });
-                let is_spike = busy > HOT.max(level + SPIKE) && fleet.usages.is_hot(node);
-                if is_spike || (now - since >= LASTING && sum >= WORTH_A_MOVE) {
-                    donors.push((node, busy, level, is_spike));
+                if now - since >= LASTING && sum >= WORTH_A_MOVE {
+                    donors.push((node, busy, level));
                 }
             }
         }
         donors.sort_by(|a, b| b.1.total_cmp(&a.1));
-        for (donor, _, level, is_spike) in donors {
+        for (donor, _, level) in donors {
             if fleet.is_still(donor) {
                 let moves = fleet.moves.len();
-                fleet.lighten(donor, level, is_spike);
+                fleet.lighten(donor, level);
                 if fleet.moves.len() > moves {
                     self.excesses.remove(&donor);
                 }
@@ -117,33 +112,32 @@ impl Balancer {
 
 impl Fleet<'_> {
     /// Makes the first of these moves that helps.
-    fn lighten(&mut self, donor: Incarnation, level: f32, is_spike: bool) {
+    fn lighten(&mut self, donor: Incarnation, level: f32) {
         let tally = &self.tallies[&donor];
         let mut groups = Vec::from_iter(tally.groups.iter().map(|(group, share)| (*group, share.cpu)));
         groups.retain(|(_, cpu)| *cpu > IN_USE);
         groups.sort_by(|a, b| b.1.total_cmp(&a.1));
         let Some(&(largest, cpu)) = groups.first() else { return };
         let (busy, cores) = (tally.busy(), tally.cores);
-        let is_worth_splitting = cpu / cores
-            > if is_spike && self.holders(largest).len() > 1 { TOO_BUSY_TO_MOVE } else { WORTH_SPLITTING };
-        // A spike's process fills its one core long before its node, and sooner than its neighbours can all leave.
         let is_too_large =
-            is_worth_splitting && (is_spike || (tally.base + cpu) / cores > HOT.max(level + ABOVE_LEVEL));
-        let offers = Vec::from_iter(groups.iter().filter_map(|(group, _)| self.offer(donor, *group)));
-        let fits_a_larger_node = offers.iter().any(|offer| offer.group == largest && offer.taker_busy < BUSY);
-        if is_too_large && !fits_a_larger_node && self.spread(donor, largest, level) {
+            self.is_hot(donor, largest) && (tally.base + cpu) / cores > HOT.max(level + ABOVE_LEVEL);
+        if is_too_large && self.spread(largest, &[donor], self.takers(largest), level) {
             return;
         }
+        let offers = Vec::from_iter(groups.iter().filter_map(|(group, _)| self.offer(donor, *group)));
         let worse = |offer: &Offer| offer.taker_busy.max(busy - offer.cpu / cores);
-        let stays = (cpu / cores > TOO_BUSY_TO_MOVE && !fits_a_larger_node).then_some(largest);
-        let helpful = offers.iter().filter(|offer| Some(offer.group) != stays && worse(offer) < busy - GAIN);
+        let stays = |offer: &Offer| {
+            offer.group == largest && cpu / cores > TOO_BUSY_TO_MOVE && offer.taker_busy >= BUSY
+        };
+        let helpful = offers.iter().filter(|offer| !stays(offer) && worse(offer) < busy - GAIN);
         if let Some(offer) = least(helpful, |offer| worse(offer) + offer.nuisance) {
             return self.give_share(Reason::Shed, donor, offer.taker, offer.group);
         }
         for (group, _) in groups {
             // A full node may have groups that are each too large for any other, and none too large for itself.
-            let may_split = self.holders(group).len() > 1 || (group == largest && busy > FULL);
-            if may_split && self.spread(donor, group, level) {
+            let may_split = self.holders(group).len() > 1
+                || ((group == largest || self.is_hot(donor, group)) && busy > FULL);
+            if may_split && self.spread(group, &[donor], self.takers(group), level) {
                 return;
             }
         }
@@ -158,19 +152,22 @@ impl Fleet<'_> {
     fn offer(&self, donor: Incarnation, group: GroupId) -> Option<Offer> {
         let share = self.share(donor, group);
         let is_joined = self.usages.sockets_in(donor, group).any(|sockets| sockets.are_joining);
-        if is_joined || (self.tallies[&donor].busy() < HOT && self.has_crowd(donor, group)) {
+        if is_joined
+            || self.is_hot(donor, group)
+            || (self.tallies[&donor].busy() < HOT && self.has_crowd(donor, group))
+        {
             return None;
         }
         let may_merge = self.holders(group).len() > self.group_width;
         let takers =
             self.takers(group).into_iter().filter(|node| may_merge || !self.runs_group(*node, group));
         let takers = takers.filter(|node| self.has_memory_for(*node, &[donor], group));
-        let taker = least(takers, |node| self.tallies[node].busy_with(share.cpu))?;
+        let taker = least(takers, |node| self.tallies[node].needed_with(share.need()))?;
         let tally = &self.tallies[&taker];
         let work = self.work(donor, group, share.shards as usize, taker) / tally.cores / PAID_OVER_SECONDS;
         let sockets: u32 = self.usages.sockets_in(donor, group).map(|sockets| sockets.count).sum();
         let nuisance = work / 4.0 + GAIN * sockets.checked_ilog10().unwrap_or(0) as f32;
-        let taker_busy = tally.busy_with(share.cpu);
+        let taker_busy = tally.needed_with(share.need());
         (taker_busy + work <= FULL).then_some(Offer { group, cpu: share.cpu, taker, taker_busy, nuisance })
     }
 }

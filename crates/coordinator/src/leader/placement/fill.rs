@@ -75,7 +75,8 @@ impl Fleet<'_> {
                 self.holders(**group).len() <= self.group_width
                     && after + share.shards <= theirs.shards
                     && (tally.shards == 0 || (after - share.shards / 2) as f32 <= mean)
-                    && tally.busy_with(share.cpu) <= BUSY.max(level) - GAIN
+                    && tally.needed_with(share.need()) <= BUSY.max(level) - GAIN
+                    && !self.is_hot(donor, **group)
                     && !self.runs_group(taker, **group)
                     && self.belongs(**group)(node)
                     && !self.has_crowd(donor, **group)

@@ -4,14 +4,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use leasehold_model::{GroupId, Incarnation, Tick};
 
-use super::{BUSY, FULL, Fleet, GAIN, Reason, least};
+use super::{BUSY, FULL, Fleet, GAIN, HOT_GROUP, Reason, least};
 
 /// How long a group must have needed fewer nodes, if a failover or an earlier release scattered it.
 const SCATTERED_FOR: Duration = Duration::from_secs(60);
 /// The same if its load split it, which may come back.
 const QUIET_FOR: Duration = Duration::from_secs(300);
-/// A group needs a node for each such part of one's cores. It is split at twice that.
-const MODEST: f32 = 0.35;
 /// A group that needs less of a node saves more by being whole than it can unbalance.
 const SMALL: f32 = 0.2;
 
@@ -36,8 +34,9 @@ impl Gathering {
         for group in Vec::from_iter(fleet.holders.keys().copied().filter(is_split)) {
             let new = Split { wait: SCATTERED_FOR, fits_one: now, fits_half: now };
             let (split, holders) = (self.0.entry(group).or_insert(new), fleet.holders(group).to_vec());
-            let parts = holders.iter().map(|node| fleet.share(*node, group).cpu / fleet.tallies[node].cores);
-            let needed = parts.sum::<f32>() / MODEST;
+            let parts =
+                holders.iter().map(|node| fleet.share(*node, group).need() / fleet.tallies[node].cores);
+            let needed = parts.sum::<f32>() / HOT_GROUP;
             if needed > 1.0 || fleet.group_width > 1 {
                 split.fits_one = now;
             }

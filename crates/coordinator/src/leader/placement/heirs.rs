@@ -1,12 +1,12 @@
 //! Finds heirs for shards that must go somewhere: those of a new group, of a dead node, or of a
-//! node that can't keep them. A group's go to one heir, unless they are too much for one.
+//! node that can't keep them. A group's go to one heir, unless it is hot or has too much to restore.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_control::{Span, Standing};
 use leasehold_model::{GroupId, Incarnation, ShardId};
 
-use super::{FULL, Fleet, HOT, Move, RESTORE_SECONDS, Reason, START_SECONDS, shards_of};
+use super::{Fleet, HOT, HOT_GROUP, Move, RESTORE_SECONDS, Reason, START_SECONDS, shards_of};
 
 /// A dead node's open objects go to as many as this many others, which restore them side by side.
 const HEIRS: usize = 8;
@@ -19,6 +19,8 @@ const TAKE_UP_SECONDS: f32 = 2.0;
 const MOST_SHARE_IF_WARM: f32 = 1.5;
 /// A drain that hands over less load than this at once, in cores, takes needlessly long.
 const SMALLEST_BATCH: f32 = 0.1;
+/// The part of a node's cores that each heir of a hot group is given work for.
+const PIECE: f32 = 0.25;
 
 type Plan = Vec<(Span, Incarnation)>;
 
@@ -83,6 +85,7 @@ impl Fleet<'_> {
                 if spans.is_empty() || (pool.is_empty() && node.standing != Standing::Draining) {
                     continue;
                 }
+                let is_urgent = self.is_swamped(donor, group);
                 self.debit(donor, group, &spans);
                 if pool.is_empty() {
                     moves.insert(None, spans);
@@ -93,7 +96,8 @@ impl Fleet<'_> {
                 let is_occupied = |heir: &Incarnation| self.tallies[heir].arriving > TAKE_UP_SECONDS / 2.0;
                 budget = if moves.keys().flatten().any(is_occupied) { 0.0 } else { budget - cpu };
                 self.tally(donor).is_releasing = true;
-                let to_move = |(heir, spans)| Move { reason: Reason::Evacuate, group, donor, heir, spans };
+                let to_move =
+                    |(heir, spans)| Move { reason: Reason::Evacuate, group, donor, heir, spans, is_urgent };
                 self.moves.extend(moves.into_iter().map(to_move));
                 if budget <= 0.0 && !is_sidelined {
                     break;
@@ -112,7 +116,8 @@ impl Fleet<'_> {
         is_warm: impl Fn(Incarnation) -> bool,
     ) -> Plan {
         let shards: Vec<ShardId> = shards_of(spans).collect();
-        let cpu: f32 = spans.iter().map(|span| self.weights.cpu_of(*span)).sum();
+        let needs = Vec::from_iter(shards.iter().map(|shard| self.need(*shard)));
+        let cpu: f32 = needs.iter().sum();
         let Some(most_cores) = pool.iter().map(|node| self.tallies[node].cores).reduce(f32::max) else {
             return Plan::new();
         };
@@ -120,7 +125,11 @@ impl Fleet<'_> {
         let width = self.group_width.min(pool.len());
         let missing = width.saturating_sub(holders.iter().filter(|node| pool.contains(node)).count());
         let sharers = if self.group_width > 1 && missing == 0 { width } else { missing };
-        let for_cpu = (cpu / (FULL * most_cores)).ceil() as usize;
+        // One hot object is no better off for having its neighbours scattered.
+        let divisible = cpu - needs.iter().copied().fold(0.0, f32::max);
+        let pieces =
+            (cpu / (PIECE * most_cores)).ceil().min(1.0 + (divisible / (PIECE * most_cores)).round());
+        let for_cpu = if cpu / most_cores > HOT_GROUP { pieces as usize } else { 1 };
         let parts = parts.max(sharers).max(for_cpu).clamp(1, pool.len().min(shards.len()));
 
         let share =
@@ -131,7 +140,8 @@ impl Fleet<'_> {
             let is_holder = holders.contains(node);
             // A group that is too narrow needs new nodes, and any other is best kept to those that it has.
             let is_unwanted = if missing > 0 { is_holder } else { !is_holder };
-            let needs = (missing > 0 && is_holder, self.usages.is_cramped(*node), tally.busy_with(cpu) > HOT);
+            let needs =
+                (missing > 0 && is_holder, self.usages.is_cramped(*node), tally.needed_with(cpu) > HOT);
             let wait = tally.arriving / tally.cores / TAKE_UP_SECONDS;
             let crowding = tally.crowding(cpu, (shards.len() / parts) as u32) + wait;
             // With no room, a warm node or a holder is no better than any other.
@@ -140,10 +150,10 @@ impl Fleet<'_> {
         pool.sort_by_cached_key(rank);
 
         let mut plan = Plan::new();
-        for (part, heir) in pool.into_iter().take(parts).enumerate() {
+        let sizes = if for_cpu > 1 { needs } else { vec![1.0; shards.len()] };
+        for (piece, heir) in cut(&shards, &sizes, parts).into_iter().zip(pool) {
             let starts = if holders.contains(&heir) { 0 } else { self.weights.processes(group) };
             let mut work = starts as f32 * START_SECONDS;
-            let piece = &shards[shards.len() * part / parts..shards.len() * (part + 1) / parts];
             for span in Span::gather(piece.iter().copied()) {
                 work += self.weights.open_in(span) * RESTORE_SECONDS;
                 self.credit(heir, span);
@@ -154,4 +164,19 @@ impl Fleet<'_> {
         }
         plan
     }
+}
+
+/// Cuts shards into runs of about equal size. There are at least as many shards as parts.
+fn cut<'a>(mut shards: &'a [ShardId], mut sizes: &[f32], parts: usize) -> Vec<&'a [ShardId]> {
+    let piece = |left: usize| {
+        let (fair, mut sum) = (sizes.iter().sum::<f32>() / left as f32, 0.0);
+        let fitting = sizes.iter().take_while(|size| {
+            sum += **size;
+            sum <= fair || left == 1
+        });
+        let count = fitting.count().clamp(1, sizes.len() + 1 - left);
+        sizes = &sizes[count..];
+        shards.split_off(..count).expect("each shard has a size")
+    };
+    (1..=parts).rev().map(piece).collect()
 }

@@ -3,11 +3,15 @@
 //! A group that is whole on one node runs each function in one process, at about half the CPU of a
 //! split one. So the unit that moves is all that a node has of a group, and a group is split only
 //! while it is too much for one node.
+//!
+//! Nodes are evened out slowly, by the CPU that they *use*. A group is spread at once, by what it *needs*.
 
 mod balance;
+mod demand;
 mod fill;
 mod gather;
 mod heirs;
+mod needs;
 mod relief;
 mod split;
 mod usage;
@@ -31,6 +35,12 @@ const FULL: f32 = 0.85;
 /// The least by which a move must lighten the busier of its two nodes.
 const GAIN: f32 = 0.03;
 
+/// A group that needs more of a node is hot, and never moves whole: one heir would meet its whole backlog with cold processes.
+const HOT_GROUP: f32 = 0.35;
+
+/// A shard that needs this many cores has one hot object, which can use no more than a thread.
+const THREAD: f32 = 1.0;
+
 /// What a move costs the heir in CPU seconds, for each process and each open object.
 const START_SECONDS: f32 = 0.04;
 const RESTORE_SECONDS: f32 = 0.005;
@@ -53,6 +63,8 @@ pub(super) struct Move {
     /// `None` if the owner is about to stop, and no node may take them.
     pub heir: Option<Incarnation>,
     pub spans: Vec<Span>,
+    /// The donor is asked for more than it can do.
+    pub is_urgent: bool,
 }
 
 /// What a node will own once the moves that are under way are done.
@@ -63,6 +75,8 @@ struct Tally {
     base: f32,
     /// The cores that its shards keep busy.
     cpu: f32,
+    /// Those that they need beyond that.
+    unmet: f32,
     shards: u32,
     groups: BTreeMap<GroupId, Share>,
     /// Shards are leaving it. A node hands over one batch at a time.
@@ -76,12 +90,28 @@ struct Tally {
 #[derive(Default)]
 struct Share {
     cpu: f32,
+    unmet: f32,
     shards: u32,
     /// Those that it owns now, and that are not recalled.
     movable: Vec<Span>,
 }
 
+impl Share {
+    fn need(&self) -> f32 {
+        self.cpu + self.unmet
+    }
+}
+
 impl Tally {
+    /// The share of its cores that it needs.
+    fn needed(&self) -> f32 {
+        self.needed_with(0.0)
+    }
+
+    fn needed_with(&self, cpu: f32) -> f32 {
+        self.busy_with(self.unmet + cpu)
+    }
+
     fn busy(&self) -> f32 {
         self.busy_with(0.0)
     }
@@ -95,7 +125,7 @@ impl Tally {
     /// count of groups, since a quiet group needs memory now and may need CPU later.
     fn crowding(&self, cpu: f32, shards: u32) -> f32 {
         const IDLE_GROUP: f32 = 0.03;
-        let groups = (self.shards + shards) as f32 / GroupId::SHARDS as f32;
+        let (cpu, groups) = (cpu + self.unmet, (self.shards + shards) as f32 / GroupId::SHARDS as f32);
         (self.cpu + cpu) / self.cores + IDLE_GROUP * groups + (self.busy_with(cpu) - BUSY).max(0.0)
     }
 }
@@ -121,6 +151,8 @@ pub(super) struct Fleet<'a> {
     tallies: BTreeMap<Incarnation, Tally>,
     /// The nodes that have a share of each group.
     holders: BTreeMap<GroupId, Vec<Incarnation>>,
+    /// For each group that has a crowd or expects one, the cores that each shard needs beyond its weight.
+    unmet: BTreeMap<GroupId, Vec<f32>>,
     /// The nodes that may be given shards.
     fit: Vec<&'a Node>,
     /// Those that are given shards only if no other may take them.
@@ -160,6 +192,7 @@ impl<'a> Fleet<'a> {
             group_width,
             tallies,
             holders,
+            unmet: BTreeMap::new(),
             fit,
             last_resorts,
             unreached,
@@ -179,7 +212,51 @@ impl<'a> Fleet<'a> {
                 fleet.credit(owner, span).movable.push(span);
             }
         }
+        BTreeSet::from_iter(weights.needs.crowded(now)).into_iter().for_each(|group| fleet.add_need(group));
         fleet
+    }
+
+    /// A need counts only as far as the region has room for it. Past that nothing is gained by moving,
+    /// and a flood's figures would drown all others.
+    fn add_need(&mut self, group: GroupId) {
+        let room = |tally: &Tally| (FULL - tally.busy()).max(0.0) * tally.cores;
+        let room: f32 = self.pool(group).iter().map(|node| room(&self.tallies[node])).sum();
+        let mut unmet = self.weights.unmet(self.now, group);
+        let all: f32 = unmet.iter().sum();
+        for (shard, cores) in group.shards().zip(&mut unmet) {
+            let most = (THREAD - self.weights.cpu(shard)).max(0.0);
+            *cores = most.min(if all > room { *cores * room / all } else { *cores });
+        }
+        self.unmet.insert(group, unmet);
+        for (span, holding) in self.map.holdings.runs(Span::of_group(group)) {
+            let heir = holding.heir.filter(|heir| self.map.is_live(*heir));
+            if let Some(node) = if holding.leaving { heir } else { holding.owner } {
+                let unmet = self.unmet_of(span);
+                self.tally(node).unmet += unmet;
+                self.tally(node).groups.entry(group).or_default().unmet += unmet;
+            }
+        }
+    }
+
+    fn unmet_of(&self, span: Span) -> f32 {
+        let of_span =
+            |all: &Vec<f32>| all[weights::index(span.first())..][..span.count() as usize].iter().sum();
+        self.unmet.get(&span.group()).map_or(0.0, of_span)
+    }
+
+    /// In cores.
+    fn need(&self, shard: ShardId) -> f32 {
+        self.weights.cpu(shard) + self.unmet.get(&shard.group()).map_or(0.0, |all| all[weights::index(shard)])
+    }
+
+    fn is_hot(&self, node: Incarnation, group: GroupId) -> bool {
+        self.share(node, group).need() / self.tallies[&node].cores > HOT_GROUP
+    }
+
+    fn is_swamped(&self, node: Incarnation, group: GroupId) -> bool {
+        self.weights.needs.is_surging(self.now, group)
+            && self.is_hot(node, group)
+            && self.tallies[&node].needed() > FULL
     }
 
     fn tally(&mut self, node: Incarnation) -> &mut Tally {
@@ -187,7 +264,7 @@ impl<'a> Fleet<'a> {
     }
 
     fn share(&self, node: Incarnation, group: GroupId) -> &Share {
-        const NONE: &Share = &Share { cpu: 0.0, shards: 0, movable: Vec::new() };
+        const NONE: &Share = &Share { cpu: 0.0, unmet: 0.0, shards: 0, movable: Vec::new() };
         self.tallies[&node].groups.get(&group).unwrap_or(NONE)
     }
 
@@ -199,12 +276,14 @@ impl<'a> Fleet<'a> {
         if !self.runs_group(node, span.group()) {
             self.holders.entry(span.group()).or_default().push(node);
         }
-        let cpu = self.weights.cpu_of(span);
+        let (cpu, unmet) = (self.weights.cpu_of(span), self.unmet_of(span));
         let tally = self.tally(node);
         tally.cpu += cpu;
+        tally.unmet += unmet;
         tally.shards += span.count();
         let share = tally.groups.entry(span.group()).or_default();
         share.cpu += cpu;
+        share.unmet += unmet;
         share.shards += span.count();
         share
     }
@@ -212,12 +291,14 @@ impl<'a> Fleet<'a> {
     /// Takes some of a node's movable shards of one group off its tally.
     fn debit(&mut self, node: Incarnation, group: GroupId, spans: &[Span]) {
         let cpu: f32 = spans.iter().map(|span| self.weights.cpu_of(*span)).sum();
+        let unmet: f32 = spans.iter().map(|span| self.unmet_of(*span)).sum();
         let going = BTreeSet::from_iter(shards_of(spans));
         let tally = self.tally(node);
         let share = tally.groups.get_mut(&group).expect("the node has these shards");
         share.movable = Span::gather(shards_of(&share.movable).filter(|shard| !going.contains(shard)));
         (share.cpu, share.shards) = (share.cpu - cpu, share.shards - going.len() as u32);
         (tally.cpu, tally.shards) = (tally.cpu - cpu, tally.shards - going.len() as u32);
+        (share.unmet, tally.unmet) = (share.unmet - unmet, tally.unmet - unmet);
         if share.shards == 0 {
             tally.groups.remove(&group);
             self.holders.entry(group).or_default().retain(|holder| *holder != node);
@@ -229,13 +310,13 @@ impl<'a> Fleet<'a> {
         let Some(group) = shards.first().map(|shard| shard.group()) else { return };
         shards.sort();
         let work = self.work(donor, group, shards.len(), heir);
-        let spans = Span::gather(shards);
+        let (spans, is_urgent) = (Span::gather(shards), self.is_swamped(donor, group));
         self.debit(donor, group, &spans);
         spans.iter().for_each(|span| _ = self.credit(heir, *span));
         self.tally(heir).arriving += work;
         self.tally(heir).is_receiving = true;
         self.tally(donor).is_releasing = true;
-        self.moves.push(Move { reason, group, donor, heir: Some(heir), spans });
+        self.moves.push(Move { reason, group, donor, heir: Some(heir), spans, is_urgent });
     }
 
     fn give_share(&mut self, reason: Reason, donor: Incarnation, heir: Incarnation, group: GroupId) {

@@ -26,12 +26,16 @@ impl Fleet<'_> {
         let (whole, budget) = (self.memory_of(donor, group), self.usages.budget_mb(donor));
         // The square root is a guess at how much of a share's memory a part of its shards needs.
         let need = |parts: usize| whole / (parts as f32).sqrt();
-        let cpu = |parts: usize| self.share(donor, group).cpu / parts as f32;
+        let cpu = |parts: usize| self.share(donor, group).need() / parts as f32;
         let mut rooms = self.pool(group);
         rooms.retain(|node| !self.tallies[node].is_receiving && !self.usages.is_cramped(*node));
         rooms.sort_by(|a, b| self.spare_mb(*b).total_cmp(&self.spare_mb(*a)));
         let best = self.spare_mb(*rooms.first()?);
-        let parts = [1, 2, 4].into_iter().find(|parts| need(*parts) <= best).unwrap_or(8);
+        let parts = [1, 2, 4]
+            .into_iter()
+            .skip(self.is_hot(donor, group).into())
+            .find(|parts| need(*parts) <= best)
+            .unwrap_or(8);
         let keeps_one = parts > 1 && memory * budget - whole + need(parts) <= ROOM * budget;
         rooms.retain(|node| {
             need(parts).min(ROOM / 2.0 * self.usages.budget_mb(*node)) <= self.spare_mb(*node)

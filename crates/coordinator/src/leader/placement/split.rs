@@ -1,13 +1,16 @@
-//! Shares a group out among several nodes, in one step and over as few as its load needs.
+//! Shares a group out among several nodes, in one step and over as few as it needs.
 
+use leasehold_control::Span;
 use leasehold_model::{GroupId, Incarnation, ShardId};
 
-use super::{BUSY, FULL, Fleet, GAIN, Reason, least};
+use super::{BUSY, FULL, Fleet, GAIN, HOT, HOT_GROUP, Reason, least};
 
-/// A group's objects cost this much more once its functions run apart from them.
-const APART: f32 = 1.5;
-/// A full node's figures show only the load that it could serve. It is taken to be asked for this much more.
-const UNSEEN: f32 = 2.0;
+/// A group gets nodes for this many times its need, since its handlers' cost grows too, and heirs start cold.
+const HEADROOM: f32 = 1.5;
+/// A node that needs this many times its region's share of its cores has a crowd, and not just bad luck.
+const UNEVEN: f32 = 1.25;
+/// The least part of a node that a split group must need, for that crowd to be put down to it. A whole one must be hot.
+const CAUSE: f32 = 0.2;
 /// The least by which splitting a whole group must lighten its node.
 const FIRST_GAIN: f32 = 0.12;
 /// The least part of its cores that a node must have to offer, to be worth starting the group's functions.
@@ -16,12 +19,15 @@ const WORTH_JOINING: f32 = 0.08;
 const HOT_SHARD: f32 = 0.1;
 
 /// A node among which a group is shared, in cores.
+#[derive(Clone)]
 struct Sharer {
     node: Incarnation,
     cores: f32,
-    /// What it uses beside the group.
+    /// What it needs beside the group, and for it.
     floor: f32,
     has: f32,
+    /// What it is known to use, in all.
+    used: f32,
 }
 
 impl Sharer {
@@ -36,73 +42,101 @@ impl Sharer {
 }
 
 impl Fleet<'_> {
-    /// Evens a group's load out among its nodes, and as many more as it needs. It does nothing
-    /// unless that lightens the donor.
-    pub(super) fn spread(&mut self, donor: Incarnation, group: GroupId, region_level: f32) -> bool {
-        let mut sharers = self.sharers(donor, group, region_level);
-        let (is_whole, before) = (self.holders(group).len() == 1, sharers[0].busy());
-        let level = level_of(&sharers, sharers.iter().map(|it| it.has).sum()).min(FULL - GAIN);
-        let mut gifts = Vec::new();
-        for giver in 0..sharers.len() {
-            if sharers[giver].busy() > level + GAIN {
-                gifts.extend(self.deal(group, &mut sharers, giver, level));
+    /// Spreads each group whose crowd, present or announced, is too much for one of its nodes. It waits only
+    /// for the group's own last move to show.
+    pub fn meet_crowds(&mut self) {
+        for group in Vec::from_iter(self.unmet.keys().copied()) {
+            // A silent owner's callers go unanswered too, which more nodes would not mend.
+            let is_heard = |node| self.fit.iter().chain(&self.last_resorts).any(|it| it.incarnation == node);
+            let mut runs = self.map.holdings.runs(Span::of_group(group));
+            if self.usages.is_group_resting(self.now, group)
+                || !runs.all(|(_, held)| !held.leaving && held.owner.is_some_and(is_heard))
+            {
+                continue;
+            }
+            let nodes = Vec::from_iter(self.pool(group).into_iter().map(|node| self.sharer(node, group)));
+            let level = nodes.iter().map(|it| it.floor + it.has).sum::<f32>()
+                / nodes.iter().map(|it| it.cores).sum::<f32>().max(1.0);
+            let cause = if self.holders(group).len() == 1 { HOT_GROUP } else { CAUSE };
+            let holders = self.holders(group).iter().map(|node| self.sharer(*node, group));
+            let crowded =
+                holders.filter(|it| it.busy() > HOT.max(UNEVEN * level) && it.has / it.cores > cause);
+            let donors = Vec::from_iter(crowded.map(|it| it.node));
+            if !donors.is_empty() {
+                let mut takers = self.allowed(group, &self.fit, false);
+                takers.retain(|node| !self.usages.is_cramped(*node) && !self.unreached.contains(node));
+                self.spread(group, &donors, takers, level);
             }
         }
-        let helps = sharers[0].busy() < before - if is_whole { FIRST_GAIN } else { GAIN };
-        for (giver, taker, shards) in gifts.into_iter().filter(|_| helps) {
-            self.give(Reason::Split, giver, taker, shards);
-        }
-        helps
     }
 
-    /// The donor, the group's other nodes that are free to move shards, and the new ones that it needs.
-    fn sharers(&self, donor: Incarnation, group: GroupId, region_level: f32) -> Vec<Sharer> {
-        let mut nodes = self.takers(group);
-        nodes.retain(|node| *node != donor);
-        nodes.insert(0, donor);
-        let width = self.holders(group).len();
-        let usual_base = (width == 1).then(|| self.usual_base(&nodes));
-        let sharer = |node: Incarnation| {
-            let (tally, has) = (&self.tallies[&node], self.share(node, group).cpu);
-            let base = usual_base.map_or(tally.base, |base| base * tally.cores);
-            Sharer { node, cores: tally.cores, floor: base + tally.cpu - has, has }
-        };
+    /// Evens the donors' parts of a group out with those of the takers that have some, and with as many more
+    /// as it needs. It does nothing for a donor that it would not lighten.
+    pub(super) fn spread(
+        &mut self,
+        group: GroupId,
+        donors: &[Incarnation],
+        mut takers: Vec<Incarnation>,
+        region_level: f32,
+    ) -> bool {
+        takers.retain(|node| !donors.contains(node));
+        let mut sharers = self.sharers(group, donors.iter().copied().chain(takers), region_level);
+        let gain = if self.holders(group).len() == 1 { FIRST_GAIN } else { GAIN };
+        let (level, moves) = (level_of(&sharers, sharers.iter().map(|it| it.has).sum()), self.moves.len());
+        for giver in 0..donors.len() {
+            let mut after = sharers.clone();
+            let gifts = self.deal(group, &mut after, giver, level);
+            if after[giver].busy() < sharers[giver].busy() - gain {
+                for (taker, shards) in after.iter().zip(gifts) {
+                    self.give(Reason::Split, donors[giver], taker.node, shards);
+                }
+                sharers = after;
+            }
+        }
+        self.moves.len() > moves
+    }
+
+    /// Those of the nodes that run the group, and the others that it needs.
+    fn sharers(
+        &self,
+        group: GroupId,
+        nodes: impl Iterator<Item = Incarnation>,
+        region_level: f32,
+    ) -> Vec<Sharer> {
         let (mut sharers, mut others): (Vec<_>, Vec<_>) =
-            nodes.into_iter().map(sharer).partition(|it| self.runs_group(it.node, group));
-        let is_full = self.tallies[&donor].busy() > FULL;
-        let growth = if width == 1 { APART } else { 1.0 } * if is_full { UNSEEN } else { 1.0 };
-        let need = growth * sharers.iter().map(|it| it.has).sum::<f32>();
+            nodes.map(|node| self.sharer(node, group)).partition(|it| self.runs_group(it.node, group));
+        // A crowd that is still growing gets more, as each further step would stall its callers.
+        let need = HEADROOM * self.weights.rise(group) * sharers.iter().map(|it| it.has).sum::<f32>();
         let goal = (BUSY.max(region_level) + 2.0 * GAIN).min(FULL);
-        others.retain(|other| other.busy() < goal - WORTH_JOINING);
+        others.retain(|other| other.used / other.cores < goal - WORTH_JOINING);
         others.sort_by(|a, b| a.busy().total_cmp(&b.busy()));
-        for other in others.into_iter().take(4 + 2 * width) {
-            if level_of(&sharers, need) > goal {
+        let room = |it: &Sharer| (goal * it.cores - it.floor).max(0.0);
+        let mut lacking = need - sharers.iter().map(room).sum::<f32>();
+        for other in others {
+            if lacking > 0.0 {
+                lacking -= room(&other);
                 sharers.push(other);
             }
         }
         sharers
     }
 
-    /// The share of its cores that a node is taken to need for entering and stateless requests, once a whole group is split.
-    ///
-    /// Those requests fall on all nodes alike. But in a spike's first seconds some reports are older than others, and
-    /// new processes cost several times what they will. So it is a low one of the nodes' figures.
-    fn usual_base(&self, nodes: &[Incarnation]) -> f32 {
-        let mut bases =
-            Vec::from_iter(nodes.iter().map(|node| &self.tallies[node]).map(|it| it.base / it.cores));
-        bases.sort_by(f32::total_cmp);
-        bases[bases.len() / 4]
+    fn sharer(&self, node: Incarnation, group: GroupId) -> Sharer {
+        let (tally, has) = (&self.tallies[&node], self.share(node, group).need());
+        // Smoothed figures take seconds to show that a whole region has filled up.
+        let needed = tally.needed().max(if self.usages.is_full(node) { FULL } else { 0.0 });
+        Sharer {
+            node,
+            cores: tally.cores,
+            floor: needed * tally.cores - has,
+            has,
+            used: tally.busy() * tally.cores,
+        }
     }
 
-    /// Picks the shards that bring one sharer down to the level, and says where each goes.
-    fn deal(
-        &self,
-        group: GroupId,
-        sharers: &mut [Sharer],
-        giver: usize,
-        level: f32,
-    ) -> Vec<(Incarnation, Incarnation, Vec<ShardId>)> {
-        let (donor, cpu) = (sharers[giver].node, |shard: &ShardId| self.weights.cpu(*shard));
+    /// Picks the shards that bring one sharer down to the level, and gives those for each of the others.
+    fn deal(&self, group: GroupId, sharers: &mut [Sharer], giver: usize, level: f32) -> Vec<Vec<ShardId>> {
+        let (donor, cpu) = (sharers[giver].node, |shard: &ShardId| self.need(*shard));
         let mut hot = self.easiest_first(donor, group);
         hot.sort_by(|a, b| cpu(b).total_cmp(&cpu(a)));
         // Moving the hottest object would stall the most callers, so its neighbours go instead.
@@ -122,7 +156,10 @@ impl Fleet<'_> {
             let fits = sharers[taker].room(level) >= cpu / 2.0;
             // Two hot shards on one node must part even if neither fits, when that clearly helps.
             let parts = cpu > HOT_SHARD && after < sharers[giver].busy() - 2.0 * GAIN;
-            if taker != giver && sharers[giver].room(level) < 0.0 && (fits || parts) && after <= FULL {
+            let used = sharers[taker].used + self.weights.cpu(shard);
+            let has_room = used <= FULL * sharers[taker].cores;
+            if taker != giver && sharers[giver].room(level) < 0.0 && (fits || parts) && has_room {
+                sharers[taker].used = used;
                 sharers[giver].has -= cpu;
                 sharers[taker].has += cpu;
                 gifts[taker].push(shard);
@@ -136,7 +173,7 @@ impl Fleet<'_> {
                 (sharers[giver].has, sharers[taker].has) = (sharers[giver].has + has, 0.0);
             }
         }
-        sharers.iter().zip(gifts).map(|(taker, shards)| (donor, taker.node, shards)).collect()
+        gifts
     }
 
     /// Gives an equal part of each group that is on fewer nodes than the operator asks to one more.

@@ -5,12 +5,14 @@ use std::{collections::BTreeMap, time::Duration};
 use leasehold_control::{Measured, Span, wire::Load};
 use leasehold_model::{GroupId, Incarnation, ShardId, Tick};
 
-use super::{BUSY, HOT};
+use super::{BUSY, FULL};
 
 /// How long a move takes to show in the CPU that its nodes report, and its own work to end.
 const REST: Duration = Duration::from_secs(4);
-/// How long a node's reports must show it hot, before that is taken for more than a blip.
-const HOT_FOR: Duration = Duration::from_millis(900);
+/// The same for one group's figures, which need only a whole report from each heir after its backlog.
+const GROUP_REST: Duration = Duration::from_secs(2);
+/// How long a node's reports must show it full, before that is taken for more than a blip.
+const FULL_FOR: Duration = Duration::from_millis(900);
 /// A node that was busy has few groups for a reason, and its load may only have paused.
 const BUSY_REMEMBERED: Duration = Duration::from_secs(300);
 /// What a node is taken to have while none has said.
@@ -29,13 +31,16 @@ const FEW_SOCKETS: u32 = 32;
 const CROWD: u32 = 4;
 
 #[derive(Default)]
-pub(crate) struct Usages(BTreeMap<Incarnation, Reported>);
+pub(crate) struct Usages {
+    nodes: BTreeMap<Incarnation, Reported>,
+    groups_rest_until: BTreeMap<GroupId, Tick>,
+}
 
 #[derive(Default)]
 struct Reported {
     at: Tick,
     measured: Option<Measured>,
-    hot_since: Option<Tick>,
+    full_since: Option<Tick>,
     was_busy_until: Tick,
     rests_until: Tick,
     memory: f32,
@@ -55,10 +60,10 @@ pub(super) struct Sockets {
 
 impl Usages {
     pub fn report(&mut self, now: Tick, node: Incarnation, load: &Load) {
-        let (reported, usage) = (self.0.entry(node).or_default(), &load.usage);
+        let (reported, usage) = (self.nodes.entry(node).or_default(), &load.usage);
         reported.measured = usage.measured.clone();
-        let is_hot = load.busy().is_some_and(|busy| busy > HOT);
-        reported.hot_since = is_hot.then(|| reported.hot_since.unwrap_or(now));
+        let is_full = load.busy().is_some_and(|busy| busy > FULL);
+        reported.full_since = is_full.then(|| reported.full_since.unwrap_or(now));
         if load.busy().is_some_and(|busy| busy > BUSY) {
             reported.was_busy_until = now + BUSY_REMEMBERED;
         }
@@ -78,28 +83,37 @@ impl Usages {
     }
 
     pub fn forget(&mut self, node: Incarnation) {
-        self.0.remove(&node);
+        self.nodes.remove(&node);
     }
 
     /// Notes that shards with load have just left or reached the node.
     pub fn rest(&mut self, now: Tick, node: Incarnation) {
-        self.0.entry(node).or_default().rests_until = now + REST;
+        self.nodes.entry(node).or_default().rests_until = now + REST;
     }
 
     pub(super) fn is_resting(&self, now: Tick, node: Incarnation) -> bool {
-        self.0.get(&node).is_some_and(|reported| now < reported.rests_until)
+        self.nodes.get(&node).is_some_and(|reported| now < reported.rests_until)
+    }
+
+    /// Notes that some of the group's shards have just reached their heir.
+    pub fn rest_group(&mut self, now: Tick, group: GroupId) {
+        self.groups_rest_until.insert(group, now + GROUP_REST);
+    }
+
+    pub(super) fn is_group_resting(&self, now: Tick, group: GroupId) -> bool {
+        self.groups_rest_until.get(&group).is_some_and(|until| now < *until)
     }
 
     pub(super) fn was_busy(&self, node: Incarnation) -> bool {
-        self.0.get(&node).is_some_and(|it| it.at < it.was_busy_until)
+        self.nodes.get(&node).is_some_and(|it| it.at < it.was_busy_until)
     }
 
-    pub(super) fn is_hot(&self, node: Incarnation) -> bool {
-        self.0.get(&node).is_some_and(|it| it.hot_since.is_some_and(|since| it.at - since >= HOT_FOR))
+    pub(super) fn is_full(&self, node: Incarnation) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.full_since.is_some_and(|since| it.at - since >= FULL_FOR))
     }
 
     fn measured(&self, node: Incarnation) -> Option<&Measured> {
-        self.0.get(&node)?.measured.as_ref()
+        self.nodes.get(&node)?.measured.as_ref()
     }
 
     pub fn cores(&self, node: Incarnation) -> Option<f32> {
@@ -108,7 +122,7 @@ impl Usages {
 
     /// For a node that has not said how many it has.
     pub(super) fn usual_cores(&self) -> f32 {
-        let known = Vec::from_iter(self.0.keys().filter_map(|node| self.cores(*node)));
+        let known = Vec::from_iter(self.nodes.keys().filter_map(|node| self.cores(*node)));
         if known.is_empty() { USUAL_CORES } else { known.iter().sum::<f32>() / known.len() as f32 }
     }
 
@@ -125,42 +139,42 @@ impl Usages {
 
     /// Notes that shards are leaving or reaching the node for the sake of memory.
     pub fn outdate(&mut self, now: Tick, node: Incarnation) {
-        self.0.entry(node).or_default().stale_until = now + MEMORY_LAG;
+        self.nodes.entry(node).or_default().stale_until = now + MEMORY_LAG;
     }
 
     /// The share of its memory that the node's functions need, if its last report still tells.
     pub(super) fn memory(&self, node: Incarnation) -> Option<f32> {
-        self.0
+        self.nodes
             .get(&node)
             .filter(|reported| reported.at >= reported.stale_until)
             .map(|reported| reported.memory)
     }
 
     pub(super) fn is_short(&self, node: Incarnation) -> bool {
-        self.0.get(&node).is_some_and(Reported::is_short)
+        self.nodes.get(&node).is_some_and(Reported::is_short)
     }
 
     /// Whether the node has little memory to spare, or lately had none.
     pub(super) fn is_cramped(&self, node: Incarnation) -> bool {
-        self.0
+        self.nodes
             .get(&node)
             .is_some_and(|it| it.memory > NEARLY_FULL || it.at < it.cramped_until.max(it.stale_until))
     }
 
     pub(super) fn sockets(&self, node: Incarnation, shard: ShardId) -> Sockets {
-        self.0.get(&node).and_then(|reported| reported.sockets.get(&shard)).copied().unwrap_or_default()
+        self.nodes.get(&node).and_then(|reported| reported.sockets.get(&shard)).copied().unwrap_or_default()
     }
 
     pub(super) fn sockets_in(&self, node: Incarnation, group: GroupId) -> impl Iterator<Item = Sockets> {
         let first = Span::of_group(group).first();
-        let all = self.0.get(&node).into_iter().flat_map(move |reported| reported.sockets.range(first..));
+        let all = self.nodes.get(&node).into_iter().flat_map(move |reported| reported.sockets.range(first..));
         all.take_while(move |(shard, _)| shard.group() == group).map(|(_, sockets)| *sockets)
     }
 
     /// The most sockets that a shard may have and still be moved for balance, off a node with this
     /// many shards. It is relative, so that a cluster whose every shard has many still balances.
     pub(super) fn socket_limit(&self, node: Incarnation, shards: u32) -> u32 {
-        let sockets = self.0.get(&node).into_iter().flat_map(|reported| reported.sockets.values());
+        let sockets = self.nodes.get(&node).into_iter().flat_map(|reported| reported.sockets.values());
         let mut counts = Vec::from_iter(sockets.map(|sockets| sockets.count));
         counts.sort_by(|a, b| b.cmp(a));
         counts.get(shards as usize / 2).map_or(0, |median| median.saturating_mul(CROWD)).max(FEW_SOCKETS)

@@ -6,12 +6,19 @@
 use std::collections::BTreeMap;
 
 use leasehold_control::{Span, state::Map, wire::Load};
-use leasehold_model::{GroupId, Incarnation, ShardId};
+use leasehold_model::{GroupId, Incarnation, ShardId, Tick, catalog::Catalog};
 
-use super::HOT;
+use super::{
+    demand::Demand,
+    needs::{Needs, Reading},
+};
 
-/// How much one report counts. They come every second, so a short burst is shrugged off.
+/// How much a report of one second counts, so that a short burst is shrugged off.
 const SMOOTHING: f32 = 0.2;
+/// The part of an announced crowd that is expected at the shards that are busy beforehand. The rest is for new objects.
+const AT_KNOWN_OBJECTS: f32 = 0.3;
+/// A group with fewer outputs a second says little of where its crowd will go.
+const TELLING_OUTPUTS: f32 = 100.0;
 /// The CPU seconds that an output is taken to cost a node that measures none.
 const OUTPUT_SECONDS: f32 = 0.000_5;
 /// The most that one costs in the node's own process, where KV, R2 and queues run.
@@ -21,8 +28,10 @@ const NATIVE_OUTPUT_SECONDS: f32 = 0.000_1;
 pub(crate) struct Weights {
     /// Only groups that have had any load.
     groups: BTreeMap<GroupId, GroupWeights>,
-    /// The cores that each node uses for requests that enter at it, and for stateless processes.
-    bases: BTreeMap<Incarnation, f32>,
+    /// The cores that each node uses for requests that enter at it, and for stateless processes, and when it last said.
+    bases: BTreeMap<Incarnation, (f32, Tick)>,
+    demand: Demand,
+    pub(super) needs: Needs,
 }
 
 struct GroupWeights {
@@ -34,22 +43,26 @@ struct GroupWeights {
 #[derive(Clone, Copy, Default)]
 struct Weight {
     cpu: f32,
+    /// By the last report alone, and with the requests that went unanswered or are about to come.
+    need: f32,
     outputs: f32,
     open: f32,
 }
 
 impl Weights {
-    /// A node's first report in a term is taken whole, as there is nothing yet to smooth. So is one
-    /// that shows a spike.
-    pub fn report(&mut self, map: &Map, node: Incarnation, load: &Load, is_first: bool) {
-        let is_spike = load.busy().is_some_and(|busy| busy > HOT) && self.is_news(map, node, load);
-        let smoothing = if is_first || is_spike { 1.0 } else { SMOOTHING };
+    /// A node's first report in a term is taken whole, as there is nothing yet to smooth.
+    pub fn report(&mut self, now: Tick, map: &Map, node: Incarnation, load: &Load) {
+        self.demand.report(now, node, &load.requests);
+        let seconds = self.bases.get(&node).map(|(_, at)| (now - *at).as_secs_f32().min(1.0));
+        let smoothing = seconds.map_or(1.0, |seconds| SMOOTHING * seconds);
         let smooth = |old: &mut f32, new: f32| *old += smoothing * (new - *old);
         let hot: BTreeMap<_, _> = load.hot.iter().copied().collect();
         let mut outputs = load.groups.clone();
         hot.iter().for_each(|(shard, rate)| *outputs.entry(shard.group()).or_default() += rate);
         let (base, cpus) = apportion(load, &outputs);
-        smooth(self.bases.entry(node).or_default(), base);
+        let (known_base, at) = self.bases.entry(node).or_default();
+        smooth(known_base, base);
+        *at = now;
         for (group, rest) in load.groups.iter().filter(|(group, _)| map.homes.contains_key(*group)) {
             let (cpu, outputs) = (cpus[group], outputs[group]);
             let open = load.open.get(group).copied().unwrap_or(0) as f32;
@@ -58,6 +71,7 @@ impl Weights {
             if cpu + open == 0.0 && processes == 0 && !self.groups.contains_key(group) {
                 continue;
             }
+            let rise = self.rise(*group);
             let new =
                 || GroupWeights { shards: vec![Weight::default(); GroupId::SHARDS as usize], processes };
             let weights = self.groups.entry(*group).or_insert_with(new);
@@ -65,12 +79,24 @@ impl Weights {
             let shards = Vec::from_iter(owned(map, node, *group).flat_map(Span::shards));
             let count = shards.len() as f32;
             let others = shards.iter().filter(|shard| !hot.contains_key(shard)).count().max(1) as f32;
+            let growth = self.demand.growth(*group, rise);
+            let mut usual = 0.0;
             for shard in shards {
                 let (weight, rate) = (&mut weights.shards[index(shard)], hot.get(&shard).copied());
                 let rate = rate.unwrap_or(rest / others);
-                smooth(&mut weight.cpu, cpu * if outputs > 0.0 { rate / outputs } else { 1.0 / count });
+                let used = cpu * if outputs > 0.0 { rate / outputs } else { 1.0 / count };
+                usual += weight.cpu;
+                smooth(&mut weight.cpu, used);
                 smooth(&mut weight.outputs, rate);
-                weight.open = open / count;
+                (weight.need, weight.open) = (used * growth, open / count);
+            }
+            if let Some(cores) = seconds.and(load.usage.measured.as_ref()).map(|it| it.cores) {
+                self.needs.report(
+                    now,
+                    node,
+                    *group,
+                    Reading { usual: usual / cores, used: cpu / cores, growth },
+                );
             }
         }
     }
@@ -89,25 +115,47 @@ impl Weights {
         let cpu = mean(&|span| self.cpu_of(span));
         let processes = mean(&|span| (self.processes(span.group()) * span.count()) as f32).round() as u32;
         for (span, _) in unknown.iter().filter(|_| cpu > 0.0) {
-            let shards = || vec![Weight { cpu, ..Weight::default() }; GroupId::SHARDS as usize];
+            let shards = || vec![Weight { cpu, need: cpu, ..Weight::default() }; GroupId::SHARDS as usize];
             self.groups.entry(span.group()).or_insert_with(|| GroupWeights { shards: shards(), processes });
         }
     }
 
-    /// Whether a report is far above what is known of the node.
-    fn is_news(&self, map: &Map, node: Incarnation, load: &Load) -> bool {
-        let groups = load.groups.keys().filter(|group| map.homes.contains_key(*group));
-        let spans = groups.flat_map(|group| owned(map, node, *group));
-        let known = self.base(node) + spans.map(|span| self.cpu_of(span)).sum::<f32>();
-        load.usage.measured.as_ref().is_some_and(|measured| measured.used() > known * 1.25)
+    /// Ends the surges that are over, and notes the sales that are near.
+    pub fn look_ahead(&mut self, now: Tick, wall_ms: u64, catalog: &Catalog) {
+        self.needs.look_ahead(now, wall_ms, catalog, &self.demand);
+    }
+
+    /// By how many times a group's requests are about to grow, unless it has said how many to expect.
+    pub(super) fn rise(&self, group: GroupId) -> f32 {
+        if self.needs.announced(group).is_some() { 1.0 } else { self.demand.rise(group) }
+    }
+
+    pub fn has_surge(&self) -> bool {
+        self.needs.has_surge()
+    }
+
+    /// For each of a group's shards, the cores that it needs beyond its weight.
+    pub(super) fn unmet(&self, now: Tick, group: GroupId) -> Vec<f32> {
+        let idle = [Weight::default(); GroupId::SHARDS as usize];
+        let shards = self.groups.get(&group).map_or(&idle[..], |group| &group.shards);
+        let outputs = TELLING_OUTPUTS + shards.iter().map(|weight| weight.outputs).sum::<f32>();
+        let (is_surging, announced) =
+            (self.needs.is_surging(now, group), self.needs.announced(group).unwrap_or(0.0));
+        let even = (1.0 - AT_KNOWN_OBJECTS * (1.0 - TELLING_OUTPUTS / outputs)) / shards.len() as f32;
+        let unmet = |weight: &Weight| {
+            let expected = announced * (even + AT_KNOWN_OBJECTS * weight.outputs / outputs);
+            expected + if is_surging { weight.need - weight.cpu } else { 0.0 }
+        };
+        shards.iter().map(unmet).collect()
     }
 
     pub fn forget(&mut self, node: Incarnation) {
         self.bases.remove(&node);
+        self.demand.forget(node);
     }
 
     pub fn base(&self, node: Incarnation) -> f32 {
-        self.bases.get(&node).copied().unwrap_or(0.0)
+        self.bases.get(&node).map_or(0.0, |(base, _)| *base)
     }
 
     /// In cores.
@@ -167,6 +215,6 @@ fn owned(map: &Map, node: Incarnation, group: GroupId) -> impl Iterator<Item = S
     runs.filter(move |(_, held)| held.owner == Some(node)).map(|(span, _)| span)
 }
 
-fn index(shard: ShardId) -> usize {
+pub(super) fn index(shard: ShardId) -> usize {
     (shard.0 % GroupId::SHARDS) as usize
 }

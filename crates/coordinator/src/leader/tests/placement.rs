@@ -308,6 +308,24 @@ fn a_draining_node_hands_over_whole_groups_in_batches_and_leaves() {
 }
 
 #[test]
+fn a_hot_group_is_shared_out_in_a_drain_and_in_a_failover() {
+    for is_drained in [true, false] {
+        let mut world = World::with_tenants(100, 100);
+        let seat_maps = [ShardId(10), ShardId(11)];
+        world.load(GroupId(0), 1500.0);
+        world.loads.extend(seat_maps.map(|shard| (shard, 1600.0)));
+        world.run(30.0);
+        assert_eq!(world.owners(GroupId(0)), [World::nth(0)]);
+        world.actor(0).is_heard = is_drained;
+        world.actor(0).intent = Intent::Drain;
+        world.run(3.5);
+        let [one, other] = seat_maps.map(|shard| world.map().holdings.get(shard).owner);
+        assert!(one != other && world.shards_of(World::nth(0)) == 0);
+        assert!((2..=3).contains(&world.owners(GroupId(0)).len()));
+    }
+}
+
+#[test]
 fn a_drained_share_of_a_split_group_joins_the_rest() {
     let mut world = World::with_tenants(6, 1);
     world.loads = [(ShardId(10), 5000.0), (ShardId(11), 4000.0)].into();

@@ -1,0 +1,91 @@
+//! What a group needs beyond the CPU that it has been using: for a surge, or for a sale that is announced.
+//!
+//! Smoothed CPU is right for evening nodes out, and far too slow for a crowd. In a surge a shard's
+//! need is its owner's last reading, times the [growth](super::demand::Demand::growth) that the entry nodes see.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use leasehold_control::{demand::SURGE, timing::SUSPICION};
+use leasehold_model::{GroupId, Incarnation, Tick, catalog::Catalog};
+
+use super::demand::Demand;
+
+/// A rise by less of a node's cores is no surge.
+const SLIGHT_RISE: f32 = 0.1;
+/// How long a surge that entry nodes see is watched before anything moves. The first reports are mostly
+/// of the calm before it, and a second step would cost more than this wait.
+const MEASURING: Duration = Duration::from_millis(500);
+/// How long the smoothed figures take to catch up with a surge.
+const CATCHING_UP: Duration = Duration::from_secs(10);
+/// The CPU seconds that an announced request is taken to cost its objects' owners, on cold code.
+const ANNOUNCED_REQUEST_SECONDS: f32 = 0.002;
+
+#[derive(Default)]
+pub(super) struct Needs {
+    surges: BTreeMap<GroupId, Surge>,
+    /// The cores for the announced requests that have yet to come.
+    announced: BTreeMap<GroupId, f32>,
+}
+
+struct Surge {
+    first_seen_by: Incarnation,
+    believed_from: Tick,
+    until: Tick,
+}
+
+/// One node's share of a group, as parts of its cores.
+pub(super) struct Reading {
+    pub usual: f32,
+    pub used: f32,
+    pub growth: f32,
+}
+
+impl Needs {
+    pub fn report(&mut self, now: Tick, node: Incarnation, group: GroupId, reading: Reading) {
+        let Reading { usual, used, growth } = reading;
+        if used * growth > SURGE * usual + SLIGHT_RISE {
+            // CPU alone may be a blip, which the node's next report will show.
+            let believed_from = now + if growth > 1.0 { MEASURING } else { SUSPICION };
+            let new = Surge { first_seen_by: node, believed_from, until: now };
+            let surge = self.surges.entry(group).or_insert(new);
+            (surge.believed_from, surge.until) = (surge.believed_from.min(believed_from), now + CATCHING_UP);
+        } else if self.surges.get(&group).is_some_and(|it| it.first_seen_by == node && now < it.believed_from)
+        {
+            self.surges.remove(&group);
+        }
+    }
+
+    pub fn look_ahead(&mut self, now: Tick, wall_ms: u64, catalog: &Catalog, demand: &Demand) {
+        self.surges.retain(|_, surge| now < surge.until);
+        self.announced.clear();
+        for tenant in catalog.tenants().filter(|tenant| !tenant.sales.is_empty()) {
+            let (mut open, mut coming) = (0.0, 0.0);
+            for (sale, _) in catalog.sales_at_hand(tenant, wall_ms) {
+                *if sale.opens_ms <= wall_ms { &mut open } else { &mut coming } += sale.rate as f32;
+            }
+            let awaited = coming + f32::max(open - demand.asked(tenant.group), 0.0);
+            if open + coming > 0.0 {
+                let rate = awaited.min(tenant.limits.sale_rate as f32);
+                *self.announced.entry(tenant.group).or_default() += rate * ANNOUNCED_REQUEST_SECONDS;
+            }
+        }
+    }
+
+    pub fn has_surge(&self) -> bool {
+        !self.surges.is_empty()
+    }
+
+    pub fn is_surging(&self, now: Tick, group: GroupId) -> bool {
+        self.surges.get(&group).is_some_and(|surge| (surge.believed_from..surge.until).contains(&now))
+    }
+
+    pub fn announced(&self, group: GroupId) -> Option<f32> {
+        self.announced.get(&group).copied()
+    }
+
+    /// The groups that have a crowd or expect one. A group may be named twice.
+    pub fn crowded(&self, now: Tick) -> impl Iterator<Item = GroupId> {
+        let surging = self.surges.keys().filter(move |group| self.is_surging(now, **group));
+        surging.chain(self.announced.keys()).copied()
+    }
+}

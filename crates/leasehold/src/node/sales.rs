@@ -1,0 +1,41 @@
+//! Keeps the processes running that an announced sale will need on this node.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use leasehold_member::Member;
+use leasehold_model::Env;
+use leasehold_objects::Objects;
+use leasehold_runtime::Runtimes;
+
+/// A deploy, a move or a crash may leave a function cold for this long.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+pub async fn keep_warm(env: Env, member: Member, runtimes: Runtimes, objects: Objects) {
+    loop {
+        env.sleep(LOOK_EVERY).await;
+        // An expected crowd takes no memory from those who are here.
+        if !runtimes.has_room() || !member.is_ready() {
+            continue;
+        }
+        let (catalog, now_ms) = (member.catalog(), env.wall_ms());
+        let (mut handlers, mut hosts) = (Vec::new(), Vec::new());
+        for tenant in catalog.tenants() {
+            for (_, function) in catalog.sales_at_hand(tenant, now_ms) {
+                let owners = member.nodes_of(tenant.group);
+                if owners.iter().any(|node| node.region == member.config().region) {
+                    handlers.extend(
+                        function.deployment.iter().map(|(version, _)| runtimes.book(tenant, *version)),
+                    );
+                }
+                if owners.iter().any(|node| node.address == *member.address()) {
+                    hosts.extend(
+                        catalog.namespaces_run_by(function.id).map(|class| objects.warm_class(class.id)),
+                    );
+                }
+            }
+        }
+        // A start that fails is logged, and the next look tries again.
+        futures::join!(join_all(handlers), join_all(hosts));
+    }
+}
