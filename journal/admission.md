@@ -1,6 +1,6 @@
 # Admission by processor use
 
-The door has [one limit for the node](#one-limit-for-the-node). The sections before that one are about the lane for each function that it replaced.
+The door has [one limit for the node](#one-limit-for-the-node), and the sections before that one are about the lane for each function that it replaced. Its queues have since become [one](one-queue.md).
 
 ## The problem
 

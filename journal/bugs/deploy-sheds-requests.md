@@ -23,5 +23,7 @@ Keeping the turn until the answer would let a few long polls shut the lobby. And
 while any request that waited is unanswered, one that finds no place waits for one. The line holds as many as the limit, for 4 s each. Once it overflows, the tenant is simply over its limit, and the line closes.
 The cost is that such a tenant's first refusals after a deploy can take 4 s. The test is `a_slow_deploy_refuses_no_request_that_takes_a_second`, which failed 4 runs of 4 without this.
 
+**Since then** the lobby has gone. Requests wait for the start, and then reach [the one queue](../one-queue.md) as any burst does.
+
 **The tests were tied to one machine.** Their function started with a fixed number of steps, meant to take a second. On a heavily loaded machine it passed the 5 s allowed, and the
 deploy was refused in most runs. They now time the loop first, and take fewer steps only where the old number would need over 2 s.

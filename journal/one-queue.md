@@ -1,0 +1,82 @@
+# One queue for overload, and credit between nodes
+
+## The problem
+
+On 100 machines, one function went from nothing to 10,000 requests a second. 87% of its buyers gave up, and three healthy nodes were deposed in turn.
+We read the path for causes, and reproduced the first in a test. Neither has been traced on those machines.
+
+| Cause | Why |
+| --- | --- |
+| Renewals and pings stood in the queue of tenants' tasks | They shared HTTP/2 connections with forwarded requests, and [those tasks](the-path-apart.md) run in one queue, in order |
+| Nothing limited what an owner was sent | The door limits requests only while its own node's processors are full. A hundred idle nodes let in 2,048 each, and the owner's limits were for each object, so new carts met none |
+
+Overload also had four mechanisms with rules of their own: a lobby for deploys, the door's turns, a count for each object, and the object's pace.
+
+## The node's own work goes first
+
+| Option | Verdict |
+| --- | --- |
+| A thread and a runtime for the lease | Not built. A node whose other threads hang would keep its shards for good, and each batch of the log would cross threads |
+| A port or an ALPN name for control messages | Not built. 0.3.0 knows neither |
+| **A second connection, whose tasks are tokio's own** (dcc4c48) | tokio sees the whole queue of tenants' work as one task a core, which yields after 128 steps. The server treats a connection as control until it carries anything else, so nothing changes on the wire |
+
+With 200,000 ready tasks in the queue, a request on a warm connection waits for 1,400,307 of their steps, which is seven passes over both ends. A ping took that path before.
+It now waits for 638, its TLS handshake included (`crates/peer/tests/precedence.rs`).
+
+Each object's own task and outbound connections are still tokio's tasks. The first must be, for hand-overs, and credit bounds how many open at once.
+
+## Credit
+
+An owner already said when it had started a call, so that returns the credit. Counting *answered* calls would take a slow store or a long poll for load.
+
+| Option for its size | Verdict |
+| --- | --- |
+| Fixed | 4 is right for 100 callers, and limits one caller in another region to 30 calls a second |
+| By the delay until a call starts | A restore or a move looks like overload |
+| Up and down by a mark from the owner | 100 callers rise together, each with a backlog to send |
+| **512 for each tenant, divided among the nodes whose calls the owner has not started** (c7d81e5) | An owner that keeps up has few such nodes at any moment, so it gives the most and sends nothing |
+
+Only the last was built. On paused time, 100 callers offered 100,000 calls in 10 s to an owner that starts 1,000 a second. It was sent 10,897, had at most 399 at once,
+and started 10,388 within their callers' 2 s. Another tenant's calls did not wait (`crates/calls/src/credit/tests.rs`).
+
+## The queue
+
+The old door took a queue that grew for 0.8 s for overload. So a deploy or a cold start looked like one, which is why there was a lobby. The new queue asks only whether waiting still pays:
+it is an overload once waiters are lost. A sale that is spread within its buyers' patience is therefore held, and nobody is refused.
+
+In an overload the newest go first, and the rest are refused after 0.5 s. We meant to refuse on arrival. But a model engineer's trace of a failover showed clients that ignore `Retry-After`
+being refused twelve times each, for half of the node's CPU. The wait bounds that, and it keeps a refusal from returning credit at once.
+
+**What failed.** The first form counted only those who left while waiting. In a tenfold spike on paused time it served 420 of a possible 1,900. Each caller left just after getting its turn,
+which gave the turn to the next, who was about to leave too. So nobody was lost, and all the work was wasted. Counting those restored the goodput, but neighbours still waited behind the work
+that got in before the count was reached. Four wasted turns now suffice.
+
+**Deleted.** The table that gave a returning client its old place knew only clients that came back to the same node, one in a hundred in a region. A function's eight turns in a row never had a measured gain.
+
+**`Retry-After`** was the time that the refused would need to return, which reached a minute within seconds. It is now at most the overload's age.
+
+## Measured
+
+Development builds of c7d81e5 and its parent took turns on an otherwise idle virtual machine of 32 cores. Its speed drifted: the peak was 1,023 to 1,441 requests a second.
+
+| | Before | After |
+| --- | --- | --- |
+| Two nodes on two cores, from 40% of their peak to 400% for 30 s: goodput, % of peak | 91; 108; 102 | 90; 100; 105 |
+| Attempts that timed out | 89; 0; 0 | 2,504; 2,248; 2,416 |
+| Requests that failed in the next 5 s | 6; 7; 6 | 0; 0; 0 |
+| Write p99 in the 5 s after those, with holds of 5 s, ms | 38; 36; 54 | 69; 67; 31 |
+| One object with calls of 7 ms and 1,500 callers for 12 s: answers | 1,743; 1,641; 1,319 | 1,740; 1,733; 1,789 |
+| Its neighbours' p99, ms | 224; 265; 224 | 158; 200; 145 |
+| 6,000 objects fail over to four heirs of one core, with clients that ignore `Retry-After`: refusals | 105,066; 87,256; 95,610 | 55,202; 46,975; 42,742 |
+| Last answer, s | 15.8; 12.4; 17.2 | 14.3; 13.5; 12.9 |
+| Processes started | 374; 392; 413 | 534; 551; 500 |
+
+So with few callers goodput is as it was. The price of waiting for evidence is the first 2 s of a real overload, in which some clients time out, and a held connection for each refusal.
+We take the extra processes to come from refused requests, which the old door turned away before they were counted. Since 4797fa5 a function that is failing earns none.
+
+## What is left
+
+- Nothing here has run with 100 real nodes.
+- Calls to KV, R2, queues and D1 take no credit. Their objects keep their own limits.
+- A hot object's neighbours in its process wait for one batch, about 85 ms at the median. Only a process of its own would end that.
+- The door can't tell which object a request will call. So on a node whose processors are full, the other requests of a hot object's function wait with its crowd.
