@@ -29,7 +29,7 @@ There were two obstacles, and each alone is enough.
 - The node's allocator turns huge pages off for the whole process, and children inherit that. It also stops huge mappings of files.
 
 Turning them on for good would inflate 100 small heaps on hosts whose policy is `always`. So the capture library turns them on before `main`,
-touches each 2 MiB of code once, and turns them off. Stateless processes and large heaps [got them later](a-spikes-first-seconds.md). The load address keeps 9 fewer random bits.
+touches each 2 MiB of code once, and turns them off. Handlers' processes get a library that does only that. It went by mistake when [huge heaps](a-spikes-first-seconds.md) were taken out, and now has a test. The load address keeps 9 fewer random bits.
 
 ## In the product
 

@@ -97,6 +97,29 @@ Only the first row's ranges are apart. We expected the on-sale to gain most, sin
 can't show that it gained at all. The price is that a remote disposer or a cancellation runs up to 12 ms later. A finished call also stays
 open longer, so a call now counts as a socket for balancing only once it has been open for 0.5 s.
 
+### Half a second, where nobody can tell
+
+A quiet function has no next call within 4 ms, so with many tenants each RPC still woke its processes four more times. A trial in which all such messages waited 1 s saved
+9–12% of a request's CPU. It could not be kept, since some of them have effects:
+
+| What the end of a call does | So |
+| --- | --- |
+| Runs a disposer, closes a stream or a socket, or says that the caller has left | Only a call that passed plain data, and has its answer, waits long (`switch/course.rs`) |
+| Cancels what an entrypoint has not given to `waitUntil` | Only objects' ends do |
+| Shows the event in `wrangler tail` | Not while the process is tailed |
+| Ends the node's count of the call, which a move waits for, and which becomes a socket after 0.5 s | The line is closed as soon as the caller has let go. Only the bytes wait |
+| Ends the object's request. Until then it looks as if it had pending work | They are sent, with a ping behind them, before a look for work |
+| Starts the 10 s after which workerd drops the object | The wait is 0.5 s, inside the 2 s that the node allows beyond those |
+
+Two nodes side by side on four cores of a machine busy with builds, in the tests' profile, each with 30 shops and 150 requests a second. The second also has
+its handlers' code in huge pages, which a separate trial put at 5–9% of the handlers' CPU. Three windows of one run:
+
+| For each request | Before | After |
+| --- | --- | --- |
+| CPU µs | 2,970; 2,901; 2,304 | 2,521; 2,135; 1,985 |
+| Sleeps of handlers; of objects | 4.6; 5.5 | 3.2; 3.5 |
+| Sleeps of the node | 22.1 | 16.6 |
+
 A `fetch` still opens a connection for each request that makes one. The only lasting way out of a process for HTTP is plain HTTP, and
 the node would have to turn that into Cap'n Proto and back. A plain one was later [packed into an RPC](the-path-apart.md).
 
