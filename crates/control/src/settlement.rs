@@ -18,7 +18,7 @@ pub fn notice_key(node: Incarnation) -> String {
     format!("changes/expired-{node}")
 }
 
-/// It is made only for a node that will be given no more shards, and is safe to carry out any number of times.
+/// It is made only once the node's expiry is saved, and is safe to carry out any number of times.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settlement {
     pub node: Incarnation,

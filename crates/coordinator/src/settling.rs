@@ -159,10 +159,8 @@ async fn in_jurisdiction(
     if declared.is_empty() {
         return None;
     }
-    let find_helpers = || match others_within(leadership, incarnation, declared) {
-        none if none.is_empty() && !jurisdictions.is_empty() => {
-            others_within(leadership, incarnation, &jurisdictions)
-        }
+    let find_helpers = || match nodes_within(leadership, declared) {
+        none if none.is_empty() && !jurisdictions.is_empty() => nodes_within(leadership, &jurisdictions),
         helpers => helpers,
     };
     let (message, mut backoff) = (Request::Settle(settlement.clone()).encode(), Backoff::default());
@@ -190,9 +188,9 @@ async fn in_jurisdiction(
     }
 }
 
-fn others_within(leadership: &Leadership, dead: Incarnation, jurisdictions: &[Jurisdiction]) -> Vec<Address> {
+fn nodes_within(leadership: &Leadership, jurisdictions: &[Jurisdiction]) -> Vec<Address> {
     let core = leadership.core.lock();
-    let nodes = core.leader.state().map.live_nodes().filter(|node| node.incarnation != dead);
+    let nodes = core.leader.state().map.live_nodes();
     let within = nodes.filter(|node| jurisdictions.iter().all(|needed| node.jurisdictions.contains(needed)));
     within.map(|node| node.address.clone()).collect()
 }

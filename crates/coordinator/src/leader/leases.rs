@@ -10,7 +10,7 @@ use leasehold_control::{
     state::{Change, StateVersion},
     term::Term,
     timing::{RENEW_EVERY, SUSPICION},
-    wire::{Defect, Grant, Handover, Intent, Renewal, Reply},
+    wire::{Defect, Grant, Intent, Renewal, Reply},
 };
 use leasehold_model::{Address, Format, GroupId, Incarnation, Tick};
 
@@ -40,10 +40,6 @@ pub(super) struct Lease {
     pub is_unreached: bool,
     /// It is granted nothing more.
     pub dismissed: bool,
-    /// Its log is being settled while its lease runs out.
-    pub is_settling: bool,
-    /// The outcome of that, which is of no use until the lease has.
-    pub settled: Option<Handover>,
     /// Since when it has been draining with no shards left.
     pub empty_since: Option<Tick>,
     pub inheriting: Vec<GroupId>,
@@ -211,25 +207,11 @@ impl Leader {
     pub(super) fn expire(&mut self, now: Tick, node: Incarnation, reason: &str) {
         tracing::info!(name = self.state.map.nodes[&node].name, incarnation = %node, reason, "expiring a node");
         self.hold_off_on_return(now, node);
-        let lease = self.leases.remove(&node).expect("only a live node is expired");
+        self.leases.remove(&node);
         self.usages.forget(node);
         self.weights.forget(node);
         self.expired.insert(node);
         self.record(Change::Stand(node, Standing::Expired));
-        match lease.settled {
-            Some(handover) => self.settled(now, node, &handover),
-            None if lease.is_settling => {}
-            None => self.settle(node),
-        }
-    }
-
-    /// A seal is safe at any time. It is the heirs' writes that must wait for the lease, so nothing is recorded yet.
-    pub(super) fn settle_early(&mut self, node: Incarnation) {
-        let lease = self.leases.get_mut(&node).expect("only a live node is judged");
-        if !std::mem::replace(&mut lease.is_settling, true) {
-            // So it is given no shard that the settling would miss.
-            lease.dismissed = true;
-            self.settle(node);
-        }
+        self.settle(node);
     }
 }

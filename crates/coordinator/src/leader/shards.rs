@@ -116,10 +116,6 @@ impl Leader {
     }
 
     pub fn settled(&mut self, now: Tick, node: Incarnation, handover: &Handover) {
-        if let Some(lease) = self.leases.get_mut(&node) {
-            lease.settled = Some(handover.clone());
-            return;
-        }
         assert_eq!(self.state.map.standing(node), Some(Standing::Expired));
         self.shards_failed_over += handover.0.iter().map(|(span, ..)| u64::from(span.count())).sum::<u64>();
         self.vacate(now, node, handover);
@@ -143,7 +139,6 @@ impl Leader {
                 let can_inherit = |heir: &Incarnation| {
                     self.state.map.standing(*heir) == Some(Standing::Serving)
                         && !self.leases[heir].is_suspect(now)
-                        && !self.leases[heir].is_settling
                 };
                 match holding.heir.filter(can_inherit) {
                     Some(heir) => self.assign(now, span, heir),

@@ -40,8 +40,6 @@ use super::Leader;
 
 /// The longest that a failed node's objects may stall.
 const LONGEST_STALL: Duration = Duration::from_secs(15);
-/// The silence after which the log of a node that has exited is settled, to be ready when its lease ends.
-const SETTLING_BEGINS: Duration = EXPIRY.saturating_sub(SUSPICION);
 /// How long a log may stall.
 const LONGEST_LAG: Duration = RENEW_EVERY.saturating_mul(4);
 /// The same, if its bucket is slow.
@@ -137,7 +135,7 @@ impl Leader {
         let fault = (defect.map(|(defect, _)| Symptom::Defect(defect)))
             .or(self.cuts.must_drain(node).then_some(Symptom::CutFromPeers));
         let keeps_pausing = (absence >= MOST_ABSENCE && !is_held_off) || self.only_surfaces(node);
-        if self.is_gone(now, node, if flaw("early-expiry") { SUSPICION } else { EXPIRY }) {
+        if self.is_gone(now, node) {
             Verdict::Seal(Symptom::Silent)
         } else if keeps_pausing && self.state.map.is_replaceable(node) {
             Verdict::Seal(Symptom::KeepsPausing)
@@ -172,8 +170,9 @@ impl Leader {
         map.standing(node) == Some(Standing::Sidelined) || out.nth(few(region().count()).max(1)).is_none()
     }
 
-    /// Whether it has been silent for the `least` time, and has been waited for long enough.
-    fn is_gone(&self, now: Tick, node: Incarnation, least: Duration) -> bool {
+    /// Whether its lease has run out, and it has been waited for long enough.
+    fn is_gone(&self, now: Tick, node: Incarnation) -> bool {
+        let least = if flaw("early-expiry") { SUSPICION } else { EXPIRY };
         let head_start = self.head_start(node);
         let Pauses { count: silences, total: submerged } = self.leases[&node].health.submerged;
         let is_overdue = |silence| {
@@ -213,9 +212,6 @@ impl Leader {
             let (standing, verdict) = (self.state.map.standing(node), self.verdict(now, node));
             self.prolong_hold_off(now, node);
             let is_suspect = self.leases[&node].is_suspect(now);
-            if is_suspect && self.is_gone(now, node, SETTLING_BEGINS) && self.has_exited(now, node) {
-                self.settle_early(node);
-            }
             match (standing, verdict) {
                 (_, Verdict::Seal(Symptom::Silent)) => self.expire(now, node, "its lease ran out"),
                 (Some(Standing::Serving), Verdict::Drain(symptom)) if !is_suspect => {

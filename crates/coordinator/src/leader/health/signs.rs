@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | Its peers' pings are answered | It serves its shards, and only the link is bad | Keeps them |
 //! | Its machine takes a connection | It may be slow | Gets all of the fleet's patience, or a renewal more for each of a few others that are slow |
-//! | Neither | It is dead or cut off, since a kernel takes connections for a process that is starved | Gets the least. If its peers miss it too, its log is settled meanwhile |
+//! | Neither | It is dead or cut off, since a kernel takes connections for a process that is starved | Gets the least |
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -44,13 +44,6 @@ impl Leader {
             && reports().any(|peer| peer.reached.contains(&node))
             && !reports().any(|peer| peer.cannot_reach.contains_key(&node))
             && !map.runs_of(node).any(|(_, holding)| holding.leaving)
-    }
-
-    /// Whether a silent node's process has all but surely ended. Nothing but time is lost if it hasn't.
-    pub(super) fn has_exited(&self, now: Tick, node: Incarnation) -> bool {
-        let is_missed = || self.leases.values().any(|peer| peer.health.cannot_reach.contains_key(&node));
-        (self.leases[&node].health.is_listening == Some(false) && is_missed())
-            || self.has_restarted(now, node)
     }
 
     /// How long a node may be silent, if `usual` is the time for one that is alone in that.

@@ -14,44 +14,6 @@ fn a_silent_node_is_expired_after_its_lease_and_not_before() {
     assert_eq!(world.map().holdings.get(span.first()).epoch, before.epoch.next());
 }
 
-/// Silences the first of three nodes for 2.5 s, and says whether its log has been settled by then.
-fn is_settled_early(world: &mut World, is_listening: bool, is_missed: bool) -> bool {
-    world.actor(0).is_heard = false;
-    world.run(1.5);
-    for (silence, _) in world.leader.silent_nodes(world.now) {
-        world.leader.knocked(silence, is_listening);
-    }
-    world.actor(1).unreachable.extend(is_missed.then_some(World::nth(0)));
-    world.run(1.0);
-    world.leader.leases[&World::nth(0)].settled.is_some()
-}
-
-#[test]
-fn a_node_that_has_exited_is_settled_early_and_keeps_its_shards_for_its_whole_lease() {
-    let mut world = World::split_over(3);
-    let held = world.shards_of(World::nth(0));
-    assert!(is_settled_early(&mut world, false, true));
-    world.run(0.65);
-    assert_eq!(world.shards_of(World::nth(0)), held);
-    world.run(0.05);
-    assert_eq!(world.owners(GroupId(0)), [World::nth(1), World::nth(2)]);
-}
-
-#[test]
-fn a_node_that_is_paused_or_refuses_only_the_leader_is_not_settled_early() {
-    assert!(!is_settled_early(&mut World::split_over(3), true, true));
-    assert!(!is_settled_early(&mut World::split_over(3), false, false));
-}
-
-#[test]
-fn a_node_that_was_settled_early_and_comes_back_gets_no_lease() {
-    let mut world = World::split_over(3);
-    assert!(is_settled_early(&mut world, false, true));
-    world.actor(0).is_heard = true;
-    world.run(0.5);
-    assert_eq!(world.owners(GroupId(0)), [World::nth(1), World::nth(2)]);
-}
-
 #[test]
 fn a_new_leader_waits_out_a_whole_lease() {
     let mut world = World::split_over(3);
