@@ -1,4 +1,4 @@
-# A node that gets no large answer from the store keeps its shards (open)
+# A node that gets no large answer from the store kept its shards
 
 **Found by** a model tester of faults, who dropped packets of over 1,400 bytes from the store to one node.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The leader judges a node's path to the store by its log. Puts get through, and their answers fit one packet.
 
-**Fix.** None has been tried. Failed restores alone must not count against a node: when a former owner's bucket is down they fail on every heir, and each would be emptied in turn.
-While a restore is slow, the node should read a few kilobytes from its own bucket, and report that read as it does a stalled put.
+**Fix.** Failed restores alone must not count against a node: when a former owner's bucket is down they fail on every heir, and each would be emptied in turn.
+So a slow read prompts a trial in the node's own bucket, and the node reports a [defect](../judging-by-work.md) if small reads keep overtaking large ones.
 
-**Test.** `an_heir_that_gets_no_large_answer_from_the_store_loses_its_shards` is expected to fail.
+**Test.** `an_heir_that_gets_no_large_answer_from_the_store_loses_its_shards`.

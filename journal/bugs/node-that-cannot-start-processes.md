@@ -1,4 +1,4 @@
-# A node that can't start processes keeps its shards (open)
+# A node that can't start processes kept its shards
 
 **Found by** a model tester of availability.
 
@@ -7,7 +7,7 @@ The node stayed `serving` and ready. No write was lost.
 
 **Cause.** A renewal reports on the node's disk and log, and says nothing of failed starts.
 
-**Why it is open.** No fix was tried, for lack of time. One must tell the node's failures from a tenant's broken code and from a full memory budget, or one deploy could sideline every node.
-The node must also find out that it has recovered while it owns nothing, as by starting a process with no tenant's code.
+**Fix.** A failed start prompts one with no tenant's code, and the node reports a [defect](../judging-by-work.md) until that works. It stays ready, so a request that enters there
+can still fail if it needs a new process on that node.
 
-**Test.** `a_node_that_cannot_start_processes_gives_up_its_objects`, which is expected to fail. It leaves new programs no stack, since a limit on forks doesn't bind root. Our first try took away the folder for processes, and the objects were then served in time.
+**Test.** `a_node_that_cannot_start_processes_gives_up_its_objects`. It leaves new programs no stack, since a limit on forks doesn't bind root. Our first try took away the folder for processes, and the objects were then served in time.

@@ -41,5 +41,6 @@ The test is `most_nodes_pausing_for_just_under_a_lease_stall_nothing_for_fifteen
 
 **A third fix was undone.** Another model tester stopped a node for 1 s and woke it for 20 ms, in a loop, and it kept its shards. Only a gap of over 1.2 s counted as a pause, and any shorter one as having run. A node's own timer is due
 every 0.25 s, so we made it count any gap over 0.5 s. A model tester of that change then stopped every node for 0.55 s and woke it for 0.15 s. All were expired and none could join again, so every object was down
-for as long as it lasted, where the longest stall had been 0.7 s. The leader still took such nodes for steady heirs, and a node joins only once it counts no pause. A fix must change both of those too.
-The first bug is open: `expected_failure_an_owner_that_runs_for_a_moment_each_second_loses_its_shards`.
+for as long as it lasted, where the longest stall had been 0.7 s. The leader still took such nodes for steady heirs, and a node joins only once it counts no pause.
+Such a node now reports a [defect](../judging-by-work.md) instead, which drains only a few nodes and keeps none from joining. The tests are `an_owner_that_runs_for_a_moment_each_second_loses_its_shards`
+and `a_defect_that_many_nodes_share_drains_none`.
