@@ -179,6 +179,21 @@ fn an_on_sale_spreads_within_seconds_over_the_nodes_that_it_needs() {
 }
 
 #[test]
+fn a_swamped_owner_is_hurried_only_once_every_process_can_read_that() {
+    for format in [Format::V0_3, Format::V0_4] {
+        let mut world = World::with_tenants(5, 1);
+        world.leader.record(leasehold_control::state::Change::raise(format));
+        let rates = [(GroupId(0), vec![2000.0])].into();
+        world.traffic = Some(Traffic { cores: 4.0, rates, relative_cost: 1.0, dice: 1, roughness: None });
+        let recalled = (0..100).find_map(|_| {
+            world.run(0.05);
+            world.map().runs().find(|(_, holding)| holding.leaving)
+        });
+        assert_eq!(recalled.unwrap().1.is_urgent, format == Format::V0_4);
+    }
+}
+
+#[test]
 fn nothing_moves_when_every_node_is_full_and_a_new_node_is_then_used() {
     for (nodes, groups) in [(3, 18), (30, 180)] {
         let mut world = World::with_tenants(nodes, groups);
