@@ -47,5 +47,5 @@ To bring them back, the limit must count what was touched, or only a process wit
 
 ## What is left
 
-A split still ends about 5 s after a spike begins: two hot reports, a round of placement, and 2 s for the move. The aim was one or two. Splitting on a function's
-request rate, which a node now knows within a quarter of a second, would skip the first two. It was not built.
+A split still ended about 5 s after a spike began: two hot reports, a round of placement, and 2 s for the move. [Placing by demand](placing-by-demand.md) replaces
+the laps, the reports that were taken whole, and the common stateless load.

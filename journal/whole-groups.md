@@ -1,5 +1,7 @@
 # Whole groups, balanced by measured CPU
 
+[Placing by demand](placing-by-demand.md) replaces what this says of spikes and of the width of a split.
+
 ## The problem
 
 A quiet function is cheapest in the process of its objects, and it can run there only if one node owns its whole group. The balancer of 0.2.1
