@@ -63,3 +63,9 @@ Release builds on 32 AMD EPYC cores, alternately. 4ce7c89 has both changes above
 | 1 | 4ce7c89 | 12.7; 12.8; 11.7 | 517 to 528 | 50,000 to 59,000 |
 
 So nothing was gained. 200 processes are needed. The new placement took the retries for a sale, and split the groups that it had just failed over.
+
+## What is left
+
+An unmerged trial had entry nodes treat a function's requests as a backlog for 6 s after its only owner was lost: they stayed with the stand-in, and counted as demand only once answered.
+On heirs of one core it started 326 processes and ended at 9.5 s. That was one run of a debug build on a busy machine, with no control, and it was not tried on a sale.
+The door still refused 73,000 attempts, which is probably the next largest cost.
