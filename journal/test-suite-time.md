@@ -68,9 +68,11 @@ The first run took 905 s, with nothing cached but downloads:
 | Test | Cause |
 | --- | --- |
 | `a_stored_object_whose_process_cannot_start` | It read the node's log right after an answer. A thread of its own writes the log, so the line can come later. The test now waits for the line |
-| `calls_stay_at_home` | 143 bytes crossed between regions. We first took them for the end of an answer, and then for a ping. A count for each link showed a put of 1 byte and a deletion of 142: the [anchor](swapped-stores.md) of a node that had stored or read code 5 s before. Reading code now needs no anchor, and the load starts 3 s after the last deploy |
+| `calls_stay_at_home` | 143 bytes crossed between regions. We first took them for the end of an answer, and then for a ping. A count for each link showed a put of 1 byte and a deletion of 142: the [anchor](swapped-stores.md) of a node that had stored or read code 5 s before. Reading code now needs no anchor, and the test exempts an anchor and the deletion behind it. At first we started the load 3 s later instead, which a second reader found less strict |
 | `a_drain_waits_for_work` | Not traced. Beside the ordinary tests, with the machine 98% busy, a facet's finished payment was logged as cut after the 0.4 s that background work gets. Tests that rest on that time are now timed ones |
 | `silent_and_then_late_with_everything` | A stateless request took 2 s on four cores, while clients made 10,000 retries. We take the lane for too narrow, though its idle thread waited only 6 ms. The tests that silence the store have their eight cores back |
 | `an_owner_dies_with_unsaved_commits` | It stalled for 5.09 s on four cores, and may for 5. Its cut, the lease and the seal take 4 s of that. Eight runs on four cores gave 4.36 to 5.09 s, and eight on eight gave 3.79 to 4.66 s, so it has its eight back. So has `nothing_reaches_it`, which took 4.86 s in one run. We did not measure how much of the margin the look for the anchor took |
+| `a_deploy_lets_any_work_finish` | A race in the product: [two looks in one batch](bugs/pending-work-still-cut.md). With a hundred objects it shows in every run |
+| `a_short_audit`, `alarms_that_fall_due_together` | Both were running when the machine's wall clock leapt 47 s ahead of its steady one, and no process logged a line for that time. The audit dates faults by the wall clock, so it took a node that it had killed for a healthy one. The 3,000 alarms fell due with no notice, and their process reached 525 MB where 500 are allowed. We infer that second cause: four runs of the same program without a leap passed, and we did not repeat the leap |
 
 The second and third runs took 896 and 918 s, with 48 more tests and the last release's program cached. None of the three passed, so the goal is not met.
