@@ -43,3 +43,28 @@ Logs are exempt from the gate, and can now show what an object heard of a write 
 
 In a quarter of the simulation's seeds, objects tell each other all that they know. An answer then counts as showing what its object has heard, and what each of its writes followed from.
 Of 300 seeds, five caught the first flaw and two the second. None caught a third, in which a settler reads past a gap, so that rule has a unit test instead.
+
+## Figures
+
+`cargo xtask bench slow-store --short --seconds 10`: one shop at 600 requests a second, with 20 ms added to each store request. Four clusters ran side by side, on eight
+rotating cores each, three times. **Other work kept the machine at a load of 60 to 120,** and the last three rows are one build in the tests' profile, with switches (69368c3). That
+build follows each put with [a look](swapped-stores.md), so its puts take two round trips, and 0.3.0's one. No answer was wrong.
+
+| | Write p50, ms | Read p50, ms |
+| --- | --- | --- |
+| Release 0.3.0 | 75; 113; 80 | 3.7; 18; 5.6 |
+| Nothing goes ahead | 147; 240; 158 | 5.9; 48; 9.7 |
+| Output goes ahead, and each commit is sent at once | 85; 70; 73 | 59; 56; 57 |
+| **And a batch is sent when something waits for it** | 65; 67; 59 | 53; 53; 48 |
+
+So a write takes about 0.4 of the time. The aim was 0.55 of 0.3.0's, and with the look it is 0.6 to 0.9.
+
+**In a busy process, reads pay for it.** With 100 holds a second the process has always heard of something unsaved, so a read takes nearly as long as a write.
+That shop has five reads to a write, so its mean is worse than before. We kept the rule because the main job is judged by its writes, and a quiet process seldom has a read to delay.
+
+| Who waits for what was heard | Verdict |
+| --- | --- |
+| The one call | Wrong. The object remembers, and its next call tells |
+| The one object | Not built. Reads would be as before, but an answer that is cached in a variable of the module would leave unsaved, which on Cloudflare it can't. The node would also have to take the glue's word for which object called |
+| **The process** | Chosen |
+| The process, but nothing goes ahead while its reads far outnumber its writes | Not built. It is as safe, since going ahead is always optional, and would give a busy shop its quick reads and slow writes back |

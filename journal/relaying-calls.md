@@ -120,6 +120,8 @@ its handlers' code in huge pages, which a separate trial put at 5–9% of the ha
 | Sleeps of handlers; of objects | 4.6; 5.5 | 3.2; 3.5 |
 | Sleeps of the node | 22.1 | 16.6 |
 
+By itself, on a later build with a switch (69368c3), the long wait took a request from 2,261; 2,102; 2,186 µs to 2,047; 2,052; 1,972.
+
 A `fetch` still opens a connection for each request that makes one. The only lasting way out of a process for HTTP is plain HTTP, and
 the node would have to turn that into Cap'n Proto and back. A plain one was later [packed into an RPC](the-path-apart.md).
 

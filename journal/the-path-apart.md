@@ -106,6 +106,14 @@ We blamed the queue for a fall of a third in warm reads, wrongly: that was [the 
 In a profile of a node in this shape the kernel has a third, most of it sleeping and waking. A trace showed about one write each way for a forwarded read, and a second for a request's body.
 The watchdog's system calls are about 1%.
 
+## Waking for room to write
+
+A Unix socket reports room to write each time its peer reads, and tokio always listens for that. 69368c3 has a socket that listens only once it has been full. With 30 shops and
+150 requests a second, side by side on a busy machine, the node slept 8.8 times a request in place of 10.8, and took 660; 664; 694 µs against 714; 716; 684. That is about 2% of a request,
+for a second kind of socket on a call that tokio has deprecated, so it was left out.
+
+In the tests' profile, `perf` put 22% of such a node in the kernel, half of that in sleeping and waking, and no function of its own above 1%.
+
 ## Shorter collections
 
 Two ways were built, and neither was kept. Cells are three rounds of `on-sale --rate 3300 --short --seconds 22` on 1f44d41, with three clusters side by side.
