@@ -11,7 +11,9 @@ export class Past {
   #fetchPage;
   /** @type {Promise<void> | undefined} */
   #loading;
-  /** @type {{ order: number, resolve: () => void }[]} */
+  /** @type {Promise<void> | undefined} */
+  #releasing;
+  /** @type {{ outcome: Outcome, large?: Promise<string>, resolve: () => void }[]} */
   #line = [];
 
   /**
@@ -28,13 +30,17 @@ export class Past {
    * How a step ended, if it has. Steps that are asked for together are answered in the order in which they ended,
    * so a `Promise.race` of them has the same winner in every run.
    * @param {string} key
+   * @param {() => Promise<string>} [read] Gives a value that was too large for its page.
    */
-  async take(key) {
+  async take(key, read) {
     while (!this.#steps.has(key) && this.#next != null) await (this.#loading ??= this.#load(this.#next));
     const outcome = this.#steps.get(key);
     if (!outcome) return undefined;
     this.#steps.delete(key);
-    await new Promise((resolve) => this.#line.push({ order: outcome.order, resolve: () => resolve(undefined) }) === 1 && this.#release());
+    const large = outcome.isLarge ? read?.() : undefined;
+    await new Promise((resolve) => {
+      if (this.#line.push({ outcome, large, resolve: () => resolve(undefined) }) === 1) this.#releasing = this.#release();
+    });
     return outcome;
   }
 
@@ -46,12 +52,15 @@ export class Past {
   /** Waits until every `take` so far has been answered. */
   async settled() {
     while (this.#loading) await this.#loading;
+    await this.#releasing;
     await scheduler.wait(0);
   }
 
   async #release() {
     await undefined;
-    for (const { resolve } of this.#line.splice(0).sort((a, b) => a.order - b.order)) resolve();
+    // All wait for the large values, or those steps would lose their place.
+    for (const { outcome, large } of this.#line) if (large) outcome.value = await large;
+    for (const { resolve } of this.#line.splice(0).sort((a, b) => a.outcome.order - b.outcome.order)) resolve();
   }
 
   /** @param {number} from */

@@ -80,7 +80,7 @@ export class Steps {
    * @param {(outcome: import("./past.js").Outcome) => void} [note]
    */
   async #once(step, take, note) {
-    const outcome = (await this.#past.take(keyOf(step))) ?? (await take());
+    const outcome = (await this.#past.take(keyOf(step), () => this.#read(step, 0))) ?? (await take());
     note?.(outcome);
     if (outcome.error) throw thrownAs(outcome.error);
     return { value: await this.#valueOf(step, outcome), outcome };
@@ -91,8 +91,17 @@ export class Steps {
    * @param {import("./past.js").Outcome} outcome
    */
   async #valueOf(step, { value, isLarge, parts }) {
-    const read = async (/** @type {number} */ part) => (await this.#ask({ read: { step, part } })).text;
+    const read = (/** @type {number} */ part) => this.#read(step, part);
     return parts == null ? decode(value ?? (isLarge ? await read(0) : undefined)) : savedStream(parts, read);
+  }
+
+  /**
+   * @param {StepName} step
+   * @param {number} part
+   * @returns {Promise<string>}
+   */
+  async #read(step, part) {
+    return (await this.#ask({ read: { step, part } })).text;
   }
 
   /**

@@ -7,6 +7,7 @@
 
 const { parse, stringify } = JSON;
 const ERRORS = ["EvalError", "RangeError", "ReferenceError", "SyntaxError", "TypeError", "URIError"];
+const BOXES = ["Boolean", "Number", "BigInt", "String"];
 const DAY_MS = 86_400_000;
 /** @type {Record<string, number>} */
 const UNITS_MS = { millisecond: 1, second: 1000, minute: 60_000, hour: 3_600_000, day: DAY_MS, week: 7 * DAY_MS, month: 30 * DAY_MS, year: 365 * DAY_MS };
@@ -48,6 +49,12 @@ export const wholeMs = (ms) => Math.min(Math.ceil(ms), 2 ** 50);
 export const toBase64 = (bytes) => /** @type {string} */ (/** @type {any} */ (bytes).toBase64());
 const fromBase64 = (/** @type {string} */ text) => /** @type {Uint8Array<ArrayBuffer>} */ (builtIns.Uint8Array.fromBase64(text));
 
+/** @param {unknown[]} array Whether it has no holes and no other fields, so that JSON can hold it. */
+function isList(array) {
+  const keys = Object.keys(array);
+  return keys.length === array.length && (keys.length === 0 || keys.at(-1) === `${keys.length - 1}`);
+}
+
 /**
  * Throws for what can't be saved, such as a function. An object that is reached twice is saved twice, unless it holds itself.
  * @param {unknown} whole
@@ -69,9 +76,12 @@ export function encode(whole) {
     parents.pop();
     return spelt;
   };
+  const spellFields = (/** @type {any} */ value) => Object.fromEntries(Object.keys(value).map((key) => [key, spell(value[key])]));
   /** @type {(value: any, type: string) => unknown} */
   const spellObject = (value, type) => {
-    if (Array.isArray(value)) return Array.from(value, spell);
+    if (Array.isArray(value) && isList(value)) return Array.from(value, spell);
+    if (Array.isArray(value)) return tag("Array", { ...spellFields(value), length: value.length });
+    if (BOXES.includes(type)) return tag("boxed", spell(value.valueOf()));
     if (type === "Date") return tag(type, value.toJSON());
     if (type === "RegExp") return tag(type, [value.source, value.flags]);
     if (type === "Headers") return tag(type, [...value]);
@@ -81,7 +91,7 @@ export function encode(whole) {
     if (ArrayBuffer.isView(value)) return tag(type, toBase64(new Uint8Array(value.buffer, value.byteOffset, value.byteLength)));
     if (value instanceof Error) return tag("Error", { name: `${value.name}`, message: `${value.message}` });
     if (type !== "Object") throw errorOf({ name: "DataCloneError", message: `A workflow can't save a value of type "${type}".` });
-    const fields = Object.fromEntries(Object.keys(value).map((key) => [key, spell(value[key])]));
+    const fields = spellFields(value);
     return "$" in fields ? tag(type, fields) : fields;
   };
   const text = stringify(spell(whole));
@@ -100,8 +110,8 @@ export function decode(text) {
     for (const part of parts) add(made, part);
     return parents.pop();
   };
-  const fields = (/** @type {object} */ spelt) =>
-    fill({}, Object.entries(spelt), (made, [key, part]) => Object.defineProperty(made, key, { value: read(part), writable: true, enumerable: true, configurable: true }));
+  const fields = (/** @type {object} */ spelt, /** @type {object} */ into = {}) =>
+    fill(into, Object.entries(spelt), (made, [key, part]) => Object.defineProperty(made, key, { value: read(part), writable: true, enumerable: true, configurable: true }));
   /** @type {(spelt: any) => any} */
   const read = (spelt) => {
     if (spelt === null || typeof spelt !== "object") return spelt;
@@ -110,6 +120,11 @@ export function decode(text) {
     switch (type) {
       case undefined: return fields(spelt);
       case "Object": return fields(value);
+      case "Array": {
+        const { length, ...rest } = value;
+        return fields(rest, Object.assign([], { length }));
+      }
+      case "boxed": return Object(read(value));
       case "undefined": return undefined;
       case "number": return Number(value);
       case "bigint": return BigInt(value);

@@ -29,6 +29,30 @@ const flows = {
     const many = await Promise.all(Array.from({ length: 1500 }, (_, index) => step.do("many", async () => index)));
     return step.do("last", async () => winner === saved && many.every((value, index) => value === index));
   },
+  /** The winner of its race has a result that a replay must ask for. */
+  async bulky(step, env, id) {
+    const large = step.do("large", async () => "x".repeat(20_000)).then(({ length }) => length);
+    const late = step.waitForEvent("late", { type: "go" }).then(() => "late");
+    const winner = await Promise.race([large, late]);
+    await step.do("send", async () => (await env.FLOW.get(id)).sendEvent({ type: "go" }));
+    await late;
+    return step.do("last", async () => winner);
+  },
+  async odd(step) {
+    const [match, holes, boxed] = await step.do("odd", async () => ["row A".match(/(?<row>A)/), Object.assign([], { 1: 7, length: 3 }), Object(5)]);
+    return [[...match], match.index, match.groups, Object.keys(holes), holes.length, typeof boxed, +boxed];
+  },
+  /** Two steps each hold one of the same name. */
+  async namesakes(step) {
+    const charge = (buyer) => step.do(buyer, () => step.do("charge", async () => buyer));
+    return [await charge("first"), await charge("last")];
+  },
+  /** It is paused between the start of a step and that of one inside. */
+  nested: (step, env, id) =>
+    step.do("outer", { retries: { limit: 0, delay: 0 }, timeout: 3000 }, async () => {
+      await (await env.FLOW.get(id)).pause();
+      await step.do("inner", async () => {});
+    }),
   async limits(step) {
     const once = { retries: { limit: 0, delay: 0 } };
     const tries = [step.do("large", once, async () => "€".repeat(3 << 20)), step.sleep("long", "2 years")];
@@ -50,6 +74,7 @@ export default {
     if (verb in flows) return Response.json(await env.FLOW.create({ id, params: verb }));
     const instance = await env.FLOW.get(id);
     if (verb === "again") await instance.restart({ from: { name: "last" } });
+    if (verb === "resume" && (await instance.status()).status === "paused") await instance.resume();
     return Response.json(await instance.status());
   },
 };

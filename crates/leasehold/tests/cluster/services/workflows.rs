@@ -10,7 +10,7 @@ use std::{
 
 use axum::{Json, Router, extract::Path, routing::get};
 use futures::future::join_all;
-use leasehold_testbed::{Fleet, Member, Script, Signal, eventually};
+use leasehold_testbed::{Fleet, Member, Script, Signal, eventually, expected_failure};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -71,8 +71,12 @@ impl Orders {
     }
 
     async fn ended(&self, id: &str) -> Value {
+        self.ask_until_ended(&format!("/status/{id}")).await
+    }
+
+    async fn ask_until_ended(&self, path: &str) -> Value {
         eventually("the instance has ended", async || {
-            let status = self.fleet.app("orders").get_when_served(&format!("/status/{id}")).await.json();
+            let status = self.fleet.app("orders").get_when_served(path).await.json();
             (status["status"] == "complete" || status["status"] == "errored").then_some(status)
         })
         .await
@@ -81,6 +85,13 @@ impl Orders {
     async fn run(&self, flow: &str) -> Value {
         self.fleet.app("orders").get(&format!("/{flow}/{flow}")).await.ok();
         self.ended(flow).await
+    }
+
+    /// The outputs of a first run, and of a replay up to the step `last`.
+    async fn run_and_replay(&self, flow: &str) -> [Value; 2] {
+        let first = self.run(flow).await;
+        self.fleet.app("orders").get(&format!("/again/{flow}")).await.ok();
+        [first, self.ended(flow).await].map(|it| it["output"].clone())
     }
 
     /// Lets the orders end, with nobody asking after them. No saved step has run twice, and no two attempts have overlapped.
@@ -188,4 +199,33 @@ async fn an_exported_workflow_needs_no_binding() {
     let fleet = Fleet::start(1, 1).await;
     let app = fleet.deploy(Script::new("own", code).set("exports", exports)).await;
     assert_eq!(app.get("/").await.ok().json(), json!([[], ["Flow", "default"]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_result_wins_its_race_in_a_replay_too() {
+    assert_eq!(Orders::start(1).await.run_and_replay("bulky").await, [20_000, 20_000]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_keeps_boxed_values_and_an_arrays_fields_and_holes() {
+    let odd = Orders::start(1).await.run("odd").await;
+    assert_eq!(odd["output"], json!([["A", "A"], 4, {"row": "A"}, ["1"], 3, "object", 5]), "{odd}");
+}
+
+/// An open bug. A replay skips the steps inside a saved one, and so counts their namesakes differently.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nested_step_is_not_given_its_namesakes_result() {
+    let [first, replay] = Orders::start(1).await.run_and_replay("namesakes").await;
+    assert_eq!(first, json!(["first", "last"]));
+    expected_failure(r#"["first","first"]"#, async { assert!(replay == first, "{replay}") }).await;
+}
+
+/// An open bug. The pause waits for the outer step, and the inner one waits for the pause to end.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pause_fails_no_nested_step() {
+    let orders = Orders::start(1).await;
+    orders.fleet.app("orders").get("/nested/nested").await.ok();
+    let ended = orders.ask_until_ended("/resume/nested").await;
+    expected_failure("Execution timed out", async { assert_eq!(ended["status"], "complete", "{ended}") })
+        .await;
 }

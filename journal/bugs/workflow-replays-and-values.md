@@ -1,0 +1,27 @@
+# A workflow's replay took another turn, and some values changed
+
+**Found by** a model tester of workflows. Two bugs are fixed, and two are open.
+
+## A large result lost a race that it had won
+
+A replay answers steps in the order in which they ended. But a result over 16 KiB was fetched only after its turn, so the step that had
+lost a `Promise.race` to it won after a deploy. With a result of 20 bytes the winner stayed. Now steps that are answered together
+wait for their large results first. The test is `a_large_result_wins_its_race_in_a_replay_too`. Not tried: a race whose steps lie on two pages of the past.
+
+## Arrays and boxed values
+
+An array was saved as its elements alone. So a match of a regular expression came back with no `groups` or `index`, and holes were filled.
+A boxed number ended the instance. They now have the tags `Array` and `boxed`. The test is `a_result_keeps_boxed_values_and_an_arrays_fields_and_holes`.
+
+An object that a value reaches twice still comes back as two. Tags for that would show in the API's view of many values that are plain JSON now.
+
+## Open: steps inside steps
+
+| What happens | Cause | Test |
+| --- | --- | --- |
+| Two steps each hold a step `charge`. After a replay between them, the second `charge` never runs, and returns the first one's result. An outer step's retry also runs its saved inner steps again | A step is known by its name and by how many of that name came before. A replay skips the inside of a saved step, and a retry counts it twice | `a_nested_step_is_not_given_its_namesakes_result` |
+| After a pause between an outer step's start and an inner one's, the outer attempt times out unless the instance is resumed first | The pause waits for the outer attempt, and the inner step waits for the pause to end | `a_pause_fails_no_nested_step` |
+
+The engine in Cloudflare's `workers-sdk` (`workflows-shared/src/context.ts`) counts names in the same way. We read that, and did not run it.
+
+Both fixes need the driver to tell a nested step from one in a parallel branch, as `AsyncLocalStorage` could. That was not tried.
