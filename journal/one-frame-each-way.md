@@ -77,6 +77,19 @@ On one node this takes 9–12% off objects' processes, which is all that the pro
 The prototype is still 11–16% cheaper, about half in handlers and half in the node. That is a bound: it routes nothing, keeps no order and has no fall-back.
 The node's profile of the difference is flat. For each call it is about three times as large for a `fetch` as for an RPC, so a plain `fetch` by kept-alive HTTP is what to try next.
 
+With three nodes, where calls cross the trunk, it takes **8% off the median**. These are release builds of 2edf9c6 and 8362119 in turn, on an otherwise idle 32-core EPYC
+virtual machine, with `cargo xtask bench many-tenants --no-floor --rounds 1 --nodes 3 --rate 3300 --seconds 10`. Every answer was checked, and none gave up. The peak and one hot object were not measured.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU µs a request | 2,648; 2,446; 2,498 | 2,262; 2,287; 2,392 |
+| In the node | 907; 880; 896 | 822; 827; 877 |
+| In workerd | 1,736; 1,560; 1,596 | 1,433; 1,453; 1,509 |
+| Write p50, ms | 21.2; 18.4; 19.7 | 17.4; 17.7; 18.7 |
+| Write p99, ms | 47.6; 42.0; 42.0 | 38.9; 37.9; 42.0 |
+| MB a node | 4,349; 4,236; 4,238 | 4,221; 4,426; 4,435 |
+| Processes a node | 235; 227; 227 | 226; 235; 239 |
+
 ## How it could break each invariant
 
 Written before the code.
