@@ -60,30 +60,82 @@ A look after *every* answer failed five of the simulation's timed tests.
 Two tests of a saturated fleet failed too. With late messages, 1 or 2 nodes of 60 were expired for a stalled log, so a stall now counts from the put's answer. With pauses, one seed of 24 expired a node that
 paused before more than three others had. That has nothing to do with the store, and went when another change redrew the runs, so it can come back.
 
-The table's last two can't meet their limits with two round trips. At first we ran them on a simulated Amazon, or at half the latency, which hid that. Each is back as it was, as an expected failure,
-and those forms stand beside it. The search of 3,000 seeds for a hand-over of just over 1 s stays on Amazon, since elsewhere the third seed takes 1.37 s.
+The table's last two couldn't meet their limits with two round trips. At first we ran them on a simulated Amazon, or at half the latency, which hid that. They pass again [as they were](#taking-the-round-trip-back).
 
 A cron run on a store that takes 4 s was ended too, since a witness was given up after 5 s. A bucket now gets twice that.
-
-Next to try: let the writer send its next slot, and a sealer its next claim, once a put is answered, and wait for the looks only before confirming.
 
 Not built:
 
 | Way | Why not |
 | --- | --- |
 | `If-Match` on a ring of slots, so that a put succeeds only where the last one is | It is the one way to have the evidence in the put itself. But MinIO of 2025-01 answers 200 to `If-Match` on a key that is missing, which is the very case. It also replaces the log's format, seals and trims, which 0.3.0 must read in a roll. It does nothing for packs, bodies or reads, and asks a second condition of every store |
-| A listing that shows both the new key and the anchor | One answer, so no assumption about time. But a listing is priced as a put, may be late, and needs the two keys to be neighbours |
 | Confirm at once, check later, and put the slots again if the store was wrong | The write is then only in its owner's memory, and a swap with a lost node loses it |
 | One look for many puts | A node sends at most 200 puts a second, so few would share one. And the look must be on the put's connection |
 
 **On one connection.** A balancer or a name that is pointed elsewhere leaves old connections on the old store, so both stores answer at once. With the
 library's pool a put could take a new connection and its look an old one. So the client keeps its own small pool, and closes a connection that missed the anchor.
 
-**Old copies.** A fixed anchor is in every snapshot of the disk. So a process puts a new one every 5 s while it uses the bucket. At first only writes counted, and the simulation had a standby, which only reads, take
-the lead in the copy. The leader touches each log bucket for the same reason. A node at rest puts none, since a fleet at rest must ask the store nothing for each node.
-
 **Amazon.** Its own address can't lead to another bucket and back, so the way that costs nothing is sound there, and is used. Amazon is also where a second
 round trip would cost most. It has been tried only against a store in memory.
+
+## Old copies
+
+A fixed anchor is in every snapshot of the disk. At first each process put a new one of its own every 5 s, while it used the bucket. A model tester showed that this
+[leaves out](bugs/old-copy-trusted.md) whoever has not used it since the copy: a node at rest, a new node, and a standby in a log bucket.
+
+| Way | Outcome |
+| --- | --- |
+| Every process goes on putting anchors at rest | A fleet at rest must ask the store nothing for each node, and it does nothing for a new process |
+| The leader hands on its anchors, and deletes old ones as before | A node that is cut from the leader can't tell a deleted anchor from a copy |
+| One file with a rising number | The leader's next put lands in the copy, and makes it look new. A put that lands late winds the real one back, and stalls everyone |
+| **A series of numbers over a few files, which ends at the first put that is in doubt** | Chosen. At most one put of a series is astray, so a number above the known one counts only if the next file agrees. Nothing is deleted |
+
+Anchors travel in grants, in every change of the map (so none brings a shard without them), in replies to standbys, and in the leader's log, for a successor that has just started.
+One that is handed on replaces the last only when both are seen, or a standby that woke in a copy would lead the nodes into it. The log's anchor for the control bucket is not used:
+it proves nothing there, and would stall a copy that was made file by file. A process that hears of none for 5 s puts its own, so the leader is not needed.
+
+The simulation has five kinds of stranger meet a copy at any moment, 16 seeds each. With the mechanism taken out, the first seeds to fail are 0, 0, 0, 1 and 21.
+
+## Taking the round trip back
+
+The look must reach the store after the put, and only an answer shows order. So either the server keeps the order, or one answer must show both the put and the store.
+These were tried on MinIO of 2025-01, in memory.
+
+| Way | Finding |
+| --- | --- |
+| Pipeline the look behind the put | Of 200 gets sent right behind a put of the same key, none overtook it on MinIO, nginx 1.22 or HAProxy 2.6, and 64 did behind a plain Node 24 proxy. That is the look beside the put again, and unseen. Ceph was not tried. It would also save only distance, never a store's own time, and hyper's client can't do it |
+| `If-Match` in the put | Still 200 on a missing key |
+| Send the look early, by the least round trip seen | A write would depend on a clock |
+| **List the log's end just after the put is sent** | One answer shows the new slot beside a recent one. MinIO spends 0.8 ms of CPU on it among 200 slots and 1.3 ms among 1,000, against 0.5 for a get and 0.8 to 0.9 for a put |
+
+We had turned the listing down because the anchor would have to be the key's neighbour. The slot before is one, if it is under 2 s old and was sent just once: a slot that was sent twice may be in both stores.
+Without that slot the simulation loses a write on the second seed. The listing's lag behind the put adapts so that about one in 32 comes too early, and that put gets its look.
+It gains the same whether a delay is distance or the store's own time, so neither the benchmark's model nor the simulation's changed. It is sent only where looks take 5 ms or more. Its price is that some providers bill it as a put.
+A body, a pack and a log's first slot after 2 s of rest still wait for a look.
+
+That alone left the two simulated cases failing. The longest stall of 12 seeds, as each change was added:
+
+| Change | Leader lost in a hand-over (limit 1 s) | Store takes 1 to 4 s (limit 15 s) |
+| --- | --- | --- |
+| With no look, as on Amazon | 0.94 | 11.5 |
+| The listing; a seal and a takeover wait for their looks only at their end | 1.17 | 37.7 |
+| A successor seeks the log's end from the slot that it last saw; a leader that wants one no longer races its seal; a manifest is read with no look; the next slot doesn't wait for a look; more looks during a slow request | 0.99 | 26.5 |
+| A node with no lease checks for the seal's mark during the look | | 20.5 |
+| Output whose lease ends while it waits takes a slot already sent as its proof | | 15.3 |
+| Four files in a series, not two | | 15.1 |
+| Those checks go out every 0.5 s, also while one is awaited | | 13.6 |
+
+We had guessed that the slow store's time was simply doubled. Most of it was waits in turn that 0.3.0 had too, each of which the look had lengthened.
+
+## A store that comes and goes
+
+Can a wrong store that takes just one put be noticed? We tried again to refute "no".
+
+- A third request does it for one visit: put, look, and then read the put back. The read can pass wrongly only in a second visit. Anchors are put that way. But an address that changes twice within
+  a round trip can do so four times, and then any series of requests about one key each is fooled: those about the new key go to the wrong store, and the rest to the right one.
+- The listing is about two keys, so it is proof against any timing. But stores list late or blank, so it can never be required, and it does nothing for reads, packs or bodies.
+
+So narrow forms have fixes, for a third round trip on every put, and the whole kind has none. It is an assumption in the promises.
 
 ## Generations
 
@@ -91,6 +143,8 @@ A restore draws a folder, and the bucket's `identity` names it. Release 0.3.0 ca
 writes beside the folder. A first start draws none: its layout stays that of every existing bucket, and of every operator's scripts.
 
 A process that misses its anchor waits, and doesn't end. If it ended, its supervisor would start it again, and it would found a new, empty cluster on the empty bucket.
+One that does start there can't tell that from a first start. So until its cluster has a tenant, it starts over when another cluster's `identity` appears. It replaces its own program for that, since
+the generation, its mark and all that it has heard may differ, and it may have no supervisor.
 
 ## On the main job
 
@@ -108,13 +162,11 @@ The virtual machine's cores waited 21 to 240 s for their host in each pair of ru
 
 ## What still slips
 
-A model tester showed the first three on real processes. A new process's first anchor is in every copy, and so is a standby's in a log bucket. The leader could refuse a node shards until it has
-seen that node's log through its own anchor, and standbys could touch log buckets. The tester also stalled a process by diverting one anchor's put, so a new anchor is now read back.
+A model tester stalled a process by diverting one anchor's put, so a new anchor is read back.
 
 - A wrong store that comes and goes between two looks of a process, which are at most 5 s apart, can take the put that is under way as it goes.
-- A copy that has a process's anchor is that process's store. So a node that has been at rest since the copy was made, or that starts on it, confirms writes into it, and they are lost if the original comes back.
-- A process that starts while the bucket is empty founds a new cluster there, with no tenants. It waits once the real bucket is back, and must be restarted. If no request fails at
-  that swap, those that it has under way land among the real cluster's files. A generation at every first start would close that.
+- A coordinator that starts on an old copy of the control bucket leads there. If no older process lives, that is a rollback and can't be told from one. If one does, it could say in its greeting that it has lost its bucket.
+- If no request fails as the real bucket comes back, those that a cluster founded on the empty one has under way land among the real files. A generation at every first start would close that.
 - A proxy that sends each request of one connection to either of two stores. That is two stores, and can't fence.
 - A process of 0.3.0 confirms writes into whatever it finds.
 - A hint can come from a wrong store for up to 5 s, as a stray 404 can. One of them is the absence of `-sealed`, the second fence on a store that ignores conditions.

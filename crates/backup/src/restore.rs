@@ -32,7 +32,7 @@ impl Source {
     /// A cluster's fingerprint, and those of the first of its line and of the one that it was restored from.
     pub async fn lineage_of(control: &Bucket) -> Result<Vec<String>> {
         let env = Env::system();
-        let control = &patiently(|| enter(&env, control, None)).await.context(SECRET_CHECK)?;
+        let control = &patiently(|| enter(&env, control)).await.context(SECRET_CHECK)?;
         let restored = match patiently(|| control.get(RESTORED)).await {
             Err(BucketError::NotFound) => Bytes::new(),
             found => found.context(RESTORED)?,
@@ -62,7 +62,7 @@ pub async fn restore(
         begin(&env, &bucket, &format!("{UNFINISHED} {number}, taken at {started_ms}, is unfinished.\n"))
             .await?;
     // This run may stall while another finishes, and a cluster starts. Its requests fail once the mark is gone.
-    let target = generation.enter(&env, &bucket, mark, None);
+    let target = generation.enter(&env, &bucket, mark);
     let present = patiently(|| target.list("")).await.with_context(|| format!("cannot list {url}"))?;
     let is_there = |key: &String, size| {
         present.binary_search_by(|file| file.key.cmp(key)).is_ok_and(|at| present[at].size == size)

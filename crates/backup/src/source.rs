@@ -104,7 +104,7 @@ impl Source {
         control.list("probes/").await.with_context(|| format!("cannot read {url}"))?;
         let is_repository = Repository::open(control.clone()).await.is_ok();
         anyhow::ensure!(!is_repository, "{url} holds backups, and is not a cluster's bucket");
-        let control = match patiently(|| enter(&env, &control, None)).await {
+        let control = match patiently(|| enter(&env, &control)).await {
             Err(BucketError::NotFound) => control.clone(),
             entered => entered.with_context(|| format!("cannot read {url}"))?,
         };

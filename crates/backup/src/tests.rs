@@ -110,7 +110,7 @@ async fn a_restore_ends_whenever_its_store_goes_down_and_can_then_be_finished() 
         if !is_done {
             into(target.clone()).await.unwrap();
         }
-        let target = leasehold_bucket::identity::enter(&Env::system(), &target, None).await.unwrap();
+        let target = leasehold_bucket::identity::enter(&Env::system(), &target).await.unwrap();
         assert!(read_saved(&Env::system(), &target).await.unwrap().is_some());
         is_done
     })

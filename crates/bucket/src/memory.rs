@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    ops::Range,
+    ops::{Bound, Range},
 };
 
 use bytes::Bytes;
@@ -39,8 +39,14 @@ impl Store for MemoryStore {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
+        self.glance(prefix, prefix).await
+    }
+
+    async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
         let files = self.files.lock();
-        let below = files.range(prefix.to_owned()..).take_while(|(key, _)| key.starts_with(prefix));
+        let below = files
+            .range::<str, _>((Bound::Excluded(after), Bound::Unbounded))
+            .take_while(|(key, _)| key.starts_with(prefix));
         Ok(below.map(|(key, content)| Listed { key: key.clone(), size: content.len() as u64 }).collect())
     }
 

@@ -24,7 +24,7 @@ use object_store::{
     path::Path,
     prefix::PrefixStore,
 };
-pub(crate) use pool::{hang_up, on_one_connection};
+pub(crate) use pool::{hang_up, on_one_connection, on_this_connection};
 use tokio::sync::OnceCell;
 use url::Url;
 
@@ -139,6 +139,10 @@ fn is_absent(error: &object_store::Error) -> bool {
     matches!(error, object_store::Error::NotFound { .. }) && error.to_string().contains("NoSuchKey")
 }
 
+fn listed(file: object_store::ObjectMeta) -> Listed {
+    Listed { key: file.location.into(), size: file.size }
+}
+
 fn unavailable(error: &object_store::Error) -> BucketError {
     let text = error.to_string();
     if text.contains("NoSuchBucket") {
@@ -178,11 +182,17 @@ impl Store for S3Store {
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
         self.files().await;
         let files = self.lister.list(Some(&prefix.into()));
-        let files = files.map_ok(|file| Listed { key: file.location.into(), size: file.size });
+        let files = files.map_ok(listed);
         let mut files: Vec<_> = files.try_collect().await.map_err(|error| unavailable(&error))?;
         // S3 Express lists in no particular order.
         files.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         Ok(files)
+    }
+
+    async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
+        let files = self.files().await.list_with_offset(Some(&prefix.into()), &after.into());
+        let files = files.map_ok(listed);
+        files.try_collect().await.map_err(|error| unavailable(&error))
     }
 
     async fn written_ms(&self, key: &str) -> Result<u64, BucketError> {

@@ -1,6 +1,10 @@
 //! The few requests that Leasehold needs from a store.
 
-use std::{ops::Range, sync::Arc, time::Instant};
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use leasehold_model::Env;
@@ -40,11 +44,19 @@ pub trait Store: Send + Sync + 'static {
     async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError>;
     /// Every file below `prefix`, which is empty or ends in `/`, in key order.
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError>;
+    /// Those of them whose keys come after `after`.
+    async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
+        Ok(self.list(prefix).await?.into_iter().filter(|file| *file.key > *after).collect())
+    }
     /// Keys that are already gone are no error.
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError>;
     /// When a file was written, by the store's own clock, in milliseconds since 1970. Zero if it keeps no times.
     async fn written_ms(&self, _key: &str) -> Result<u64, BucketError> {
         Ok(0)
+    }
+    /// Puts an anchor once the newest that the process knows of is `age` old. Only a cluster's buckets have any.
+    async fn renew_anchor(&self, _age: Duration) -> Result<(), BucketError> {
+        std::future::pending().await
     }
 }
 
@@ -121,11 +133,25 @@ impl Bucket {
         measured("list", self.store.list(prefix)).await
     }
 
+    /// Those of them whose keys come after `after`, in any order, and from whichever store answers.
+    pub async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
+        measured("glance", self.store.glance(prefix, after)).await
+    }
+
     pub async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
         if keys.is_empty() {
             return Ok(());
         }
         measured("delete", self.store.delete(keys)).await
+    }
+
+    /// Has this process always know of a file that a copy older than `age` lacks.
+    pub async fn keep_anchored(self, env: Env, age: Duration) {
+        loop {
+            if self.store.renew_anchor(age).await.is_err() {
+                env.sleep(env.jitter(age)).await;
+            }
+        }
     }
 
     /// `env`, with a wall clock that is checked against the store's.

@@ -25,3 +25,7 @@ pub const HEARTBEAT: Duration = Duration::from_millis(250);
 pub const QUICK_HEARTBEAT: Duration = Duration::from_millis(100);
 /// How long the leader holds a question about something that hasn't happened yet.
 pub const LONG_POLL: Duration = Duration::from_secs(5);
+/// How often the leader puts an anchor in each bucket.
+pub const LEADERS_ANCHOR_AGE: Duration = Duration::from_secs(2);
+/// Any other process puts its own if it hears of none for this long, which outlasts a change of leader.
+pub const OWN_ANCHOR_AGE: Duration = Duration::from_secs(5);

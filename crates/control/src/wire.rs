@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use leasehold_bucket::Anchors;
 use leasehold_model::{
     Address, Epoch, Format, GroupId, Incarnation, ShardId, Slot,
     catalog::{Conflict, Transaction},
@@ -89,6 +90,8 @@ pub enum Reply {
     Changes {
         snapshot: Option<Bytes>,
         batches: Vec<Bytes>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        anchors: Option<Anchors>,
     },
     Committed(StateVersion, Result<(), Conflict>),
     Group(Result<GroupId, ChooseError>),
@@ -96,6 +99,8 @@ pub enum Reply {
     Settled(Handover),
     /// No later change to the catalog was confirmed before the question was asked.
     LastChange(StateVersion),
+    /// To a standby, unless that is of 0.3.0.
+    Anchors(Option<Anchors>),
 }
 
 impl Record for Request {
@@ -269,6 +274,8 @@ pub struct Grant {
     /// The node is at one end of a cut, and should report every peer that it can't reach.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub try_every_peer: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub anchors: Option<Anchors>,
 }
 
 /// Where an owner left its shards, and the epochs at which it held them.

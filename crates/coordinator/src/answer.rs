@@ -26,12 +26,18 @@ impl Leadership {
             }
             Request::Renew(renewal) => {
                 self.core.lock().lengths.hear(&renewal);
-                let (reply, slot) = self.decide(|leader, now| leader.renew(now, renewal));
+                let (mut reply, slot) = self.decide(|leader, now| leader.renew(now, renewal));
+                if let Reply::Granted(grant) = &mut reply {
+                    grant.anchors = self.anchors(&self.core.lock());
+                }
                 if flaw("early-grant") || self.saved(slot).await.is_ok() { reply } else { Reply::Interrupted }
             }
             Request::Hello => Reply::Done,
             Request::LastChange(node) => self.last_change(transport, node).await,
-            Request::Standby(standby, reads) => self.hear_standby(standby, reads),
+            Request::Standby(standby, reads) => match self.hear_standby(standby, reads) {
+                Reply::Done => Reply::Anchors(self.anchors(&self.core.lock())),
+                refusal => refusal,
+            },
             Request::StandsBy(standby) => self.hear_standby(standby, Format::unsaid()),
             Request::DeclareDead(coordinator) => {
                 tracing::warn!(%coordinator, "the operator has declared an earlier coordinator dead");
@@ -77,7 +83,8 @@ impl Leadership {
                     self.core.lock().leader.applied(node, have);
                 }
                 let news = until(&self.feed, |feed| Some(feed.version) > have);
-                self.long_poll(news.map(|()| self.feed.borrow().since(have))).await
+                let news = news.map(|()| self.anchors(&self.core.lock()));
+                self.long_poll(news.map(|anchors| self.feed.borrow().since(have, anchors))).await
             }
             Request::Everywhere(version) => self.long_poll(self.applied_by_all(version)).await,
             // Operators want this most when the log is stuck, so it doesn't wait.

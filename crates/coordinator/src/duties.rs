@@ -3,13 +3,17 @@
 
 mod scribes;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use leasehold_bucket::{BucketError, BucketUrl};
 use leasehold_control::{
     StateVersion, test_write,
-    timing::{HEARTBEAT, LEASE, LONG_POLL, SUSPICION},
+    timing::{HEARTBEAT, LEADERS_ANCHOR_AGE, LEASE, LONG_POLL, SUSPICION},
     watch::until,
     wire::{Reply, Request},
 };
@@ -45,9 +49,6 @@ const KNOCK_EVERY: Duration = Duration::from_secs(2);
 /// A sweep reads from every node's log, so a larger fleet is swept less often, at the same cost.
 const SWEEP_TIME_PER_NODE: Duration = Duration::from_millis(300);
 
-/// A process tells a bucket from an old copy of it only while it uses it, and a leader seldom uses a log bucket.
-const TOUCH_LOG_BUCKETS_EVERY: Duration = Duration::from_secs(2);
-
 /// Returns when the leader should resign.
 pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: Vec<SealedLog>) {
     let config = &shared.config;
@@ -57,13 +58,13 @@ pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: V
     let _knocker = leadership.env.task(knock(leadership.clone(), shared.transport.clone()));
     let _restart_finder = leadership.env.task(find_restarted(leadership.clone(), shared.transport.clone()));
     let _marker = leadership.env.task(mark_progress(leadership.clone()));
-    let _toucher = leadership.env.task(touch_log_buckets(leadership.clone()));
+    let _anchorer = leadership.env.task(keep_anchored(leadership.clone()));
     let _voucher = leadership.env.task(vouching::run(leadership.clone()));
     let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, sealed));
     let _sweeper =
         leadership.env.task(sweep_forever(leadership.clone(), shared.transport.clone(), config.sweep_every));
     let _stamper = leadership.env.task(stamp_format(leadership.clone(), config.reads));
-    let mut settlings = std::collections::BTreeMap::new();
+    let mut settlings = BTreeMap::new();
     let mut running = FuturesUnordered::new();
     loop {
         let (effects, slot) = leadership.decide(|leader, now| {
@@ -128,8 +129,9 @@ async fn watch_hand_overs(leadership: Arc<Leadership>, transport: Arc<dyn Transp
         let kept = Pinger::keep(pinger.take(), &leadership.env, &transport, witnesses.collect());
         // The first answer may have to wait for a connection to another region.
         let Reading { silence, has_answered } = pinger.insert(kept).read();
-        core.wants_successor = has_answered && silence >= patience;
-        if core.wants_successor {
+        let wanted_one = std::mem::replace(&mut core.wants_successor, has_answered && silence >= patience);
+        // Only once, since the successor's seal must overtake this log.
+        if core.wants_successor && !wanted_one {
             leadership.wanted.notify_one();
         }
     }
@@ -292,15 +294,19 @@ async fn delete_below(
     Ok(())
 }
 
-/// Keeps this leader from sealing a log in a copy of its bucket.
-async fn touch_log_buckets(leadership: Arc<Leadership>) {
-    let (env, buckets) = (&leadership.env, &leadership.buckets);
+/// Puts anchors in the control bucket, and in each that a node logs to.
+async fn keep_anchored(leadership: Arc<Leadership>) {
+    let (env, mut tasks) = (&leadership.env, BTreeMap::new());
     loop {
         let map = leadership.core.lock().leader.state().map.clone();
-        let urls = BTreeSet::from_iter(map.nodes.values().filter_map(|node| node.log_bucket.as_ref()));
-        let touch = async |url| test_write(env, &buckets.open(url).ok()?).await.ok();
-        let touches = env.timeout(LONG_POLL, join_all(urls.into_iter().map(touch)));
-        _ = futures::join!(touches, env.sleep(TOUCH_LOG_BUCKETS_EVERY));
+        let urls = BTreeSet::from_iter(map.nodes.values().map(|node| &node.log_bucket).chain([&None]));
+        tasks.retain(|url, _| urls.contains(url));
+        for url in urls {
+            let Ok(bucket) = leadership.buckets.named(url.as_ref()) else { continue };
+            let keep = || env.task(bucket.keep_anchored(env.clone(), LEADERS_ANCHOR_AGE));
+            tasks.entry(url.clone()).or_insert_with(keep);
+        }
+        env.sleep(LEADERS_ANCHOR_AGE).await;
     }
 }
 

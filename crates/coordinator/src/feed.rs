@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use leasehold_bucket::Anchors;
 use leasehold_control::{state::StateVersion, wire::Reply};
 
 /// Batches from before the snapshot are kept up to this size, to spare a lagging node the snapshot.
@@ -36,13 +37,14 @@ impl Feed {
     }
 
     /// What brings a node from `have` up to date.
-    pub fn since(&self, have: Option<StateVersion>) -> Reply {
+    pub fn since(&self, have: Option<StateVersion>, anchors: Option<Anchors>) -> Reply {
         let position = |version| self.batches.binary_search_by_key(&version, |(after, _)| *after);
         let (snapshot, first) = match have.map(position) {
             Some(Ok(first)) => (None, first),
             _ => (Some(self.snapshot.1.clone()), position(self.snapshot.0).unwrap_or(self.batches.len())),
         };
         Reply::Changes {
+            anchors,
             snapshot,
             batches: self.batches.range(first..).map(|(_, batch)| batch.clone()).collect(),
         }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use leasehold_bucket::{Buckets, persist};
+use leasehold_bucket::{Anchors, Buckets, persist};
 use leasehold_control::{
     state::{State, StateVersion},
     term::{Claim, Term},
@@ -70,15 +70,16 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
     // With this flaw, a standby that lost the claim leads too, from a log of its own.
     let log_term = if flaw("two-leaders") && !is_winner(shared, claim).await { Term(claim.id) } else { term };
     let writer = log_of(env, bucket, log_term).writer(WINDOW);
-    let Recovered { state, resignations, silences, quorum, rivals, lengths, feed, sealed } = tokio::select! {
+    let Recovered { state, resignations, silences, quorum, rivals, lengths, feed, sealed, anchors } = tokio::select! {
         biased;
         Deposed = show_life(env, &writer) => return,
         () = until(&shared.stopping, |stopping| *stopping) => return,
-        recovered = prepare(shared, term) => match recovered {
+        recovered = prepare(shared, term, sighting.map(|seen| seen.slot)) => match recovered {
             Some(recovered) => recovered,
             None => return,
         },
     };
+    shared.buckets.read_of(anchors);
     tracing::info!(term = term.0, version = state.version.0, nodes = state.map.nodes.len(), "leading");
     let base = Base { version: state.version, slot: writer.next_slot() };
     // A term that doesn't count may not have sealed the one before it, whose leader could then go on granting.
@@ -137,10 +138,10 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
 
 /// An unreadable state keeps the term for a while, in case the file is put back. Giving it up at
 /// once would have the coordinators use up a term a second.
-async fn prepare(shared: &Shared, term: Term) -> Option<Recovered> {
+async fn prepare(shared: &Shared, term: Term, seen: Option<Slot>) -> Option<Recovered> {
     let Shared { env, buckets, .. } = shared;
     for attempt in 0..120 {
-        match recover::take_over(env, buckets.control(), term).await {
+        match recover::take_over(env, buckets.control(), term, seen).await {
             Ok(mut recovered) => {
                 let snapshot = save_snapshot(env, buckets, term, &recovered.state).await;
                 recovered.feed.set_snapshot(recovered.state.version, snapshot);
@@ -220,6 +221,11 @@ impl Leadership {
         self.missed.borrow().is_some()
     }
 
+    /// What other processes know the buckets by. A cluster that has never had a tenant has nothing to lose.
+    pub fn anchors(&self, core: &Core) -> Option<Anchors> {
+        (core.leader.state().catalog_version > StateVersion::default()).then(|| self.buckets.newest_anchors())
+    }
+
     pub fn note_applied(&self) {
         let leader = &self.core.lock().leader;
         if leader.rivals().is_empty() {
@@ -246,6 +252,7 @@ impl Leadership {
         let (version, patience) = (core.leader.state().version, core.leader.short_patience());
         let (base, resignations) = (Some(core.base), core.leader.resignations());
         let silences = core.leader.silences(self.env.now());
+        let anchors = self.anchors(&core);
         let Core { leader, lengths, standbys, .. } = &mut *core;
         let quorum =
             leader.quorum(standbys.recent(self.env.now()).chain([self.claim.address.clone()]).collect());
@@ -261,6 +268,7 @@ impl Leadership {
             shared_lengths: lengths.shared.clone(),
             quorum: (!resigned).then_some(quorum),
             rivals: leader.rivals().to_vec(),
+            anchors,
             ..Entry::default()
         };
         if let Some(batch) = core.leader.take_batch() {

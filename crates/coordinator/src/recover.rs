@@ -11,7 +11,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, stream};
-use leasehold_bucket::Bucket;
+use leasehold_bucket::{Anchors, Bucket, ahead_of_looks};
 use leasehold_control::{
     Node,
     state::{Batch, Map, State, StateVersion},
@@ -60,13 +60,21 @@ pub(super) struct Recovered {
     pub quorum: Option<Quorum>,
     pub rivals: Vec<Rival>,
     pub lengths: Lengths,
+    pub anchors: Option<Anchors>,
     /// The last batches, for nodes that the last leader had yet to send them to.
     pub feed: Feed,
     pub sealed: Vec<SealedLog>,
 }
 
-pub(super) async fn take_over(env: &Env, bucket: &Bucket, term: Term) -> Result<Recovered, Unrecoverable> {
-    let (reached, recovered) = futures::join!(reached::read(env, bucket), seal_and_replay(env, bucket, term));
+/// `seen` is a recent slot of the term before.
+pub(super) async fn take_over(
+    env: &Env,
+    bucket: &Bucket,
+    term: Term,
+    seen: Option<Slot>,
+) -> Result<Recovered, Unrecoverable> {
+    let recovering = ahead_of_looks(|| seal_and_replay(env, bucket, term, seen));
+    let (reached, recovered) = futures::join!(reached::read(env, bucket), recovering);
     let recovered = recovered?;
     require_reached(recovered.state.version, reached).map(|()| recovered)
 }
@@ -80,10 +88,15 @@ fn require_reached(found: StateVersion, reached: StateVersion) -> Result<(), Unr
     })
 }
 
-async fn seal_and_replay(env: &Env, bucket: &Bucket, term: Term) -> Result<Recovered, Unrecoverable> {
+async fn seal_and_replay(
+    env: &Env,
+    bucket: &Bucket,
+    term: Term,
+    mut seen: Option<Slot>,
+) -> Result<Recovered, Unrecoverable> {
     let mut sealed = Vec::new();
     for earlier in (1..term.0).rev().map(Term) {
-        let log = log_of(env, bucket, earlier);
+        let log = log_of(env, bucket, earlier).seen_at(seen.take());
         let end = if flaw("unsealed-term") { log.current_end().await } else { log.seal().await.end() };
         sealed.push(log.sealed_at(end));
         if let Some(recovered) = replay(env, bucket, earlier, &log, end).await? {
@@ -135,7 +148,7 @@ async fn replay(
         read_snapshot(env, bucket, snapshot_keys(term, base.version)),
         entries.buffered(READS_AT_ONCE).collect::<Vec<_>>()
     );
-    let (mut state, Entry { version, resignations, silences, quorum, rivals, .. }, name) =
+    let (mut state, Entry { version, resignations, silences, quorum, rivals, anchors, .. }, name) =
         (state?, last.clone(), log.key(Slot(last_slot)));
     entries.push(Ok(Ok(last)));
     env.offload(move || {
@@ -178,6 +191,7 @@ async fn replay(
             quorum,
             rivals,
             lengths,
+            anchors,
             feed,
             sealed: Vec::new(),
         }))

@@ -13,7 +13,7 @@ use std::{
 use futures::future::try_join_all;
 use leasehold_control::{
     term::Term,
-    timing::{LEASE, RENEW_EVERY},
+    timing::{LEASE, OWN_ANCHOR_AGE, RENEW_EVERY},
     wire::{Reply, Request},
 };
 use leasehold_model::{Address, Incarnation, Slot, Tick, Transport, record::Record};
@@ -68,11 +68,16 @@ impl Standbys {
 
 /// Tells each leader, for as long as it leads, that this coordinator stands by.
 pub(super) async fn report(shared: &Shared) -> ! {
-    let Shared { env, transport, config, latest, .. } = shared;
+    let Shared { env, transport, config, latest, buckets, .. } = shared;
+    let _anchorer = env.task(buckets.control().clone().keep_anchored(env.clone(), OWN_ANCHOR_AGE));
     let refusal = async |leader: &Address, request: Request| {
         let answer = env.timeout(LEASE, transport.call(leader, request.encode())).await.ok()?.ok()?;
-        let Ok(Reply::Unreadable(cause)) = Reply::decode(&answer) else { return None };
-        Some(cause)
+        match Reply::decode(&answer).ok()? {
+            Reply::Unreadable(cause) => return Some(cause),
+            Reply::Anchors(anchors) => buckets.hear_of(anchors),
+            _ => {}
+        }
+        None
     };
     let mut refused_by = None;
     loop {

@@ -15,7 +15,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_bucket::Bucket;
+use leasehold_bucket::{Anchors, Bucket};
 use leasehold_control::{settlement::SharedLengths, state::StateVersion, term::Term};
 use leasehold_log::{Log, ReadError};
 use leasehold_model::{Env, Incarnation, Slot, record::Record};
@@ -59,6 +59,9 @@ pub(crate) struct Entry {
     pub quorum: Option<Quorum>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rivals: Vec<Rival>,
+    /// A successor that has just started knows the log buckets by these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub anchors: Option<Anchors>,
 }
 
 /// The state is this term's snapshot of `version`, and then the batches from `slot` on.

@@ -750,7 +750,7 @@ impl Transport for LaterRelease {
         }
         let mut snapshot = leasehold_control::state::State::default().encode().to_vec();
         snapshot[4] = u8::MAX;
-        Ok(Reply::Changes { snapshot: Some(snapshot.into()), batches: Vec::new() }.encode())
+        Ok(Reply::Changes { snapshot: Some(snapshot.into()), batches: Vec::new(), anchors: None }.encode())
     }
 
     async fn is_listening(&self, peer: &Address) -> bool {

@@ -121,6 +121,16 @@ async fn return_freed_memory() {
     }
 }
 
+/// The process keeps its id. Its children end with the threads that started them.
+async fn start_over_when_told() -> anyhow::Error {
+    use std::os::unix::process::CommandExt;
+    process::START_OVER.notified().await;
+    process::finish_logging("");
+    let start = |program| std::process::Command::new(program).args(std::env::args_os().skip(1)).exec();
+    anyhow::Error::new(std::env::current_exe().map_or_else(|failure| failure, start))
+        .context("cannot start over")
+}
+
 fn main() -> ExitCode {
     let outcome = config_file::parse::<Cli>().and_then(|cli| {
         if matches!(cli.command, Command::Node(_) | Command::Coordinator(_)) {
@@ -131,7 +141,12 @@ fn main() -> ExitCode {
             .thread_keep_alive(SPARE_THREAD)
             .build()?;
         runtime.spawn(return_freed_memory());
-        let outcome = runtime.block_on(run(cli.command));
+        let outcome = runtime.block_on(async {
+            tokio::select! {
+                outcome = run(cli.command) => outcome,
+                failure = start_over_when_told() => Err(failure),
+            }
+        });
         // A request to a store that is down must not keep the process from ending.
         runtime.shutdown_background();
         outcome

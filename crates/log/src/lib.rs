@@ -44,12 +44,19 @@ pub struct Log {
     bucket: Bucket,
     prefix: std::sync::Arc<str>,
     reported: Slot,
+    seen: Option<Slot>,
 }
 
 impl Log {
     /// The slots are the files in the folder `prefix`, such as `logs/7f3a`.
     pub fn new(env: Env, bucket: Bucket, prefix: &str) -> Self {
-        Self { env, bucket, prefix: format!("{}/", prefix.trim_end_matches('/')).into(), reported: Slot(0) }
+        Self {
+            env,
+            bucket,
+            prefix: format!("{}/", prefix.trim_end_matches('/')).into(),
+            reported: Slot(0),
+            seen: None,
+        }
     }
 
     /// This log, whose writer has said that the slots below `saved` are saved. It is never taken to
@@ -57,6 +64,12 @@ impl Log {
     #[must_use]
     pub fn reaching(self, saved: Slot) -> Self {
         Self { reported: if flaw("report-ignored") { Slot(0) } else { saved }, ..self }
+    }
+
+    /// This log, in which a segment has lately been seen at `slot`. That only shortens the search for its end.
+    #[must_use]
+    pub fn seen_at(self, slot: Option<Slot>) -> Self {
+        Self { seen: slot, ..self }
     }
 
     pub fn key(&self, slot: Slot) -> String {

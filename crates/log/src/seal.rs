@@ -12,7 +12,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
-use leasehold_bucket::{Backoff, BucketError, Hint};
+use leasehold_bucket::{Backoff, BucketError, Hint, ahead_of_looks};
 use leasehold_model::{Slot, flaw};
 
 use crate::{
@@ -50,6 +50,11 @@ pub struct SealedLog {
 impl Log {
     /// Seals the log. Any number of sealers, at any time, find the same end.
     pub async fn seal(&self) -> SealedLog {
+        // A seal does no harm in any slot of a log that is being sealed.
+        self.sealed_at(ahead_of_looks(|| self.seal_end()).await)
+    }
+
+    async fn seal_end(&self) -> Slot {
         let ((), last) = futures::join!(self.put_mark(SEALED), self.guess_last());
         let mut floor = last.saved_through.max(self.reported);
         // The guess is nearly always right, so both steps are first taken together.
@@ -60,7 +65,7 @@ impl Log {
             end = self.seal_first_free(floor).await;
             floor = self.saved_beyond(end).await;
         }
-        self.sealed_at(end)
+        end
     }
 
     /// This log, whose end an earlier [`Self::seal`] found and a saved record holds.
@@ -103,6 +108,7 @@ impl Log {
     /// store that ignores the condition has no confirmed segment replaced.
     async fn claim(&self, slot: Slot) -> SlotContent {
         let (key, seal, mut backoff) = (self.key(slot), Entry::Seal.encode(slot), Backoff::default());
+        let mut is_first_try = true;
         loop {
             if let Some(content) = Hint::NotFound.of(self.content(slot)).await {
                 return content;
@@ -112,7 +118,9 @@ impl Log {
             {
                 return SlotContent::Seal;
             }
-            backoff.wait(&self.env).await;
+            if !std::mem::take(&mut is_first_try) {
+                backoff.wait(&self.env).await;
+            }
         }
     }
 }

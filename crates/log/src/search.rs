@@ -108,6 +108,13 @@ impl Log {
         if flaw("trusts-listing") {
             return self.last_listed().await;
         }
+        if let Some(Slot(seen)) = self.seen {
+            let end = seen + LISTED_AT_ONCE as u64;
+            match Hint::NotFound.of(self.last_among((seen..=end).map(Slot))).await {
+                Some(last) if last.slot.0 < end => return last,
+                _ => {}
+            }
+        }
         let reported = Found { slot: Slot(self.reported.0.saturating_sub(1)), saved_through: self.reported };
         let listed = async { if self.has_signposts().await { reported } else { self.last_listed().await } };
         let (listed, found) = futures::join!(listed, Hint::NotFound.of(self.search(reported)));

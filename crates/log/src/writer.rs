@@ -5,6 +5,7 @@
 //! else's. An outage therefore leaves no gap.
 
 mod pace;
+mod sight;
 
 use std::{
     collections::VecDeque,
@@ -15,15 +16,18 @@ use std::{
 use bytes::Bytes;
 use futures::{
     FutureExt, StreamExt,
-    future::try_join_all,
+    future::{BoxFuture, try_join_all},
     stream::{self, FuturesUnordered},
 };
-use leasehold_bucket::{BYTES_PER_SECOND, Backoff, BucketError, on_answer};
+use leasehold_bucket::{BYTES_PER_SECOND, Backoff, BucketError, on_answer, with_proof};
 use leasehold_model::{Slot, Tick, flaw};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-use self::pace::Pace;
+use self::{
+    pace::Pace,
+    sight::{Landmark, Sight},
+};
 use crate::{
     Entry, Log, first_answer,
     search::{SIGNPOST, SIGNPOSTS, signposts_between, trimmed_between},
@@ -72,6 +76,14 @@ struct Sent {
     first_sent: Tick,
     /// When it last landed or was read back. The wait for the look that follows is a new one.
     answered_at: Option<Tick>,
+    /// When the attempt that saved it was answered.
+    landed_at: Tick,
+    /// It waits only for its look.
+    has_landed: bool,
+    bytes: usize,
+    puts: u32,
+    /// A listing has shown it, so it waits for no look.
+    is_seen: bool,
     saved_through: Slot,
     outcome: Outcome,
     /// `None` once the store has taken its bytes and refused them. To send it is then no sign that it will be saved.
@@ -89,9 +101,12 @@ struct State {
     /// `None` until the log is marked as one with signposts.
     trimmed: Option<Slot>,
     pace: Pace,
+    sight: Sight,
     crawling_since: Option<Tick>,
     moved_at: Tick,
     last_saved: Tick,
+    /// For each of the last slots to be saved, newest first, a time by which it and all before it had landed.
+    landings: VecDeque<Tick>,
     is_abandoned: bool,
 }
 
@@ -117,6 +132,13 @@ impl State {
             .any(|later| later.outcome == Outcome::Ours && later.first_sent >= still_since + HEDGE_AFTER)
     }
 
+    /// Slots that wait only for their looks don't count, up to another window of them.
+    fn is_hindered(&self, window: usize) -> bool {
+        let landed = self.sent.iter().take_while(|sent| sent.has_landed).count();
+        self.sent.get(landed).is_some_and(|oldest| oldest.outcome == Outcome::Failing)
+            || self.sent.len() >= (window + landed.min(window)).min(MAX_WINDOW)
+    }
+
     fn sent_mut(&mut self, slot: Slot) -> Option<&mut Sent> {
         self.sent.get_mut(slot.0.checked_sub(self.saved_through.0)? as usize)
     }
@@ -127,6 +149,8 @@ struct Shared {
     window: usize,
     state: Mutex<State>,
     progress: watch::Sender<Progress>,
+    /// A slot has landed, or has an outcome.
+    news: Notify,
 }
 
 /// A log's one writer. Puts stop being sent again once every clone is dropped.
@@ -141,7 +165,13 @@ impl Log {
     pub fn writer(&self, window: usize) -> LogWriter {
         assert!((1..=MAX_WINDOW).contains(&window));
         let progress = watch::Sender::default();
-        LogWriter(Arc::new(Shared { log: self.clone(), window, state: Mutex::default(), progress }))
+        LogWriter(Arc::new(Shared {
+            log: self.clone(),
+            window,
+            state: Mutex::default(),
+            progress,
+            news: Notify::new(),
+        }))
     }
 }
 
@@ -184,8 +214,16 @@ impl LogWriter {
     /// Like [`Self::room`], and also waits while the oldest slot is failing. A later one could not be
     /// confirmed before it, and would only compete with it for a store that is short of capacity.
     pub async fn unhindered(&self) -> Result<(), Deposed> {
-        drop(self.progress().wait_for(|now| now.failing_since.is_none()).await);
-        self.room().await
+        loop {
+            let news = self.0.news.notified();
+            if self.0.progress.borrow().deposed {
+                return Err(Deposed);
+            }
+            if !self.0.state.lock().is_hindered(self.0.window) {
+                return Ok(());
+            }
+            news.await;
+        }
     }
 
     /// The least time that should pass between appends. It grows as the store slows or refuses puts.
@@ -210,6 +248,12 @@ impl LogWriter {
         self.0.state.lock().pace.median()
     }
 
+    /// If `slot` has lately been saved, a time by which the right store had it and every slot before it.
+    pub fn landed_by(&self, slot: Slot) -> Option<Tick> {
+        let state = self.0.state.lock();
+        state.landings.get(state.saved_through.0.checked_sub(slot.next().0)? as usize).copied()
+    }
+
     /// Waits until `slot` and every slot before it are saved.
     pub async fn saved(&self, slot: Slot) -> Result<(), Deposed> {
         let mut progress = self.progress();
@@ -231,6 +275,11 @@ impl LogWriter {
         state.sent.push_back(Sent {
             first_sent: at,
             answered_at: None,
+            landed_at: at,
+            has_landed: false,
+            bytes: 0,
+            puts: 0,
+            is_seen: false,
             saved_through,
             outcome: Outcome::Pending,
             movement: None,
@@ -286,16 +335,26 @@ impl Shared {
         Some(until)
     }
 
-    fn note_answer(&self, slot: Slot) {
+    /// Returns whether it is the slot's first.
+    fn note_put(&self, slot: Slot, bytes: usize) -> bool {
         let mut state = self.state.lock();
-        let Some(sent) = state.sent_mut(slot) else { return };
-        sent.answered_at = Some(self.log.env.now());
+        let Some(sent) = state.sent_mut(slot) else { return false };
+        (sent.bytes, sent.puts) = (bytes, sent.puts.saturating_add(1));
+        sent.puts == 1
+    }
+
+    fn note_answer(&self, slot: Slot) -> Option<Tick> {
+        let mut state = self.state.lock();
+        let sent = state.sent_mut(slot)?;
+        (sent.answered_at, sent.has_landed) = (Some(self.log.env.now()), true);
         let is_failing = sent.outcome == Outcome::Failing;
         drop(state);
+        self.news.notify_waiters();
         // Only this slot's own task changes its outcome, and that is the caller.
         if is_failing {
             self.record(slot, Outcome::Failing);
         }
+        Some(self.log.env.now())
     }
 
     fn record(&self, slot: Slot, outcome: Outcome) {
@@ -306,6 +365,13 @@ impl Shared {
         let moved_at = state.moved_at() + state.patience(HEDGE_AFTER).saturating_sub(HEDGE_AFTER);
         if outcome == Outcome::Ours {
             state.pace.saved();
+            if let Sent { puts: 1, first_sent, answered_at, bytes, is_seen, .. } = state.sent[index as usize]
+            {
+                state.sight.landmark = Some(Landmark { slot, bytes, sent: first_sent });
+                if let Some(answered_at) = answered_at.filter(|_| !is_seen) {
+                    state.sight.looked(self.log.env.now() - answered_at);
+                }
+            }
         }
         if outcome == Outcome::Ours && flaw("confirm-out-of-order") {
             state.sent.iter_mut().take(index as usize).for_each(|sent| sent.outcome = Outcome::Ours);
@@ -314,6 +380,9 @@ impl Shared {
             state.saved_through = state.saved_through.next();
             state.trimmable = saved.saved_through;
             state.last_saved = self.log.env.now();
+            let landing = state.landings.front().map_or(saved.landed_at, |last| saved.landed_at.max(*last));
+            state.landings.push_front(landing);
+            state.landings.truncate(MAX_WINDOW);
             if state.last_saved - saved.first_sent < SLOW_SLOT {
                 state.crawling_since = None;
             }
@@ -327,6 +396,7 @@ impl Shared {
                 .map(|sent| sent.answered_at.unwrap_or(sent.first_sent).max(moved_at)),
         };
         self.progress.send_if_modified(|before| std::mem::replace(before, now) != now);
+        self.news.notify_waiters();
     }
 }
 
@@ -338,13 +408,21 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     let movement = leasehold_bucket::Progress::new(env);
     writer.upgrade()?.state.lock().sent_mut(slot)?.movement = Some(movement.clone());
     let send = || {
+        let is_first = writer.upgrade().is_some_and(|shared| shared.note_put(slot, bytes.len()));
+        let proof = is_first.then(|| sight::watch_for(&writer, slot, bytes.len())).flatten();
         movement.watch(async {
             let (began, own) = (env.now(), leasehold_bucket::Progress::new(env));
-            let told = writer.clone();
-            let tell = move || told.upgrade().into_iter().for_each(|shared| shared.note_answer(slot));
-            let answer = own.watch(on_answer(tell, attempt(&log, &key, &bytes))).await;
+            let (told, answered_at) = (writer.clone(), Arc::new(Mutex::new(None)));
+            let noted = answered_at.clone();
+            let tell = move || *noted.lock() = told.upgrade().and_then(|shared| shared.note_answer(slot));
+            let attempt = attempt(&log, &key, &bytes, proof.map(FutureExt::boxed));
+            let answer = own.watch(on_answer(tell, attempt)).await;
             if let Some(shared) = writer.upgrade() {
                 let mut state = shared.state.lock();
+                if let Some(sent) = state.sent_mut(slot).filter(|sent| sent.outcome != Outcome::Ours) {
+                    (sent.has_landed, sent.landed_at) =
+                        (answer.is_ok(), answered_at.lock().unwrap_or(env.now()));
+                }
                 if answer.is_ok() {
                     state.pace.answered((env.now() - began).saturating_sub(transfer));
                 } else if own.moved_at() != Tick::default() {
@@ -419,11 +497,16 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     env.timeout(patience, attempts.count()).await.ok().map(drop)
 }
 
-async fn attempt(log: &Log, key: &str, bytes: &Bytes) -> Result<Outcome, BucketError> {
+async fn attempt(
+    log: &Log,
+    key: &str,
+    bytes: &Bytes,
+    proof: Option<BoxFuture<'static, bool>>,
+) -> Result<Outcome, BucketError> {
     if flaw("plain-puts") {
         return log.bucket.put(key, bytes.clone()).await.map(|()| Outcome::Ours);
     }
-    match log.bucket.create(key, bytes.clone()).await {
+    match with_proof(proof, log.bucket.create(key, bytes.clone())).await {
         Ok(()) => Ok(Outcome::Ours),
         Err(BucketError::Exists) if flaw("412-as-success") => Ok(Outcome::Ours),
         Err(BucketError::Exists) => {

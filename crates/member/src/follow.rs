@@ -46,7 +46,9 @@ pub(super) async fn run(shared: Arc<Shared>) {
             _ = in_touch.changed() => continue,
         };
         match reply {
-            Ok(Reply::Changes { snapshot, batches }) => {
+            Ok(Reply::Changes { snapshot, batches, anchors }) => {
+                // First, so that no shard that these changes bring is served from an old copy.
+                shared.buckets.hear_of(anchors);
                 (failures, backoff) = (0, BACKOFF);
                 let before = state.take();
                 let next = match snapshot {
@@ -124,6 +126,8 @@ fn publish(shared: &Shared, state: &State) {
     }
     // The catalog goes first: storage erases inherited objects whose namespace it doesn't show.
     if state.catalog_version > applied {
+        // There is something to lose, though a leader of 0.3.0 doesn't say so.
+        shared.buckets.hear_of(Some(Default::default()));
         *shared.catalog_version.lock() = state.catalog_version;
         shared.catalog.send_replace(Arc::new(state.catalog.clone()));
     }

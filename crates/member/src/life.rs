@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use leasehold_bucket::{Backoff, Bucket, persist};
 use leasehold_control::{
     LEASE, Node, Standing, test_write,
-    timing::{HEARTBEAT, LONG_POLL, RENEW_EVERY},
+    timing::{HEARTBEAT, LONG_POLL, OWN_ANCHOR_AGE, RENEW_EVERY},
     watch::{until, update},
     wire::{Intent, Reply, Request},
 };
@@ -24,6 +24,10 @@ pub(super) async fn run(shared: Arc<Shared>, workload: Box<dyn Workload>) {
         Ok(bucket) => bucket,
         Err(cause) => return tracing::error!(%cause, "can't open the log bucket, so this node won't join"),
     };
+    let keep =
+        |bucket: &Bucket| shared.env.task(bucket.clone().keep_anchored(shared.env.clone(), OWN_ANCHOR_AGE));
+    let _anchorers =
+        (keep(&bucket), shared.config.log_bucket.as_ref().map(|_| keep(shared.buckets.control())));
     let mut erasing = VecDeque::new();
     while *shared.wish.borrow() == Intent::Serve {
         if let Some(ended) = live(&shared, &bucket, &*workload).await {

@@ -106,6 +106,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
                 Reply::Done => break,
                 Reply::Granted(grant) => {
                     link.answered();
+                    shared.buckets.hear_of(grant.anchors);
                     if !surrendered {
                         storage.extend_lease(until);
                         shared.awaited.send_modify(|it| it.extend(env.lease_now(), grant.catalog, until));

@@ -168,13 +168,12 @@ impl Cluster {
         let env = Env::new(machine.clone());
         let mut buckets = self.stores.iter().enumerate().map(|(region, store)| {
             let (sim, network, store) = (self.sim.clone(), self.network.clone(), store.clone());
-            let bucket =
-                Bucket::new(self.bucket_url(region), Arc::new(StoreClient { sim, network, store, process }));
-            enter_by(&env, &bucket, IDENTITY.into(), Some(&address(process)))
+            Bucket::new(self.bucket_url(region), Arc::new(StoreClient { sim, network, store, process }))
         });
-        let control = Buckets::new(buckets.next().expect("there is a region"));
+        let control =
+            Buckets::new(enter_by(&env, &buckets.next().expect("there is a region"), IDENTITY.into()));
         tracing::info!(?side, seat, process = process.0, "starting");
-        (process, machine, buckets.fold(control, Buckets::with))
+        (process, machine, buckets.fold(control, |all, bucket| all.with_entered(bucket, IDENTITY.into())))
     }
 
     pub fn start_coordinator(self: &Arc<Self>, seat: usize) {

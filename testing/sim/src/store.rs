@@ -241,6 +241,14 @@ impl Store for StoreClient {
         self.request(Some(Step::List), prefix, list).await
     }
 
+    async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
+        let (names, Self { sim, store, .. }) = ((prefix.to_owned(), after.to_owned()), self.clone());
+        let glance = move |files: &MemoryStore| {
+            Ok(store.lies.lock().censor(at_once(files.glance(&names.0, &names.1))?, sim.now()))
+        };
+        self.request(None, prefix, glance).await
+    }
+
     /// A batch of deletes is not atomic: its two halves go their own ways.
     async fn delete(&self, mut keys: Vec<String>) -> Result<(), BucketError> {
         let later = keys.split_off(self.sim.dice.within(0..keys.len() as u64) as usize);

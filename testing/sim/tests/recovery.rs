@@ -196,14 +196,13 @@ async fn lose_the_leader_in_a_hand_over(it: Arc<Scene>, cut_from: Option<Side>, 
     futures::join!(it.cluster.terminate(it.owner), fault);
 }
 
-/// An open bug, even on Amazon, in under 1 run of 100. Any change redraws the simulation, so this searches for such a run.
+/// An open bug, in under 1 run of 100. Any change redraws the simulation, so this searches for such a run.
 #[test]
 #[should_panic(expected = "stalled for just over a second")]
 fn expected_failure_a_hand_over_that_loses_its_leader_stalls_nothing_for_a_second_on_any_seed() {
     for seed in 0..3000 {
         let run = async move |sim: Sim| {
-            let shape = Shape { objects: 6, is_on_amazon: true, ..Shape::default() };
-            let cluster = Cluster::start(sim.clone(), shape).await;
+            let cluster = Cluster::start(sim.clone(), Shape { objects: 6, ..Shape::default() }).await;
             sim.sleep(Duration::from_millis(3000 + 130 * (seed % SEEDS))).await;
             let clients = Clients::start(&cluster, 200, 800);
             sim.sleep(seconds(1.0)).await;
@@ -219,30 +218,13 @@ fn expected_failure_a_hand_over_that_loses_its_leader_stalls_nothing_for_a_secon
     }
 }
 
-/// The longest stall, however the leader is lost. No call fails, and no stall is over `limit`.
-fn lose_the_leader_in_hand_overs(shape: Shape, limit: f32) -> Duration {
-    let stalls = [None, Some(Side::Everything), Some(Side::Nodes), Some(Side::Stores)].map(|cut_from| {
+#[test]
+fn losing_the_leader_in_the_middle_of_a_hand_over_stalls_nothing_for_a_second() {
+    for cut_from in [None, Some(Side::Everything), Some(Side::Nodes), Some(Side::Stores)] {
         let lose = move |it| lose_the_leader_in_a_hand_over(it, cut_from, 220..480);
-        let worst = play(&format!("leader lost in a hand-over, cut from {cut_from:?}"), shape.clone(), lose);
-        assert_eq!(worst.is_within(limit, 1).failures, 0);
-        worst.stall
-    });
-    stalls.into_iter().max().unwrap()
-}
-
-/// An open bug. About twenty requests follow each other, and each is followed by a look for the anchor.
-#[test]
-#[should_panic(expected = "it stalled for over a second")]
-fn expected_failure_losing_the_leader_in_the_middle_of_a_hand_over_stalls_nothing_for_a_second() {
-    let stall = lose_the_leader_in_hand_overs(Shape::default(), 1.5);
-    assert!(stall <= seconds(1.0), "it stalled for over a second: {stall:?}");
-}
-
-#[test]
-fn on_amazon_or_a_near_store_losing_the_leader_in_a_hand_over_stalls_nothing_for_a_second() {
-    let near = Shape { weather: Weather { latency_ms: 7..13, mishaps: 0 }, ..Shape::default() };
-    for shape in [Shape { is_on_amazon: true, ..Shape::default() }, near] {
-        lose_the_leader_in_hand_overs(shape, 1.0);
+        let worst =
+            play(&format!("leader lost in a hand-over, cut from {cut_from:?}"), Shape::default(), lose);
+        assert_eq!(worst.is_within(1.0, 1).failures, 0);
     }
 }
 
@@ -263,28 +245,16 @@ fn a_store_outage_deposes_nobody() {
         };
         play(&format!("store down for {time} s"), Shape::default(), outage).is_within(time + 5.0, 0);
     }
-    weather_a_storm(Shape::default(), || Weather { latency_ms: 15..25, mishaps: 40 }).is_within(15.0, 0);
-    weather_a_storm(Shape::default(), || Weather { latency_ms: 500..2000, mishaps: 0 }).is_within(15.0, 0);
-    weather_a_storm(Shape { is_on_amazon: true, ..Shape::default() }, VERY_SLOW).is_within(15.0, 0);
-}
-
-const VERY_SLOW: fn() -> Weather = || Weather { latency_ms: 1000..4000, mishaps: 0 };
-
-fn weather_a_storm(shape: Shape, weather: fn() -> Weather) -> Worst {
-    let storm = move |it: Arc<Scene>| async move {
-        it.cluster.set_weather(&weather());
-        it.wait(40.0).await;
-        it.cluster.set_weather(&it.cluster.shape.weather);
-    };
-    play(&format!("{:?}", weather()), shape, storm)
-}
-
-/// An open bug. Each put is followed by a look for the anchor, so the store's slowness counts double.
-#[test]
-#[should_panic(expected = "it stalled for over 15 s")]
-fn expected_failure_a_very_slow_store_stalls_nothing_for_fifteen_seconds() {
-    let worst = weather_a_storm(Shape::default(), VERY_SLOW);
-    assert!(worst.is_within(35.0, 0).stall <= seconds(15.0), "it stalled for over 15 s: {worst:?}");
+    for weather in
+        [|| Weather { latency_ms: 1000..4000, mishaps: 0 }, || Weather { latency_ms: 15..25, mishaps: 40 }]
+    {
+        let storm = move |it: Arc<Scene>| async move {
+            it.cluster.set_weather(&weather());
+            it.wait(40.0).await;
+            it.cluster.set_weather(&it.cluster.shape.weather);
+        };
+        play(&format!("{:?}", weather()), Shape::default(), storm).is_within(15.0, 0);
+    }
 }
 
 #[test]

@@ -11,8 +11,7 @@
 //! Nor will that look alone, since the right store may come back between a put and its look. So the looks before the
 //! request count too, and all must be of one *stretch*, in which the anchor was neither missed nor long unseen.
 //!
-//! The first anchor is the file that told whose the bucket is. A process puts new ones for as long as it uses the
-//! bucket, so that a copy which lacks what it wrote or read lacks its anchor too.
+//! The first anchor is the file that told whose the bucket is. Every copy has that, so [newer ones](super::series) follow.
 //!
 //! Amazon's own addresses lead to one bucket for good. That can be emptied, but nothing else stands in for it and goes
 //! again. There a recent look is enough, and the first anchor stays.
@@ -28,9 +27,14 @@ use bytes::Bytes;
 use leasehold_model::{Env, Tick, flaw};
 use parking_lot::Mutex;
 
+use super::{
+    Entrance, Hint,
+    manner::{HINT, LOOKS_OWED, ON_ANSWER, is_proven},
+    series::{Anchor, BucketId, Knowledge, Known},
+};
 use crate::{
     Bucket, BucketError, BucketUrl, Listed, Store, first_answer,
-    s3::{hang_up, on_one_connection},
+    s3::{hang_up, on_one_connection, on_this_connection},
     store::measured,
 };
 
@@ -38,65 +42,36 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Time for a look to be lost or slow. After that, a wrong store may have come and gone.
 const LONGEST_UNSEEN: Duration = Duration::from_secs(5);
-/// How long after a request the next anchor is put. A copy that is older than this is told from the store.
-const NEW_ANCHOR_AFTER: Duration = Duration::from_secs(5);
 /// One miss puts the requests that are under way in doubt. It takes this many to stop new ones.
 const MISSES_IN_A_ROW: u32 = 3;
 /// How much of a file is read to see that it is there. It covers a slot's header, which has the checksum of the rest.
 const SAMPLE_BYTES: usize = 1024;
 
-/// Answers from which a caller concludes nothing that must be true. A recent look is enough for those.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Hint {
-    NotFound,
-    AnyAnswer,
-}
-
-tokio::task_local! {
-    static HINT: Hint;
-    static ON_ANSWER: Box<dyn Fn() + Send + Sync>;
-}
-
-/// Calls `tell` when some store has carried out a request, before it is known which store that was.
-pub fn on_answer<F: Future>(
-    tell: impl Fn() + Send + Sync + 'static,
-    request: F,
-) -> impl Future<Output = F::Output> {
-    ON_ANSWER.scope(Box::new(tell), request)
-}
-
-impl Hint {
-    /// Spares such answers to `requests` a look of their own. An outer caller may spare more.
-    pub fn of<F: Future>(self, requests: F) -> impl Future<Output = F::Output> {
-        HINT.scope(HINT.try_get().map_or(self, |outer| self.max(outer)), requests)
-    }
-}
-
-#[derive(Clone)]
-pub(super) struct Anchor {
-    pub key: String,
+/// The file that says whose a bucket is.
+pub(super) struct FirstAnchor {
+    pub key: &'static str,
     pub content: Bytes,
 }
 
 struct State {
-    anchor: Anchor,
     stretch: u64,
     seen_at: Tick,
     last_look: Tick,
-    is_missing: bool,
+    /// The key of the anchor that is missing.
+    missing: Option<String>,
     /// A request has failed since the anchor was seen, as they do while a store is replaced.
     has_failed: bool,
-    is_anchor_due: bool,
-    /// The process's folder has no anchor but the current one.
-    is_tidy: bool,
+    /// The last that this process has put, if its series can go on.
+    own: Option<Anchor>,
 }
 
 pub(super) struct Anchored {
     env: Env,
     url: BucketUrl,
     store: Arc<dyn Store>,
-    /// Where its own anchors go. A command that runs briefly keeps the first.
-    folder: Option<String>,
+    id: BucketId,
+    first: FirstAnchor,
+    knowledge: Arc<Knowledge>,
     is_irreplaceable: bool,
     state: Mutex<State>,
     this: Weak<Self>,
@@ -116,67 +91,104 @@ impl<T> Heard<T> {
 
 impl Anchored {
     /// The anchor has just been read from the bucket.
-    pub fn new(env: &Env, bucket: Bucket, anchor: Anchor, folder: Option<String>) -> Arc<Self> {
-        let (now, url, store) = (env.now(), bucket.url().clone(), bucket.into_store());
-        let is_irreplaceable = url.is_on_amazon() || flaw("look-after-failure");
-        let folder = folder.filter(|_| !is_irreplaceable && !flaw("anchor-stays"));
-        let (is_missing, has_failed, is_anchor_due, is_tidy) = Default::default();
-        let state = State {
-            anchor,
-            stretch: 0,
-            seen_at: now,
-            last_look: now,
-            is_missing,
-            has_failed,
-            is_anchor_due,
-            is_tidy,
-        };
+    pub fn new(entrance: &Entrance, bucket: Bucket, id: BucketId, first: FirstAnchor) -> Arc<Self> {
+        let (now, url, store) = (entrance.env.now(), bucket.url().clone(), bucket.into_store());
+        let state =
+            State { stretch: 0, seen_at: now, last_look: now, missing: None, has_failed: false, own: None };
         Arc::new_cyclic(|this| Self {
-            env: env.clone(),
+            env: entrance.env.clone(),
+            is_irreplaceable: url.is_on_amazon() || flaw("look-after-failure"),
             url,
             store,
-            folder,
-            is_irreplaceable,
+            id,
+            first,
+            knowledge: entrance.knowledge.clone(),
             state: state.into(),
             this: this.clone(),
         })
     }
 
     pub fn is_missing(&self) -> bool {
-        self.state.lock().is_missing
+        self.state.lock().missing.is_some()
+    }
+
+    fn known<T>(&self, edit: impl FnOnce(&mut Known) -> T) -> Option<T> {
+        self.knowledge.of(self.id, self.env.now(), edit)
     }
 
     fn unsure(&self) -> BucketError {
-        let state = self.state.lock();
-        BucketError::Unavailable(match state.is_missing {
-            true => format!(
-                "{} is not the bucket that this process was using: its `{}` is gone or has changed",
-                self.url, state.anchor.key
-            ),
-            false => format!("it is not certain that the answer came from {}", self.url),
+        let url = &self.url;
+        BucketError::Unavailable(match &self.state.lock().missing {
+            Some(key) => {
+                format!(
+                    "{url} is not the bucket that this process was using: its `{key}` is gone or has changed"
+                )
+            }
+            None => format!("it is not certain that the answer came from {url}"),
         })
+    }
+
+    async fn read(&self, key: &str) -> Result<Option<Bytes>, BucketError> {
+        match measured("look", self.store.get(key, None)).await {
+            Err(outage @ BucketError::Unavailable(_)) => Err(outage),
+            answer => Ok(answer.ok()),
+        }
+    }
+
+    async fn lead_of(&self, anchor: Anchor) -> Result<Option<u64>, BucketError> {
+        Ok(self.read(&anchor.key()).await?.and_then(|file| anchor.lead_of(&file)))
+    }
+
+    /// Its key, if the store lacks it. `None` stands for the first. Only the newest must show the bucket's age.
+    async fn lack_of(&self, anchor: Option<Anchor>, is_newest: bool) -> Result<Option<String>, BucketError> {
+        let Some(anchor) = anchor else {
+            let FirstAnchor { key, content } = &self.first;
+            return Ok((self.read(key).await?.as_ref() != Some(content)).then(|| key.to_string()));
+        };
+        Ok(match self.lead_of(anchor).await? {
+            None => Some(anchor.key()),
+            // That may be the one put of its series that went astray.
+            Some(1..) if is_newest => {
+                self.lead_of(anchor.next()).await?.is_none().then(|| anchor.next().key())
+            }
+            Some(_) => None,
+        })
+    }
+
+    /// The key of an anchor that the store should have, and doesn't.
+    async fn lack(&self) -> Result<Option<String>, BucketError> {
+        let Known { seen, unseen, .. } = self.known(|known| *known).unwrap_or_default();
+        if unseen.is_none() {
+            return self.lack_of(seen, true).await;
+        }
+        let (new, old) =
+            futures::join!(self.lack_of(unseen, true), on_one_connection(self.lack_of(seen, false)));
+        let lack = new?.or(old?);
+        self.known(|known| {
+            if lack.is_none() && known.seen == seen {
+                (known.seen, known.unseen) = (unseen, known.unseen.filter(|it| Some(*it) != unseen));
+            }
+        });
+        Ok(lack)
     }
 
     /// Whether the anchor was found at the first try. The error is for a store that is wrong or down.
     async fn look(&self) -> Result<bool, BucketError> {
+        let mut lack = None;
         for misses in 0..MISSES_IN_A_ROW {
-            let (Anchor { key, content }, stretch) = {
+            let stretch = {
                 let mut state = self.state.lock();
                 state.last_look = self.env.now();
-                (state.anchor.clone(), state.stretch)
+                state.stretch
             };
-            match measured("look", self.store.get(&key, None)).await {
-                Ok(found) if found == content => return self.note_sight(stretch).map(|()| misses == 0),
-                Err(outage @ BucketError::Unavailable(_)) => return Err(outage),
-                _ => {
-                    hang_up();
-                    let mut state = self.state.lock();
-                    // An anchor that has just been replaced is rightly gone.
-                    state.stretch += u64::from(state.anchor.key == key);
-                }
+            lack = Box::pin(self.lack()).await?;
+            if lack.is_none() {
+                return self.note_sight(stretch).map(|()| misses == 0);
             }
+            hang_up();
+            self.state.lock().stretch += 1;
         }
-        let was_missing = std::mem::replace(&mut self.state.lock().is_missing, true);
+        let was_missing = std::mem::replace(&mut self.state.lock().missing, lack).is_some();
         if !was_missing {
             tracing::error!(
                 cause = %self.unsure(),
@@ -189,12 +201,12 @@ impl Anchored {
     /// For a look that was sent in `stretch`.
     fn note_sight(&self, stretch: u64) -> Result<(), BucketError> {
         let (mut state, now) = (self.state.lock(), self.env.now());
-        if state.is_missing && state.stretch != stretch {
+        if state.missing.is_some() && state.stretch != stretch {
             // This answer is older than the miss.
             drop(state);
             return Err(self.unsure());
         }
-        if std::mem::take(&mut state.is_missing) {
+        if state.missing.take().is_some() {
             tracing::info!(bucket = %self.url, "the right bucket is back");
         }
         state.stretch += u64::from(now - state.seen_at > LONGEST_UNSEEN);
@@ -207,22 +219,7 @@ impl Anchored {
         &self,
         request: impl Future<Output = Result<T, BucketError>>,
     ) -> Result<Heard<T>, BucketError> {
-        let heard = on_one_connection(self.between_looks(request)).await?;
-        if let Some(folder) = &self.folder {
-            let mut state = self.state.lock();
-            if !std::mem::replace(&mut state.is_anchor_due, true) {
-                // The first is in every copy.
-                let wait =
-                    if state.anchor.key.starts_with(folder) { NEW_ANCHOR_AFTER } else { Duration::ZERO };
-                self.env.spawn(Self::put_next_anchor(
-                    self.env.clone(),
-                    self.this.clone(),
-                    folder.clone(),
-                    wait,
-                ));
-            }
-        }
-        Ok(heard)
+        on_one_connection(self.between_looks(request)).await
     }
 
     async fn between_looks<T>(
@@ -238,7 +235,7 @@ impl Anchored {
         }
         let is_in_doubt = {
             let state = self.state.lock();
-            state.is_missing || state.has_failed || self.env.now() - state.seen_at > LONGEST_UNSEEN
+            state.missing.is_some() || state.has_failed || self.env.now() - state.seen_at > LONGEST_UNSEEN
         };
         if is_in_doubt {
             self.look().await?;
@@ -256,23 +253,41 @@ impl Anchored {
             Err(_) => HINT.try_get().is_ok(),
             Ok(_) => matches!(HINT.try_get(), Ok(Hint::AnyAnswer)),
         };
-        let is_recent = (self.is_irreplaceable || is_hint)
-            && self.env.now() - self.state.lock().seen_at <= LONGEST_UNSEEN;
-        let is_seen = is_recent || self.looking_meanwhile(self.look()).await == Ok(true);
-        Ok(Heard { answer, is_sure: is_seen && self.state.lock().stretch == stretch })
+        let is_recent = self.env.now() - self.state.lock().seen_at <= LONGEST_UNSEEN;
+        let is_spared =
+            is_recent && (self.is_irreplaceable || is_hint || (answer.is_ok() && is_proven().await));
+        let is_sure = match is_spared {
+            true => self.state.lock().stretch == stretch,
+            false => self.owe_look(stretch).is_some() || self.look_after(stretch).await,
+        };
+        Ok(Heard { answer, is_sure })
     }
 
-    /// Keeps the stretch going through a slow request.
+    /// Whether the answer that has just come, to a request that was sent in `stretch`, is the right store's.
+    async fn look_after(&self, stretch: u64) -> bool {
+        self.looking_meanwhile(self.look()).await == Ok(true) && self.state.lock().stretch == stretch
+    }
+
+    /// Leaves the wait for that look to a caller that [has asked to](super::ahead_of_looks).
+    fn owe_look(&self, stretch: u64) -> Option<()> {
+        LOOKS_OWED.try_with(|_| ()).ok()?;
+        let this = self.this.upgrade()?;
+        let look = self.env.task(on_this_connection(async move { this.look_after(stretch).await }));
+        LOOKS_OWED.try_with(|looks| looks.lock().push(look)).ok()
+    }
+
+    /// Keeps the stretch going through a slow request. Looks may then be slow too, so more are sent.
     async fn looking_meanwhile<T>(&self, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(work);
+        let (mut work, began) = (pin!(work), self.env.now());
+        let due =
+            |state: &State| (state.last_look + LOOK_EVERY).min(state.last_look.max(began) + LOOK_EVERY / 4);
         loop {
-            let due = self.state.lock().last_look + LOOK_EVERY;
-            if let Ok(done) = self.env.timeout(due - self.env.now(), &mut work).await {
+            let next = due(&self.state.lock());
+            if let Ok(done) = self.env.timeout(next - self.env.now(), &mut work).await {
                 return done;
             }
             let mut state = self.state.lock();
-            if let Some(this) = self.this.upgrade().filter(|_| state.last_look + LOOK_EVERY <= self.env.now())
-            {
+            if let Some(this) = self.this.upgrade().filter(|_| due(&state) <= self.env.now()) {
                 state.last_look = self.env.now();
                 self.env.spawn(async move { _ = this.look().await });
             }
@@ -311,37 +326,15 @@ impl Anchored {
         }
     }
 
-    async fn put_next_anchor(env: Env, this: Weak<Self>, folder: String, mut wait: Duration) {
-        let (this, next) = loop {
-            env.sleep(std::mem::replace(&mut wait, NEW_ANCHOR_AFTER)).await;
-            let Some(this) = this.upgrade() else { return };
-            // A try that failed may have landed in a wrong store, so each has a name of its own.
-            let put = || async {
-                let next = Anchor { key: format!("{folder}{:016x}", env.random()), content: "\n".into() };
-                let was_tidy = std::mem::take(&mut this.state.lock().is_tidy);
-                let put = measured("put", this.store.put(&next.key, next.content.clone()));
-                on_one_connection(this.between_looks(put)).await?.if_sure(&this)?;
-                // To take one that went astray would stall this process for good.
-                measured("look", this.store.get(&next.key, None)).await?;
-                Ok::<_, BucketError>((next, was_tidy))
-            };
-            if let Ok(next) = first_answer(&env, 0, put).await {
-                break (this.clone(), next);
-            }
-        };
-        let (next, was_tidy) = next;
-        let last = std::mem::replace(&mut this.state.lock().anchor, next.clone());
-        let delete_others = || async {
-            let mut keys = vec![last.key.clone()];
-            if !was_tidy {
-                keys = this.store.list(&folder).await?.into_iter().map(|file| file.key).collect();
-            }
-            keys.retain(|key| key.starts_with(&folder) && *key != next.key);
-            if keys.is_empty() { Ok(()) } else { this.store.delete(keys).await }
-        };
-        let is_tidy = first_answer(&env, 0, delete_others).await.is_ok();
-        let mut state = this.state.lock();
-        (state.is_tidy, state.is_anchor_due) = (is_tidy, false);
+    async fn put_anchor(&self) -> Result<(), BucketError> {
+        // It is taken, so that its series ends if this fails or is given up.
+        let next = self.state.lock().own.take().map_or_else(|| Anchor::first(&self.env), Anchor::next);
+        self.surely(measured("put", self.store.put(&next.key(), next.content()))).await?;
+        // To take one that went astray would stall the cluster for good.
+        self.lead_of(next).await?.ok_or_else(|| self.unsure())?;
+        self.state.lock().own = Some(next);
+        self.known(|known| (known.seen, known.since) = (Some(next), self.env.now()));
+        Ok(())
     }
 }
 
@@ -374,8 +367,25 @@ impl Store for Anchored {
         self.surely(self.store.list(prefix)).await
     }
 
+    async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
+        self.store.glance(prefix, after).await
+    }
+
     async fn written_ms(&self, key: &str) -> Result<u64, BucketError> {
         self.store.written_ms(key).await
+    }
+
+    async fn renew_anchor(&self, age: Duration) -> Result<(), BucketError> {
+        if self.is_irreplaceable || flaw("anchor-stays") {
+            return std::future::pending().await;
+        }
+        loop {
+            let due = self.known(|known| known.since).unwrap_or(self.env.now()) + age;
+            if due <= self.env.now() {
+                return first_answer(&self.env, 0, || self.put_anchor()).await;
+            }
+            self.env.sleep_until(due).await;
+        }
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {

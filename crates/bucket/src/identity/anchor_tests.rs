@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::*;
-use crate::{BucketUrl, Listed, MemoryStore, Store};
+use crate::{BucketUrl, Buckets, Listed, MemoryStore, Store};
 
 /// An address that leads to one store at a time.
 #[derive(Default)]
@@ -34,7 +34,7 @@ impl Address {
 
     async fn enter(self: Arc<Self>) -> Bucket {
         let bucket = Bucket::new(BucketUrl::memory("control"), self);
-        enter(&Env::paused(0), &bucket, Some(&"host:1".into())).await.unwrap()
+        enter(&Env::paused(0), &bucket).await.unwrap()
     }
 
     async fn copy(&self) {
@@ -63,6 +63,14 @@ impl Store for Address {
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
         self.store().delete(keys).await
     }
+}
+
+/// Has a process put anchors as a leader does.
+fn lead(bucket: &Bucket) -> Buckets {
+    tokio::spawn(bucket.clone().keep_anchored(Env::paused(0), Duration::from_secs(2)));
+    let buckets = Buckets::new(bucket.clone());
+    buckets.newest_anchors();
+    buckets
 }
 
 fn is_outage<T>(answer: Result<T, BucketError>) -> bool {
@@ -123,6 +131,7 @@ async fn a_put_that_the_wrong_store_answers_after_the_right_one_is_back_does_not
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_lacks_a_processs_writes_is_a_wrong_store() {
     let (address, bucket) = Address::entered().await;
+    lead(&bucket);
     for slot in 0..30 {
         if slot == 20 {
             address.copy().await;
@@ -135,20 +144,16 @@ async fn a_copy_that_lacks_a_processs_writes_is_a_wrong_store() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_process_at_rest_asks_nothing_and_an_address_keeps_one_anchor() {
-    let (address, _) = Address::entered().await;
-    for _ in 0..3 {
-        let bucket = address.clone().enter().await;
-        for _ in 0..20 {
-            bucket.put("file", "write".into()).await.unwrap();
-            sleep(Duration::from_secs(1)).await;
-        }
-        sleep(Duration::from_secs(20)).await;
-        let requests = *address.requests.lock();
-        sleep(Duration::from_secs(600)).await;
-        assert_eq!(*address.requests.lock(), requests);
-        assert_eq!(address.real.list(ANCHORS).await.unwrap().len(), 1);
+async fn a_process_that_hears_of_anchors_puts_none_and_a_leader_keeps_four_files() {
+    let (address, bucket) = Address::entered().await;
+    let leader = lead(&address.clone().enter().await);
+    tokio::spawn(bucket.clone().keep_anchored(Env::paused(0), Duration::from_secs(5)));
+    for _ in 0..600 {
+        Buckets::new(bucket.clone()).hear_of(Some(leader.newest_anchors()));
+        sleep(Duration::from_secs(1)).await;
     }
+    assert!(*address.requests.lock() <= 2 + 300 * 3);
+    assert_eq!(address.real.list(ANCHORS).await.unwrap().len(), 4);
 }
 
 #[tokio::test(start_paused = true)]
@@ -168,7 +173,7 @@ async fn on_amazon_a_put_is_one_request_and_an_emptied_bucket_is_soon_an_outage(
     // Only a name: every request goes to the store in memory.
     let url = "s3://shop/p?region=us-east-1&endpoint=https://s3.us-east-1.amazonaws.com".parse().unwrap();
     let bucket = Bucket::new(url, address.clone());
-    let bucket = enter(&Env::paused(0), &bucket, Some(&"host:1".into())).await.unwrap();
+    let bucket = enter(&Env::paused(0), &bucket).await.unwrap();
     *address.put_time.lock() = Duration::from_millis(20);
     for _ in 0..1000 {
         bucket.put("file", "write".into()).await.unwrap();
@@ -189,32 +194,53 @@ async fn one_miss_puts_every_request_that_is_under_way_in_doubt() {
     assert!(is_outage(bucket.put("state/1", "pack".into()).await));
 }
 
-/// An open bug. Nothing in the put's answer says where it went.
+/// The leader's next anchor lands in the copy, and may be in the very file that the process looks at.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the put was confirmed")]
-async fn expected_failure_a_store_that_stands_in_for_one_put_is_noticed() {
-    let (address, bucket) = Address::entered().await;
-    *address.route.lock() = vec![true, false];
-    assert!(bucket.create("logs/1", "write".into()).await.is_err(), "the put was confirmed");
+async fn a_process_at_rest_tells_an_old_copy_from_its_bucket_however_long_ago_it_last_heard() {
+    for unheard in 0..12 {
+        let (address, bucket) = Address::entered().await;
+        let leader = lead(&address.clone().enter().await);
+        bucket.create("logs/1", "write".into()).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        address.copy().await;
+        sleep(Duration::from_secs(60)).await;
+        Buckets::new(bucket.clone()).hear_of(Some(leader.newest_anchors()));
+        sleep(Duration::from_secs(unheard)).await;
+        *address.route.lock() = vec![true];
+        sleep(Duration::from_secs(20)).await;
+        assert!(is_outage(bucket.create("logs/2", "write".into()).await));
+        *address.route.lock() = vec![false];
+        assert_eq!(bucket.create("logs/2", "write".into()).await, Ok(()));
+    }
 }
 
-/// An open bug. Its anchor is in every copy since its last request.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the put was confirmed")]
-async fn expected_failure_a_process_at_rest_tells_an_old_copy_from_its_bucket() {
+async fn a_process_follows_no_leader_into_a_copy() {
     let (address, bucket) = Address::entered().await;
-    bucket.create("logs/1", "write".into()).await.unwrap();
-    sleep(Duration::from_secs(60)).await;
     address.copy().await;
-    sleep(Duration::from_secs(3600)).await;
+    let process = lead(&bucket);
+    sleep(Duration::from_secs(9)).await;
     *address.route.lock() = vec![true];
-    assert!(bucket.create("logs/2", "write".into()).await.is_err(), "the put was confirmed");
+    let in_copy = Bucket::new(BucketUrl::memory("control"), address.clone());
+    let in_copy = lead(&enter(&Env::paused(1), &in_copy).await.unwrap());
+    sleep(Duration::from_secs(9)).await;
+    process.hear_of(Some(in_copy.newest_anchors()));
+    assert!(is_outage(bucket.create("logs/1", "write".into()).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_that_runs_ahead_of_its_looks_is_done_again_if_a_wrong_store_answered() {
+    let (address, bucket) = Address::entered().await;
+    bucket.put("file", "kept".into()).await.unwrap();
+    *address.route.lock() = vec![true, true, false];
+    assert_eq!(ahead_of_looks(|| bucket.get("file")).await.unwrap(), "kept");
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_anchor_that_goes_astray_is_not_taken() {
     let (address, bucket) = Address::entered().await;
     bucket.create("logs/1", "write".into()).await.unwrap();
+    lead(&bucket);
     *address.route.lock() = vec![true, false];
     sleep(Duration::from_secs(20)).await;
     assert_eq!(address.wrong.list(ANCHORS).await.unwrap().len(), 1);

@@ -4,7 +4,7 @@
 //! and deletes there, by names that the new cluster would use too. So each restore draws a folder of its own, which the
 //! cluster uses in every bucket. Marks are among its files, so such a process is no peer either.
 
-use std::{fmt, ops::Range, sync::Arc};
+use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use leasehold_model::Env;
@@ -56,6 +56,11 @@ struct Within {
 }
 
 impl Within {
+    fn inside(&self, files: Vec<Listed>) -> Vec<Listed> {
+        let inside = |file: Listed| Some(Listed { key: file.key.strip_prefix(&self.folder)?.into(), ..file });
+        files.into_iter().filter_map(inside).collect()
+    }
+
     fn key(&self, key: &str) -> String {
         format!("{}{key}", self.folder)
     }
@@ -80,12 +85,19 @@ impl Store for Within {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
-        let inside = |file: Listed| Some(Listed { key: file.key.strip_prefix(&self.folder)?.into(), ..file });
-        Ok(self.store.list(&self.key(prefix)).await?.into_iter().filter_map(inside).collect())
+        Ok(self.inside(self.store.list(&self.key(prefix)).await?))
+    }
+
+    async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
+        Ok(self.inside(self.store.glance(&self.key(prefix), &self.key(after)).await?))
     }
 
     async fn written_ms(&self, key: &str) -> Result<u64, BucketError> {
         self.store.written_ms(&self.key(key)).await
+    }
+
+    async fn renew_anchor(&self, age: Duration) -> Result<(), BucketError> {
+        self.store.renew_anchor(age).await
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {

@@ -1,6 +1,6 @@
 //! A log bucket that answers nothing until it is known to be this cluster's.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -64,6 +64,14 @@ impl Store for Guarded {
 
     async fn written_ms(&self, key: &str) -> Result<u64, BucketError> {
         self.store().await?.written_ms(key).await
+    }
+
+    async fn renew_anchor(&self, age: Duration) -> Result<(), BucketError> {
+        self.store().await?.renew_anchor(age).await
+    }
+
+    async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
+        self.store().await?.glance(prefix, after).await
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {

@@ -15,7 +15,7 @@ use super::{
     CLUSTER, IdentityError,
     IdentityError::Refused,
     LOG_BUCKETS, Mark, OWNER, SECRET_CHECK,
-    anchor::{Anchor, Anchored},
+    anchor::{Anchored, FirstAnchor},
     decode, find, first_writer_wins, read,
 };
 use crate::{Bucket, BucketError, BucketUrl, Store};
@@ -138,7 +138,8 @@ pub(super) async fn locate(
     let Some((entrance, content)) = control.entrance().zip(owner) else {
         return Ok(Located { store: folder_in(&bucket, control).into_store(), entry, anchored: None });
     };
-    let (bucket, anchored) = entrance.to(url, bucket, Anchor { key: OWNER.into(), content });
+    let claim = entry.as_deref().unwrap_or_default();
+    let (bucket, anchored) = entrance.to(url, bucket, FirstAnchor { key: OWNER, content }, claim);
     Ok(Located { store: bucket.into_store(), entry, anchored: Some(anchored) })
 }
 

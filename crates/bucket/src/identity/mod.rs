@@ -7,7 +7,7 @@
 //! | Key | In | Holds |
 //! | --- | --- | --- |
 //! | `identity` | The control bucket | A test of the secret, or the folder of a restored cluster's [`Generation`] |
-//! | `anchors/<hash of an address>/<random>` | Any | A line break. It shows the process at that address that this is still its bucket |
+//! | `anchors/<series>-<0 to 3>` | Any | A rising number, which shows a process that this is still its bucket |
 //! | `cluster` | The control bucket | The cluster's random id |
 //! | `processes/<hash of an address>` | The control bucket | The mark of the last process to start at that address |
 //! | `log-buckets/<hash of a URL>` | The control bucket | The URL of a log bucket that the cluster has claimed |
@@ -20,11 +20,12 @@ mod entrance;
 mod generation;
 mod guard;
 mod log_bucket;
+mod manner;
 mod mark;
+mod series;
 #[cfg(test)]
 mod tests;
 
-pub use anchor::{Hint, on_answer};
 use bytes::Bytes;
 pub(crate) use entrance::Entrance;
 pub use entrance::{enter, enter_by};
@@ -32,7 +33,9 @@ pub use generation::Generation;
 pub(crate) use guard::Guarded;
 use leasehold_model::record::Record;
 pub use log_bucket::{claim, is_log_bucket};
+pub use manner::{Hint, ahead_of_looks, on_answer, with_proof};
 pub use mark::Mark;
+pub use series::Anchors;
 
 use crate::{Bucket, BucketError};
 

@@ -116,7 +116,7 @@ async fn no_put_counts_in_a_store_that_only_new_connections_lead_to() {
         }
     });
     let bucket = Bucket::new(BucketUrl::memory("control"), Arc::new(store));
-    let bucket = enter(&Env::system(), &bucket, None).await.unwrap();
+    let bucket = enter(&Env::system(), &bucket).await.unwrap();
     let put = async |key: String| {
         let is_confirmed = bucket.create(&key, Bytes::new()).await.is_ok();
         assert!(!is_confirmed || kept.lock().contains(&format!("/shop/p/{key}")), "{key}");

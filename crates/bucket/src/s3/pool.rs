@@ -47,6 +47,11 @@ pub(crate) fn on_one_connection<F: Future>(work: F) -> impl Future<Output = F::O
     KEPT.scope(Kept::default(), work)
 }
 
+/// Hands that connection over to `work`, which another task may run.
+pub(crate) fn on_this_connection<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    KEPT.scope(Kept(KEPT.try_with(|kept| kept.0.lock().take()).ok().flatten().into()), work)
+}
+
 /// Closes that connection, which has led to a wrong store.
 pub(crate) fn hang_up() {
     _ = KEPT.try_with(|kept| kept.0.lock().take());

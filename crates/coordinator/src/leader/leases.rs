@@ -128,6 +128,7 @@ impl Leader {
             inheriting: lease.inheriting.clone(),
             catalog: self.state.catalog_version,
             try_every_peer: self.cuts.must_try_every_peer(node),
+            anchors: None,
         };
         if let Some(load) = load {
             self.weights.report(now, &self.state.map, node, &load);

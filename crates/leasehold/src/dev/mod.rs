@@ -174,7 +174,7 @@ async fn prepare_bucket(arguments: &Arguments, data: &Path) -> anyhow::Result<(B
     probe(&env, &bucket).await?;
     // No coordinator would lead, and the nodes would wait for one for ever.
     let identity = persist(&env, || bucket.get(SECRET_CHECK)).await;
-    let files = identity.map_or(bucket.clone(), |identity| enter_by(&env, &bucket, identity, None));
+    let files = identity.map_or(bucket.clone(), |identity| enter_by(&env, &bucket, identity));
     read_saved(&env, &files).await.with_context(|| damaged(&url))?;
     let secret = match (&arguments.bucket, arguments.secret.as_deref()) {
         (Some(_), given) => secret::beside_shared_bucket(&env, &bucket, data, given).await?,

@@ -1,19 +1,28 @@
 //! Keeps a process away from buckets that are not its cluster's. A coordinator needs only the bucket
 //! to take the lead, and with the wrong secret no node could then talk to it.
 
+use std::time::Duration;
+
 use leasehold_bucket::{
-    Bucket, BucketUrl, hedged,
+    Bucket, BucketUrl, Buckets, first_answer, hedged,
     identity::{Generation, IdentityError, SECRET_CHECK, claim, enter_by, first_writer_wins, is_log_bucket},
     probe,
 };
 use leasehold_coordinator::{check_format, read_saved};
-use leasehold_model::{Address, Env, Format};
+use leasehold_model::{Env, Format};
 use leasehold_peer::Secret;
+use tokio::sync::Notify;
+use tokio_util::bytes::Bytes;
 
 use super::Process;
 
+const LOOK_FOR_ANOTHER_EVERY: Duration = Duration::from_secs(2);
+
+/// Tells the program to start again from its beginning.
+pub static START_OVER: Notify = Notify::const_new();
+
 /// Returns the cluster's files, and founds one if the bucket has none.
-pub async fn enter(env: &Env, bucket: &Bucket, secret: &Secret, address: &Address) -> anyhow::Result<Bucket> {
+pub async fn enter(env: &Env, bucket: &Bucket, secret: &Secret) -> anyhow::Result<Bucket> {
     let url = bucket.url();
     anyhow::ensure!(!hedged(env, 0, || is_log_bucket(bucket)).await?, "{url} is a cluster's log bucket");
     let test = async |files: &Bucket, generation: Generation| {
@@ -31,13 +40,32 @@ pub async fn enter(env: &Env, bucket: &Bucket, secret: &Secret, address: &Addres
     };
     let identity = test(bucket, Generation::default()).await?;
     let generation = Generation::named_in(&identity);
-    let files = enter_by(env, bucket, identity, Some(address));
+    let files = enter_by(env, bucket, identity.clone());
+    tokio::spawn(watch_for_another(env.clone(), bucket.clone(), files.clone(), identity, secret.clone()));
     anyhow::ensure!(
         secret.open(SECRET_CHECK, &test(&files, generation).await?).is_ok(),
         "{url} belongs to a cluster with another secret (or its file `{SECRET_CHECK}` is damaged)"
     );
     check_format(env, &files, Format::NEWEST).await?;
     Ok(files)
+}
+
+/// A bucket that is empty for a while looks like a new one, so a process that starts then founds a cluster there. Until that
+/// has a tenant, the process leaves it for any cluster that comes to the bucket's address.
+async fn watch_for_another(env: Env, bucket: Bucket, files: Bucket, identity: Bytes, secret: Secret) {
+    let buckets = Buckets::new(files);
+    while buckets.has_nothing_to_lose() {
+        env.sleep(LOOK_FOR_ANOTHER_EVERY).await;
+        if let Ok(found) = first_answer(&env, 0, || bucket.get(SECRET_CHECK)).await
+            && found != identity
+            && (secret.open(SECRET_CHECK, &found).is_ok()
+                || Generation::named_in(&found) != Generation::default())
+            && buckets.has_nothing_to_lose()
+        {
+            tracing::warn!(bucket = %bucket.url(), "the bucket holds another cluster now; starting over, to join that");
+            return START_OVER.notify_one();
+        }
+    }
 }
 
 impl Process {

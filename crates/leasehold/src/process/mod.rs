@@ -16,6 +16,7 @@ use std::{
 
 pub use admin::{admin_router, record_metrics};
 use anyhow::Context;
+pub use identity::START_OVER;
 use leasehold_bucket::{BucketUrl, Buckets, hedged, identity::Mark, probe};
 use leasehold_model::{Address, Env};
 use leasehold_peer::{Credentials, Peers, Secret};
@@ -117,7 +118,7 @@ impl Settings {
         let (env, secret, bucket) = (Env::system(), parse_secret(&self.secret)?, self.bucket.open()?);
         probe(&env, &bucket).await?;
         let address = address.as_str().into();
-        let bucket = identity::enter(&env, &bucket, &secret, &address).await?;
+        let bucket = identity::enter(&env, &bucket, &secret).await?;
         let mark = Mark::new(&env, &address);
         hedged(&env, 0, || mark.leave_in(&bucket)).await?;
         let admission =

@@ -11,6 +11,7 @@ mod names;
 mod queues;
 mod races;
 mod reverts;
+mod swaps;
 
 use std::{
     path::{Path, PathBuf},

@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use leasehold_model::{Slot, Tick};
+use futures::{StreamExt, stream::FuturesUnordered};
+use leasehold_model::{Slot, Task, Tick};
 use tokio::sync::mpsc;
 
 use super::{Storage, StorageNode};
@@ -10,6 +11,9 @@ use crate::{Deposed, format::Record};
 
 /// Scribes get at least this long to answer for a batch, before the node's own log takes it.
 const LEAST_PATIENCE: Duration = Duration::from_millis(50);
+/// While a batch is slow to be saved, checks for the seal go ahead of it this often, so that it need not wait for one too.
+const CHECK_AHEAD_EVERY: Duration = Duration::from_millis(500);
+const MOST_CHECKS_AHEAD: usize = 8;
 
 /// A batch on its way. Holders' back-pressure bounds how many bytes of these there are.
 pub struct Sent {
@@ -34,10 +38,35 @@ impl Storage {
     }
 }
 
+/// A look for the seal's second mark. It covers the batches that were saved, or had landed, when it was sent.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct SealCheck {
+    sent: Tick,
+    saved_through: Slot,
+}
+
+#[derive(Default)]
+struct SealChecks {
+    running: FuturesUnordered<Task<Result<SealCheck, Deposed>>>,
+    last_sent: SealCheck,
+    last_passed: SealCheck,
+}
+
+impl SealChecks {
+    fn send(&mut self, node: &StorageNode) {
+        let check = SealCheck { sent: node.env.now(), saved_through: node.saved.borrow().through };
+        let log = node.writer.log().clone();
+        self.running.push(
+            node.env.task(async move { if log.is_being_sealed().await { Err(Deposed) } else { Ok(check) } }),
+        );
+        self.last_sent = check;
+    }
+}
+
 impl StorageNode {
     /// Waits until a batch is saved. Without a lease, the store may have let it replace a seal, so
-    /// the node looks for the seal's second mark too. One look covers every batch saved before it.
-    async fn confirm(&self, batch: &Sent, unsealed_through: &mut Slot) -> Result<(), Deposed> {
+    /// the node looks for the seal's second mark too.
+    async fn confirm(&self, batch: &Sent, checks: &mut SealChecks) -> Result<(), Deposed> {
         let mut saved = self.saved.subscribe();
         let mut until_saved = async || drop(saved.wait_for(|saved| saved.through > batch.number).await);
         if batch.slot.is_none() {
@@ -47,21 +76,41 @@ impl StorageNode {
                 self.outbox.fall_back(batch.number);
             }
         }
-        until_saved().await;
-        if batch.number >= *unsealed_through && !self.is_leased(&self.standing.borrow()) {
-            *unsealed_through = self.saved.borrow().through;
-            if self.writer.log().is_being_sealed().await {
-                return Err(Deposed);
+        let mut ahead_at = batch.at + CHECK_AHEAD_EVERY;
+        loop {
+            let is_saved = self.saved.borrow().through > batch.number;
+            let is_leased = self.is_leased(&self.standing.borrow());
+            let landed = batch.slot.filter(|_| !is_leased).and_then(|slot| self.writer.landed_by(slot));
+            let covers = |check: SealCheck| {
+                check.saved_through > batch.number || landed.is_some_and(|landed| check.sent > landed)
+            };
+            if is_saved && (is_leased || covers(checks.last_passed)) {
+                return Ok(());
+            }
+            ahead_at = ahead_at.max(checks.last_sent.sent + CHECK_AHEAD_EVERY);
+            let is_due = ahead_at <= self.env.now();
+            if is_due {
+                ahead_at = self.env.now() + CHECK_AHEAD_EVERY;
+            }
+            if (is_saved && !covers(checks.last_sent))
+                || (is_due && !is_leased && checks.running.len() < MOST_CHECKS_AHEAD)
+            {
+                checks.send(self);
+            }
+            tokio::select! {
+                biased;
+                Some(check) = checks.running.next() => checks.last_passed = checks.last_passed.max(check?),
+                () = until_saved(), if !is_saved => {}
+                () = self.env.sleep_until(ahead_at) => {}
             }
         }
-        Ok(())
     }
 }
 
 pub async fn apply(node: Arc<StorageNode>, mut sent: mpsc::UnboundedReceiver<Sent>) {
-    let mut unsealed_through = Slot(0);
+    let mut checks = SealChecks::default();
     while let Some(batch) = sent.recv().await {
-        if node.confirm(&batch, &mut unsealed_through).await.is_err() {
+        if node.confirm(&batch, &mut checks).await.is_err() {
             tracing::warn!("this node's log has been sealed");
             return node.stop();
         }

@@ -78,7 +78,7 @@ impl StorageNode {
     async fn wait(self: Arc<Self>, commit: Result<Option<Slot>, Deposed>) -> Result<(), Deposed> {
         let commit = commit?;
         let mut standing = self.standing.subscribe();
-        let mut proof = None;
+        let (mut proof, mut unsent) = (None, None);
         loop {
             let now = *standing.borrow_and_update();
             if now.deposed {
@@ -88,7 +88,8 @@ impl StorageNode {
                 if now.saved(commit) {
                     return Ok(());
                 }
-            } else if now.saved(Some(*proof.get_or_insert_with(|| self.proof_slot()))) {
+                unsent.get_or_insert_with(|| self.outbox.next_batch().max(commit.unwrap_or_default()));
+            } else if now.saved(Some(*proof.get_or_insert_with(|| self.proof_slot(unsent)))) {
                 return Ok(());
             }
             drop(standing.changed().await);
@@ -132,7 +133,11 @@ impl StorageNode {
     }
 
     /// It follows every commit so far, so its being saved meets the first condition too.
-    fn proof_slot(&self) -> Slot {
+    /// `unsent` is such a slot from when the output began to wait under a lease.
+    fn proof_slot(&self, unsent: Option<Slot>) -> Slot {
+        if let Some(slot) = unsent.filter(|slot| *slot < self.outbox.next_batch()) {
+            return slot;
+        }
         match flaw("earlier-put").then(|| self.outbox.next_batch()) {
             Some(next) if self.saved.borrow().through < next => Slot(next.0 - 1),
             _ => self.outbox.fresh_slot(),

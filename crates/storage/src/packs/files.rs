@@ -100,7 +100,7 @@ impl Files {
         let request = || async {
             match range.clone() {
                 Some(range) => bucket.get_range(&key, range).await,
-                None => bucket.get(&key).await,
+                None => bucket.get_named(&key).await,
             }
         };
         let read = || async {

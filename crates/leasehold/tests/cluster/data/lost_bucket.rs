@@ -9,7 +9,7 @@ use super::{
 };
 use crate::services::Shop;
 
-async fn with_log_bucket() -> Fleet {
+pub async fn with_log_bucket() -> Fleet {
     let mut fleet = Fleet::empty(Minio::start().await);
     let logs = fleet.minio.add_bucket("logs");
     fleet.add_coordinator(Launch::default()).await;

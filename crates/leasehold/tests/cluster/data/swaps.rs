@@ -1,0 +1,120 @@
+//! A process meets a wrong bucket with no recent knowledge of its own of the right one.
+
+use std::{
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
+
+use leasehold_testbed::{App, Fleet, Launch, Member, Minio, Treatment, eventually};
+
+use super::{lost_bucket::with_log_bucket, notes};
+
+async fn until_logged(member: &Member, words: &str) {
+    eventually(words, async || std::fs::read_to_string(&member.log).ok()?.contains(words).then_some(()))
+        .await;
+}
+
+async fn until_anchors_are_put(fleet: &Fleet, count: u32) {
+    let puts = Arc::new(AtomicU32::new(0));
+    let counter = puts.clone();
+    fleet.store.treat(move |request| {
+        let is_anchor = request.method == "PUT" && request.path.starts_with("/logs/cluster/anchors/");
+        counter.fetch_add(is_anchor.into(), Relaxed);
+        Treatment::Pass
+    });
+    eventually("anchors are put", async || (puts.load(Relaxed) >= count).then_some(())).await;
+}
+
+struct Swapped {
+    fleet: Fleet,
+    app: App,
+    _copy: Minio,
+}
+
+impl Swapped {
+    /// The log bucket's address leads to a copy that has the only write.
+    async fn for_an_old_copy() -> Self {
+        let (mut fleet, copy) = tokio::join!(with_log_bucket(), Minio::start());
+        let app = fleet.deploy(notes("notes")).await;
+        app.post("/alice", "before").await.ok();
+        fleet.add_coordinator(Launch::default()).await.ready().await;
+        until_anchors_are_put(&fleet, 3).await;
+        fleet.minio.process().pause();
+        let folders = [fleet.minio.folder().with_file_name("logs"), copy.folder().with_file_name("logs")];
+        // It may complain of a file that the store was replacing as it was paused.
+        Command::new("cp").arg("-r").args(&folders).output().unwrap();
+        assert!(folders[1].join("cluster/owner").exists());
+        fleet.minio.process().resume();
+        until_anchors_are_put(&fleet, 4).await;
+        let address = copy.address;
+        fleet.store.treat(move |request| match request.path.starts_with("/logs") {
+            true => Treatment::Divert(address),
+            false => Treatment::Pass,
+        });
+        Self { fleet, app, _copy: copy }
+    }
+
+    async fn add_node(&mut self) {
+        let launch = Launch::default().env("LEASEHOLD_LOG_BUCKET", "s3://logs/cluster");
+        self.fleet.add_node(launch).await;
+    }
+
+    /// Writes to an object until `member` has told the copy.
+    async fn confirms_nothing(&self, member: &Member) {
+        let write = async { while !self.app.post("/bob", "meanwhile").await.status.is_success() {} };
+        tokio::select! {
+            () = write => panic!("a write to the copy was confirmed"),
+            () = until_logged(member, WAITS) => {}
+        }
+    }
+
+    async fn ends_with_nothing_lost(mut self) {
+        self.fleet.store.heal();
+        self.fleet.ready().await;
+        let app = self.fleet.app("notes");
+        assert_eq!(app.get_when_served("/alice").await.json()[0], "before");
+        assert_eq!(app.post("/alice", "after").await.ok().json()[1], "after");
+    }
+}
+
+const WAITS: &str = "waiting for the right bucket";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_at_rest_confirms_nothing_in_an_old_copy() {
+    let swapped = Swapped::for_an_old_copy().await;
+    swapped.confirms_nothing(&swapped.fleet.nodes[0]).await;
+    swapped.ends_with_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_and_a_new_node_take_over_nothing_in_an_old_copy() {
+    let mut swapped = Swapped::for_an_old_copy().await;
+    swapped.fleet.coordinators[0].process.kill();
+    swapped.fleet.nodes[0].destroy();
+    swapped.add_node().await;
+    until_logged(&swapped.fleet.coordinators[1], WAITS).await;
+    until_logged(&swapped.fleet.nodes[1], WAITS).await;
+    swapped.ends_with_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn processes_that_start_on_an_empty_bucket_join_the_real_one_once_it_is_back() {
+    let (mut fleet, empty) = tokio::join!(Fleet::start(1, 1), Minio::start());
+    fleet.deploy(notes("notes")).await.post("/alice", "before").await.ok();
+    let address = empty.address;
+    fleet.store.treat(move |_| Treatment::Divert(address));
+    fleet.coordinators[0].process.kill();
+    fleet.add_coordinator(Launch::default()).await.ready().await;
+    fleet.add_node(Launch::default()).await.ready().await;
+    // The first node has something to lose, so it doesn't go over to their cluster.
+    until_logged(&fleet.nodes[0], WAITS).await;
+    fleet.store.heal();
+
+    until_logged(&fleet.nodes[1], "starting over").await;
+    let app = App::new(&fleet.app("notes").host, vec![fleet.nodes[1].address]);
+    assert_eq!(app.get_when_served("/alice").await.json()[0], "before");
+    assert!(!std::fs::read_to_string(&fleet.nodes[0].log).unwrap().contains("starting over"));
+}
