@@ -1,4 +1,4 @@
-# Goodput sags in a long spike (open)
+# Goodput sags in a long spike (not seen since)
 
 **Found by.** The full test run, on c7f2440. The run before, on d863800, passed. Release 0.2.1 failed the same test now and then.
 
@@ -17,4 +17,5 @@ for 18 s, and then fell to about 245 for the last 12 s. No answer was wrong, no 
 **Wrong guesses.** The fall in mid-spike looked like the fault, and is there in runs that pass. Dividing each rate by the speed of that loop would take the machine out of the
 test, but we have no failing run with the loop beside it to show that this is the cause.
 
-**Test.** `faults::overload::goodput_holds_through_a_tenfold_spike`. Its limit, load and timing are unchanged. The check of 80% is an expected failure, and goodput under 65% still fails the run, as do all its other checks.
+**Test.** `faults::overload::goodput_holds_through_a_tenfold_spike` asserts the 80% outright again. With [the one queue](../one-queue.md), five runs on four cores of a busy machine had 97, 96, 89, 111 and 103%.
+That does not show a fix: side by side, the old door's goodput was the same. A machine that slows by a fifth between the test's two rates would still fail it.

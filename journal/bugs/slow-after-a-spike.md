@@ -1,4 +1,4 @@
-# Latency stays high for 10 s after a spike (open)
+# Latency stays high for 10 s after a spike (not seen since)
 
 **Found by.** The project's CI, on dc7ba7f, which had passed on a faster machine. Its peak was 1,603 answers a second, against about 2,400 there.
 
@@ -27,6 +27,5 @@ The node's own share follows the alarms, each of which is a write. In another su
 **Wrong guesses.** We thought that the node's threads might stay under `SCHED_BATCH`, which a busy node turns on. Samples of the policy showed it off within 3 s of the spike's end.
 Garbage collection was no higher after the spike than before.
 
-**Test.** `faults::overload::goodput_holds_through_a_tenfold_spike`, whose check of those five seconds is an expected failure, with its limit unchanged.
-A p99 over 500 ms there still fails the run, as does any failed request. A model reader of the change objected that any cause of 100 to 500 ms would now pass. So the load goes on for
-10 s more, when the alarms are over, and most of those seconds must meet the old limit. That is still weaker than before, until the bug is fixed.
+**Test.** `faults::overload::goodput_holds_through_a_tenfold_spike` asserts the limit for those five seconds outright again. With [the one queue](../one-queue.md) and cheaper calls, five runs on four cores of a
+busy machine had a p99 of 26 to 51 ms there, where at least 100 is allowed. Their peaks were 1,767 to 2,119. The spike's alarms still fall due after it, so a much slower machine may miss the limit.

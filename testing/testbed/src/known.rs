@@ -9,23 +9,15 @@ use futures::FutureExt;
 
 /// Runs a test that an open bug fails every time, with a panic whose message holds `symptom`.
 pub async fn expected_failure(symptom: &str, test: impl Future<Output = ()>) {
-    assert!(shows(symptom, test).await, "a known issue did not show. If it is fixed, remove its mark");
-}
-
-/// Like [`expected_failure`], for a race that the test loses only some of the time.
-pub async fn expected_failure_at_times(symptom: &str, test: impl Future<Output = ()>) {
-    shows(symptom, test).await;
-}
-
-async fn shows(symptom: &str, test: impl Future<Output = ()>) -> bool {
     assert!(!symptom.is_empty(), "an expected failure needs its symptom");
-    let Err(panic) = AssertUnwindSafe(test).catch_unwind().await else { return false };
+    let Err(panic) = AssertUnwindSafe(test).catch_unwind().await else {
+        panic!("a known issue did not show. If it is fixed, remove its mark")
+    };
     let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
     if !message.is_some_and(|message| message.contains(symptom)) {
         resume_unwind(panic);
     }
     eprintln!("failed as expected: {symptom}");
-    true
 }
 
 #[cfg(test)]
@@ -41,7 +33,7 @@ mod tests {
     #[tokio::test]
     #[should_panic(expected = "a write was lost")]
     async fn another_failure_still_fails() {
-        expected_failure_at_times("stalled", async { panic!("a write was lost") }).await;
+        expected_failure("stalled", async { panic!("a write was lost") }).await;
     }
 
     #[tokio::test]

@@ -38,7 +38,7 @@ pub use app::{App, Reply, WebSocket, exchange};
 pub use audit::Audit;
 pub use cluster::{Cluster, Dev, NodeProcess};
 pub use fleet::{Fleet, Launch, Member};
-pub use known::{expected_failure, expected_failure_at_times};
+pub use known::expected_failure;
 pub use leasehold_check::{Account, Script, api_result};
 pub use minio::Minio;
 pub use network::{Cut, Network, STORE};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leasehold_check::workload::OnSale;
 use leasehold_check::{Load, Options, Pace, apps};
-use leasehold_testbed::{Fleet, Launch, cores, expected_failure_at_times};
+use leasehold_testbed::{Fleet, Launch, cores};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn goodput_holds_through_a_tenfold_spike() {
@@ -39,22 +39,15 @@ async fn goodput_holds_through_a_tenfold_spike() {
     eprintln!("{}{summary}\nPeak: {peak:.0} a second. In the spike: {goodput:.0}", summary.timeline(1));
 
     assert!(summary.is_correct());
-    // The known issue is a sag. A collapse would be another bug.
-    assert!(goodput >= 0.65 * peak, "goodput collapsed");
-    expected_failure_at_times("goodput sagged", async { assert!(goodput >= 0.8 * peak, "goodput sagged") })
-        .await;
+    assert!(goodput >= 0.8 * peak, "goodput sagged");
     let (before, after) = (summary.during(5..15).all(), summary.during(50..55).all());
     assert_eq!(after.failed, 0);
     let (p99_ms, normal_ms) = (after.quantile_ms(0.99), 100f64.max(2.0 * before.quantile_ms(0.99)));
-    // The known issue is the spike's own alarms, which end 10 s after it. Slowness that is worse, or outlasts them, is another bug.
+    eprintln!("From 5 s after it, p99 is {p99_ms} ms, and {normal_ms} is normal");
     let later = Vec::from_iter((55..65).map(|second| summary.during(second..second + 1).all()));
     assert!(later.iter().all(|second| second.failed == 0));
     let slow_seconds = later.iter().filter(|second| second.quantile_ms(0.99) > normal_ms).count();
     assert!(slow_seconds < 5, "latency did not return to normal");
-    assert!(p99_ms <= normal_ms.max(500.0), "a backlog outlasted the spike: p99 is {p99_ms} ms");
-    expected_failure_at_times("slow after the spike", async {
-        assert!(p99_ms <= normal_ms, "slow after the spike: p99 is {p99_ms} ms");
-    })
-    .await;
+    assert!(p99_ms <= normal_ms, "slow after the spike: p99 is {p99_ms} ms");
     assert_eq!(fleet.expiries(), 0);
 }
