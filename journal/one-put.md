@@ -57,7 +57,12 @@ build follows each put with [a look](swapped-stores.md), so its puts take two ro
 | Output goes ahead, and each commit is sent at once | 85; 70; 73 | 59; 56; 57 |
 | **And a batch is sent when something waits for it** | 65; 67; 59 | 53; 53; 48 |
 
-So a write takes about 0.4 of the time. The aim was 0.55 of 0.3.0's, and with the look it is 0.6 to 0.9.
+So a write takes about 0.4 of the time. The aim was 0.55 of 0.3.0's. Once the look was off a write's path (4d8ee9e), it was 0.44 to 0.47, in three pairs at a load of 15 to 40:
+
+| | Write p50, ms | Write p99 | Read p50 | Read p99 |
+| --- | --- | --- | --- | --- |
+| Release 0.3.0 | 68; 67; 68 | 90; 95; 85 | 1.6; 1.3; 1.5 | 27; 26; 26 |
+| Now, in the tests' profile | 30; 29; 32 | 68; 68; 66 | 22; 22; 23 | 52; 60; 60 |
 
 **In a busy process, reads pay for it.** With 100 holds a second the process has always heard of something unsaved, so a read takes nearly as long as a write.
 That shop has five reads to a write, so its mean is worse than before. We kept the rule because the main job is judged by its writes, and a quiet process seldom has a read to delay.
