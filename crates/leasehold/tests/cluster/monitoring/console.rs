@@ -96,10 +96,7 @@ async fn it_names_who_fails_and_who_computes_among_many_tenants() {
         let code = format!("export default {{ fetch() {{ throw new Error('{version}'); }} }}");
         zulu.upload(&http, &Script::new("broken", &code)).await.unwrap();
     }
-    fleet.store.treat(|request| match request.method == "PUT" {
-        true => Treatment::Delay(Duration::from_millis(200)),
-        false => Treatment::Pass,
-    });
+    fleet.store.treat(|_| Treatment::Delay(Duration::from_millis(200)));
 
     let call = async |app: App, method: Method| {
         loop {
