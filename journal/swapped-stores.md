@@ -113,7 +113,10 @@ Without that slot the simulation loses a write on the second seed. The listing's
 It gains the same whether a delay is distance or the store's own time, so neither the benchmark's model nor the simulation's changed. It is sent only where looks take 5 ms or more. Its price is that some providers bill it as a put.
 A body, a pack and a log's first slot after 2 s of rest still wait for a look.
 
-That alone left the two simulated cases failing. The longest stall of 12 seeds, as each change was added:
+With 20 ms added to each request, write p50 was 65.5 ms for 0.3.0, 64.5 ms with the look and one put a write, and 30.5 ms with the listing; p99 was 83, 102 and 61. That is one run each of
+`cargo xtask bench slow-store --short --no-peer --rate 400 --seconds 10`, side by side on a busy machine, and the last two were debug builds.
+
+The listing alone left the two simulated cases failing. The longest stall of 12 seeds, as each change was added:
 
 | Change | Leader lost in a hand-over (limit 1 s) | Store takes 1 to 4 s (limit 15 s) |
 | --- | --- | --- |
