@@ -192,7 +192,8 @@ impl Anchored {
         if !was_missing {
             tracing::error!(
                 cause = %self.unsure(),
-                "waiting for the right bucket to come back. If it is gone for good, restore a backup and restart this process"
+                "waiting for the right bucket to come back. If it is gone for good, restore a backup and \
+                 restart this process. To go on with the bucket that is there now, see docs/buckets.md"
             );
         }
         Err(self.unsure())
