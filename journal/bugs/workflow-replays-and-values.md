@@ -15,7 +15,7 @@ A boxed number ended the instance. They now have the tags `Array` and `boxed`. T
 
 An object that a value reaches twice still comes back as two. Tags for that would show in the API's view of many values that are plain JSON now.
 
-## Open: steps inside steps
+## Steps inside steps
 
 | What happens | Cause | Test |
 | --- | --- | --- |
@@ -24,4 +24,5 @@ An object that a value reaches twice still comes back as two. Tags for that woul
 
 The engine in Cloudflare's `workers-sdk` (`workflows-shared/src/context.ts`) counts names in the same way. We read that, and did not run it.
 
-Both fixes need the driver to tell a nested step from one in a parallel branch, as `AsyncLocalStorage` could. That was not tried.
+The first is fixed. `AsyncLocalStorage` tells the driver which attempt a step is inside. The step's name then starts with the outer one's, and it is counted within that attempt.
+Counting across attempts would have let a retry run inner steps again, but a replay after a retry would still have mixed up two namesakes in one outer step. The second is open.

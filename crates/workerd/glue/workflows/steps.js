@@ -1,5 +1,7 @@
 // The `step` that a workflow's `run()` is given. The node decides what each step does next, and saves it first.
 
+// @ts-expect-error The module is internal to workerd, and has no published types.
+import hooks from "node-internal:async_hooks";
 import { configOf, failureOf, fatal, shownConfig, within } from "./attempts.js";
 import { Past } from "./past.js";
 import { decode, durationMs, encode, errorOf, savedStream, thrownAs, toBase64, wholeMs } from "./values.js";
@@ -15,6 +17,15 @@ const PART_BYTES = 512 << 10;
 const REACH_MS = 30_000;
 
 const keyOf = (/** @type {StepName} */ { kind, count, name }) => `${kind}:${count}:${name}`;
+
+/**
+ * The attempt that code runs in. A replay skips the inside of a saved step, so steps in there are named and counted apart.
+ * @typedef {{ prefix: string, counts: Map<string, number> }} Scope
+ * @type {{ getStore(): Scope | undefined, run<T>(scope: Scope, work: () => T): T }}
+ */
+const scopes = new hooks.AsyncLocalStorage();
+/** No step's own name can have it. */
+const INSIDE = "\t";
 
 export class Steps {
   #ask;
@@ -67,9 +78,10 @@ export class Steps {
     if (typeof given !== "string" || given.length > 256 || [...given].some((character) => character < " ")) {
       throw thrownAs(fatal(`Step name "${given}" exceeds max length (256 chars) or invalid characters found`));
     }
-    const name = given.toWellFormed();
-    const count = (this.#counts.get(`${kind}:${name}`) ?? 0) + 1;
-    this.#counts.set(`${kind}:${name}`, count);
+    const { prefix, counts } = scopes.getStore() ?? { prefix: "", counts: this.#counts };
+    const name = prefix + given.toWellFormed();
+    const count = (counts.get(`${kind}:${name}`) ?? 0) + 1;
+    counts.set(`${kind}:${name}`, count);
     return { kind, name, count };
   }
 
@@ -165,13 +177,14 @@ export class Steps {
    * @returns {Promise<import("./past.js").Outcome | undefined>} Nothing if there will be another.
    */
   async #attempt(step, config, callback, attempt) {
-    const context = () => ({ step: { name: step.name, count: step.count }, attempt, config: shownConfig(config) });
+    const context = () => ({ step: { name: step.name.slice(step.name.lastIndexOf(INSIDE) + 1), count: step.count }, attempt, config: shownConfig(config) });
     const end = async (/** @type {object} */ how) => (await this.#ask({ end: { step, attempt, how } })).ended;
     const limitMs = durationMs(config.timeout);
     try {
       const lateness = () => errorOf({ name: "WorkflowTimeoutError", message: `Execution timed out after ${limitMs}ms` });
       const { result, parts } = await within(limitMs, lateness, async () => {
-        const result = await callback(context());
+        const scope = { prefix: keyOf(step) + INSIDE, counts: new Map() };
+        const result = await scopes.run(scope, () => callback(context()));
         return result instanceof ReadableStream ? { parts: await this.#saveStream(step, attempt, result) } : { result };
       });
       if (parts !== undefined) return await end({ streamed: parts });

@@ -20,10 +20,10 @@ static DRIVER: LazyLock<String> = LazyLock::new(|| {
     ])
 });
 
-/// Makes one module of several, each of which imports only from those before it.
+/// Makes one module of several, each of which imports only from workerd and from those before it.
 pub fn joined(modules: &[&str]) -> String {
     let lines = modules.iter().flat_map(|module| module.split_inclusive('\n'));
-    lines.filter(|line| !line.starts_with("import ")).collect()
+    lines.filter(|line| !line.starts_with("import ") || line.contains("\"node-internal:")).collect()
 }
 
 /// It must follow the call path's wiring, which adds the entry module.

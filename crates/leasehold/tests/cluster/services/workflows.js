@@ -47,6 +47,13 @@ const flows = {
     const charge = (buyer) => step.do(buyer, () => step.do("charge", async () => buyer));
     return [await charge("first"), await charge("last")];
   },
+  retried: (step) =>
+    step.do("outer", { retries: { limit: 1, delay: 0 } }, async ({ attempt }) => {
+      const saved = await step.do("inner", async (ctx) => [ctx.step.name, attempt]);
+      await step.sleep("nap", 1);
+      if (attempt === 1) throw new Error("once");
+      return [attempt, ...saved];
+    }),
   /** It is paused between the start of a step and that of one inside. */
   nested: (step, env, id) =>
     step.do("outer", { retries: { limit: 0, delay: 0 }, timeout: 3000 }, async () => {

@@ -212,12 +212,17 @@ async fn a_result_keeps_boxed_values_and_an_arrays_fields_and_holes() {
     assert_eq!(odd["output"], json!([["A", "A"], 4, {"row": "A"}, ["1"], 3, "object", 5]), "{odd}");
 }
 
-/// An open bug. A replay skips the steps inside a saved one, and so counts their namesakes differently.
+/// A replay skips the steps inside a saved one.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_nested_step_is_not_given_its_namesakes_result() {
     let [first, replay] = Orders::start(1).await.run_and_replay("namesakes").await;
     assert_eq!(first, json!(["first", "last"]));
-    expected_failure(r#"["first","first"]"#, async { assert!(replay == first, "{replay}") }).await;
+    assert_eq!(replay, first);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_runs_no_saved_nested_step_again() {
+    assert_eq!(Orders::start(1).await.run("retried").await["output"], json!([2, "inner", 1]));
 }
 
 /// An open bug. The pause waits for the outer step, and the inner one waits for the pause to end.
