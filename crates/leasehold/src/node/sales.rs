@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use leasehold_member::Member;
 use leasehold_model::Env;
 use leasehold_objects::Objects;
@@ -10,12 +10,13 @@ use leasehold_runtime::Runtimes;
 
 /// A deploy, a move or a crash may leave a function cold for this long.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A process's memory shows only once it has started.
+const STARTS_AT_ONCE: usize = 2;
 
 pub async fn keep_warm(env: Env, member: Member, runtimes: Runtimes, objects: Objects) {
     loop {
         env.sleep(LOOK_EVERY).await;
-        // An expected crowd takes no memory from those who are here.
-        if !runtimes.has_room() || !member.is_ready() {
+        if !member.is_ready() {
             continue;
         }
         let (catalog, now_ms) = (member.catalog(), env.wall_ms());
@@ -36,6 +37,17 @@ pub async fn keep_warm(env: Env, member: Member, runtimes: Runtimes, objects: Ob
             }
         }
         // A start that fails is logged, and the next look tries again.
-        futures::join!(join_all(handlers), join_all(hosts));
+        futures::join!(while_room_lasts(&runtimes, handlers), while_room_lasts(&runtimes, hosts));
     }
+}
+
+/// An expected crowd takes no memory from those who are here.
+async fn while_room_lasts(runtimes: &Runtimes, starts: Vec<impl Future>) {
+    stream::iter(starts)
+        .for_each_concurrent(STARTS_AT_ONCE, |start| async move {
+            if runtimes.has_room() {
+                start.await;
+            }
+        })
+        .await;
 }
