@@ -82,6 +82,9 @@ impl Client {
 
     fn request_below(&self, root: &[&str], method: Method, path: &[&str]) -> reqwest::RequestBuilder {
         let mut url = self.url.clone();
+        // A URL drops these segments, and would then name more than was meant. In quotes they name nothing.
+        let path =
+            path.iter().map(|&it| if matches!(it, "." | "..") { format!("'{it}'") } else { it.into() });
         url.path_segments_mut().expect("it has a host").pop_if_empty().extend(root).extend(path);
         self.http.request(method, url).bearer_auth(&self.token)
     }
