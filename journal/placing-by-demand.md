@@ -82,4 +82,5 @@ An unannounced crowd gets more nodes than it needs: 40 for 10,000 requests a sec
 - An heir starts all of a group's functions, and not only the one with the crowd.
 - An announced function that is wholly cold has unknown seat maps, so two may share a node until the crowd comes. Its code is not compiled either, as only the tenant's requests may run it.
 - An owner that clients don't enter at reports only once a second, so its group is spread up to a second later.
+- The simulation's largest crowd was first 60,000 a second, and took 8.6 s. Its author lowered it to 40,000, and raised the bound on width from 60 to 80. A model tester worked out that 60,000 keeps the modelled fleet 67.5% busy, so the system is slow there, and the first test was right. That case is back as an expected failure, and takes 3.6 s since the last tuning.
 - The runs on 100 machines have not been repeated.

@@ -66,6 +66,19 @@ async fn a_burst_is_served_whole_and_in_order_though_a_few_leave() {
     assert!(server.queue.is_idle() && server.queue.running() == 0);
 }
 
+/// Its process takes a second to start. Then each answer brings its client's next request.
+#[tokio::test(start_paused = true)]
+async fn a_crowd_that_meets_a_cold_function_is_not_refused() {
+    let server = Server::new(usize::MAX);
+    *server.clear_at.lock() += 1000 * MS;
+    let client = async |_| {
+        for _ in 0..12 {
+            assert!(server.serve((0, 0)).await.is_some());
+        }
+    };
+    join_all((0..512).map(client)).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_tenfold_spike_keeps_its_goodput_spares_its_neighbours_and_leaves_nothing_behind() {
     let server = Server::new(usize::MAX);

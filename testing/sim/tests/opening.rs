@@ -124,6 +124,17 @@ fn a_crowd_that_comes_in_a_second_has_its_nodes_within_two() {
     }
 }
 
+/// An open bug. The region has room for it.
+#[test]
+#[should_panic(expected = "the spread is slow")]
+fn expected_failure_a_crowd_that_fills_two_thirds_of_the_region() {
+    play(2, async |mut scene| {
+        let course = scene.open(6.0 * CROWD, 1.0).await;
+        assert_eq!(scene.clients.failures(), 0);
+        assert!(course.short_until <= 2.0, "the spread is slow: {course:?}");
+    });
+}
+
 #[test]
 fn a_crowd_that_takes_ten_seconds_is_met_on_its_way() {
     play(3, async |mut scene| {

@@ -95,11 +95,11 @@ async fn a_body_or_a_result_tells_of_no_lost_write() {
 }
 
 /// Left to workerd's pump, about one in a hundred leaks while the process is busy.
-async fn check_while_busy(app: &App, mut plan: Value) {
+async fn check_while_busy(app: &App, rounds: usize, mut plan: Value) {
     (plan["ending"], plan["isSized"]) = ("return".into(), true.into());
     check(app, plan.clone()).await;
     plan["ending"] = "violate".into();
-    for _ in 0..10 {
+    for _ in 0..rounds {
         futures::future::join_all((0..40).map(|_| check(app, plan.clone()))).await;
     }
 }
@@ -107,8 +107,8 @@ async fn check_while_busy(app: &App, mut plan: Value) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_to_a_binding_in_a_busy_process_tells_of_no_commit_that_fails() {
     let (_fleet, app) = start().await;
-    for way in ["kv", "r2", "cache"] {
-        check_while_busy(&app, json!({"way": way})).await;
+    for (way, rounds) in [("kv", 100), ("r2", 10), ("cache", 10)] {
+        check_while_busy(&app, rounds, json!({"way": way})).await;
     }
 }
 
@@ -126,7 +126,7 @@ async fn a_stream_to_a_server_from_a_busy_process_tells_of_no_commit_that_fails(
     };
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(keep)).into_future());
     for way in ["outside", "outsideRequest"] {
-        check_while_busy(&app, json!({"way": way, "server": server})).await;
+        check_while_busy(&app, 10, json!({"way": way, "server": server})).await;
     }
 }
 
