@@ -50,6 +50,8 @@ Any request renews workerd's 70 s. So every 36 s the node looks at an object tha
 Cloudflare's 15 minutes start again with each operation, and we don't see operations begin. So an object stays for as long as it has work, unless the node is crowded or short of memory.
 Short first meant only that its function had no free place, and a function always has 64. So eight modest tenants with a `setInterval` each kept a node's budget used up for good, and all other functions got 503. 0.3.0 recovered within 175 s.
 Such an object now also leaves once its tenant could start no process. That mark is higher while another tenant is greedy, so a hog cuts no neighbour's work.
+That alone was too eager. In one run of the suite, seven payments of 145 s were cut at their look at 144 s, within 0.2 s of each other, and the other 53 were not. We infer that the account touched its limit for one measuring.
+Nobody was waiting for that memory, so a start must now also have been refused in the last minute.
 At older dates that would make a forgotten `setInterval` run for ever, where it used to end. There it stays only within 15 minutes of an outbound request or connection, and is otherwise ended after 140 s, with a warning.
 
 ## What is still cut

@@ -7,13 +7,20 @@
 //! claim ── the memory is taken ── dropped ········ a measuring begins ── and ends: the claim stops counting
 //! ```
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use leasehold_model::TenantId;
 use parking_lot::Mutex;
 
 use super::budget::{Mark, MemoryUse};
 use crate::life::NEW_PROCESS_BYTES;
+
+/// Long enough for every object that only works in the background to be looked at.
+const REFUSAL_COUNTS_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) type BytesByTenant = HashMap<TenantId, u64>;
 
@@ -26,6 +33,8 @@ pub(super) struct Ledger {
     pub starting: u64,
     /// Processes that have started since the measuring began.
     pub unmeasured: u64,
+    /// When a start last gave up waiting for memory.
+    pub refused_at: Option<Instant>,
     claimed: BytesByTenant,
     claimed_bytes: u64,
     /// Of `claimed`, what has been dropped since the last measuring began.
@@ -54,7 +63,8 @@ impl Ledger {
     }
 
     pub fn is_exhausted_for(&self, tenant: TenantId) -> bool {
-        self.needed_bytes() + NEW_PROCESS_BYTES > self.measured.limit_for(tenant)
+        self.refused_at.is_some_and(|at| at.elapsed() < REFUSAL_COUNTS_FOR)
+            && self.needed_bytes() + NEW_PROCESS_BYTES > self.measured.limit_for(tenant)
     }
 
     /// `shared` is the lock that the caller holds.
@@ -114,6 +124,16 @@ mod tests {
     use super::*;
 
     const TENANT: TenantId = TenantId([1; 16]);
+
+    #[test]
+    fn a_full_budget_is_exhausted_only_once_a_start_has_been_refused() {
+        let mut ledger = Ledger { measured_bytes: 395 << 20, ..Ledger::new(400 << 20) };
+        assert!(!ledger.is_exhausted_for(TENANT));
+        ledger.refused_at = Some(Instant::now());
+        assert!(ledger.is_exhausted_for(TENANT));
+        ledger.measured_bytes = 300 << 20;
+        assert!(!ledger.is_exhausted_for(TENANT));
+    }
 
     #[test]
     fn room_is_given_out_once_however_long_the_measuring_takes() {

@@ -84,6 +84,9 @@ impl Pool {
     pub(super) fn prepare_for_objects(self: &Arc<Self>, runner: Arc<Runner>) -> HostStart {
         let mut ledger = self.ledger.lock();
         let fits = ledger.used_bytes() <= Mark::NoStarts.of(ledger.measured.budget);
+        if !fits {
+            ledger.refused_at = Some(Instant::now());
+        }
         HostStart { pool: self.clone(), runner, memory: fits.then(|| self.count_start(&mut ledger)) }
     }
 
@@ -204,6 +207,9 @@ impl Pool {
                 made_room.await;
             }
         };
-        timeout(limit, wait).await.map_err(|_| no_room())
+        timeout(limit, wait).await.map_err(|_| {
+            self.ledger.lock().refused_at = Some(Instant::now());
+            no_room()
+        })
     }
 }
