@@ -20,7 +20,8 @@ const keyOf = (/** @type {StepName} */ { kind, count, name }) => `${kind}:${coun
 
 /**
  * The attempt that code runs in. A replay skips the inside of a saved step, so steps in there are named and counted apart.
- * @typedef {{ prefix: string, counts: Map<string, number> }} Scope
+ * All of a step's attempts share `taken`, so a retry joins an inner step that is still running.
+ * @typedef {{ prefix: string, counts: Map<string, number>, taken: Map<string, Promise<import("./past.js").Outcome>> }} Scope
  * @type {{ getStore(): Scope | undefined, run<T>(scope: Scope, work: () => T): T }}
  */
 const scopes = new hooks.AsyncLocalStorage();
@@ -92,7 +93,10 @@ export class Steps {
    * @param {(outcome: import("./past.js").Outcome) => void} [note]
    */
   async #once(step, take, note) {
-    const outcome = (await this.#past.take(keyOf(step), () => this.#read(step, 0))) ?? (await take());
+    const [key, taken] = [keyOf(step), scopes.getStore()?.taken];
+    const taking = taken?.get(key) ?? this.#past.take(key, () => this.#read(step, 0)).then((past) => past ?? take());
+    taken?.set(key, taking);
+    const outcome = await taking;
     note?.(outcome);
     if (outcome.error) throw thrownAs(outcome.error);
     return { value: await this.#valueOf(step, outcome), outcome };
@@ -158,10 +162,11 @@ export class Steps {
    */
   async #attempts(step, config, callback, hasRollback = false) {
     const terms = { config: JSON.stringify(shownConfig(config, { delay: "[dynamic]" })), retries: wholeMs(config.retries.limit), hasRollback, isSensitive: !!config.sensitive };
+    const taken = new Map();
     for (;;) {
       const { attempt, ended } = await this.#ask({ begin: { step, terms } });
       if (ended) return ended;
-      const attempting = this.#attempt(step, config, callback, attempt);
+      const attempting = this.#attempt(step, config, callback, attempt, taken);
       this.#attempting.set(keyOf(step), attempting);
       const outcome = await attempting;
       if (!outcome || !hasRollback) this.#attempting.delete(keyOf(step));
@@ -174,16 +179,17 @@ export class Steps {
    * @param {import("./attempts.js").Config} config
    * @param {Callback} callback
    * @param {number} attempt
+   * @param {Scope["taken"]} taken
    * @returns {Promise<import("./past.js").Outcome | undefined>} Nothing if there will be another.
    */
-  async #attempt(step, config, callback, attempt) {
+  async #attempt(step, config, callback, attempt, taken) {
     const context = () => ({ step: { name: step.name.slice(step.name.lastIndexOf(INSIDE) + 1), count: step.count }, attempt, config: shownConfig(config) });
     const end = async (/** @type {object} */ how) => (await this.#ask({ end: { step, attempt, how } })).ended;
     const limitMs = durationMs(config.timeout);
     try {
       const lateness = () => errorOf({ name: "WorkflowTimeoutError", message: `Execution timed out after ${limitMs}ms` });
       const { result, parts } = await within(limitMs, lateness, async () => {
-        const scope = { prefix: keyOf(step) + INSIDE, counts: new Map() };
+        const scope = { prefix: keyOf(step) + INSIDE, counts: new Map(), taken };
         const result = await scopes.run(scope, () => callback(context()));
         return result instanceof ReadableStream ? { parts: await this.#saveStream(step, attempt, result) } : { result };
       });

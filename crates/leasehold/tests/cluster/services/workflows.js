@@ -54,6 +54,19 @@ const flows = {
       if (attempt === 1) throw new Error("once");
       return [attempt, ...saved];
     }),
+  /** The first attempt fails while its inner step runs, and the second lets that end. */
+  overtaken(step) {
+    const [began, mayEnd] = [Promise.withResolvers(), Promise.withResolvers()];
+    let charges = 0;
+    return step.do("outer", { retries: { limit: 1, delay: 0 } }, async ({ attempt }) => {
+      const charge = step.do("charge", { retries: { limit: 0, delay: 0 } }, () => (charges++, began.resolve(), mayEnd.promise));
+      await began.promise;
+      if (attempt === 1) throw new Error("once");
+      await scheduler.wait(100);
+      mayEnd.resolve("paid");
+      return [await charge, charges];
+    });
+  },
   /** It is paused between the start of a step and that of one inside. */
   nested: (step, env, id) =>
     step.do("outer", { retries: { limit: 0, delay: 0 }, timeout: 3000 }, async () => {

@@ -222,7 +222,9 @@ async fn a_nested_step_is_not_given_its_namesakes_result() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retry_runs_no_saved_nested_step_again() {
-    assert_eq!(Orders::start(1).await.run("retried").await["output"], json!([2, "inner", 1]));
+    let orders = Orders::start(1).await;
+    assert_eq!(orders.run("retried").await["output"], json!([2, "inner", 1]));
+    assert_eq!(orders.run("overtaken").await["output"], json!(["paid", 1]));
 }
 
 /// An open bug. The pause waits for the outer step, and the inner one waits for the pause to end.
