@@ -91,7 +91,7 @@ A fixed anchor is in every snapshot of the disk. At first each process put a new
 | **A series of numbers over a few files, which ends at the first put that is in doubt** | Chosen. At most one put of a series is astray, so a number above the known one counts only if the next file agrees. Nothing is deleted |
 
 Anchors travel in grants, in every change of the map (so none brings a shard without them), in replies to standbys, and in the leader's log, for a successor that has just started.
-One that is handed on replaces the last only when both are seen, or a standby that woke in a copy would lead the nodes into it. The log's anchor for the control bucket is not used:
+One that is handed on replaces the last only when both are seen, or a standby that woke in a copy would lead the nodes into it. A model reader found that this misses a node at rest, whose real anchor is overwritten before it is ever seen. The log's anchor for the control bucket is not used:
 it proves nothing there, and would stall a copy that was made file by file. A process that hears of none for 5 s puts its own, so the leader is not needed.
 
 The simulation has five kinds of stranger meet a copy at any moment, 16 seeds each. With the mechanism taken out, the first seeds to fail are 0, 0, 0, 1 and 21.

@@ -48,6 +48,8 @@ enum Stranger {
     NewNode,
     Standby,
     NewCoordinator,
+    /// The copy is of the control bucket, and a node that knows better lives on.
+    NewLeader,
 }
 
 /// It meets the copy at any moment, from just before the swap until just before the original is back.
@@ -56,7 +58,7 @@ fn meet_an_old_copy(seed: u64, stranger: Stranger) -> Result<(), Violation> {
     Sim::run(seed, async move |sim: Sim| {
         let cluster = Cluster::start(sim.clone(), Shape { nodes: 4, regions: 2, ..Shape::default() }).await;
         let is_at_rest = matches!(stranger, NodeAtRest | NodeAtRestWithNoCoordinator);
-        let region = if is_at_rest { sim.dice.pick(&[0, 1]) } else { 1 };
+        let region = if is_at_rest { sim.dice.pick(&[0, 1]) } else { (stranger != NewLeader).into() };
         let others = Vec::from_iter(cluster.nodes().into_iter().skip(1 - region).step_by(2));
         let move_objects_in =
             || futures::future::join_all(others.iter().map(|node| cluster.terminate(*node)));
@@ -82,6 +84,10 @@ fn meet_an_old_copy(seed: u64, stranger: Stranger) -> Result<(), Violation> {
                     move_objects_in().await;
                 }
                 Standby => kill([cluster.leaders(), cluster.owners(0)].concat()),
+                NewLeader => {
+                    kill([cluster.coordinators(), cluster.owners(0)].concat());
+                    cluster.fill_seats();
+                }
                 NewCoordinator => {
                     kill([cluster.coordinators(), cluster.nodes()].concat());
                     cluster.fill_seats();
@@ -128,6 +134,15 @@ fn a_process_that_has_not_used_a_bucket_since_it_was_copied_tells_the_copy() {
         with_each_seed(SEEDS, |seed| assert_eq!(run(seed), Ok(()), "{stranger:?}, seed {seed}"));
         let is_at_rest = matches!(stranger, NodeAtRest | NodeAtRestWithNoCoordinator);
         assert_is_caught(if is_at_rest { "anchor-stays" } else { "anchors-untold" }, run);
+    }
+}
+
+/// An open bug. Nothing tells a starting coordinator of the control bucket's newest anchor. The first seed to fail shows a stall, not the loss.
+#[test]
+#[should_panic(expected = "an object takes no writes")]
+fn expected_failure_a_coordinator_that_starts_on_an_old_copy_does_not_lead() {
+    for seed in 0..100 {
+        meet_an_old_copy(seed, Stranger::NewLeader).unwrap();
     }
 }
 

@@ -228,6 +228,32 @@ async fn a_process_follows_no_leader_into_a_copy() {
     assert!(is_outage(bucket.create("logs/1", "write".into()).await));
 }
 
+/// An open bug. The copy's anchor takes the place of the real one, which the process has heard of but never seen.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_process_at_rest_follows_no_leader_into_a_copy() {
+    let (address, bucket) = Address::entered().await;
+    address.copy().await;
+    let (leader, process) = (lead(&address.clone().enter().await), Buckets::new(bucket.clone()));
+    sleep(Duration::from_secs(9)).await;
+    process.hear_of(Some(leader.newest_anchors()));
+    *address.route.lock() = vec![true];
+    let in_copy = Bucket::new(BucketUrl::memory("control"), address.clone());
+    let in_copy = lead(&enter(&Env::paused(7), &in_copy).await.unwrap());
+    sleep(Duration::from_secs(9)).await;
+    process.hear_of(Some(in_copy.newest_anchors()));
+    assert!(bucket.create("logs/1", "write".into()).await.is_err(), "the put was confirmed");
+}
+
+/// The promises assume that this doesn't happen. Nothing in the put's answer says where it went.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_store_that_stands_in_for_one_put_is_noticed() {
+    let (address, bucket) = Address::entered().await;
+    *address.route.lock() = vec![true, false];
+    assert!(bucket.create("logs/1", "write".into()).await.is_err(), "the put was confirmed");
+}
+
 #[tokio::test(start_paused = true)]
 async fn work_that_runs_ahead_of_its_looks_is_done_again_if_a_wrong_store_answered() {
     let (address, bucket) = Address::entered().await;
