@@ -42,7 +42,8 @@ async fn attempt(
 ) -> Result<(Vec<Figure>, bool)> {
     let window = contender.window(WARM_UP_SECONDS, SECONDS);
     let (summary, cost) = run(contender, rate, delay, &window).await?;
-    let writes = summary.during(window.clone()).writes;
+    let tallies = summary.during(window.clone());
+    let (writes, reads) = (tallies.writes, tallies.reads);
     let (saved, p99) = (writes.accepted as f64 / window.len() as f64, writes.quantile_ms(0.99));
     eprintln!("    at {rate:.0} requests/s: {saved:.0} saved writes/s, write p99 {p99:.1} ms");
     let figures = [
@@ -50,6 +51,8 @@ async fn attempt(
         ("write p50 ms", writes.quantile_ms(0.5)),
         ("write p99 ms", p99),
         ("write p99.9 ms", writes.quantile_ms(0.999)),
+        ("read p50 ms", reads.quantile_ms(0.5)),
+        ("read p99 ms", reads.quantile_ms(0.99)),
         ("CPU us/request", cost.cpu_micros),
         ("store requests/s", cost.store_requests * cost.answers_per_second),
     ];
