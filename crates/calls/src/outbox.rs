@@ -107,7 +107,13 @@ impl Outbox {
         let mut batch = BytesMut::new();
         loop {
             self.until(Urgency::CanWaitLong).await;
-            if timeout(LONG_WAIT, self.until(Urgency::CanWait)).await.is_ok() {
+            if timeout(
+                if leasehold_model::flaw("prompt") { WAIT } else { LONG_WAIT },
+                self.until(Urgency::CanWait),
+            )
+            .await
+            .is_ok()
+            {
                 let _ = timeout(WAIT, self.until(Urgency::Now)).await;
             }
             {

@@ -118,6 +118,14 @@ async fn return_freed_memory() {
     loop {
         tokio::time::sleep(Duration::from_secs(5)).await;
         mimalloc::collect(true);
+        #[cfg(profiling)]
+        #[allow(unsafe_code)]
+        {
+            unsafe extern "C" {
+                safe fn __llvm_profile_write_file() -> i32;
+            }
+            __llvm_profile_write_file();
+        }
     }
 }
 

@@ -140,7 +140,12 @@ impl Connections {
             Some(purpose) => Turn::wait().await.hold(self.socket.connect().await?, purpose).await?,
             None => self.socket.connect().await?.into(),
         };
-        let (is_lent, stream) = (stream.is_lent(), AnswerFirst::new(stream));
+        let (is_lent, stream) = (
+            stream.is_lent(),
+            AnswerFirst::new(
+                stream.map(|it| leasehold_streams::Quiet::new(it, leasehold_model::flaw("quiet"))),
+            ),
+        );
         let left_unread = stream.left_unread.clone();
         let handshake = Builder::new().max_headers(MOST_HEADERS).handshake(TokioIo::new(stream));
         let (sender, connection) = handshake.await.map_err(io::Error::other)?;

@@ -4,6 +4,7 @@ mod brake;
 mod early;
 mod masked;
 pub mod pipe;
+mod quiet;
 mod resetting;
 mod vouched;
 pub mod websocket;
@@ -11,6 +12,7 @@ pub mod websocket;
 pub use brake::{Brake, Braked, Hold};
 pub use early::{AnswerFirst, drained};
 pub use masked::{Masked, unmasked};
+pub use quiet::Quiet;
 pub use resetting::Resetting;
 pub use vouched::vouched;
 

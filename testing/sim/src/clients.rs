@@ -116,7 +116,9 @@ impl Clients {
         self.tally.lock().disturbed.insert(number, sent);
         let Some(via) = self.cluster.any(&doors) else { return };
         let outcome = self.cluster.call(via, object, call).await;
-        if let (Some(Err(RouteError::Unavailable)), Call::Append(write)) = (&outcome, call) {
+        if let (Some(Err(RouteError::Unavailable)), Call::Append(write) | Call::Tell(write)) =
+            (&outcome, call)
+        {
             history.refused(object, write);
         }
         let mut tally = self.tally.lock();

@@ -229,7 +229,9 @@ impl Switch {
         unread: BytesMut,
         take: impl FnMut(&mut Frames) -> Result<(), Malformed>,
     ) {
-        let (reader, writer) = tokio::io::split(stream);
+        let (reader, writer) = tokio::io::split(
+            stream.map(|it| leasehold_streams::Quiet::new(it, leasehold_model::flaw("quiet"))),
+        );
         let ended = tokio::select! {
             biased;
             ended = self.read(reader, unread, take) => ended,

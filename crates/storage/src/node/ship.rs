@@ -95,7 +95,7 @@ struct Shipper {
 
 pub async fn ship(node: Arc<StorageNode>, sent: UnboundedSender<Sent>, errands: UnboundedSender<Errand>) {
     let StorageNode { env, outbox, writer, options, .. } = &*node;
-    let cost = Duration::from_secs(1) / options.puts_per_second.max(1);
+    let cost = Duration::from_secs(1) / if flaw("puts") { 600 } else { options.puts_per_second.max(1) };
     let mut budget = Budget { full_at: Tick::default(), cost, burst: cost * options.put_burst };
     let (cuts, to_follow) = unbounded_channel();
     node.spawn(follow_log(node.clone(), to_follow));
@@ -115,7 +115,7 @@ pub async fn ship(node: Arc<StorageNode>, sent: UnboundedSender<Sent>, errands: 
             outbox.filled.notified().await;
             continue;
         };
-        if is_empty == Some(false) && outbox.first_is_wanted().now_or_never().is_none() {
+        if !flaw("eager") && is_empty == Some(false) && outbox.first_is_wanted().now_or_never().is_none() {
             drop(env.timeout(UNWANTED_FOR, outbox.first_is_wanted()).await);
         }
         if due > env.now() {

@@ -216,8 +216,9 @@ async fn fill(
                 mem::take(&mut inbox.bytes),
             )
         };
-        let phase = (env.wall_ms() + u64::from(scribe.inbox.lock().is_second) * PERIOD_MS / 2) % PERIOD_MS;
-        period_ends = env.now() + Duration::from_millis(PERIOD_MS - phase);
+        let period = if flaw("tick") { 4 } else { PERIOD_MS };
+        let phase = (env.wall_ms() + u64::from(scribe.inbox.lock().is_second) * period / 2) % period;
+        period_ends = env.now() + Duration::from_millis(period - phase);
         ledger.note(slot, &batches);
         metrics::counter!("leasehold_storage_shared_slots_total").increment(1);
         metrics::counter!("leasehold_storage_shared_batches_total").increment(batches.len() as u64);
