@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use leasehold_model::Env;
 
 use crate::{BucketUrl, MemoryStore, first_answer, identity::Entrance};
@@ -60,17 +61,33 @@ pub trait Store: Send + Sync + 'static {
     }
 }
 
+/// Waits until a write of so many bytes may begin.
+type Pacer = dyn Fn(u64) -> BoxFuture<'static, ()> + Send + Sync;
+
 /// A [`Store`] with a name, whose requests are counted and timed.
 #[derive(Clone)]
 pub struct Bucket {
     url: BucketUrl,
     store: Arc<dyn Store>,
     entrance: Option<Arc<Entrance>>,
+    pacer: Option<Arc<Pacer>>,
 }
 
 impl Bucket {
     pub fn new(url: BucketUrl, store: Arc<dyn Store>) -> Self {
-        Self { url, store, entrance: None }
+        Self { url, store, entrance: None, pacer: None }
+    }
+
+    /// The same bucket, in which each put and deletion first waits for `pacer`.
+    #[must_use]
+    pub fn paced_by(self, pacer: impl Fn(u64) -> BoxFuture<'static, ()> + Send + Sync + 'static) -> Self {
+        Self { pacer: Some(Arc::new(pacer)), ..self }
+    }
+
+    async fn pace(&self, bytes: usize) {
+        if let Some(pacer) = &self.pacer {
+            pacer(bytes as u64).await;
+        }
     }
 
     pub(crate) fn entered_by(self, entrance: Entrance) -> Self {
@@ -118,12 +135,14 @@ impl Bucket {
     }
 
     pub async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        self.pace(content.len()).await;
         count_put("put", key);
         measured("put", self.store.put(key, content)).await
     }
 
     /// Puts with `If-None-Match: *`.
     pub async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        self.pace(content.len()).await;
         count_put("create", key);
         measured("create", self.store.create(key, content)).await
     }
@@ -142,6 +161,7 @@ impl Bucket {
         if keys.is_empty() {
             return Ok(());
         }
+        self.pace(0).await;
         measured("delete", self.store.delete(keys)).await
     }
 

@@ -66,6 +66,8 @@ pub enum Request {
     IsLatest(Term),
     /// The operator's word that the coordinator of an earlier term at this address has stopped.
     DeclareDead(Address),
+    /// A long poll until the control bucket has room for a file of so many bytes beside the log. It needs format 3.
+    Upload(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -87,6 +87,7 @@ impl Leadership {
                 self.long_poll(news.map(|anchors| self.feed.borrow().since(have, anchors))).await
             }
             Request::Everywhere(version) => self.long_poll(self.applied_by_all(version)).await,
+            Request::Upload(bytes) => self.long_poll(self.upload_turn(bytes)).await,
             // Operators want this most when the log is stuck, so it doesn't wait.
             Request::Status => Reply::Status(
                 self.decide(|leader, now| leader.status(now, self.claim.address.clone())).0.into(),

@@ -25,6 +25,7 @@ use super::{
     recover::{self, Recovered},
     standbys::Standbys,
     stored::{Base, Entry, log_of, snapshot_keys},
+    uploads::Uploads,
     vouching::Vouching,
 };
 use crate::leader::{LONGEST_MOVE, Leader};
@@ -42,6 +43,7 @@ pub(super) struct Leadership {
     /// The newest version that every node has applied. It stays at nothing while there is a rival.
     pub everywhere: watch::Sender<StateVersion>,
     pub vouching: Vouching,
+    pub uploads: Uploads,
     pub is_over: watch::Sender<bool>,
     /// A version that a node has applied and this leader doesn't have.
     pub missed: watch::Sender<Option<StateVersion>>,
@@ -108,6 +110,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
         feed: watch::Sender::new(feed),
         everywhere: watch::Sender::default(),
         vouching: Vouching::default(),
+        uploads: Uploads::default(),
         is_over: watch::Sender::default(),
         missed: watch::Sender::default(),
         wanted: Notify::new(),

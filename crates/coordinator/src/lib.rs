@@ -26,6 +26,7 @@ mod settling;
 mod stamp;
 mod standbys;
 mod stored;
+mod uploads;
 mod vouching;
 
 use std::{sync::Arc, time::Duration};

@@ -3,6 +3,8 @@
 
 #[path = "cluster/lost_files.rs"]
 mod lost_files;
+#[path = "cluster/uploads.rs"]
+mod uploads;
 
 use std::{
     collections::BTreeMap,

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
+use leasehold_bucket::Bucket;
 use leasehold_control::{
     ChooseError, StateVersion, Status,
     timing::LONG_POLL,
@@ -10,7 +12,7 @@ use leasehold_control::{
     wire::{Reply, Request},
 };
 use leasehold_model::{
-    Address, GroupId,
+    Address, Format, GroupId,
     catalog::{Conflict, Transaction},
 };
 
@@ -71,6 +73,19 @@ impl Member {
             Ok(())
         };
         env.timeout(PATIENCE, confirmed).await.unwrap_or(Err(Unavailable))
+    }
+
+    /// The control bucket, for tenants' code and assets. The leader paces its writes behind its own log.
+    pub fn upload_bucket(&self) -> Bucket {
+        let member = self.clone();
+        self.shared.buckets.control().clone().paced_by(move |bytes| member.clone().upload_turn(bytes).boxed())
+    }
+
+    /// If no leader answers, the wait for one is pace enough, and the commit that follows says what is wrong.
+    async fn upload_turn(self, bytes: u64) {
+        if self.format() >= Format::V0_4 {
+            _ = self.insist(&Request::Upload(bytes), &mut false).await;
+        }
     }
 
     /// The group for a new tenant, in its home region if it has one.

@@ -67,7 +67,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     tokio::spawn(defects::watch(member.clone(), objects.clone(), log_bucket));
     let watched = member.clone();
     let is_served = move |id| watched.catalog().tenant(id).is_some_and(|tenant| !tenant.suspended);
-    let assets = Assets::new(buckets.control().clone(), ASSET_CACHE_BYTES).only_for(is_served);
+    let assets = Assets::new(member.upload_bucket(), ASSET_CACHE_BYTES).only_for(is_served);
     let calls = Calls::new(member.clone(), peers.clone(), objects.clone(), runtimes.clone(), assets.clone());
     let services = Services::new(
         member.clone(),
@@ -120,7 +120,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         // It dates uploads, and shuts out old ones for good.
         env: buckets.control().as_witness_of(&env),
         member: member.clone(),
-        bucket: buckets.control().clone(),
+        bucket: member.upload_bucket(),
         runtimes: runtimes.clone(),
         offers: leasehold_services::offers(),
         routes: services.routes(),

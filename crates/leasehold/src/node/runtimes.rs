@@ -33,7 +33,7 @@ pub async fn start(
     }
     let bucket = process.buckets.control();
     let neighbours = CodePeers::new(member.clone(), process.peers.clone());
-    let versions = Versions::new(bucket.clone(), &process.secret).with_neighbours(neighbours);
+    let versions = Versions::new(member.upload_bucket(), &process.secret).with_neighbours(neighbours);
     let surroundings = Surroundings {
         hosts: machines::source(member.clone(), bucket.clone()).await,
         collector: collector::start(&settings.collector, member)?,
