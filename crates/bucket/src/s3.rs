@@ -46,6 +46,7 @@ pub(crate) struct S3Store {
     /// A listing may be thousands of requests, so each page that fails is asked for again.
     lister: PrefixStore<AmazonS3>,
     host: String,
+    is_express: bool,
     looked_up: OnceCell<()>,
 }
 
@@ -112,6 +113,7 @@ impl S3Store {
             lister: build(builder.clone().with_retry(PAGE_RETRIES))?,
             files: build(builder)?,
             host: address.base.host_str().unwrap_or_default().into(),
+            is_express: address.is_express,
             looked_up: OnceCell::new(),
         })
     }
@@ -190,6 +192,9 @@ impl Store for S3Store {
     }
 
     async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
+        if self.is_express {
+            return Err(BucketError::Unavailable("S3 Express can't list from a key on".into()));
+        }
         let files = self.files().await.list_with_offset(Some(&prefix.into()), &after.into());
         let files = files.map_ok(listed);
         files.try_collect().await.map_err(|error| unavailable(&error))
