@@ -76,3 +76,17 @@ The first run took 905 s, with nothing cached but downloads:
 | `a_short_audit`, `alarms_that_fall_due_together` | Both were running when the machine's wall clock leapt 47 s ahead of its steady one, and no process logged a line for that time. The audit dates faults by the wall clock, so it took a node that it had killed for a healthy one. The 3,000 alarms fell due with no notice, and their process reached 525 MB where 500 are allowed. We infer that second cause: four runs of the same program without a leap passed, and we did not repeat the leap |
 
 The second and third runs took 896 and 918 s, with 48 more tests and the last release's program cached. None of the three passed, so the goal is not met.
+
+## Seven failures in one run
+
+A run on a new and slower machine (0de9163) failed seven tests of 1,469. None had a wrong answer. The causes are from the logs and the code; only the first was certain from its message.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `a_cluster_renews_its_sessions…` | Slow looks made the store seem far, so a log's writer listed from a key on. S3 Express has no such listing | It is not sent there |
+| `down_for_a_minute` | A stateless request waited 1,024 ms for a turn that a waiting handler held | See one-queue.md |
+| `three_of_five_from_the_store` | 8.6 s against 8. The verdict takes 5 s by design, MinIO's puts took up to 0.7 s, and two heirs needed 2.3 s among the retries | Eight cores, like the other tests with a storm of retries |
+| `differential::objects_on_one_node` | Running each pipe in a kept session too had doubled the bytes, and 16 cases passed their 30 s beside 30 other tests | Cores of its own |
+| `tail_hears_objects` | workerd gives a line to its object's newest event, so an alarm's line could go to a request | The alarm has an object to itself |
+| `processes_that_start_on_an_empty_bucket…` | The dying leader's last put landed in the empty bucket, and the next coordinator rightly refused to found a cluster there | That put is reset |
+| `a_request_is_not_forwarded_to_a_node_that_has_just_been_cut…` | The known issue didn't show. After a burst the function has several homes, and the test could cut one that was no longer used | It lets the burst pass first |

@@ -67,6 +67,8 @@ async fn a_request_is_not_forwarded_to_a_node_that_has_just_been_cut_from_the_ow
     fleet.ready().await;
     let edge = fleet.app("rooms").via(3);
     eventually("all are served", async || failures(&edge).await.is_empty().then_some(())).await;
+    // Just after a burst the function has several homes, and each request draws one.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     let sent_to = |node: usize| fleet.network.bytes_between(fleet.nodes[3].ip, fleet.nodes[node].ip);
     let before = [0, 1, 2].map(sent_to);
     edge.post("/0/about", vec![0; 100_000]).await.ok();

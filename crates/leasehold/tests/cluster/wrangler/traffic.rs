@@ -125,11 +125,14 @@ async fn tail_hears_objects(project: Project) {
              console.log({ row: 7 });
              return new Response('', { status: 201 });
            }
-           async book() { await this.ctx.storage.setAlarm(Date.now()) }
+           book() {}
+           async wind() { await this.ctx.storage.setAlarm(Date.now()) }
            alarm() { console.log('rang') }
          }
          export default { async fetch(_, { SEATS }) {
            await SEATS.getByName('a').book();
+           // workerd gives a line to its object's newest event, so the alarm has an object to itself.
+           await SEATS.getByName(crypto.randomUUID()).wind();
            await SEATS.getByName('a').fetch('http://seats/8').catch(() => {});
            return SEATS.getByName('a').fetch('http://seats/7');
          } }",
