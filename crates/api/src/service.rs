@@ -79,6 +79,8 @@ pub struct Wanted {
     /// The name or id of a resource. It is looked for among the tenant's own, of the service's type.
     pub resource: Option<String>,
     pub settings: Settings,
+    /// In place of `settings`, for a binding that shows its process something of the resource that never changes.
+    pub copied: Option<fn(&Namespace) -> Settings>,
     /// Whether the upload warns that it does nothing until the operator names a collector.
     pub needs_collector: bool,
     pub defined: Option<Defined>,

@@ -31,16 +31,11 @@ use hyper_util::{
 use leasehold_model::{Env, TenantId};
 use leasehold_streams::{AnswerFirst, Brake, MOST_HEADERS, pipe::splice};
 pub use loops::{MOST_FUNCTIONS, count_hop, hops_left, mark_depth, marked_depth, take_object_depth};
-pub use network::Network;
+pub use network::{Line, Network, Outside};
 pub use origins::Way;
 use tower::util::BoxCloneSyncService;
 
-use self::{
-    failures::Failures,
-    network::{Line, Outside},
-    options::IgnoredOptions,
-    tunnel::Tunnels,
-};
+use self::{failures::Failures, options::IgnoredOptions, tunnel::Tunnels};
 
 type Request = http::Request<Body>;
 type Response = http::Response<Body>;

@@ -42,7 +42,7 @@ const LOOKUPS_A_NODE: u64 = 128;
 const LOOKUPS_A_PROCESS: usize = 8;
 
 /// A connection to the outside. It is never lent.
-pub(super) type Outside = Braked<Held<TcpStream>>;
+pub type Outside = Braked<Held<TcpStream>>;
 
 pub struct Network {
     cluster: Arc<Cluster>,
@@ -55,14 +55,14 @@ pub struct Network {
     last_descriptors: Shares,
 }
 
-/// One process's use of the network.
+/// One process's use of the network, or one database pool's.
 #[derive(Clone)]
-pub(super) struct Line {
-    pub network: Arc<Network>,
+pub struct Line {
+    pub(super) network: Arc<Network>,
     lookups: Arc<Semaphore>,
     tenant: TenantId,
     is_guarded: bool,
-    pub brake: Option<Arc<dyn Brake>>,
+    pub(super) brake: Option<Arc<dyn Brake>>,
 }
 
 impl Network {
@@ -99,7 +99,7 @@ impl Line {
     }
 
     /// Skips the guard, for an address that the operator gave.
-    pub fn unguarded(network: Arc<Network>, tenant: TenantId) -> Self {
+    pub(super) fn unguarded(network: Arc<Network>, tenant: TenantId) -> Self {
         Self { is_guarded: false, ..Self::new(network, tenant) }
     }
 
@@ -159,14 +159,23 @@ impl Line {
     }
 
     pub async fn secure(&self, stream: Outside, host: &str) -> io::Result<TlsStream<Outside>> {
-        let name = ServerName::try_from(unbracketed(host).to_owned()).map_err(io::Error::other)?;
-        tokio::time::timeout(CONNECT_TIME, TlsConnector::from(self.tls()).connect(name, stream)).await?
+        shake_hands(self.tls(), stream, host).await
+    }
+
+    /// The same with no check of the certificate.
+    pub async fn encrypt(&self, stream: Outside, host: &str) -> io::Result<TlsStream<Outside>> {
+        shake_hands(leasehold_peer::unchecked_tls().into(), stream, host).await
     }
 
     pub fn tls(&self) -> Arc<ClientConfig> {
         let load = || Arc::new(leasehold_peer::outside_tls(&self.network.authorities));
         self.network.tls.get_or_init(load).clone()
     }
+}
+
+async fn shake_hands(tls: Arc<ClientConfig>, stream: Outside, host: &str) -> io::Result<TlsStream<Outside>> {
+    let name = ServerName::try_from(unbracketed(host).to_owned()).map_err(io::Error::other)?;
+    tokio::time::timeout(CONNECT_TIME, TlsConnector::from(tls).connect(name, stream)).await?
 }
 
 fn unbracketed(host: &str) -> &str {

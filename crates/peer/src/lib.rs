@@ -18,7 +18,7 @@ pub use secret::{Secret, SecretError};
 pub use server::{accept, control_router, serve};
 pub use shunned::Shunned;
 pub use tls::crypto;
-pub use trust::outside_tls;
+pub use trust::{outside_tls, unchecked_tls};
 
 /// Where [`leasehold_model::Transport`] messages are posted.
 const CONTROL_PATH: &str = "/control";

@@ -21,11 +21,20 @@ static SYSTEM: LazyLock<Vec<CertificateDer>> =
 
 /// A client's TLS that trusts the system's certificates, and these too.
 pub fn outside_tls(more: &[CertificateDer<'static>]) -> ClientConfig {
+    client(Trusted::new([&SYSTEM, more].concat()))
+}
+
+/// A client's TLS that takes any certificate. It stops eavesdroppers, and not impostors.
+pub fn unchecked_tls() -> ClientConfig {
+    client(Trusted { takes_any: true, ..Trusted::new(Vec::new()) })
+}
+
+fn client(trusted: Trusted) -> ClientConfig {
     ClientConfig::builder_with_provider(crypto())
         .with_safe_default_protocol_versions()
         .expect("the provider has them")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Trusted::new([&SYSTEM, more].concat())))
+        .with_custom_certificate_verifier(Arc::new(trusted))
         .with_no_client_auth()
 }
 
@@ -36,13 +45,14 @@ struct Trusted {
     certificates: Vec<CertificateDer<'static>>,
     roots: RootCertStore,
     algorithms: WebPkiSupportedAlgorithms,
+    takes_any: bool,
 }
 
 impl Trusted {
     fn new(certificates: Vec<CertificateDer<'static>>) -> Self {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(certificates.iter().cloned());
-        Self { certificates, roots, algorithms: crypto().signature_verification_algorithms }
+        Self { certificates, roots, algorithms: crypto().signature_verification_algorithms, takes_any: false }
     }
 }
 
@@ -55,6 +65,9 @@ impl ServerCertVerifier for Trusted {
         _ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        if self.takes_any {
+            return Ok(ServerCertVerified::assertion());
+        }
         let parsed = ParsedCertificate::try_from(presented)?;
         match verify_server_cert_signed_by_trust_anchor(&parsed, &self.roots, chain, now, self.algorithms.all)
         {

@@ -43,6 +43,9 @@ pub trait Backend: Send + Sync + 'static {
     /// A request of the Cache API. It has passed the requester's gate.
     async fn cache(&self, requester: &Requester, request: Request) -> Response;
 
+    /// The `CONNECT` of a Hyperdrive binding, which doesn't say which. Its tunnel passes the requester's gate.
+    fn database(&self, requester: &Requester, request: Request) -> Response;
+
     /// Serves a connection that carries calls on stubs until it closes. The
     /// stream is not gated: only the callee can tell which object a message comes from.
     async fn stub(&self, requester: Requester, stream: Held<UnixStream>);

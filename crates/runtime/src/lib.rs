@@ -46,7 +46,7 @@ pub use events::{Batch, Format, QueueMessage, QueueOutcome, Retry, ScheduledOutc
 pub use gate::{Ahead, Closed, Gate, Gated, Origin, Unsaved};
 pub use gradual::{VERSION_HEADERS, choose_version};
 pub use leasehold_outbound::{
-    ClusterHosts, MOST_FUNCTIONS, Way, count_hop, hops_left, mark_depth, marked_depth,
+    ClusterHosts, Line, MOST_FUNCTIONS, Outside, Way, count_hop, hops_left, mark_depth, marked_depth,
 };
 pub use leasehold_workerd::{InstallError, Tools, WORKERD_VERSION, WRANGLER_VERSION, config, quiet_wrangler};
 pub use life::{EventCount, Exit, ProcessId};

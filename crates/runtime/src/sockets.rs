@@ -168,6 +168,12 @@ async fn accept<F>(
     }
 }
 
+/// workerd makes up such a host for each Hyperdrive binding.
+fn is_for_database(request: &Request) -> bool {
+    request.method() == Method::CONNECT
+        && request.uri().host().is_some_and(|it| it.ends_with(".hyperdrive.local"))
+}
+
 struct Sockets {
     requester: Requester,
     launcher: Arc<Launcher>,
@@ -215,6 +221,7 @@ impl Sockets {
                 launcher.life(requester.process).inspect(|life| life.has_afterwork.store(true, Relaxed));
                 StatusCode::NO_CONTENT.into_response()
             }
+            OUTBOUND if is_for_database(&request) => self.backend.database(requester, request),
             OUTBOUND => self.go_out(vouched(request)).await?,
             CACHE => self.backend.cache(requester, request).await,
             TAIL => {

@@ -12,6 +12,7 @@ mod cron;
 mod d1;
 #[doc(hidden)]
 pub mod fuzz;
+mod hyperdrive;
 mod kv;
 mod queue;
 mod r2;
@@ -39,7 +40,7 @@ use self::service::{Node, Service};
 pub use self::{
     kv::{KvNews, KvWrites, Running, is_kv_write},
     revert::PutBack,
-    service::{Definition, Layout},
+    service::{Definition, Layout, Options},
     started::Services,
     table::{
         partition_ids,
@@ -58,6 +59,7 @@ static SERVICES: LazyLock<Vec<Listed>> = LazyLock::new(|| {
         listed::<rate_limit::RateLimits>(),
         listed::<analytics::Analytics>(),
         listed::<workflow::Workflows>(),
+        listed::<hyperdrive::Hyperdrive>(),
     ]
 });
 

@@ -1,6 +1,6 @@
 //! What a service is. `docs/internals/adding-a-service.md` has the steps for a new one.
 
-use std::{any::Any, sync::Arc};
+use std::{any::Any, path::PathBuf, sync::Arc};
 
 use axum::{Router, extract::Request, response::Response, routing::any};
 use http::request::Parts;
@@ -16,6 +16,7 @@ use leasehold_model::{
 };
 use leasehold_native::NativeNode;
 use leasehold_objects::Objects;
+use leasehold_peer::Secret;
 use leasehold_runtime::{Requester, Runtimes};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -102,6 +103,14 @@ pub(crate) struct Node {
     pub tables: Tables,
     pub runtimes: Runtimes,
     pub objects: Objects,
+    pub options: Options,
+}
+
+/// What the operator has given the node.
+pub struct Options {
+    /// A scratch folder of the services' own, which is emptied.
+    pub dir: PathBuf,
+    pub secret: Secret,
 }
 
 /// The binding that a request came through.

@@ -1,6 +1,6 @@
 //! Starts every service on a node, and hands each the requests that are for it.
 
-use std::{any::Any, io, path::PathBuf, sync::Arc};
+use std::{any::Any, io, sync::Arc};
 
 use axum::{Router, extract::Request, response::Response};
 use futures::future::join_all;
@@ -16,8 +16,9 @@ use leasehold_runtime::{Requester, Runtimes};
 use crate::{
     Definition, KvWrites, SERVICES,
     cache::Cache,
+    hyperdrive::Hyperdrive,
     kv::Kv,
-    service::{Bound, Node, Resource, Service},
+    service::{Bound, Node, Options, Resource, Service},
     table::{Refusal, Tables},
     wire::{Error, Incoming, Result},
 };
@@ -31,15 +32,16 @@ pub struct Services {
 }
 
 impl Services {
-    /// Starts the services' tasks. `dir` is a scratch folder of their own, which is emptied.
+    /// Starts the services' tasks.
     pub fn new(
         member: Member,
         peers: Peers,
         buckets: Buckets,
         runtimes: Runtimes,
         objects: Objects,
-        dir: PathBuf,
+        options: Options,
     ) -> io::Result<Self> {
+        let dir = options.dir.clone();
         if dir.exists() {
             std::fs::remove_dir_all(&dir)?;
         }
@@ -48,7 +50,7 @@ impl Services {
         let native = NativeNode { env, member, peers, dir: dir.into() };
         crate::clock::compare_with_other_nodes(&native);
         let tables = Tables::start(&native, buckets.control().clone());
-        let node = Arc::new(Node { native, tables, runtimes, objects });
+        let node = Arc::new(Node { native, tables, runtimes, objects, options });
         Ok(Self { all: SERVICES.iter().map(|listed| (listed.start)(&node)).collect(), node })
     }
 
@@ -96,6 +98,11 @@ impl Services {
             Some(tenant) => self.get::<Cache>().binding(tenant, request).await,
             None => Error::no_route().in_status_line(),
         }
+    }
+
+    /// Answers the `CONNECT` of a Hyperdrive binding.
+    pub fn database(&self, requester: &Requester, request: Request) -> Response {
+        self.get::<Hyperdrive>().connect(requester, request)
     }
 
     /// What a binding leads to, if that still exists and is the requester's.

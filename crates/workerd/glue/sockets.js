@@ -11,6 +11,8 @@ import sockets from "cloudflare-internal:sockets";
 
 /** @type {(address: Address | string, options?: object) => Socket} */
 const connect = sockets.connect.bind(sockets);
+/** workerd leads these to a Hyperdrive binding, and ignores their options. */
+const DATABASE_HOST = /\.hyperdrive\.local$|^(\[?::ffff:)?240\.0\.\d+\.\d+\]?$/;
 const ignore = () => {};
 
 /**
@@ -86,7 +88,7 @@ sockets.connect = (target, options) => {
   const mode = options?.secureTransport;
   const address = (mode === "on" || mode === "starttls") && parse(target);
   // workerd has the right error for whatever is amiss.
-  if (!options || !address) return connect(target, options);
+  if (!options || !address || DATABASE_HOST.test(address.hostname)) return connect(target, options);
   if (mode === "starttls") return upgradable(address, options);
   return disguise(tunnel("tls", "0", address, options), address, "on", alreadySecure);
 };

@@ -20,6 +20,7 @@
 mod app;
 mod audit;
 mod cluster;
+mod databases;
 mod fleet;
 mod known;
 mod minio;
@@ -37,6 +38,7 @@ use std::time::{Duration, Instant};
 pub use app::{App, Reply, WebSocket, exchange};
 pub use audit::Audit;
 pub use cluster::{Cluster, Dev, NodeProcess};
+pub use databases::Database;
 pub use fleet::{Fleet, Launch, Member};
 pub use known::expected_failure;
 pub use leasehold_check::{Account, Script, api_result};

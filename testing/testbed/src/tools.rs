@@ -35,11 +35,21 @@ pub fn last_release() -> PathBuf {
         shell.args(["-c", BUILD]).arg(repository("")).arg(LAST_RELEASE);
         shell.env("CARGO_INCREMENTAL", "0").current_dir(source).status()
     };
-    install_once(&format!("leasehold-{LAST_RELEASE}"), build).join("leasehold")
+    install_once(&own_cache(), &format!("leasehold-{LAST_RELEASE}"), build).join("leasehold")
 }
 
 pub fn minio() -> PathBuf {
     on_path("minio").unwrap_or_else(|| conda_forge("minio-server", "minio"))
+}
+
+/// `initdb` and `psql` are beside it. Root's tests run it as another user, who can't read root's home.
+pub fn postgres() -> PathBuf {
+    let cache = if rustix::process::geteuid().is_root() { "/var/cache".into() } else { own_cache() };
+    conda_forge_in(&cache, "postgresql=18", "postgres")
+}
+
+pub fn mysqld() -> PathBuf {
+    conda_forge("mysql-server=9", "mysqld")
 }
 
 /// Prometheus's tester of alert rules, which conda-forge's build leaves out.
@@ -75,10 +85,14 @@ fn debian(package: &str, program: &str) -> PathBuf {
         shell.args(["-c", r#"apt-get download -qq "$0" && dpkg --extract ./*.deb ."#, package]);
         shell.current_dir(prefix).status()
     };
-    install_once(package, unpack).join("usr/bin").join(program)
+    install_once(&own_cache(), package, unpack).join("usr/bin").join(program)
 }
 
 fn conda_forge(package: &str, program: &str) -> PathBuf {
+    conda_forge_in(&own_cache(), package, program)
+}
+
+fn conda_forge_in(cache: &Path, package: &str, program: &str) -> PathBuf {
     let create = |prefix: &Path| {
         let installer = ["micromamba", "mamba", "conda"].into_iter().find_map(on_path).unwrap_or_else(|| {
             panic!("the tests need {program}: install micromamba, which gets {package} from conda-forge")
@@ -87,13 +101,21 @@ fn conda_forge(package: &str, program: &str) -> PathBuf {
         install.args(["create", "--yes", "--quiet", "--override-channels", "--channel", "conda-forge"]);
         install.arg("--prefix").arg(prefix).arg(package).status()
     };
-    install_once(package, create).join("bin").join(program)
+    install_once(cache, package, create).join("bin").join(program)
+}
+
+fn own_cache() -> PathBuf {
+    let home = || env::home_dir().expect("a home folder").join(".cache");
+    env::var_os("XDG_CACHE_HOME").map_or_else(home, PathBuf::from)
 }
 
 /// Returns the package's folder in the cache.
-fn install_once(package: &str, install: impl FnOnce(&Path) -> io::Result<ExitStatus>) -> PathBuf {
-    let home = || env::home_dir().expect("a home folder").join(".cache");
-    let cache = env::var_os("XDG_CACHE_HOME").map_or_else(home, PathBuf::from).join("leasehold-tests");
+fn install_once(
+    cache: &Path,
+    package: &str,
+    install: impl FnOnce(&Path) -> io::Result<ExitStatus>,
+) -> PathBuf {
+    let cache = cache.join("leasehold-tests");
     fs::create_dir_all(&cache).expect("creating the cache folder");
     let prefix = cache.join(package.replace('=', "-"));
     let lock = File::create(prefix.with_extension("lock")).expect("creating a lock file");

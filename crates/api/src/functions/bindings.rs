@@ -98,8 +98,9 @@ pub fn resolve(
                 let resource = (resource.transpose()).map_err(|error| {
                     ApiError::refused(error.code, format!("the binding {name:?}: {error}"))
                 })?;
-                let binding =
-                    PlatformBinding { r#type: r#type.clone(), resource, settings: wanted.settings.clone() };
+                let copied = wanted.copied.zip(resource.and_then(|(_, id)| draft.catalog.namespace(id)));
+                let settings = copied.map_or_else(|| wanted.settings.clone(), |(copy, found)| copy(found));
+                let binding = PlatformBinding { r#type: r#type.clone(), resource, settings };
                 call.offers.check_binding(call.member.format(), name, &binding)?;
                 Binding::Platform(binding)
             }

@@ -38,7 +38,7 @@ impl Described {
         Router::new().route(self.0.path, all).route(&format!("{}/{{resource}}", self.0.path), one)
     }
 
-    fn list(self, call: &Call) -> Reply {
+    pub fn list(self, call: &Call) -> Reply {
         let (Self(of, describe), wanted) = (self, call.query("name").unwrap_or_default());
         call.page(call.resources(of).iter().filter(|it| it.name.contains(wanted)).map(|it| describe(it)))
     }
@@ -71,7 +71,7 @@ impl Described {
         ok(change.await?)
     }
 
-    async fn delete(self, call: Call) -> Reply {
+    pub async fn delete(self, call: Call) -> Reply {
         let id = call.resource(self.0)?.id;
         let change = call.edit(call.tenant.id, |draft| {
             draft.push(Edit::DeleteNamespace(id));

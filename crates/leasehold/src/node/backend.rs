@@ -37,6 +37,10 @@ impl Backend for Bindings {
         self.services.cache(requester, request).await
     }
 
+    fn database(&self, requester: &Requester, request: Request) -> Response {
+        self.services.database(requester, request)
+    }
+
     async fn stub(&self, requester: Requester, stream: Held<UnixStream>) {
         self.calls.serve_stub(requester, stream).await;
     }

@@ -75,7 +75,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         buckets.clone(),
         runtimes.clone(),
         objects.clone(),
-        settings.data.join("services"),
+        leasehold_services::Options { dir: settings.data.join("services"), secret: secret.clone() },
     )?;
     let ingress = Ingress::new(leasehold_ingress::Parts {
         member: member.clone(),

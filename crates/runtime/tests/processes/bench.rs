@@ -37,6 +37,10 @@ impl Backend for Echo {
         ([("cf-cache-status", "HIT")], request.uri().to_string()).into_response()
     }
 
+    fn database(&self, _: &Requester, _: Request) -> Response {
+        http::StatusCode::NOT_FOUND.into_response()
+    }
+
     async fn stub(&self, _: Requester, _: leasehold_annex::Held<UnixStream>) {}
 
     async fn way(&self, _: &Requester, request: Request) -> Way {

@@ -158,6 +158,14 @@ fn binding(mut to: schema::worker::binding::Builder, (name, value): &(String, Va
         Value::Kv(it) => target(to.init_kv_namespace(), it),
         Value::R2(it) => target(to.init_r2_bucket(), it),
         Value::Queue(it) => target(to.init_queue(), it),
+        Value::Hyperdrive { node, scheme, key } => {
+            let mut hyperdrive = to.init_hyperdrive();
+            hyperdrive.set_scheme(scheme);
+            hyperdrive.set_user(key);
+            hyperdrive.set_password(key);
+            hyperdrive.set_database(key);
+            target(hyperdrive.init_designator(), node);
+        }
         Value::Namespace { class, service } => {
             let mut namespace = to.init_durable_object_namespace();
             namespace.set_class_name(class);

@@ -93,6 +93,12 @@ pub enum Value {
     Kv(Target),
     R2(Target),
     Queue(Target),
+    Hyperdrive {
+        node: Target,
+        scheme: &'static str,
+        /// Stands in for the user, the password and the database.
+        key: String,
+    },
     /// A class of this worker, or of the named service.
     Namespace {
         class: String,

@@ -15,14 +15,15 @@ use leasehold_testbed::{
 use serde_json::{Value, json};
 
 use self::probe::{Probe, Tenant};
-use crate::data::backups::{cluster_on, offline};
+use crate::data::backups::{cluster_reaching, offline};
 
 /// A test's marks all differ in length, which a probe may rely on.
 const MARK: &str = "confirmed";
 
 /// A fleet whose tenant `owner` has written [`MARK`] through every service.
 async fn marked() -> (Tenant, Fleet, Vec<Probe>) {
-    let (fleet, probes) = (Fleet::start(1, 2).await, Probe::all());
+    let fleet = Fleet::start(1, 2).await;
+    let probes = Probe::all_for(&fleet).await;
     (mark(&fleet, &probes).await, fleet, probes)
 }
 
@@ -46,6 +47,7 @@ async fn saved(minio: &Minio, bucket: &str, probe: &Probe) -> Option<String> {
     let folder = out.path().to_str().unwrap();
     let export = ["export", folder, "--bucket", bucket, "--tenant", "owner", "--namespace", &namespace];
     let said = printed(&offline(minio, &export).await);
+    eprintln!("Exporting {namespace}: {said}");
     let id = fs::read_dir(folder).unwrap().next()?.unwrap().file_name().into_string().unwrap();
     (objects_in(&said) > 0).then_some(id)
 }
@@ -109,7 +111,7 @@ async fn every_service_is_restored_from_a_backup() {
     let (place, copy) = (minio.add_bucket("backups"), minio.add_bucket("copy"));
     succeeds(offline(minio, &["backup", &place]).await, "Backup 1");
     succeeds(offline(minio, &["restore", &place, &copy]).await, "Restored backup 1");
-    let mut restored = cluster_on(minio, &copy).await;
+    let mut restored = cluster_reaching(fleet.outside, minio, &copy).await;
     restored.ready().await;
     check_survivors(&restored, (minio, &copy), &probes).await;
 }
@@ -159,7 +161,13 @@ async fn no_service_lets_one_tenant_reach_another() {
     let (owner, fleet, probes) = marked().await;
     let stranger = Tenant::of(&fleet, "stranger").await;
     let check = async |probe: &Probe| {
-        let id = saved(&fleet.minio, &fleet.minio.url(), probe).await.unwrap_or_default();
+        let id = match probe.service.offer.resource.filter(|_| !probe.saves()) {
+            Some(of) => {
+                let shown = owner.get(&format!("{}/{}", of.path, probe.name)).await.ok().json();
+                shown["result"]["id"].as_str().unwrap().to_owned()
+            }
+            None => saved(&fleet.minio, &fleet.minio.url(), probe).await.unwrap_or_default(),
+        };
         let by_id = probe.config_for(&id);
         let own_path = probe.service.offer.resource.map(|of| format!("{}/{id}", of.path));
         for path in by_id.reads.iter().chain(&own_path) {
@@ -226,7 +234,7 @@ async fn every_binding_has_cloudflares_class_and_is_shown_as_it_was_written() {
         let refusal = upload(probe.script(Some(first))).await.unwrap_err();
         assert!(format!("{refusal:#}").contains("unknown field `elsewhere`"), "{refusal:#}");
     };
-    join_all(Probe::all().into_iter().map(check)).await;
+    join_all(Probe::all_for(&fleet).await.into_iter().map(check)).await;
 
     let code = "export class Room {}
         export default { fetch: (_, env) => Response.json([env.ROOMS, env.SELF].map((it) => it.constructor.name)) }";

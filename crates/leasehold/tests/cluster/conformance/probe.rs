@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use leasehold_services::{Definition, definitions};
-use leasehold_testbed::{Account, App, Fleet, Reply, Script, api_result, client, eventually};
+use leasehold_testbed::{Account, App, Database, Fleet, Reply, Script, api_result, client, eventually};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -20,7 +20,7 @@ export default {
 "#;
 
 /// `$name` stands for the name of the probe's function and of its resource, and `$resource` for a
-/// reference to that resource.
+/// reference to that resource. `$postgres` is the host of a database that is started for it.
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
@@ -43,6 +43,7 @@ pub struct Probe {
     pub name: String,
     config: String,
     code: String,
+    database: Option<Database>,
 }
 
 /// A tenant, through the nodes that live now.
@@ -83,7 +84,7 @@ impl Probe {
                 let missing = |error| panic!("the service {} needs a {file}: {error}", service.name);
                 fs::read_to_string(folder.join(file)).unwrap_or_else(missing)
             });
-            let probe = Self { service, name: service.name.replace('_', "-"), config, code };
+            let probe = Self { service, name: service.name.replace('_', "-"), config, code, database: None };
             let (config, offer) = (probe.config(), service.offer);
             let own_path = offer.resource.map(|of| format!("{}/{}", of.path, probe.name));
             let is_put = config
@@ -96,6 +97,16 @@ impl Probe {
             probe
         };
         definitions().map(load).collect()
+    }
+
+    /// With the servers that they need, where the fleet's functions can reach them.
+    pub async fn all_for(fleet: &Fleet) -> Vec<Self> {
+        let mut probes = Self::all();
+        for probe in probes.iter_mut().filter(|probe| probe.config.contains("$postgres")) {
+            probe.database = Some(Database::postgres(fleet.outside, 100).await);
+            probe.config = probe.config.replace("$postgres", &fleet.outside.to_string());
+        }
+        probes
     }
 
     pub fn config(&self) -> Config {

@@ -63,10 +63,16 @@ pub async fn deploy_site(shop: &Shop) {
 
 /// A second cluster, on `bucket` in the store of the first.
 pub async fn cluster_on(minio: &Minio, bucket: &str) -> Fleet {
+    cluster_reaching(leasehold_testbed::own_ip(), minio, bucket).await
+}
+
+/// The same, with the address that its functions may reach.
+pub async fn cluster_reaching(outside: std::net::IpAddr, minio: &Minio, bucket: &str) -> Fleet {
     let variables = minio.variables().into_iter();
     let launch = variables.fold(Launch::direct(), |launch, (name, value)| launch.env(name, value));
     let launch = launch.env("LEASEHOLD_BUCKET", bucket);
     let mut fleet = Fleet::empty(Minio::start().await);
+    fleet.outside = outside;
     fleet.add_coordinator(launch.clone()).await;
     for _ in 0..2 {
         fleet.add_node(launch.clone()).await;

@@ -7,6 +7,7 @@ mod cron_fence;
 mod d1;
 mod d1_files;
 mod disk_shares;
+mod hyperdrive;
 mod kv;
 mod odd_values;
 mod queue_backlog;

@@ -3,15 +3,16 @@
 
 mod classes;
 mod data;
+mod hyperdrive;
 mod releases;
 mod resources;
 mod traffic;
 mod workflows;
 
-use std::{path::PathBuf, process::Stdio};
+use std::{net::IpAddr, path::PathBuf, process::Stdio};
 
 use leasehold_runtime::{Tools, WRANGLER_VERSION, quiet_wrangler};
-use leasehold_testbed::{Account, App, Cluster, Scratch, tools};
+use leasehold_testbed::{Account, App, Cluster, Dev, Scratch, own_ip, tools};
 use serde_json::{Value, json};
 use tokio::{io::AsyncWriteExt, process::Command};
 
@@ -44,17 +45,20 @@ struct Project {
     folder: Scratch,
     node: PathBuf,
     wrangler: PathBuf,
+    /// The one address that its functions may reach.
+    outside: IpAddr,
 }
 
 impl Project {
     async fn new(release: &str) -> Self {
         let node = if release == WRANGLER_VERSION { "node".into() } else { tools::node24() };
         let wrangler = Tools::new(Tools::default_cache()).wrangler_at(release).await.unwrap();
-        let cluster = Cluster::start(2).await;
+        let outside = own_ip();
+        let cluster = Dev::nodes(2).arg(format!("--allow-outbound={outside}/32")).start().await;
         let account = create_tenant(&cluster, "acme").await;
         let grant = cluster.run(&["tenant", "domain", "grant", "acme", "*example.com", "*example.org"]).await;
         leasehold_testbed::succeeds(grant, "");
-        Self { cluster, account, folder: Scratch::default(), node, wrangler }
+        Self { cluster, account, folder: Scratch::default(), node, wrangler, outside }
     }
 
     /// Writes `wrangler.jsonc` for a function whose code is `index.js`.

@@ -1,0 +1,52 @@
+import assert from "node:assert/strict";
+import { createConnection } from "mysql2/promise";
+import { serving } from "../scenarios.js";
+
+const client = ({ DB: { host, user, password, database, port } }, options) =>
+  createConnection({ host, user, password, database, port, disableEval: true, rowsAsArray: true, ...options });
+
+const row = async (db, query) => (await db.query(query))[0][0];
+
+export default serving({
+  async setUp(env) {
+    await (await client(env)).query("create table sold (seat int primary key, buyer text)");
+  },
+
+  async buy(env, text) {
+    const [db, buyer] = [await client(env), `buyer ${text}`];
+    await db.beginTransaction();
+    await db.execute("insert into sold values (?, ?)", [text, buyer]);
+    assert.deepEqual(await row(db, `select buyer, sleep(0.01) from sold where seat = ${text}`), [buyer, 0]);
+    // The others leave their transactions open.
+    if (text % 10 !== 9) await db.commit();
+    if (text % 4 === 1) await db.end();
+  },
+
+  sold: async (env) => (await row(await client(env), "select count(*) from sold"))[0],
+  connections: async (env) => (await (await client(env)).query("show processlist"))[0].length,
+
+  async state(env) {
+    const shown = "select connection_id(), database(), @mine, @@sql_mode, @@autocommit, @@collation_connection, is_used_lock('it')";
+    const first = await client(env);
+    const clean = await row(first, shown);
+    const changes = ["create temporary table mine (n int)", "set @mine = 1, sql_mode = '', autocommit = 0, sql_select_limit = 0"];
+    for (const change of [...changes, "set names latin1", "do get_lock('it', 0)", "use information_schema"]) await first.query(change);
+    first.query("select 'abandoned', sleep(0.2) limit 1").catch(() => {});
+    await scheduler.wait(50);
+    first.destroy();
+
+    const second = await client(env);
+    assert.deepEqual(await row(second, shown), clean);
+    await assert.rejects(second.query("select * from mine"), { code: "ER_NO_SUCH_TABLE" });
+    await assert.rejects(second.query("do 1; do 2"), { code: "ER_PARSE_ERROR" });
+    await second.end();
+    const third = await client(env, { multipleStatements: true, charset: "latin1_swedish_ci" });
+    assert.deepEqual(await row(third, "select @@collation_connection; do 2"), [["latin1_swedish_ci"]]);
+  },
+
+  async large(env) {
+    const [db, length] = [await client(env), 17 << 20];
+    assert.deepEqual(await row(db, `select length('${"x".repeat(length)}')`), [length]);
+    assert.equal((await row(db, `select repeat('x', ${length})`))[0].length, length);
+  },
+});
