@@ -20,6 +20,7 @@ pub use crate::{
     functions::users_of,
     graphql::Resolver,
     resources::{Described, NewResource, refuse_jurisdiction},
+    tenants::named as tenant_named,
 };
 
 pub(crate) const MAX_NAME_BYTES: usize = 256;
@@ -146,16 +147,19 @@ pub struct Routes {
     pub root: Router<Api>,
     /// Each with a word that its queries have.
     pub graphql: Vec<(&'static str, Resolver)>,
+    /// The types of binding that need a server which the operator has not named. An upload warns of them.
+    pub unset: Vec<&'static str>,
 }
 
 impl Routes {
     #[must_use]
-    pub fn merge(self, Self { account, operator, root, graphql }: Self) -> Self {
+    pub fn merge(self, Self { account, operator, root, graphql, unset }: Self) -> Self {
         Self {
             account: self.account.merge(account),
             operator: self.operator.merge(operator),
             root: self.root.merge(root),
             graphql: [self.graphql, graphql].concat(),
+            unset: [self.unset, unset].concat(),
         }
     }
 }

@@ -81,7 +81,7 @@ pub fn router() -> Router<Api> {
         .merge(domains::router())
 }
 
-fn named(catalog: &Catalog, name: &str) -> Result<Arc<Tenant>> {
+pub fn named(catalog: &Catalog, name: &str) -> Result<Arc<Tenant>> {
     (catalog.tenant_named(name).or_else(|| catalog.tenant(name.parse().ok()?)).cloned())
         .ok_or_else(|| ApiError::missing(1003, format!("there is no tenant {name:?}")))
 }

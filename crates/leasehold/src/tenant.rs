@@ -1,8 +1,10 @@
 //! `leasehold tenant`: tenants, their limits, domains and tokens.
 
 use anyhow::{Context, Result};
+use axum::http::Method;
 use clap::Subcommand;
 use leasehold_api::{Client, NewToken, TenantChange, TenantInfo};
+use serde_json::Value;
 
 use crate::{cluster_file::Target, table};
 
@@ -61,6 +63,23 @@ enum Action {
     /// Grant, list or revoke the hosts on which a tenant may have routes
     #[command(subcommand)]
     Domain(DomainAction),
+    /// Grant, list or revoke the Workers AI models that a tenant may run, such as '@cf/meta/*' or '*'
+    #[command(subcommand)]
+    Ai(GrantAction),
+}
+
+#[derive(Subcommand)]
+enum GrantAction {
+    /// Let a tenant use these
+    Grant {
+        tenant: String,
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
+    /// List a tenant's grants
+    List { tenant: String },
+    /// Take a grant back
+    Revoke { tenant: String, name: String },
 }
 
 #[derive(Subcommand)]
@@ -130,6 +149,7 @@ pub async fn run(Arguments { action, cluster }: Arguments) -> Result<()> {
             api.revoke_token(&tenant, &token).await.context("nothing was revoked")?;
             println!("Revoked");
         }
+        Action::Ai(action) => change_grants(&api, "ai", action).await?,
         Action::Domain(DomainAction::Grant { tenant, hosts, origin }) => {
             for hosts in hosts {
                 api.grant_domain(&tenant, &hosts, origin.clone()).await?;
@@ -147,6 +167,26 @@ pub async fn run(Arguments { action, cluster }: Arguments) -> Result<()> {
             for route in api.revoke_domain(&tenant, &hosts).await? {
                 println!("Deleted the route {route}");
             }
+            println!("Revoked");
+        }
+    }
+    Ok(())
+}
+
+async fn change_grants(api: &Client, service: &str, action: GrantAction) -> Result<()> {
+    match action {
+        GrantAction::Grant { tenant, names } => {
+            for name in names {
+                api.call::<()>(Method::PUT, &["tenants", &tenant, service, &name], Value::Null).await?;
+                println!("Granted {name} to {tenant}");
+            }
+        }
+        GrantAction::List { tenant } => {
+            let names: Vec<String> = api.get(&["tenants", &tenant, service]).await?;
+            names.iter().for_each(|name| println!("{name}"));
+        }
+        GrantAction::Revoke { tenant, name } => {
+            api.call::<()>(Method::DELETE, &["tenants", &tenant, service, &name], Value::Null).await?;
             println!("Revoked");
         }
     }

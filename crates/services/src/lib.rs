@@ -3,6 +3,7 @@
 //! What they save is in objects, so they share the one replication path and its promises: what was
 //! confirmed is in the bucket, and a deposed owner confirms nothing.
 
+mod ai;
 mod analytics;
 mod cache;
 mod capacity;
@@ -12,6 +13,7 @@ mod cron;
 mod d1;
 #[doc(hidden)]
 pub mod fuzz;
+mod grants;
 mod hyperdrive;
 mod kv;
 mod queue;
@@ -38,6 +40,7 @@ use leasehold_runtime::config::Wiring;
 
 use self::service::{Node, Service};
 pub use self::{
+    ai::{AiEndpoint, AiModel, AiModels},
     kv::{KvNews, KvWrites, Running, is_kv_write},
     revert::PutBack,
     service::{Definition, Layout, Options},
@@ -60,6 +63,7 @@ static SERVICES: LazyLock<Vec<Listed>> = LazyLock::new(|| {
         listed::<analytics::Analytics>(),
         listed::<workflow::Workflows>(),
         listed::<hyperdrive::Hyperdrive>(),
+        listed::<ai::Ai>(),
     ]
 });
 
@@ -110,7 +114,7 @@ mod tests {
 
     #[test]
     fn no_two_services_share_a_kind_or_a_type_of_binding() {
-        let mut kinds = BTreeSet::from([Kind::Durable, Kind::JANITOR]);
+        let mut kinds = BTreeSet::from([Kind::Durable, Kind::JANITOR, ai::GRANTS.kind]);
         let mut types = BTreeSet::new();
         for Definition { name, offer, objects } in definitions() {
             let mut own = Vec::from_iter(objects.iter().map(|(kind, _)| *kind));

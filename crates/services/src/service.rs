@@ -111,6 +111,7 @@ pub struct Options {
     /// A scratch folder of the services' own, which is emptied.
     pub dir: PathBuf,
     pub secret: Secret,
+    pub models: crate::AiModels,
 }
 
 /// The binding that a request came through.

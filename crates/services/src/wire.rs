@@ -179,21 +179,58 @@ impl Incoming {
 
     pub async fn read_all(&mut self, limit: usize) -> Result<Bytes> {
         let bytes = self.take_bytes(limit + 1).await?;
-        if bytes.len() > limit {
-            return Err(Error::too_large(format!("The request exceeds the limit of {limit} bytes.")));
-        }
-        Ok(bytes)
+        check_length(bytes.len(), limit).map(|()| bytes)
     }
 
     pub async fn json<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T> {
-        from_javascript(&self.read_all(limit).await?)
-            .map_err(|error| Error::bad(format!("Invalid JSON: {error}")))
+        read_json(&self.read_all(limit).await?)
+    }
+
+    /// The same, within a share of memory that `take` gives for a number of bytes.
+    pub async fn weighed_json<T: DeserializeOwned>(
+        &mut self,
+        limit: usize,
+        take: impl Fn(u64) -> Result<Share>,
+    ) -> Result<(T, Share)> {
+        let (mut text, mut reading) = (Vec::new(), Vec::new());
+        while let Some(piece) = self.try_next().await.map_err(|_| UploadError::Cut)? {
+            reading.push(take(piece.len() as u64)?);
+            text.extend_from_slice(&piece);
+            check_length(text.len(), limit)?;
+        }
+        drop(reading);
+        let share = take(weight(&text))?;
+        Ok((read_json(&text)?, share))
     }
 
     /// workerd sends a whole body before it reads the answer, so even a refusal must take it all.
     pub async fn drain(mut self) {
         while let Some(Ok(_)) = self.next().await {}
     }
+}
+
+fn check_length(length: usize, limit: usize) -> Result<()> {
+    let refusal = || Error::too_large(format!("The request exceeds the limit of {limit} bytes."));
+    (length <= limit).then_some(()).ok_or_else(refusal)
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(text: &[u8]) -> Result<T> {
+    from_javascript(text).map_err(|error| Error::bad(format!("Invalid JSON: {error}")))
+}
+
+/// About what JSON takes once it has been read. A small object takes a hundred times its text.
+pub(crate) fn weight(json: &[u8]) -> u64 {
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    let of_byte = |byte: &u8| {
+        is_in_string ^= *byte == b'"' && !is_escaped;
+        is_escaped = *byte == b'\\' && !is_escaped;
+        match byte {
+            b'{' if !is_in_string => 640,
+            b'[' | b',' if !is_in_string => 128,
+            _ => 2,
+        }
+    };
+    json.iter().map(of_byte).sum()
 }
 
 impl Stream for Incoming {

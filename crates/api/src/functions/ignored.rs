@@ -50,24 +50,28 @@ impl Observability {
 
 /// For the upload that is the current request, once all of it has been read. `of_assets` are whole sentences.
 pub fn upload_warning(
+    call: &Call,
     bindings: &BTreeMap<String, Declared>,
     wants_logs: bool,
-    has_collector: bool,
     of_assets: Vec<String>,
 ) -> Option<String> {
     let mut uncollected = Vec::from_iter(wants_logs.then(|| "observability".to_owned()));
-    let mut missing = Vec::new();
+    let (mut missing, mut unset) = (Vec::new(), Vec::new());
     for (name, binding) in bindings {
         match binding {
             Declared::Ready(Binding::Missing { kind }) => missing.push(format!("{name} ({kind})")),
             Declared::Platform { wanted, .. } if wanted.needs_collector => uncollected.push(name.clone()),
+            Declared::Platform { r#type, .. } if call.routes.unset.contains(&r#type.as_str()) => {
+                unset.push(format!("{name} ({type})"));
+            }
             _ => {}
         }
     }
-    uncollected.retain(|_| !has_collector);
+    uncollected.retain(|_| !call.runtimes.has_collector());
     let sentences = [
         warnings::about_settings(warnings::settings()),
         listing("These have no effect until the operator names a collector", uncollected),
+        listing("These bindings will throw until the operator names a server for them", unset),
         listing("Leasehold lacks these bindings, which will throw when they are used", missing),
     ];
     joined(sentences.into_iter().flatten().chain(of_assets))

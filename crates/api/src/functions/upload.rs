@@ -166,8 +166,7 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
         None => Files::None,
     };
     let logged_share = metadata.observability.unwrap_or_default().logged_share();
-    let warning =
-        ignored::upload_warning(&bindings, logged_share.is_some(), call.runtimes.has_collector(), of_assets);
+    let warning = ignored::upload_warning(call, &bindings, logged_share.is_some(), of_assets);
     annotations.extend(warning.map(|text| (ignored::ANNOTATION.into(), text)));
     Ok(Recipe {
         program: Some(Program {

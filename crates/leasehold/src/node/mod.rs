@@ -12,6 +12,7 @@ mod old_code;
 mod ports;
 mod runtimes;
 mod sales;
+mod services;
 mod settings;
 mod usage;
 mod workload;
@@ -51,6 +52,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let (process, peer_listener) = settings.process.start(Role::Node).await?;
     let addresses = ports.addresses(peer_listener.local_addr()?)?;
 
+    let service_options = settings.services.options(settings.data.join("services"), &process.secret)?;
     let member = new_member(&settings, &process).await?;
     let (runtimes, incoming) = runtimes::start(&settings, &process, &member).await?;
     let objects = leasehold_objects::Options::new(settings.data.join("objects"), leasehold_services::code);
@@ -75,7 +77,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         buckets.clone(),
         runtimes.clone(),
         objects.clone(),
-        leasehold_services::Options { dir: settings.data.join("services"), secret: secret.clone() },
+        service_options,
     )?;
     let ingress = Ingress::new(leasehold_ingress::Parts {
         member: member.clone(),

@@ -66,6 +66,8 @@ pub struct Arguments {
     #[arg(long, env = "LEASEHOLD_MEMORY_BUDGET_MB", value_name = "MB")]
     pub memory_budget_mb: Option<u64>,
     #[command(flatten)]
+    pub services: super::services::Settings,
+    #[command(flatten)]
     pub collector: super::collector::Settings,
     /// Started by `leasehold dev`, so it may go on where the host can't sandbox
     #[arg(long, hide = true)]

@@ -1,6 +1,7 @@
 //! KV, R2, Queues, D1 and cron triggers on real clusters. What each call returns is compared with
 //! stock workerd in the differential suite, and failures under load are in `faults::services`.
 
+mod ai;
 mod clock;
 mod cron;
 mod cron_fence;

@@ -1,0 +1,103 @@
+//! From a server's answer in OpenAI's form to the one that `env.AI.run` gives.
+
+use std::io;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream::try_unfold};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio_util::{
+    codec::{FramedRead, LinesCodec},
+    io::StreamReader,
+};
+
+const LONGEST_EVENT: usize = 1 << 20;
+/// The starts of the names of Cloudflare's models that stream their text as `response`. Later ones follow OpenAI.
+const OLDER_MODELS: &str = "@hf/ @cf/meta @cf/mistral @cf/qwen/qwen1 @cf/qwen/qwen2 @cf/qwen/qwq @cf/google/gemma-2b \
+    @cf/google/gemma-3 @cf/google/gemma-7b @cf/deepseek-ai/deepseek-math @cf/deepseek-ai/deepseek-r1 @cf/defog/ @cf/fblgit/ \
+    @cf/ibm-granite/granite-4.0 @cf/microsoft/phi-2 @cf/openchat/ @cf/thebloke/ @cf/tiiuae/ @cf/tinyllama/";
+
+pub fn embeddings(body: &[u8]) -> serde_json::Result<Value> {
+    #[derive(Deserialize)]
+    struct List {
+        data: Vec<Item>,
+        #[serde(default)]
+        usage: Value,
+    }
+    #[derive(Deserialize)]
+    struct Item {
+        #[serde(default)]
+        index: usize,
+        embedding: Vec<f64>,
+    }
+    let List { mut data, usage } = serde_json::from_slice(body)?;
+    data.sort_by_key(|item| item.index);
+    let data = Vec::from_iter(data.into_iter().map(|item| item.embedding));
+    Ok(json!({ "shape": [data.len(), data.first().map_or(0, Vec::len)], "data": data, "usage": usage }))
+}
+
+/// OpenAI's fields of a completion or of one of its chunks. The rest tell of the operator's server.
+fn standard(name: &str, body: &[u8]) -> serde_json::Result<Value> {
+    let mut fields: serde_json::Map<String, Value> = serde_json::from_slice(body)?;
+    if !fields.get("choices").is_some_and(Value::is_array) {
+        return Err(serde::de::Error::custom(fields.get("error").unwrap_or(&json!("it has no choices"))));
+    }
+    fields.retain(|field, value| {
+        ["id", "object", "created", "choices", "usage"].contains(&&**field) && !value.is_null()
+    });
+    fields.insert("model".into(), name.into());
+    Ok(fields.into())
+}
+
+fn text_of<'a>(choice: &'a Value, part: &str) -> Option<&'a str> {
+    choice[part]["content"].as_str().or(choice["text"].as_str())
+}
+
+fn parsed(text: Option<&str>) -> Value {
+    text.and_then(|text| serde_json::from_str(text).ok()).unwrap_or(text.into())
+}
+
+/// It has the fields of both the older models and the later ones.
+pub fn completion(name: &str, is_json: bool, body: &[u8]) -> serde_json::Result<Value> {
+    let mut answer = standard(name, body)?;
+    let choice = &answer["choices"][0];
+    let flat = |call: &Value| {
+        let function = &call["function"];
+        json!({ "id": call["id"], "name": function["name"], "arguments": parsed(function["arguments"].as_str()),
+            "type": "function", "function": function })
+    };
+    let calls = choice["message"]["tool_calls"].as_array().into_iter().flatten().map(flat).collect();
+    let text = text_of(choice, "message");
+    (answer["response"], answer["tool_calls"]) = (if is_json { parsed(text) } else { text.into() }, calls);
+    Ok(answer)
+}
+
+/// A chunk has its text in one form only, since `workers-ai-provider` would show both.
+fn chunk(name: &str, data: &str) -> io::Result<String> {
+    let mut chunk = standard(name, data.as_bytes())?;
+    if OLDER_MODELS.split_whitespace().any(|start| name.starts_with(start)) {
+        chunk["response"] = text_of(&chunk["choices"][0], "delta").unwrap_or_default().into();
+        if let Some(Value::Object(delta)) = chunk.pointer_mut("/choices/0/delta") {
+            delta.remove("content");
+        }
+    }
+    Ok(chunk.to_string())
+}
+
+/// It fails if the server's stream ends before `[DONE]`, so that half an answer never passes for a whole one.
+pub fn events(name: String, answer: reqwest::Response) -> impl Stream<Item = io::Result<Bytes>> {
+    let body = StreamReader::new(answer.bytes_stream().map_err(io::Error::other).boxed());
+    let lines = FramedRead::new(body, LinesCodec::new_with_max_length(LONGEST_EVENT));
+    try_unfold((Some(lines), name), async |(lines, name)| {
+        let Some(mut lines) = lines else { return Ok(None) };
+        loop {
+            let line = lines.next().await.ok_or(io::ErrorKind::UnexpectedEof)?.map_err(io::Error::other)?;
+            let (data, lines) = match line.strip_prefix("data:").map(str::trim) {
+                None | Some("") => continue,
+                Some(end @ "[DONE]") => (end.to_owned(), None),
+                Some(data) => (chunk(&name, data)?, Some(lines)),
+            };
+            return Ok(Some((format!("data: {data}\n\n").into(), (lines, name))));
+        }
+    })
+}
