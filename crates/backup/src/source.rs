@@ -160,6 +160,10 @@ impl Source {
         let written = Mutex::new(BTreeMap::new());
         let is_due = |key: &ObjectKey| wanted.has(key) && !written.lock().contains_key(&key.id);
         let note = async |object: ObjectInfo, paths: Vec<PathBuf>| {
+            // All that it has is the list of its WebSockets.
+            if paths.is_empty() && object.alarm_ms.is_none() {
+                return Ok(());
+            }
             let outcome = each(&object, &paths).await;
             outcome.inspect_err(|_| paths.iter().for_each(|path| drop(std::fs::remove_file(path))))?;
             written.lock().insert(object.key.id, (object, paths));

@@ -21,6 +21,7 @@ use crate::{
     credit::{Debt, Debtor},
     failure::{Failure, Severity},
     line::{Line, Opening, Progress},
+    socket,
     trunk::{ObjectCall, Trunk},
     wire::workerd::Recipient,
 };
@@ -51,17 +52,20 @@ async fn answer(
     call: ObjectCall,
     debt: Option<Debt>,
 ) {
-    let is_alone = call.is_alone;
+    let (is_alone, sent) = (call.is_alone, call.rejoins.as_ref().map_or(0, |socket| socket.received));
     let started = async {
         let (call, _debt) = (call, debt);
         let first = line.receive_opening().await.map_err(Miss::Failed)?;
         node.member.hosting(call.shard, epoch).await?;
-        start(&node, &call, &line, &first).await
+        start(&node, &call, &line, &first).await.map(|started| (started, first.upgrade()))
     };
     match started.await {
-        Ok(started) => {
+        Ok((started, upgrade)) => {
             trunk.accept(line.id, is_alone);
-            let failure = started.relay(&line).await;
+            let failure = match upgrade {
+                Some(request) => Box::pin(socket::host(&node, started, &line, request, sent)).await,
+                None => started.relay(&line).await,
+            };
             line.fail(failure);
         }
         Err(Miss::NotHere { epoch }) => trunk.refuse(line.id, epoch),
@@ -72,8 +76,8 @@ async fn answer(
 
 /// A call that has been handed to its object's process.
 pub struct StartedCall {
-    visit: Visit,
-    object: Line,
+    pub visit: Visit,
+    pub object: Line,
 }
 
 /// Starts a call on an object of this node. On an error, it has not run.
@@ -96,6 +100,9 @@ pub async fn start(
             })
         })?;
     still_wanted(began, from, first)?;
+    if call.rejoins.as_ref().is_some_and(|socket| !visit.expects(&socket.id, socket.received)) {
+        return Err(Miss::Failed(socket::NOT_KEPT));
+    }
     let switch = node.switches.to(node, visit.process().id(), visit.process().version());
     let recipient = Recipient::Object { class: visit.class(), id: key.id };
     let import = async {

@@ -104,6 +104,11 @@ pub struct Opening {
 }
 
 impl Opening {
+    /// The question of its `fetch`, if that asks for a WebSocket.
+    pub fn upgrade(&self) -> Option<u32> {
+        wire::socket::upgrade(&self.batch.frames)
+    }
+
     /// The frames, once they may go to the process behind `receiver`, or with no receiver, anywhere.
     pub async fn frames_for(&self, receiver: Option<&dyn Gate>) -> Result<&[u8], Failure> {
         self.ahead.pass_to(receiver).await.or(Err(Failure::RESET))?;
@@ -121,17 +126,27 @@ struct Mail {
     batch: Batch,
     verdict: Option<Verdict>,
     end: Option<Failure>,
+    tap: Option<Arc<dyn Tap>>,
+}
+
+/// Sees each of a line's frames as it is read from a process.
+pub trait Tap: Send + Sync {
+    /// Says whether the frame is to be received.
+    fn see(&self, frame: &[u8]) -> bool;
 }
 
 impl Inbox {
     pub fn new(backlog: &Backlog) -> Arc<Self> {
-        let mail = Mail { batch: Batch::empty(backlog.clone()), verdict: None, end: None };
+        let mail = Mail { batch: Batch::empty(backlog.clone()), verdict: None, end: None, tap: None };
         Arc::new(Self { mail: Mutex::new(mail), changed: Notify::new() })
     }
 
     /// Adds frames without waking the line, so that those of one read travel together.
     pub fn push(&self, frames: &[u8], progress: Progress) -> Result<(), Failure> {
-        let batch = &mut self.mail.lock().batch;
+        let Mail { batch, tap, .. } = &mut *self.mail.lock();
+        if tap.as_ref().is_some_and(|tap| !tap.see(frames)) {
+            return Ok(());
+        }
         if !batch.backlog.admits(batch.frames.len() + frames.len()) {
             return Err(Failure::BACKLOG);
         }
@@ -256,6 +271,32 @@ impl Line {
     pub fn is_given_up(&self, first: &Opening) -> bool {
         let mail = self.inbox.mail.lock();
         mail.end.is_some() || wire::cancels_event(&[&first.batch.frames, &mail.batch.frames])
+    }
+
+    /// Waits until `find` finds something in the frames that have yet to be received. It may change them.
+    pub async fn peek<T>(&self, mut find: impl FnMut(&mut [u8]) -> Option<T>) -> Result<T, Failure> {
+        self.inbox.until(|mail| find(&mut mail.batch.frames)).await
+    }
+
+    /// Shows `tap` all that has yet to be received.
+    pub fn tap(&self, tap: Arc<dyn Tap>) {
+        let mut mail = self.inbox.mail.lock();
+        wire::frames(&mail.batch.frames).for_each(|frame| _ = tap.see(frame));
+        mail.tap = Some(tap);
+    }
+
+    pub fn set_gate(&mut self, gate: Arc<dyn Gate>) {
+        self.gate = Some(gate);
+    }
+
+    /// Ends the line. What has been read can still be received, and `failure` follows it.
+    pub fn hang_up(&self, failure: &Failure) {
+        self.carrier.close(self.id, failure);
+    }
+
+    /// One half of [`Self::join`].
+    pub async fn forward_to_caller(&self, caller: &Self) -> Failure {
+        self.forward(caller, Side::Callee(&Undelivered::default()), |_| ()).await
     }
 
     pub fn stay_inside(&self) {

@@ -27,6 +27,7 @@ use crate::{
     line::{Carrier, Inbox, Line, LineId, Progress, Verdict},
     outbox::{Outbox, Urgency},
     passing::StubTranslator,
+    socket::Rejoining,
 };
 
 const BEAT: Duration = Duration::from_secs(1);
@@ -50,6 +51,9 @@ pub struct ObjectCall {
     /// Whether no other call waits for it to start. It travels as [`Record::OpenAlone`].
     #[serde(skip)]
     pub is_alone: bool,
+    /// Present if it joins a WebSocket again. It travels as [`Record::Rejoin`].
+    #[serde(skip)]
+    pub rejoins: Option<Box<Rejoining>>,
 }
 
 impl ObjectCall {
@@ -60,7 +64,16 @@ impl ObjectCall {
         cf: Option<String>,
         nested: bool,
     ) -> Self {
-        Self { shard, namespace: key.namespace.0, id: key.id.0, name, cf, nested, is_alone: false }
+        Self {
+            shard,
+            namespace: key.namespace.0,
+            id: key.id.0,
+            name,
+            cf,
+            nested,
+            is_alone: false,
+            rejoins: None,
+        }
     }
 
     pub fn key(&self) -> ObjectKey {
@@ -81,6 +94,8 @@ enum Record<Call> {
     Credit([u8; 16], u16),
     /// As `Open`, for a call whose `Accepted` can wait a moment to travel with its answer. Sent from format 3.
     OpenAlone(LineId, Epoch, Call),
+    /// As `Open`, for a WebSocket whose object has left a process. Sent from format 3.
+    Rejoin(LineId, Epoch, Call, Box<Rejoining>),
 }
 
 pub struct Trunk {
@@ -113,8 +128,12 @@ impl Trunk {
     pub async fn open(self: &Arc<Self>, epoch: Epoch, call: &ObjectCall, frames: &[u8]) -> Option<Line> {
         self.outbox.room().await;
         let line = self.add(None, call)?;
-        let open = if call.is_alone { Record::OpenAlone } else { Record::Open };
-        self.write(&open(line.id, epoch, call), frames);
+        let record = match &call.rejoins {
+            Some(socket) => Record::Rejoin(line.id, epoch, call, socket.clone()),
+            None if call.is_alone => Record::OpenAlone(line.id, epoch, call),
+            None => Record::Open(line.id, epoch, call),
+        };
+        self.write(&record, frames);
         Some(line)
     }
 
@@ -258,6 +277,9 @@ impl Trunk {
             Record::Beat => {}
             Record::Open(id, epoch, call) => open(id, epoch, call),
             Record::OpenAlone(id, epoch, call) => open(id, epoch, ObjectCall { is_alone: true, ..call }),
+            Record::Rejoin(id, epoch, call, socket) => {
+                open(id, epoch, ObjectCall { is_alone: true, rejoins: Some(socket), ..call });
+            }
             Record::Accepted(line) => decide(line, Verdict::Accepted),
             Record::NotHere(line, epoch) => decide(line, Verdict::NotHere(epoch)),
             Record::Credit(tenant, credit) => self.credits.set(TenantId(tenant), credit),

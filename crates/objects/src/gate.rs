@@ -36,6 +36,12 @@ pub struct ObjectGate {
 }
 
 impl ObjectGate {
+    /// For output that can only be this grant's, however late it is read.
+    pub fn past_the_cut(&self) -> Arc<Self> {
+        let (host, saved) = (self.host.clone(), self.saved.clone());
+        Arc::new(Self { host, key: self.key, saved, cut: CancellationToken::new() })
+    }
+
     fn pass<T: Default + Send + 'static>(&self, wait: Wait<T>) -> Passing<T> {
         let passed = pass(&self.host, Some(self), wait);
         // Checked after the drain: until the cut, the object's commits are still this grant's.

@@ -4,6 +4,7 @@
 //! the process lives. Anything else breaks the intake for good, which closes the process's gates:
 //! output that may follow a lost commit never leaves.
 
+mod notes;
 mod paging;
 mod unfinished;
 
@@ -18,7 +19,9 @@ use leasehold_model::{NamespaceId, ObjectId, ObjectKey};
 use leasehold_storage::{Change, CommitError, JointGate, OpenObject, Sighting};
 use tokio::sync::watch;
 
+pub use self::notes::Occasion;
 use self::{
+    notes::Note,
     paging::Paging,
     unfinished::{Ticket, Unfinished},
 };
@@ -105,6 +108,7 @@ struct Holding {
     /// The number of the bare removal that `change` ends with, if it does.
     bare_removal: Option<u64>,
     armed: bool,
+    note: Note,
     size: Size,
     /// Until its first instance has been seen.
     place: Option<Place>,
@@ -202,6 +206,7 @@ impl Intake {
         let resident = self.residents.by_key.entry(local(&object.key())).or_default();
         let holding = Holding {
             size: Size::of(object.size()),
+            note: if object.note().is_some() { Note::Standing } else { Note::Absent },
             object,
             grant,
             name,
@@ -333,6 +338,7 @@ impl Residents {
                 if let Some(holding) = &mut resident.holding {
                     (holding.place, holding.worked) = (None, Instant::now());
                     self.timers.set(key, holding.object.alarm(), now_ms());
+                    holding.stir(&self.saved)?;
                 }
                 // The glue can make an object inert, but not a facet.
                 if file != FileId::DATABASE && resident.holding.is_none() {

@@ -12,6 +12,7 @@
 //! | --- | --- |
 //! | `grant` | An object runs in one process at a time. A large one has its own, and keeps its files for the next |
 //! | `handover` | It leaves that process in one way and by one deadline, whatever the reason |
+//! | `guests` | Its hibernatable WebSockets go with it, unless a message could be lost or repeated |
 //! | `intake` | Every whole commit of a granted object reaches storage, in order |
 //! | `gate` | Nothing that follows a commit leaves the node before that commit is saved |
 //! | `host` | A process is reaped and its ring drained before its objects run elsewhere |
@@ -27,6 +28,7 @@ mod doors;
 mod follow;
 mod gate;
 mod grant;
+mod guests;
 pub mod handover;
 mod host;
 mod hosts;
@@ -44,5 +46,6 @@ mod timers;
 mod visit;
 
 pub use grant::Busy;
+pub use guests::{Delivery, Guest, Tally, Wire};
 pub use objects::{Objects, Options, StartError};
 pub use visit::{Caller, Refusal, Visit};

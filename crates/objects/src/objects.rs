@@ -76,7 +76,7 @@ pub enum StartError {
 /// The Durable Objects that this node owns.
 #[derive(Clone)]
 pub struct Objects {
-    node: Arc<ObjectsNode>,
+    pub(crate) node: Arc<ObjectsNode>,
     _following: Arc<AbortOnDropHandle<()>>,
 }
 

@@ -4,6 +4,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::future::OptionFuture;
 use leasehold_model::ObjectKey;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{Process, Request, Response, RunError};
@@ -34,7 +35,43 @@ pub enum Order {
     StopAlarms(ObjectKey),
     /// Fails unless Cloudflare would keep the object for its work, at its compatibility date.
     MayStay(Look),
+    /// Before a grant: its first instance is to have these WebSockets.
+    ExpectSockets(ObjectKey, Box<SocketList>),
+    /// Breaks those of them that nobody has joined, which wakes the object.
+    DismissSockets(ObjectKey),
+    /// These have ended.
+    ForgetSockets(ObjectKey, Vec<String>),
+    /// Before a revocation: the abort is to let its sockets send what they have queued, and they will then be listed.
+    KeepSockets(ObjectKey),
 }
+
+/// An object's hibernatable WebSockets, in the order of their acceptance. `glue/calls/hibernation.js` reads the texts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct SocketList {
+    pub settings: String,
+    /// The message that workerd answers without waking the object.
+    pub auto_request: Option<String>,
+    pub sockets: Vec<ListedSocket>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedSocket {
+    pub id: String,
+    pub about: String,
+    /// Present if an abort found it open, with nothing queued and no handler running.
+    pub stopped: Option<Stopped>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Stopped {
+    Joined,
+    Expected,
+}
+
+/// Each has about a quarter of a million characters, and the glue holds 16 million.
+const MOST_PAGES: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Look {
@@ -58,9 +95,25 @@ impl Process {
         Ok(response.map(axum::body::Body::new))
     }
 
+    /// It wakes no object. One that has been revoked is listed only once.
+    pub async fn list_sockets(&self, key: ObjectKey) -> Result<SocketList, RunError> {
+        let mut sockets = Vec::new();
+        for _ in 0..MOST_PAGES {
+            let order =
+                json!([{ "do": "list", "namespace": key.namespace, "id": key.id, "sockets": sockets.len() }]);
+            let ([page], _): ([SocketList; 1], u32) = self.call("/", order.to_string().into()).await?;
+            if page.sockets.is_empty() {
+                return Ok(SocketList { sockets, ..page });
+            }
+            sockets.extend(page.sockets);
+        }
+        Err(RunError::failed("the list of sockets has no end"))
+    }
+
     /// Carries out orders. Grants and revocations take effect in
     /// the order given, and the rest run side by side. The answer is not gated.
     pub async fn order(&self, orders: &[Order]) -> Result<Answer, RunError> {
+        let about_sockets = |verb, key: &ObjectKey, sockets: serde_json::Value| json!({ "do": verb, "namespace": key.namespace, "id": key.id, "sockets": sockets });
         let encode = |order: &Order| {
             let (verb, key, name) = match order {
                 Order::Begin => return json!({ "do": "begin" }),
@@ -76,6 +129,10 @@ impl Process {
                     let ObjectKey { namespace, id, .. } = look.key;
                     return json!({ "do": verb, "namespace": namespace, "id": id, "asked": asked });
                 }
+                Order::ExpectSockets(key, list) => return about_sockets("expect", key, json!(list)),
+                Order::ForgetSockets(key, ids) => return about_sockets("forget", key, json!(ids)),
+                Order::DismissSockets(key) => ("dismiss", key, None),
+                Order::KeepSockets(key) => ("keep", key, None),
                 Order::Confirm(key) => ("confirm", key, None),
                 Order::StopAlarms(key) => ("leaving", key, None),
                 Order::Disarm(key) => ("disarm", key, None),

@@ -2,7 +2,9 @@
 
 use std::{
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use axum::{body::Body, response::IntoResponse};
@@ -14,7 +16,10 @@ use http::{
 };
 use http_body::{Body as _, Frame, SizeHint};
 use hyper::{body::Incoming, upgrade::OnUpgrade};
-use leasehold_streams::{drained, websocket::splice};
+use leasehold_streams::{
+    drained,
+    websocket::{self, splice},
+};
 
 use crate::{
     Booking, Download, Process, Request, Response, RunError,
@@ -22,10 +27,13 @@ use crate::{
     config::CF_HEADER,
     connections::Connection,
     error::UNFIT_HEADERS,
+    farewell::Farewell,
     output::Exceptions,
 };
 
 const RAY: HeaderName = HeaderName::from_static("cf-ray");
+/// The kernel closes a process's connections just before it shows the process as ended.
+const EXIT_LAG: Duration = Duration::from_millis(100);
 
 /// A request extension: the JSON text of `request.cf`.
 #[derive(Clone, Debug)]
@@ -56,12 +64,13 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
         let visitor = visitor.ok_or(RunError::failed("this connection can't be upgraded"))?;
         let life = booking.process().life();
         let is_compressed = response.headers().contains_key(SEC_WEBSOCKET_EXTENSIONS);
-        let (events, compression) =
-            (life.events.clone(), is_compressed.then(|| life.buffers.for_compression()));
-        let socket = splice(visitor, hyper::upgrade::on(&mut response), move || events.add());
+        let held =
+            (is_compressed.then(|| life.buffers.for_compression()), booking.farewell().sockets.token());
+        let host = SocketHost(booking.process().clone(), booking.farewell().clone());
+        let socket = splice(visitor, hyper::upgrade::on(&mut response), host);
         leasehold_tasks::spawn(async move {
             booking.hold_for_socket(socket).await;
-            drop(compression);
+            drop(held);
         });
         return Ok(response.map(|_| Body::empty()));
     }
@@ -71,6 +80,22 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
     response.headers_mut().remove(CONNECTION);
     let download = Download::default();
     Ok(response.map(|body| Body::new(Booked { body, download, connection: Some(connection), booking })))
+}
+
+struct SocketHost(Process, Arc<Farewell>);
+
+impl websocket::Host for SocketHost {
+    fn arrived(&self) {
+        self.0.life().events.add();
+    }
+
+    async fn stopping(&self) {
+        self.1.turn().await;
+    }
+
+    async fn has_ended(&self) -> bool {
+        tokio::time::timeout(EXIT_LAG, self.0.exited()).await.is_ok() || !self.0.is_alive()
+    }
 }
 
 /// A handler that throws a retryable error gets the same answer as one that throws any other.

@@ -33,6 +33,9 @@ pub const UNIT_PAGES: u32 = 1024;
 /// How many units a node reads at once for objects that wait to be opened.
 pub const OPENING_READS: usize = 16;
 
+/// The file that holds an object's [note](crate::OpenObject::note).
+pub const NOTE: &str = ".note";
+
 /// Where restored files go. It is called away from other tasks, so it may block.
 pub trait Sink: Send + 'static {
     /// Makes a file of zeros, unless it has been made already.
@@ -71,13 +74,15 @@ pub struct Disk {
     paths: BTreeMap<Suffix, PathBuf>,
     /// The last that was used. An object may have more facets than a node has descriptors.
     open: Option<(Suffix, File)>,
+    /// The [`NOTE`] stays here, so no export or revert has it.
+    in_memory: BTreeMap<String, Vec<u8>>,
     /// Dropped last. A cancelled restore must be over before the next holder uses these names.
     _guard: Box<dyn Send>,
 }
 
 impl Disk {
     pub fn new(stem: PathBuf, guard: impl Send + 'static) -> Self {
-        Self { stem, paths: BTreeMap::new(), open: None, _guard: Box::new(guard) }
+        Self { stem, paths: BTreeMap::new(), open: None, in_memory: BTreeMap::new(), _guard: Box::new(guard) }
     }
 
     /// Makes a file of zeros, to be written later.
@@ -94,6 +99,10 @@ impl Disk {
         Ok(&self.open.insert(open).1)
     }
 
+    pub fn note(&self) -> Option<Arc<[u8]>> {
+        self.in_memory.get(NOTE).map(|note| note[..].into())
+    }
+
     pub fn keep(mut self) -> Vec<PathBuf> {
         std::mem::take(&mut self.paths).into_values().collect()
     }
@@ -107,6 +116,9 @@ impl Drop for Disk {
 
 impl Sink for Disk {
     fn create(&mut self, suffix: &Suffix, length: u64) -> io::Result<()> {
+        if suffix.as_str() == NOTE {
+            return self.in_memory.create(suffix, length);
+        }
         if let Entry::Vacant(free) = self.paths.entry(suffix.clone()) {
             let mut path = self.stem.clone();
             path.as_mut_os_string().push(suffix.as_str());
@@ -124,6 +136,9 @@ impl Sink for Disk {
     }
 
     fn write(&mut self, suffix: &Suffix, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if suffix.as_str() == NOTE {
+            return self.in_memory.write(suffix, offset, bytes);
+        }
         self.file(suffix)?.write_all_at(bytes, offset)
     }
 }

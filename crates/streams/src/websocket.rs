@@ -3,8 +3,10 @@
 //! If a process reads messages and the end of their connection together, it ends the request before it has passed
 //! them on to their object. So a client that leaves with no Close frame is followed by a ping, and the process sees
 //! the end only once it has answered that.
+//!
+//! A client whose node or process stops gets a Close frame that says so.
 
-use std::{io, time::Duration};
+use std::{io, pin::pin, time::Duration};
 
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
@@ -25,19 +27,29 @@ const PING_LENGTH: u64 = 19;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// No ping can follow a frame that was cut short, so the messages before it are only given some time.
 const PAUSE: Duration = Duration::from_secs(1);
+const SERVICE_RESTART: u16 = 1012;
 
-/// `arrived` is called for each frame of a message from the client.
-pub async fn splice(client: OnUpgrade, process: OnUpgrade, arrived: impl Fn()) {
+/// The node's side of one socket.
+pub trait Host {
+    /// Called for each frame of a message from the client.
+    fn arrived(&self);
+    /// Resolves if the node is stopping, when it is this socket's turn to close.
+    fn stopping(&self) -> impl Future<Output = ()> + Send;
+    /// Whether a process that has hung up did so by ending.
+    fn has_ended(&self) -> impl Future<Output = bool> + Send;
+}
+
+pub async fn splice(client: OnUpgrade, process: OnUpgrade, host: impl Host) {
     if let Ok((client, process)) = tokio::try_join!(client, process) {
         // An error is one side going away, which the other learns when it is dropped.
-        let _ = join(TokioIo::new(client), TokioIo::new(process), arrived).await;
+        let _ = join(TokioIo::new(client), TokioIo::new(process), host).await;
     }
 }
 
 async fn join(
     client: impl AsyncRead + AsyncWrite,
     process: impl AsyncRead + AsyncWrite,
-    arrived: impl Fn(),
+    host: impl Host,
 ) -> io::Result<()> {
     let ((from_client, mut to_client), (mut from_process, mut to_process)) = (split(client), split(process));
     let caught_up = CancellationToken::new();
@@ -46,7 +58,7 @@ async fn join(
         let mut note = |opcode, _| {
             is_owed = opcode < CLOSE || (is_owed && opcode != CLOSE);
             if opcode < CLOSE {
-                arrived();
+                host.arrived();
             }
         };
         let from_client = InspectReader::new(from_client, |bytes| frames.follow(bytes, &mut note));
@@ -65,22 +77,44 @@ async fn join(
         let (mut frames, mut buffer) = (Frames::default(), Vec::with_capacity(BUFFER_BYTES));
         // A client that can't be written to may still have messages on their way in.
         let mut written = Ok(());
-        while from_process.read_buf(&mut buffer).await? > 0 {
+        let (mut stopping, mut has_closed, mut is_dismissed) = (pin!(host.stopping()), false, false);
+        let ended = loop {
+            let read = tokio::select! {
+                biased;
+                () = &mut stopping, if frames.is_between() && !has_closed => {
+                    (has_closed, is_dismissed) = (true, true);
+                    written = dismiss(&mut to_client, "This node is stopping.").await;
+                    continue;
+                }
+                read = from_process.read_buf(&mut buffer) => read,
+            };
+            let Ok(1..) = read else { break read };
             frames.follow(&buffer, |opcode, length| {
+                has_closed |= opcode == CLOSE;
                 if (opcode, length) == (PONG, PING_LENGTH) {
                     caught_up.cancel();
                 }
             });
-            if written.is_ok() {
+            if written.is_ok() && !is_dismissed {
                 written = async { to_client.write_all(&buffer).await.and(to_client.flush().await) }.await;
             }
             buffer.clear();
-        }
+        };
         caught_up.cancel();
         written?;
+        if frames.is_between() && !has_closed && Box::pin(host.has_ended()).await {
+            return dismiss(&mut to_client, "The Worker was stopped.").await;
+        }
+        ended?;
         to_client.shutdown().await
     };
     tokio::try_join!(inward, outward).map(drop)
+}
+
+async fn dismiss(client: &mut (impl AsyncWrite + Unpin), reason: &str) -> io::Result<()> {
+    let head = [0x80 | CLOSE, 2 + reason.len() as u8];
+    client.write_all(&[&head, &SERVICE_RESTART.to_be_bytes(), reason.as_bytes()].concat()).await?;
+    client.shutdown().await
 }
 
 /// Finds where frames begin in one direction of a WebSocket.

@@ -96,6 +96,10 @@ pub enum Breach {
     GarbledAnswer,
     /// The object's ledger could not be read in the end.
     Unreachable,
+    /// A WebSocket stayed open, and a message in either direction was skipped or overtaken.
+    LostFrame,
+    /// A WebSocket's message came twice, in either direction.
+    RepeatedFrame,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

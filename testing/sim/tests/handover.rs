@@ -9,7 +9,9 @@ const SEEDS: u64 = 10_000;
 #[test]
 fn every_hand_over_keeps_its_promises() {
     let left = common::with_each_seed(SEEDS, |seed| {
-        run_hand_over(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"))
+        run_hand_over(seed, true)
+            .unwrap_or_else(|violation| panic!("seed {seed}, hibernating: {violation:?}"));
+        run_hand_over(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"))
     });
     let total = |which: usize| left.iter().map(|counts| counts[which] as u64).sum::<u64>();
     assert!(
@@ -25,7 +27,8 @@ fn every_hand_over_keeps_its_promises() {
 fn every_broken_hand_over_is_caught() {
     for (flaw, _) in leasehold_sim::HAND_OVER_FLAWS {
         leasehold_model::set_flaw(Some(flaw));
-        let caught = (0..SEEDS).find_map(|seed| Some((seed, run_hand_over(seed).err()?)));
+        let caught =
+            (0..SEEDS).find_map(|seed| Some((seed, run_hand_over(seed, flaw == "lists-too-soon").err()?)));
         let (seed, violation) = caught.unwrap_or_else(|| panic!("{flaw} is not caught"));
         println!("{flaw}: seed {seed}: {}", violation.what);
     }

@@ -5,6 +5,8 @@ use bytes::{BufMut, BytesMut};
 use super::{message::tag, pointer::WORD};
 use crate::failure::{Failure, Severity};
 
+const KEEP_PARAM_CAPS: u64 = 1 << 32;
+
 /// A frame of one segment, being appended to a buffer. Its length is filled in on drop.
 pub struct Builder<'a> {
     out: &'a mut BytesMut,
@@ -96,6 +98,11 @@ impl<'a> Builder<'a> {
     pub fn export(&mut self, table: Slot, export: u32) {
         self.single::<1>(table, 1 | u64::from(export) << 32);
     }
+
+    /// The same for one that a [`broken_promise`] may follow.
+    pub fn export_promise(&mut self, table: Slot, export: u32) {
+        self.single::<1>(table, 2 | u64::from(export) << 32);
+    }
 }
 
 impl Drop for Builder<'_> {
@@ -105,13 +112,15 @@ impl Drop for Builder<'_> {
     }
 }
 
-/// What a call that the node writes is addressed to: always part of an earlier answer.
+/// What a call that the node writes is addressed to: as a rule, part of an earlier answer.
 #[derive(Clone, Copy)]
 pub enum Pipelined {
     /// The capability that a `Bootstrap` asked for.
     Bootstrap(u32),
     /// The first result of a call.
     Result(u32),
+    /// One of its receiver's exports.
+    Export(u32),
 }
 
 /// Starts a call that is only there to be pipelined on, so that no `Return` comes back.
@@ -152,12 +161,16 @@ fn start_call(
     let (mut builder, body) = Builder::new(out, tag::CALL);
     let data = [u64::from(question) | u64::from(method) << 32, interface, flags];
     let [target_slot, payload, _third_party] = builder.structure(body, &data);
-    let [promised] = builder.structure(target_slot, &[1 << 32]);
-    let (Pipelined::Bootstrap(earlier) | Pipelined::Result(earlier)) = target;
-    let [transform] = builder.structure(promised, &[earlier.into()]);
-    if let Pipelined::Result(_) = target {
-        const GET_FIRST_POINTER: u64 = 1;
-        builder.single::<0>(transform, GET_FIRST_POINTER);
+    match target {
+        Pipelined::Export(export) => _ = builder.structure::<1>(target_slot, &[export.into()]),
+        Pipelined::Bootstrap(earlier) | Pipelined::Result(earlier) => {
+            let [promised] = builder.structure(target_slot, &[1 << 32]);
+            let [transform] = builder.structure(promised, &[earlier.into()]);
+            if let Pipelined::Result(_) = target {
+                const GET_FIRST_POINTER: u64 = 1;
+                builder.single::<0>(transform, GET_FIRST_POINTER);
+            }
+        }
     }
     let slots = builder.structure(payload, &[]);
     (builder, slots)
@@ -172,8 +185,17 @@ pub fn bootstrap(out: &mut BytesMut, question: u32) {
 /// Returns the places for its results and their capabilities.
 pub fn result(out: &mut BytesMut, question: u32) -> (Builder<'_>, [Slot; 2]) {
     const NO_FINISH_NEEDED: u64 = 1 << 33;
+    start_result(out, question, NO_FINISH_NEEDED)
+}
+
+/// As [`result`], but for one that has capabilities, and keeps its question's.
+pub fn lasting_result(out: &mut BytesMut, question: u32) -> (Builder<'_>, [Slot; 2]) {
+    start_result(out, question, KEEP_PARAM_CAPS)
+}
+
+fn start_result(out: &mut BytesMut, question: u32, flags: u64) -> (Builder<'_>, [Slot; 2]) {
     let (mut builder, body) = Builder::new(out, tag::RETURN);
-    let [payload] = builder.structure(body, &[u64::from(question) | NO_FINISH_NEEDED, 0]);
+    let [payload] = builder.structure(body, &[u64::from(question) | flags, 0]);
     let slots = builder.structure(payload, &[]);
     (builder, slots)
 }
@@ -199,7 +221,6 @@ impl<'a> Refusal<'a> {
 
 /// It releases none of the question's capabilities.
 pub fn refusal(out: &mut BytesMut, question: u32, refusal: Refusal) {
-    const KEEP_PARAM_CAPS: u64 = 1 << 32;
     let (mut builder, body) = Builder::new(out, tag::RETURN);
     let outcome: u64 = match refusal {
         Refusal::Exception(_) => 1,

@@ -103,7 +103,7 @@ pub fn response_head(call: &[u8]) -> Option<ResponseHead<'_>> {
     })
 }
 
-fn header(header: Struct<'_>) -> Option<(&str, &str)> {
+pub(super) fn header(header: Struct<'_>) -> Option<(&str, &str)> {
     let (is_common, has_text) = (header.u16(8) == 0, header.u16(4) == 1);
     if !is_common {
         let pair = header.child(0)?;

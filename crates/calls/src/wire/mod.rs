@@ -10,6 +10,7 @@ mod edit;
 pub mod http;
 mod message;
 mod pointer;
+pub mod socket;
 pub mod values;
 pub mod workerd;
 

@@ -246,6 +246,25 @@ impl<'a> Struct<'a> {
             .then(|| (0..count).map(move |i| Self::new(place.skip((1 + i * stride) as isize)?, element)))
     }
 
+    /// The words to write, and where, to take one element out of a list of structs. The rest keep their order.
+    pub fn without_child(self, index: usize, child: usize) -> Option<Vec<(usize, u64)>> {
+        let tag = self.pointer(index)?.list(STRUCT_ELEMENTS)?.0.place;
+        let mut edits = vec![(tag.at, tag.word()?.checked_sub(1 << 2)?)];
+        for later in self.children(index)?.skip(child + 1) {
+            let Self { place, data_words, pointers } = later?;
+            let stride = data_words + pointers;
+            for at in 0..stride {
+                let from = place.skip(at as isize)?;
+                let mut word = from.word()?;
+                if at >= data_words && word != 0 && word & 3 < FAR {
+                    word = word >> 32 << 32 | u64::from((word as u32).wrapping_add((stride as u32) << 2));
+                }
+                edits.push((from.at - stride * WORD, word));
+            }
+        }
+        Some(edits)
+    }
+
     /// The text in a list of just one.
     pub fn only_text(self, index: usize) -> Option<&'a str> {
         self.pointer(index)?.list(POINTER_ELEMENTS).filter(|(_, count)| *count == 1)?.0.place.text()

@@ -31,7 +31,7 @@ const DEBUG_PORT: u64 = 0xea5b_0b48_7aea_7327;
 const EVENT_DISPATCHER: u64 = 0xf206_9747_5ec1_752d;
 const HTTP_SERVICE: u64 = 0x9296_3bfd_ad2b_eb6a;
 const HTTP_CLIENT_CONTEXT: u64 = 0xea32_5670_5c0b_63ba;
-const WEB_SOCKET: u64 = 0xb09c_33a9_f4ca_a823;
+pub(super) const WEB_SOCKET: u64 = 0xb09c_33a9_f4ca_a823;
 const BYTE_STREAM: u64 = 0xd2e7_d8a0_dc0a_9766;
 
 pub const GET_ENTRYPOINT: Method = (DEBUG_PORT, 0);

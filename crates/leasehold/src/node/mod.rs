@@ -29,6 +29,7 @@ use leasehold_ingress::{Ingress, Listeners, Locator};
 use leasehold_member::{Member, NodeConfig};
 use leasehold_objects::Objects;
 use leasehold_peer::control_router;
+use leasehold_runtime::Runtimes;
 use leasehold_services::Services;
 pub use settings::Arguments;
 
@@ -190,7 +191,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
                 }
             };
             tokio::join!(work, finish_crons(&services, disk_lost.clone()));
-            drain(&member, &ingress, &clients).await;
+            drain(&member, &ingress, &clients, &runtimes).await;
         };
         // A node that stops for a fault stays on the roster, and so shows as dead.
         tokio::join!(hand_over, OptionFuture::from(is_asked.then(|| registration.withdraw())));
@@ -232,11 +233,12 @@ async fn finish_crons(services: &Services, disk_lost: impl Future) {
 
 /// The node goes on serving clients while its shards move, which gives load balancers time to see
 /// that it is not ready.
-async fn drain(member: &Member, ingress: &Ingress, clients: &Listeners) {
+async fn drain(member: &Member, ingress: &Ingress, clients: &Listeners, runtimes: &Runtimes) {
     if let Err(error) = member.drain().await {
         tracing::warn!(%error, "stopping without a hand-over; this node's shards will fail over");
     }
-    let last_requests = async { tokio::join!(ingress.finish_forwarded(), clients.close()) };
+    let last_requests =
+        async { tokio::join!(ingress.finish_forwarded(), clients.close(), runtimes.close_sockets()) };
     if tokio::time::timeout(LAST_REQUESTS_PATIENCE, last_requests).await.is_err() {
         tracing::warn!("cutting the requests that are still in progress");
     }

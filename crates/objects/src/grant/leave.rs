@@ -27,6 +27,7 @@ use super::{
 use crate::{
     gate::probe,
     handover::{Action, Facts, HandOver, Signs, Task, Work},
+    intake::Occasion,
     target::Target,
 };
 
@@ -74,6 +75,9 @@ impl Stay<'_> {
                         self.report_cut_work(work, facts.calls);
                     }
                     self.cut.cancel();
+                    if !facts.has_guests {
+                        self.guests.part();
+                    }
                 }
                 Action::Kill(reason) => host.fail(reason),
                 Action::Wait(until) => tokio::select! {
@@ -137,6 +141,7 @@ impl Stay<'_> {
             needed_since: needed_at.map(|now| self.node.doors.held_since(self.grant.shard).unwrap_or(now)),
             calls: self.grant.calls(),
             has_sockets: self.grant.sockets() > 0,
+            has_guests: self.guests.are_moving(),
             // Growth can wait until the instance has gone, which alone shows that unseen work is over.
             has_other_work: self.has_other_work()
                 || work == Work::Unseen && is_running && self.size() == Size::Large,
@@ -156,7 +161,16 @@ impl Stay<'_> {
         match task {
             // It has been granted nothing, and may stand behind hundreds of other starts.
             Task::Revoke if host.started().is_none() => true,
-            Task::Revoke => host.orders.change_grant(Order::Revoke(key)).await,
+            Task::Revoke => {
+                if self.guests.stop(self.may_finish_work()) {
+                    drop(host.orders.change_grant(Order::KeepSockets(key)));
+                }
+                host.orders.change_grant(Order::Revoke(key)).await
+            }
+            Task::ListGuests => {
+                self.list_guests(Occasion::Leaving).await;
+                true
+            }
             Task::Probe => probe(&self.seat.host).await,
             Task::Look => {
                 let work = self.work().await;
@@ -170,6 +184,7 @@ impl Stay<'_> {
                 true
             }
             Task::LetGo { keep_files } => {
+                self.guests.part();
                 if let Err(breach) = host.intake().let_go(&key) {
                     host.breach(&breach);
                 }

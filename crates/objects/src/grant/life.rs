@@ -21,6 +21,7 @@ use super::{Grant, Phase, Placement, Size, kept::Kept, leave::Outcome, work::Ren
 use crate::{
     Refusal, disk_shares,
     gate::ObjectGate,
+    guests::Guests,
     handover::{MOST_ABORTS, pause_after},
     host::Host,
     objects::ObjectsNode,
@@ -87,6 +88,7 @@ pub struct Stay<'a> {
     pub object: Arc<OpenObject>,
     pub seat: Seat<Host>,
     pub cut: CancellationToken,
+    pub guests: Arc<Guests>,
     /// While this is held, a process that is retired stays for the object's files to be closed.
     pub files_to_keep: Mutex<Option<Arc<()>>>,
     needs_restore: bool,
@@ -135,8 +137,11 @@ impl<'a> Stay<'a> {
             moved.ok().filter(|has_moved| *has_moved).ok_or(None)?;
             counter!("leasehold_object_files_reused_total").increment(1);
         }
-        let (cut, files_to_keep) = Default::default();
-        Ok((Self { node, grant, object, seat, cut, files_to_keep, needs_restore, class, suspect }, place))
+        let (cut, guests, files_to_keep) = Default::default();
+        Ok((
+            Self { node, grant, object, seat, cut, guests, files_to_keep, needs_restore, class, suspect },
+            place,
+        ))
     }
 
     pub fn host(&self) -> &Host {
@@ -193,7 +198,7 @@ impl<'a> Stay<'a> {
         let is_retired = async {
             host.runner.retired().await;
             // Any other object goes with its process, unless that has to stay.
-            if self.size() < Size::WorthKeeping {
+            if self.size() < Size::WorthKeeping && self.guests.is_empty() {
                 host.emptying().await;
             }
             Box::pin(self.finish_work()).await;
@@ -219,6 +224,7 @@ impl<'a> Stay<'a> {
             () = self.until_told_to_leave() => self.grant.state.lock().may_stay,
             () = self.outgrown(tries) => true,
             () = self.keep_alive(renewals) => false,
+            never = self.tend_guests() => match never {},
         }
     }
 
@@ -254,11 +260,15 @@ impl<'a> Stay<'a> {
         disk_shares::admit(self.node, host, &self.object).await;
         let name = self.object.name().or_else(|| self.grant.state.lock().name.take());
         self.grant.state.lock().name.clone_from(&name);
+        let guest_list = self.object.note();
         // An inert instance may have opened the database before its file was there...
         self.stop_instances().await;
         host.intake().hold(self.object.clone(), Arc::downgrade(self.grant), name.clone(), place);
         if let Some(suspect) = self.suspect.filter(|suspect| suspect.failures > 0) {
             self.count_failures(&process, suspect).await;
+        }
+        if let Some(list) = guest_list {
+            self.expect_guests(list).await;
         }
         let named = AtomicBool::new(name.is_some());
         loop {
@@ -282,6 +292,7 @@ impl<'a> Stay<'a> {
             process,
             class,
             gate: gate.into(),
+            guests: self.guests.clone(),
             named,
             woken: AtomicBool::new(false),
             pace: OnceLock::new(),

@@ -11,6 +11,7 @@
 //! This file is what callers see of those phases. `life` moves a grant through them.
 
 mod growth;
+mod guests;
 mod kept;
 mod leave;
 mod life;
@@ -33,7 +34,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub use self::{life::live, size::Size};
-use crate::{Refusal, Visit, gate::ObjectGate, host::Host, pace::Pace};
+use crate::{Refusal, Visit, gate::ObjectGate, guests::Guests, host::Host, pace::Pace};
 
 /// An object that has been called lately.
 pub struct Busy {
@@ -66,6 +67,8 @@ struct State {
     /// Callers that wait for a phase or are in flight.
     callers: usize,
     in_flight: usize,
+    /// The sockets with a message that its process has yet to take.
+    deliveries: usize,
     /// Whether the hand-over that has been asked for may be called off.
     may_stay: bool,
     /// Calls that have finished since [`Grant::take_calls`] was last called.
@@ -103,6 +106,7 @@ pub struct Placement {
     pub process: Process,
     pub class: String,
     pub gate: Arc<ObjectGate>,
+    pub guests: Arc<Guests>,
     /// Whether the glue has the object's name.
     named: AtomicBool,
     /// Whether a call for its alarm has reached the object, or is on its way.
@@ -140,6 +144,7 @@ impl Grant {
             version: None,
             callers: 0,
             in_flight: 0,
+            deliveries: 0,
             may_stay: false,
             calls: 0,
             visits: 0,
@@ -254,7 +259,8 @@ impl Grant {
     }
 
     fn calls(&self) -> u32 {
-        self.state.lock().in_flight as u32
+        let state = self.state.lock();
+        (state.in_flight + state.deliveries) as u32
     }
 
     fn has_waiting_calls(&self) -> bool {

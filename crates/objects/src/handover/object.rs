@@ -3,7 +3,7 @@
 //! 1. Calls in flight get a moment to finish, and then so does the object's pending [`Work`].
 //! 2. The grant is revoked in the glue, so that no new instance runs user code. What is left is cut.
 //! 3. The object is aborted until the ring shows that it has no instance, or else the process is killed.
-//! 4. Its files are removed or set aside, and its commits are saved.
+//! 4. Its hibernatable sockets are listed. Its files are removed or set aside, and its commits are saved.
 //!
 //! Commits are accepted up to the end of step 3, so none that user code made is discarded.
 //!
@@ -43,6 +43,8 @@ pub struct Facts {
     /// Those in flight.
     pub calls: u32,
     pub has_sockets: bool,
+    /// Whether it has hibernatable sockets to take along.
+    pub has_guests: bool,
     /// A socket, a stream or a due alarm.
     pub has_other_work: bool,
     /// What the last [`Task::Look`] found, if that is to be waited for.
@@ -68,6 +70,8 @@ pub enum Task {
     Look,
     Revoke,
     Abort,
+    /// Commit the list of its hibernatable sockets, and send their entries to its next home.
+    ListGuests,
     /// Stop accepting commits, and take the files out of the process's folder.
     LetGo {
         keep_files: bool,
@@ -80,7 +84,7 @@ pub enum Task {
 pub enum Action {
     /// It takes the place of any task that has not finished.
     Start(Task),
-    /// Fail the calls in flight, close the sockets and shut the object's gate.
+    /// Fail the calls in flight, close the other sockets and shut the object's gate.
     Cut,
     Kill(&'static str),
     /// Until then, or until the task finishes, the calls finish, the object is needed or the process has ended.
@@ -118,6 +122,7 @@ pub struct HandOver {
     look_at: Option<Instant>,
     aborts: u32,
     is_cut: bool,
+    has_listed: bool,
     has_let_go: bool,
     keep_files: bool,
 }
@@ -138,6 +143,7 @@ impl HandOver {
             look_at: Some(now),
             aborts: 0,
             is_cut: false,
+            has_listed: false,
             has_let_go: false,
             keep_files: false,
         }
@@ -193,9 +199,16 @@ impl HandOver {
                 Action::Start(Task::Abort)
             }
             Stage::Revoked if !self.is_cut => self.cut(),
+            // Even if it sleeps: only an abort shows which sockets have sent all that they were given.
+            Stage::Revoked if facts.has_guests && self.aborts == 0 => Action::Start(Task::Abort),
             Stage::Revoked => {
                 self.stage = Stage::Stopping { abort_at: now };
                 self.decide(now, facts)
+            }
+            Stage::Stopping { .. }
+                if facts.has_guests && !self.has_listed && (!facts.is_running || flaw("lists-too-soon")) =>
+            {
+                Action::Start(Task::ListGuests)
             }
             Stage::Stopping { .. } if !facts.is_running => self.after_stop(facts),
             Stage::Stopping { abort_at } if now < abort_at => Action::Wait(Some(abort_at)),
@@ -229,6 +242,10 @@ impl HandOver {
                 self.aborts += 1;
                 let stopping = Stage::Stopping { abort_at: now + pause_after(self.aborts) };
                 if self.is_cut { stopping } else { Stage::Revoked }
+            }
+            Task::ListGuests => {
+                self.has_listed = true;
+                Stage::Stopping { abort_at: now }
             }
             Task::LetGo { .. } => {
                 self.keep_files &= has_succeeded;

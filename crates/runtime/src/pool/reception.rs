@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::afterwork::{AFTERWORK_TIME, Afterwork, Departures};
-use crate::{Process, RunError, life::Life};
+use crate::{Process, RunError, farewell::Farewell, life::Life};
 
 /// A process with this many requests in flight gets no more. They are WebSockets, as a rule, and each
 /// takes 90 KB and two descriptors there. One with subrequests takes more, and workerd exits when it has none left.
@@ -27,6 +27,7 @@ pub(super) struct Reception {
     departures: Departures,
     /// How many of the requests in flight have been answered, and stay open as WebSockets.
     sockets: AtomicU32,
+    farewell: Arc<Farewell>,
 }
 
 /// Keeps a process running for one request.
@@ -56,6 +57,10 @@ impl Booking {
         &self.0.process
     }
 
+    pub(crate) fn farewell(&self) -> &Arc<Farewell> {
+        &self.0.farewell
+    }
+
     /// Holds the booking for a WebSocket's life, which a drain doesn't wait for.
     pub(crate) async fn hold_for_socket(self, socket: impl Future<Output = ()>) {
         *self.0.last_ended.lock() = Instant::now();
@@ -74,7 +79,7 @@ impl Drop for Booking {
 }
 
 impl Reception {
-    pub async fn open(process: Process) -> Result<Arc<Self>, RunError> {
+    pub async fn open(process: Process, farewell: Arc<Farewell>) -> Result<Arc<Self>, RunError> {
         let afterwork = Afterwork::begin(process.life()).await?;
         // A moment for the requests that it was started for to take their bookings.
         let last_ended = Mutex::new(Instant::now() + Duration::from_secs(1));
@@ -84,6 +89,7 @@ impl Reception {
             afterwork,
             departures: Departures::default(),
             sockets: 0.into(),
+            farewell,
         }))
     }
 

@@ -153,7 +153,8 @@ impl Pool {
         let start = async {
             let _memory =
                 self.wait_for_room(tenant.id, ROOM_TIME / 10, |ledger| self.count_start(ledger)).await?;
-            Reception::open(self.launcher.start(gate, tenant, version, role, None).await?).await
+            let process = self.launcher.start(gate, tenant, version, role, None).await?;
+            Reception::open(process, self.launcher.farewell.clone()).await
         };
         self.launcher.starts.for_visitor(tenant.id, start).await
     }

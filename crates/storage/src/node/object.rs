@@ -22,7 +22,7 @@ use crate::{
     format::{Checksum, Commit, Fingerprint, Head, Patch, Place, Record, Step},
     image::Image,
     packs::{Chain, Link},
-    restore::{Disk, Restored, Sink, restore, restore_large},
+    restore::{Disk, NOTE, Restored, Sink, restore, restore_large},
 };
 
 /// What a record costs in memory beyond its change.
@@ -38,6 +38,7 @@ struct State {
     image: Option<Image>,
     /// What a restore reads. It is let go afterwards, since it pins its packs.
     links: Vec<Link>,
+    note: Option<Arc<[u8]>>,
     staged: bool,
     bulk: bool,
 }
@@ -60,7 +61,8 @@ impl OpenObject {
         let is_new = head.checksum == Checksum::NOTHING;
         let links = if is_new { Ok(Vec::new()) } else { chain.to_restore() };
         let links = links.map_err(|fault| fault.opening(hold.grant.place.1))?;
-        let state = State { head, image: is_new.then(Image::default), links, staged: false, bulk: false };
+        let state =
+            State { head, image: is_new.then(Image::default), links, note: None, staged: false, bulk: false };
         Ok(Self { hold, state: Arc::new(Mutex::new(state)), arriving: OnceLock::new(), is_new })
     }
 
@@ -92,7 +94,29 @@ impl OpenObject {
 
     /// The suffixes of its files, once they have been restored.
     pub fn files(&self) -> Vec<String> {
-        self.state.lock().image.iter().flat_map(Image::suffixes).map(ToString::to_string).collect()
+        let state = self.state.lock();
+        state
+            .image
+            .iter()
+            .flat_map(Image::suffixes)
+            .map(ToString::to_string)
+            .filter(|it| it != NOTE)
+            .collect()
+    }
+
+    /// What a holder has left for the next, once the files have been restored. It is saved like a file, but is on no disk.
+    pub fn note(&self) -> Option<Arc<[u8]>> {
+        self.state.lock().note.clone()
+    }
+
+    /// Replaces or removes the note. No piece may be staged.
+    pub fn commit_note(&self, note: Option<Arc<[u8]>>) -> Result<(), CommitError> {
+        let mut change = Change::new();
+        match &note {
+            Some(note) => change.put_file(NOTE, note),
+            None => change.remove_file(NOTE),
+        }
+        self.commit(change).inspect(|()| self.state.lock().note = note)
     }
 
     /// Whether what was seen in a local copy agrees with the commits and staged pieces so far.
@@ -113,8 +137,13 @@ impl OpenObject {
     /// Writes its files as `dir/<id><suffix>` and verifies them. After an error none is left, and
     /// the call may be repeated. After a success it may not.
     pub async fn restore_into(&self, dir: &Path) -> Result<(), OpenError> {
-        self.restore(self.disk(dir)).await?.keep();
+        self.keep(self.restore(self.disk(dir)).await?);
         Ok(())
+    }
+
+    fn keep(&self, disk: Disk) {
+        self.state.lock().note = disk.note();
+        disk.keep();
     }
 
     /// Like [`restore_into`](Self::restore_into), but the largest file is left to arrive if it has
@@ -136,7 +165,7 @@ impl OpenObject {
             restore_large(&node.files, &links, &node.grants.large.opening_turns, self.disk(dir), may_wait);
         let Restored { image, disk, awaited } = self.reading(Box::pin(restoring)).await?;
         node.grants.large.failed.lock().remove(&place);
-        disk.keep();
+        self.keep(disk);
         let mut state = self.state.lock();
         (state.image, state.links) = (Some(image), Vec::new());
         awaited.map(|file| self.arriving.get_or_init(|| Arriving::start(&self.hold, &self.state, file)));

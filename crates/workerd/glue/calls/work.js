@@ -72,6 +72,9 @@ function goOut() {
   return work;
 }
 
+/** Counts the running object's work as promised, until the result is called. */
+export const promise = () => begin((running() ?? unnamed).promised);
+
 /** @type {Parameters<typeof intercept>[2]} */
 function waitUntil(native, receiver, args) {
   const work = running();

@@ -14,6 +14,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 pub use chat::Chat;
 pub use counters::Counters;
@@ -91,7 +92,9 @@ async fn open_socket(session: &Session, request: &Request) -> anyhow::Result<Web
     let stream = TcpStream::connect(session.node_for(&request.host).address).await?;
     stream.set_nodelay(true)?;
     let url = format!("ws://{}{}", request.host.to_str()?, request.path);
-    Ok(tokio_tungstenite::client_async(url, stream).await?.0)
+    // The usual buffer would take 2.5 GB for 20,000 sockets.
+    let config = WebSocketConfig::default().read_buffer_size(4096);
+    Ok(tokio_tungstenite::client_async_with_config(url, stream, Some(config)).await?.0)
 }
 
 async fn read<T: DeserializeOwned>(

@@ -16,7 +16,7 @@ use self::{
 use crate::{Violation, dice::Dice};
 
 /// The broken variants of the hand-over that [`run_hand_over`] must catch, with what each gets wrong.
-pub const HAND_OVER_FLAWS: [(&str, &str); 17] = [
+pub const HAND_OVER_FLAWS: [(&str, &str); 18] = [
     ("waits-add-up", "the deadline doesn't count the time for which a move has already held calls"),
     ("endless-hold", "a move holds calls for as long as others keep finishing"),
     ("no-grace", "calls in flight get no time to finish"),
@@ -26,6 +26,7 @@ pub const HAND_OVER_FLAWS: [(&str, &str); 17] = [
     ("cuts-work", "a hand-over that nobody needs goes ahead though the object has work"),
     ("no-stall-for-work", "callers are never held for work that the object has promised"),
     ("facets-wake", "sockets are cut before the facets that they would wake are dropped"),
+    ("lists-too-soon", "sockets are listed while their object can still send"),
     ("trusts-abort", "the answer to an abort is taken for proof"),
     ("abort-left-behind", "an abort's answer is not waited for"),
     ("kill-is-the-end", "a process counts as gone once it is killed"),
@@ -67,9 +68,10 @@ struct Run<'a> {
 }
 
 /// How many objects left with their files, and how many without.
-pub fn run_hand_over(seed: u64) -> Result<[usize; 2], Violation> {
+pub fn run_hand_over(seed: u64, sockets_hibernate: bool) -> Result<[usize; 2], Violation> {
     let dice = Dice::new(seed);
     let mut run = Run::new(&dice);
+    run.objects.iter_mut().for_each(|object| object.has_guests = object.has_socket && sockets_hibernate);
     while run.world.now < RUN && !run.objects.iter().all(|it| matches!(it.phase, Phase::Left { .. })) {
         run.step().map_err(|what| Violation { at: run.world.now, what })?;
     }
@@ -120,6 +122,8 @@ impl<'a> Run<'a> {
                 phase: Phase::Serving,
                 is_worth_keeping: dice.per_mille(500),
                 has_socket,
+                has_guests: false,
+                listed_at: None,
                 has_facets,
                 call_rate: dice.pick(&[0, 15, 15, 15]),
                 held_calls: Vec::new(),
@@ -210,7 +214,10 @@ impl<'a> Run<'a> {
         let remaining = Remaining {
             afterwork: now < self.afterwork_until,
             calls: process.residents.iter().any(|it| it.calls_in_flight() > 0),
-            files_to_keep: self.objects.iter().any(|it| it.is_worth_keeping && !it.is_closed),
+            files_to_keep: self
+                .objects
+                .iter()
+                .any(|it| (it.is_worth_keeping || it.has_guests && it.listed_at.is_none()) && !it.is_closed),
         };
         while now >= *wake_at {
             match retirement.next(origin + now, now >= self.deploy_at, remaining) {
@@ -239,7 +246,8 @@ impl<'a> Run<'a> {
         }
 
         let [evicted_at, outgrown_at] = &mut self.own_times[number];
-        let is_wanted = object.is_worth_keeping || self.is_emptying || !object.held_calls.is_empty();
+        let is_wanted =
+            object.is_worth_keeping || object.has_guests || self.is_emptying || !object.held_calls.is_empty();
         if now >= *evicted_at || world.has_ended() || self.retired_at.is_some() && is_wanted {
             object.leave(world, false);
         } else if now >= *outgrown_at && matches!(object.phase, Phase::Serving) {
@@ -255,6 +263,13 @@ impl<'a> Run<'a> {
         let has_lost_files =
             object.is_worth_keeping && matches!(object.phase, Phase::Left { kept_files: false });
         ensure(!(is_in_order && has_lost_files), "a file that could have been kept was not")?;
+        let has_lost_guests = object.has_guests && object.is_closed && object.listed_at.is_none();
+        ensure(!(is_in_order && has_lost_guests), "sockets that could have been kept were not")?;
+        let written = world.process.residents[number].written;
+        ensure(
+            object.listed_at.is_none_or(|then| then == written),
+            "an object ran after its sockets were listed",
+        )?;
         ensure(now < self.deploy_at.saturating_add(LONGEST_STALL), "old code stayed after a deploy")
     }
 }

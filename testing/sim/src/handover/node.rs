@@ -39,6 +39,9 @@ pub struct Object {
     pub phase: Phase,
     pub is_worth_keeping: bool,
     pub has_socket: bool,
+    pub has_guests: bool,
+    /// How many writes it had made when its guests were listed.
+    pub listed_at: Option<u64>,
     pub has_facets: bool,
     /// In a thousand steps, how often it is called. Only an order moves one that never is.
     pub call_rate: u64,
@@ -114,6 +117,10 @@ impl Object {
                     leaving.work = world.process.residents[self.number].work(world.now);
                     leaving.finish(world, true);
                 }
+                Task::ListGuests => {
+                    self.listed_at = Some(world.process.residents[self.number].written);
+                    leaving.finish(world, true);
+                }
                 _ => leaving.finish(world, has_succeeded),
             }
         }
@@ -169,6 +176,7 @@ impl Object {
             needed_since: self.needed_since.map(|since| world.origin + since),
             calls: resident.calls_in_flight(),
             has_sockets: self.has_socket,
+            has_guests: self.has_guests,
             has_other_work: self.has_socket,
             work: if let Phase::Leaving(leaving) = &self.phase { leaving.work } else { Work::None },
             is_running: resident.instance.is_some(),
@@ -220,7 +228,7 @@ impl Object {
                 ensure(is_ending || !is_early, "promised work was cut while its callers could still wait")?;
                 let has_work = self.has_socket || !resident.calls.is_empty() || work.is_pending();
                 resident.calls.clear();
-                if self.has_socket && !is_ending {
+                if self.has_socket && !self.has_guests && !is_ending {
                     resident.wake();
                 }
                 if has_work {

@@ -2,6 +2,7 @@
 
 mod crowding;
 mod ends;
+mod guests;
 mod kept;
 mod lost_folder;
 mod scripts;

@@ -22,14 +22,14 @@ async fn a_deploy_resets_its_own_objects_and_no_later_call_reaches_old_code() {
 
     for version in 1..=5 {
         let mut socket = app.websocket("/talker/socket").await;
-        assert_eq!(exchange(&mut socket).await.unwrap()["count"], version);
+        assert_eq!(exchange(&mut socket).await.unwrap()["count"], 2 * version - 1);
         cluster.deploy(things(version).again()).await;
         for object in 0..12 {
             let app = app.via(object % 3);
             assert_eq!(call(&app, format!("/{object}/describe")).await["version"], version);
             assert_eq!(call(&app, format!("/{object}/add")).await, version);
         }
-        assert!(!matches!(socket.next().await, Some(Ok(Message::Text(_)))), "the socket is closed");
+        assert_eq!(exchange(&mut socket).await.expect("the socket is open")["version"], version);
         assert_eq!(exchange(&mut bystander).await.unwrap()["life"], life);
     }
 }
@@ -144,6 +144,6 @@ async fn no_message_after_a_deploy_reaches_old_code() {
             () = long_poll => {}
             _ = cluster.deploy(things(version).again()) => {}
         }
-        assert_eq!(exchange(&mut socket).await, None, "old code answered a message");
+        assert_eq!(exchange(&mut socket).await.unwrap()["version"], version, "old code answered a message");
     }
 }

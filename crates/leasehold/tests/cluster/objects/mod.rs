@@ -21,9 +21,7 @@ mod work;
 use std::path::{Path, PathBuf};
 
 use futures::StreamExt;
-use leasehold_testbed::{
-    App, Cluster, Fleet, Script, eventually, exchange, files_under, tungstenite::Message,
-};
+use leasehold_testbed::{App, Cluster, Fleet, Script, eventually, exchange, files_under};
 use serde_json::{Value, json};
 
 const APP: &str = include_str!("app.js");

@@ -6,7 +6,7 @@ use tokio::time::sleep;
 use super::*;
 
 #[tokio::test]
-async fn a_draining_node_fails_no_call_and_closes_its_sockets() {
+async fn a_draining_node_fails_no_call_and_closes_no_socket_of_its_objects() {
     let (cluster, app) = start(3, things(1)).await;
     let mut sockets =
         join_all((0..24).map(async |object| app.websocket(&format!("/talker-{object}/socket")).await)).await;
@@ -28,12 +28,11 @@ async fn a_draining_node_fails_no_call_and_closes_its_sockets() {
     tokio::join!(callers, drain);
 
     let open = join_all(sockets.iter_mut().map(exchange)).await.into_iter().flatten().count();
-    assert!((1..24).contains(&open), "{open} sockets are open");
+    assert_eq!(open, 24);
 }
 
 #[tokio::test]
 async fn an_object_that_has_moved_away_never_runs_on_its_old_node() {
-    // Balancing spares shards that have sockets, so over half of the 256 must have one.
     const OBJECTS: usize = 300;
     let mut fleet = Fleet::start(1, 1).await;
     let witness = fleet.deploy(witness()).await;
@@ -42,16 +41,16 @@ async fn an_object_that_has_moved_away_never_runs_on_its_old_node() {
     futures::stream::iter(0..OBJECTS).for_each_concurrent(16, add).await;
     fleet.deploy(things(2).var("TELL_BIRTHS", true).again()).await;
     let arm = async |object| {
-        // The first node's process keeps a timer for each alarm, and hears each socket close.
+        // The first node's process keeps a timer for each alarm, and is woken to let go of each socket.
         call(&app, format!("/{object}/arm/25000")).await;
         app.websocket(&format!("/{object}/socket")).await
     };
-    let mut sockets: Vec<_> = futures::stream::iter(0..OBJECTS).map(arm).buffered(16).collect().await;
+    let _sockets: Vec<_> = futures::stream::iter(0..OBJECTS).map(arm).buffered(16).collect().await;
 
     fleet.add_node(Default::default()).await.ready().await;
-    let mut closings: futures::stream::FuturesUnordered<_> =
-        sockets.iter_mut().map(StreamExt::next).collect();
-    tokio::time::timeout(Duration::from_secs(20), closings.next()).await.expect("no object moved");
+    let kept = async || fleet.metric(&fleet.nodes[0], "leasehold_sockets_moved_total").await;
+    let moved = eventually("a socket has moved", async || (kept().await > 0.0).then_some(()));
+    tokio::time::timeout(Duration::from_secs(20), moved).await.expect("no object moved");
     let told = async |kind: &str| {
         let events: Vec<Value> = serde_json::from_value(witness.get_when_served("/").await.json()).unwrap();
         events.into_iter().filter(|event| event["event"] == kind).collect::<Vec<_>>()

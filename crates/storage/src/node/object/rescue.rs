@@ -10,7 +10,7 @@ use std::{
 use futures::future::OptionFuture;
 
 use super::{Arriving, Hold, OpenObject};
-use crate::{Change, OpenError, format::PAGE_BYTES, image::offset, packs::Chain};
+use crate::{Change, OpenError, format::PAGE_BYTES, image::offset, packs::Chain, restore::NOTE};
 
 const PIECE_BYTES: u64 = 1 << 20;
 
@@ -72,6 +72,11 @@ impl OpenObject {
         let anew = Self::sharing(self.hold.clone(), &Chain::default())?;
         for (suffix, length) in lengths {
             let mut change = Change::new();
+            if let Some(note) = self.note().filter(|_| suffix.as_str() == NOTE) {
+                change.put_file(NOTE, &note);
+                anew.stage(change)?;
+                continue;
+            }
             change.set_pages(suffix.as_str(), 0);
             anew.stage(change)?;
             for start in (0..length).step_by(PIECE_BYTES as usize) {

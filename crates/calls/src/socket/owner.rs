@@ -1,0 +1,157 @@
+//! The object's node: counts what a hibernatable socket carries, and holds its messages back from an object that is leaving.
+
+use std::{future::pending, mem::take, sync::Arc};
+
+use bytes::BytesMut;
+use futures::{FutureExt, future::BoxFuture};
+use leasehold_model::Format;
+use leasehold_objects::{Delivery, Guest, Tally, Wire};
+use parking_lot::Mutex;
+
+use super::{MOVED, NOT_KEPT, peek_answer};
+use crate::{
+    CallsNode,
+    callee::StartedCall,
+    failure::Failure,
+    line::{Line, Tap},
+    switch::Switch,
+    wire::{
+        self, Message,
+        socket::{Answer, Event, Payload},
+    },
+};
+
+/// Relays the rest of an upgrade. The object has `sent` so many messages on this socket in earlier processes.
+pub async fn host(
+    node: &Arc<CallsNode>,
+    call: StartedCall,
+    entry: &Line,
+    request: u32,
+    sent: u64,
+) -> Failure {
+    // An entry of 0.3 would pass the id on to the function.
+    let can_move = node.member.format() >= Format::V0_4;
+    let answer = tokio::select! {
+        biased;
+        () = call.visit.cut() => Err(Failure::RESET),
+        answer = peek_answer(entry, &call.object, request, !can_move) => answer,
+    };
+    let id = match answer {
+        Err(failure) => return failure,
+        Ok(Answer::Socket(Some(id))) if can_move => id,
+        Ok(answer) => {
+            if let Answer::Socket(Some(id)) = answer {
+                call.visit.forget_socket(id);
+            }
+            let stopping = call.visit.stopping();
+            return tokio::select! {
+                biased;
+                failure = Box::pin(call.relay(entry)) => failure,
+                () = stopping => Failure::RESET,
+            };
+        }
+    };
+    let StartedCall { visit, mut object } = call;
+    let counter = Arc::new(Counter {
+        switch: node.switches.to(node, visit.process().id(), visit.process().version()),
+        request,
+        is_stopping: Box::new(visit.watch_stopping()),
+        state: Mutex::new((Tally { sent, ..Tally::default() }, None)),
+    });
+    object.tap(counter.clone());
+    let Some(guest) = node.objects.seat_guest(visit, id, counter.clone()) else { return Failure::RESET };
+    object.set_gate(guest.gate());
+    let part = async {
+        object.hang_up(&if guest.parted().await { MOVED } else { NOT_KEPT });
+        pending().await
+    };
+    tokio::select! {
+        biased;
+        never = part => never,
+        failure = object.forward_to_caller(entry) => failure,
+        failure = counter.deliver(entry, &object, &guest) => failure,
+    }
+}
+
+struct Counter {
+    switch: Arc<Switch>,
+    request: u32,
+    is_stopping: Box<dyn Fn() -> bool + Send + Sync>,
+    state: Mutex<(Tally, Option<Delivery>)>,
+}
+
+impl Counter {
+    /// Passes on what the entry sends, until it hangs up. Its answers never wait.
+    async fn deliver(&self, entry: &Line, object: &Line, guest: &Guest) -> Failure {
+        let mut held = BytesMut::new();
+        loop {
+            let are_all =
+                |text: &str| wire::frames(&held).all(|it| Payload::of(it).is_some_and(|it| it.is_text(text)));
+            let mut ready = BytesMut::new();
+            tokio::select! {
+                biased;
+                delivery = guest.admit(are_all), if !held.is_empty() => {
+                    ready = take(&mut held);
+                    self.count_inward(&ready, delivery);
+                }
+                batch = entry.receive_as_sent() => match batch {
+                    Ok(batch) => for frame in wire::frames(&batch.frames) {
+                        let is_answer = matches!(Message::parse(frame), Ok(Message::Return(_) | Message::Finish { .. }));
+                        if is_answer { &mut ready } else { &mut held }.extend_from_slice(frame);
+                    },
+                    Err(failure) => {
+                        // An object that is leaving hears of it in its next process.
+                        guest.admit(|_| false).await;
+                        return failure;
+                    }
+                },
+            }
+            object.send(&mut ready).await;
+        }
+    }
+
+    fn count_inward(&self, frames: &[u8], delivery: Delivery) {
+        let (tally, delivering) = &mut *self.state.lock();
+        for frame in wire::frames(frames) {
+            let payload = Payload::of(frame);
+            tally.untaken += usize::from(payload.is_some());
+            tally.is_closing |= payload.is_none_or(Payload::is_close);
+        }
+        *delivering = (tally.untaken > 0).then_some(delivery);
+    }
+}
+
+impl Tap for Counter {
+    fn see(&self, frame: &[u8]) -> bool {
+        let mut state = self.state.lock();
+        let (tally, delivering) = &mut *state;
+        match Event::of(frame, self.request) {
+            Ok(Event::Sent(_, payload)) => {
+                tally.sent += 1;
+                tally.is_closing |= payload.is_close();
+            }
+            Ok(Event::Taken { is_refused, .. }) => {
+                tally.untaken = tally.untaken.saturating_sub(1);
+                tally.is_closing |= is_refused;
+                delivering.take_if(|_| tally.untaken == 0);
+            }
+            Ok(Event::Hushed | Event::Deaf | Event::Ended | Event::Finished(_, true)) => {
+                tally.is_dropped = true;
+                drop(state);
+                return !(self.is_stopping)();
+            }
+            _ => {}
+        }
+        true
+    }
+}
+
+impl Wire for Counter {
+    fn tally(&self) -> Tally {
+        self.state.lock().0
+    }
+
+    fn catch_up(&self) -> BoxFuture<'_, ()> {
+        self.switch.ping().boxed()
+    }
+}

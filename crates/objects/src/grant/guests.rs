@@ -1,0 +1,106 @@
+//! What a stay does for its [guests](crate::guests): it expects them, lets their messages in, and lists them.
+
+use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
+
+use leasehold_runtime::Order;
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::{Grant, Phase, Placement, State, life::Stay};
+use crate::{guests::GuestList, intake::Occasion};
+
+/// How often an object with guests is looked at. Those that it expects are given up after a whole round in which none came.
+const ROUND: Duration = Duration::from_secs(4);
+
+impl State {
+    fn is_served_at(&self, placement: &Placement) -> bool {
+        matches!(&self.phase, Phase::Serving(at) if std::ptr::eq(&**at, placement))
+    }
+}
+
+impl Grant {
+    pub async fn until_served_at(&self, placement: &Placement) {
+        loop {
+            let phase_changed = self.phase_changed.notified();
+            if self.state.lock().is_served_at(placement) {
+                return;
+            }
+            phase_changed.await;
+        }
+    }
+
+    pub fn begin_delivery(&self, placement: &Placement) -> bool {
+        let mut state = self.state.lock();
+        let is_served = state.is_served_at(placement);
+        state.deliveries += usize::from(is_served);
+        is_served
+    }
+
+    pub fn finish_delivery(&self) {
+        let mut state = self.state.lock();
+        state.deliveries -= 1;
+        if state.deliveries == 0 && matches!(state.phase, Phase::Leaving) {
+            self.attention.notify_one();
+        }
+    }
+}
+
+impl Stay<'_> {
+    pub async fn expect_guests(&self, saved: Arc<[u8]>) {
+        match spawn_blocking(move || GuestList::decode(&saved))
+            .await
+            .unwrap_or_else(|error| Err(error.into()))
+        {
+            Ok(guests) => {
+                self.guests.expect(&guests);
+                self.host().orders.change_grant(Order::ExpectSockets(*self.key(), guests.list.into())).await;
+            }
+            Err(error) => {
+                tracing::warn!(object = %self.key(), %error, "can't read the list of an object's WebSockets")
+            }
+        }
+    }
+
+    pub async fn tend_guests(&self) -> Infallible {
+        loop {
+            self.guests.until_any().await;
+            Box::pin(self.make_round()).await;
+        }
+    }
+
+    async fn make_round(&self) {
+        sleep(ROUND).await;
+        let (host, key) = (self.host(), *self.key());
+        let absent = self.guests.take_absent();
+        if !absent.is_empty() {
+            self.order_instance(Order::DismissSockets(key), || ()).await;
+            drop(host.orders.change_grant(Order::ForgetSockets(key, absent)));
+        // A message that is let in from here on spoils the draft.
+        } else if host.drained().is_ok_and(|mut intake| intake.draft_note(&key)) && self.grant.calls() == 0 {
+            self.list_guests(Occasion::Sleeping).await;
+        }
+    }
+
+    pub async fn list_guests(&self, occasion: Occasion) {
+        let (host, key) = (self.host(), *self.key());
+        let listed = async {
+            self.guests.catch_up().await;
+            let guests = self.guests.choose(host.process().await?.list_sockets(key).await?);
+            let (note, guests) = spawn_blocking(|| guests.encode().map(|note| (note, guests))).await??;
+            if occasion == Occasion::Sleeping {
+                self.object.room().await?;
+            }
+            if !guests.sent.is_empty()
+                && host.drained().is_ok_and(|mut intake| intake.commit_note(&key, note.into(), occasion))
+            {
+                metrics::counter!("leasehold_socket_lists_total").increment(1);
+                if occasion == Occasion::Leaving {
+                    self.guests.note_moved(guests.list);
+                }
+            }
+            Ok::<_, Box<dyn Error + Send + Sync>>(())
+        };
+        if let Err(error) = listed.await {
+            tracing::debug!(object = %key, error, "an object's WebSockets were not listed");
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! One hibernatable WebSocket's hold on its object.
+
+use std::sync::Arc;
+
+use leasehold_model::flaw;
+use leasehold_runtime::{Gate, Order};
+
+use super::{Guests, Stage, Wire};
+use crate::{
+    Objects, Visit,
+    doors::{Doors, Inside},
+    gate::CallGate,
+    grant::Grant,
+};
+
+/// The glue is told of ended sockets this many at a time.
+const FORGOTTEN_AT_ONCE: usize = 16;
+
+pub struct Guest {
+    visit: Visit,
+    id: String,
+    doors: Arc<Doors>,
+    /// A process that is retired stays for an orderly end.
+    _process: Arc<()>,
+}
+
+/// Messages on their way into a process. They count as a call in flight.
+pub struct Delivery(Arc<Grant>, #[expect(dead_code, reason = "it is held")] Inside);
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        self.0.finish_delivery();
+    }
+}
+
+impl Visit {
+    fn guests(&self) -> &Arc<Guests> {
+        &self.placement().guests
+    }
+
+    /// Whether an entry that has `received` so many of this socket's messages may join it again.
+    pub fn expects(&self, id: &str, received: u64) -> bool {
+        let mut state = self.guests().state.lock();
+        // Automatic responses may have followed the list.
+        let is_expected =
+            state.expected.get(id).is_some_and(|sent| received >= *sent || flaw("guests-uncounted"));
+        state.are_returning |= is_expected;
+        is_expected
+    }
+
+    /// Tells whether the object is being stopped. The end of a socket is then none of its own doing.
+    pub fn watch_stopping(&self) -> impl Fn() -> bool + Send + Sync + use<> {
+        let guests = self.guests().clone();
+        move || guests.has_reached(Stage::Stopping)
+    }
+
+    /// Resolves before the object is aborted.
+    pub fn stopping(&self) -> impl Future<Output = ()> + Send + use<> {
+        let guests = self.guests().clone();
+        async move { guests.until(|| guests.has_reached(Stage::Stopping)).await }
+    }
+
+    /// Lets the glue forget a socket.
+    pub fn forget_socket(&self, id: String) {
+        let mut state = self.guests().state.lock();
+        if state.stage > Stage::Serving {
+            return;
+        }
+        state.ended.push(id);
+        if state.ended.len() >= FORGOTTEN_AT_ONCE {
+            let order = Order::ForgetSockets(self.grant.key, std::mem::take(&mut state.ended));
+            drop(self.placement().host().orders.change_grant(order));
+        }
+    }
+}
+
+impl Objects {
+    /// For a call that has become the socket `id`. Gives nothing if it has been cut, or the id is taken.
+    pub fn seat_guest(&self, mut visit: Visit, id: String, wire: Arc<dyn Wire>) -> Option<Guest> {
+        {
+            let (guests, is_first) = (visit.guests(), visit.guests().is_empty());
+            let mut state = guests.state.lock();
+            if state.stage > Stage::Serving || state.joined.contains_key(&id) {
+                return None;
+            }
+            state.expected.remove(&id);
+            state.joined.insert(id.clone(), wire);
+            if is_first {
+                guests.changed.notify_waiters();
+            }
+        }
+        let _process = visit.placement().host().files_to_keep.clone();
+        visit.linger();
+        Some(Guest { visit, id, doors: self.node.doors.clone(), _process })
+    }
+}
+
+impl Guest {
+    /// What the socket's output must pass. It stays open for the last frames.
+    pub fn gate(&self) -> Arc<dyn Gate> {
+        Arc::new(CallGate::new(self.visit.placement().gate.past_the_cut()))
+    }
+
+    /// Waits until the object may be given more. Once it is leaving, it never may.
+    /// `are_all` says whether all that it will be given is this text.
+    pub async fn admit(&self, are_all: impl FnOnce(&str) -> bool) -> Delivery {
+        let (grant, placement) = (&self.visit.grant, self.visit.placement());
+        let inside = loop {
+            grant.until_served_at(placement).await;
+            let inside = self.doors.pass(grant.shard).await;
+            if grant.begin_delivery(placement) {
+                break inside;
+            }
+        };
+        let sleeps_on = placement.guests.state.lock().auto_request.as_deref().is_some_and(are_all);
+        let stirred = if sleeps_on { Ok(()) } else { placement.host().intake().stir(&grant.key) };
+        stirred.unwrap_or_else(|breach| placement.host().breach(&breach));
+        Delivery(grant.clone(), inside)
+    }
+
+    /// Resolves when the object has left its process, and says whether the next will expect this socket.
+    pub async fn parted(&self) -> bool {
+        let guests = self.visit.guests();
+        guests.until(|| guests.has_reached(Stage::Parted)).await;
+        guests.state.lock().moved.contains(&self.id)
+    }
+}
+
+impl Drop for Guest {
+    fn drop(&mut self) {
+        let wire = self.visit.guests().state.lock().joined.remove(&self.id);
+        drop(wire);
+        self.visit.forget_socket(std::mem::take(&mut self.id));
+    }
+}

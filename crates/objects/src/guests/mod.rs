@@ -1,0 +1,170 @@
+//! An object's *guests* are its hibernatable WebSockets. They outlive its process, since a client's connection ends at the
+//! node that it came in at, its *entry*.
+//!
+//! ```text
+//! old process   messages are held ── revoked, flushed, aborted ── listed ─┐
+//! entry                                          hears that it has moved ─┼─ joins again, and sends what was held
+//! new process                                                             └─ expects them ── constructor
+//! ```
+//!
+//! The list is saved in the object's state whenever it is stopped or asleep, and is removed before it does anything more.
+//! Only a socket on that list can be joined again, and only by an entry that has all that was sent on it.
+//! journal/sockets-that-move.md has the reasons.
+
+mod guest;
+mod list;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use futures::future::BoxFuture;
+use leasehold_runtime::{SocketList, Stopped};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+pub use self::{
+    guest::{Delivery, Guest},
+    list::GuestList,
+};
+
+/// One socket's line to its process.
+pub trait Wire: Send + Sync {
+    fn tally(&self) -> Tally;
+    /// Ends once every tally of this process has all that it has sent so far.
+    fn catch_up(&self) -> BoxFuture<'_, ()>;
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    /// The object's messages, in all its processes.
+    pub sent: u64,
+    /// Messages that the process has been given, and has yet to take.
+    pub untaken: usize,
+    /// Whether either side has closed it, or a message was refused.
+    pub is_closing: bool,
+    /// Whether the process has dropped it, as any abort does.
+    pub is_dropped: bool,
+}
+
+/// Those of one stay.
+#[derive(Default)]
+pub struct Guests {
+    state: Mutex<State>,
+    /// The first has come, or the stay has reached another [`Stage`].
+    changed: Notify,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    #[default]
+    Serving,
+    Stopping,
+    Parted,
+}
+
+#[derive(Default)]
+struct State {
+    stage: Stage,
+    are_moving: bool,
+    joined: BTreeMap<String, Arc<dyn Wire>>,
+    /// Those from its last process that have yet to be joined, with how many messages each had been sent.
+    expected: BTreeMap<String, u64>,
+    /// Whether one has come back since [`Guests::take_absent`] was last called.
+    are_returning: bool,
+    /// Those that its next process will expect.
+    moved: BTreeSet<String>,
+    /// Those that have ended, and that the glue still remembers.
+    ended: Vec<String>,
+    /// As of the last list.
+    auto_request: Option<String>,
+}
+
+impl Guests {
+    pub fn is_empty(&self) -> bool {
+        let state = self.state.lock();
+        state.joined.is_empty() && state.expected.is_empty()
+    }
+
+    pub async fn until_any(&self) {
+        self.until(|| !self.is_empty()).await;
+    }
+
+    async fn until(&self, holds: impl Fn() -> bool) {
+        loop {
+            let changed = self.changed.notified();
+            if holds() {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    fn has_reached(&self, stage: Stage) -> bool {
+        self.state.lock().stage >= stage
+    }
+
+    pub fn expect(&self, GuestList { list, sent }: &GuestList) {
+        let mut state = self.state.lock();
+        state.expected = list.sockets.iter().map(|it| it.id.clone()).zip(sent.iter().copied()).collect();
+    }
+
+    /// Gives up on those that are expected, unless they are still coming.
+    pub fn take_absent(&self) -> Vec<String> {
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.are_returning) {
+            return Vec::new();
+        }
+        std::mem::take(&mut state.expected).into_keys().collect()
+    }
+
+    /// The object is about to be revoked. Says whether any can go with it.
+    pub fn stop(&self, may_move: bool) -> bool {
+        let are_moving = may_move && !self.is_empty();
+        let mut state = self.state.lock();
+        // Its process may yet take that message, and never run it.
+        state.joined.retain(|_, wire| wire.tally().untaken == 0);
+        (state.stage, state.are_moving) = (state.stage.max(Stage::Stopping), are_moving);
+        self.changed.notify_waiters();
+        are_moving
+    }
+
+    pub fn are_moving(&self) -> bool {
+        if self.has_reached(Stage::Stopping) { self.state.lock().are_moving } else { !self.is_empty() }
+    }
+
+    /// Ends every guest's time in this process.
+    pub fn part(&self) {
+        self.state.lock().stage = Stage::Parted;
+        self.changed.notify_waiters();
+    }
+
+    pub async fn catch_up(&self) {
+        let wire = self.state.lock().joined.values().next().cloned();
+        if let Some(wire) = wire {
+            wire.catch_up().await;
+        }
+    }
+
+    /// Those of the glue's sockets that would lose nothing if the object went on in another process.
+    pub fn choose(&self, mut list: SocketList) -> GuestList {
+        let (mut state, mut sent) = (self.state.lock(), Vec::new());
+        state.auto_request.clone_from(&list.auto_request);
+        list.sockets.retain_mut(|socket| {
+            let tally = state.joined.get(&socket.id).map(|wire| wire.tally()).filter(|it| !it.is_closing);
+            let count = match socket.stopped.take() {
+                Some(Stopped::Expected) => state.expected.get(&socket.id).copied(),
+                Some(Stopped::Joined) => tally.map(|it| it.sent),
+                None => tally.filter(|it| state.stage == Stage::Serving && !it.is_dropped).map(|it| it.sent),
+            };
+            sent.extend(count);
+            count.is_some()
+        });
+        GuestList { list, sent }
+    }
+
+    pub fn note_moved(&self, list: SocketList) {
+        self.state.lock().moved = list.sockets.into_iter().map(|socket| socket.id).collect();
+    }
+}

@@ -1,0 +1,329 @@
+// Describes an object's hibernatable WebSockets, and makes them again in its next process. crates/objects/src/guests is the other end.
+//
+// A socket's JavaScript object doesn't outlast its instance, so a hidden tag is its id. The node learns that from a header of
+// the response. Descriptions are kept up to date here, since reading them from workerd would wake the object.
+
+import { decode, encode } from "leasehold:values";
+import { apply, construct, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
+import { intercept, watched } from "leasehold:watching";
+import { promise, timeToAnswer } from "leasehold:work";
+
+/**
+ * @typedef {object} Guest
+ * @property {string} id
+ * @property {string[]} tags
+ * @property {string | null} [attachment] Missing if it can't be carried.
+ * @property {number} size
+ * @property {number | null} [answeredAt] When it last got an automatic response, as of an abort.
+ * @property {"joined" | "expected"} [stopped]
+ */
+
+/** @typedef {{ settings: string, autoRequest?: string | null, sockets: { id: string, about: string, stopped?: string }[] }} SocketList */
+
+export const SOCKET_HEADER = "leasehold-socket";
+const TAG = "__leasehold ";
+const MOST_TAGS = 10;
+/** Of all descriptions together, which lie in the function's heap. */
+const MOST_CHARACTERS = 16_000_000;
+/** The node reads answers of up to 4 MiB, and JSON may take seven bytes for one. */
+const PAGE_CHARACTERS = 250_000;
+const CHARACTERS_A_GUEST = 60;
+/** Each takes 2 ms or more. */
+const MOST_FLUSH_TURNS = 200;
+
+const { Response, WebSocketPair: Pair, WebSocketRequestResponsePair: AutoResponse, crypto: nativeCrypto } = /** @type {any} */ (globalThis);
+const { parse, stringify } = JSON;
+const newId = nativeCrypto.randomUUID.bind(nativeCrypto);
+const readAttachment = uncurry(WebSocket.prototype.deserializeAttachment);
+const writeAttachment = uncurry(WebSocket.prototype.serializeAttachment);
+
+/** The sockets of one object. */
+class Room {
+  guests = sealed(/** @type {Map<string, Guest>} */ (new Map()));
+  /** The far ends of those that have yet to be joined. They are missing until the first instance is made. */
+  expected = sealed(/** @type {Map<string, WebSocket | undefined>} */ (new Map()));
+  isNew = false;
+  /** Whether it outlasts its grant, until it has been listed. */
+  isKept = false;
+  /** @type {[request?: string, response?: string, timeoutMs?: number | null]} */
+  settings = [];
+}
+
+/** By namespace and id. */
+const rooms = sealed(/** @type {Map<string, Room>} */ (new Map()));
+const guests = sealed(/** @type {Map<string | undefined, Guest>} */ (new Map()));
+/** Of the instances that have a grant. */
+const keys = sealed(/** @type {WeakMap<object, string>} */ (new WeakMap()));
+const otherEnds = sealed(/** @type {WeakMap<WebSocket, WebSocket>} */ (new WeakMap()));
+const runningHandlers = sealed(/** @type {WeakMap<WebSocket, number>} */ (new WeakMap()));
+let characters = 0;
+/** @type {Record<"accept" | "all" | "block", ReturnType<typeof uncurry>> & { tags: (socket: unknown) => string[] }} */
+let native;
+
+/** @param {string} key */
+function roomOf(key) {
+  if (!rooms.has(key)) rooms.set(key, new Room());
+  return /** @type {Room} */ (rooms.get(key));
+}
+
+/** @param {unknown} socket */
+function idOf(socket) {
+  try {
+    const [first] = native.tags(socket);
+    return first?.startsWith(TAG) ? first.slice(TAG.length) : undefined;
+  } catch {
+    // It is not hibernatable.
+    return undefined;
+  }
+}
+
+/**
+ * @param {Guest} guest
+ * @param {string | null | undefined} attachment
+ */
+function describe(guest, attachment) {
+  const size = CHARACTERS_A_GUEST + guest.tags.join().length + (attachment?.length ?? 0);
+  characters -= guest.size;
+  const fits = attachment !== undefined && size <= PAGE_CHARACTERS && characters + size <= MOST_CHARACTERS;
+  guest.attachment = fits ? attachment : undefined;
+  characters += guest.size = fits ? size : 0;
+}
+
+/** @param {unknown} socket */
+function noteAttachment(socket) {
+  const guest = guests.get(idOf(socket));
+  if (!guest) return;
+  try {
+    const value = readAttachment(socket);
+    describe(guest, value === null ? null : encode(value));
+  } catch {
+    describe(guest, undefined);
+  }
+}
+
+/** @param {DurableObjectState} ctx */
+function noteSettings(ctx) {
+  const [key, auto] = [keys.get(ctx), ctx.getWebSocketAutoResponse()];
+  const room = key === undefined ? undefined : rooms.get(key);
+  if (room) room.settings = [auto?.request, auto?.response, ctx.getHibernatableWebSocketEventTimeout()];
+}
+
+/**
+ * @param {Room} room
+ * @param {string} id
+ * @param {string[]} tags
+ */
+function addGuest(room, id, tags) {
+  /** @type {Guest} */
+  const guest = { id, tags, attachment: undefined, size: 0, answeredAt: null, stopped: undefined };
+  room.guests.set(id, guest);
+  guests.set(id, guest);
+  return guest;
+}
+
+/** @type {any} */ (globalThis).WebSocketPair = Pair.prototype.constructor = new Proxy(Pair, {
+  construct(...call) {
+    const pair = /** @type {any} */ (construct(...call));
+    otherEnds.set(pair[0], pair[1]);
+    otherEnds.set(pair[1], pair[0]);
+    return pair;
+  },
+});
+intercept(WebSocket.prototype, "serializeAttachment", (method, socket, args) => (apply(method, socket, args), noteAttachment(socket)));
+
+/** @param {DurableObjectState} anyContext */
+function install(anyContext) {
+  const { acceptWebSocket, getWebSockets, blockConcurrencyWhile, getTags } = getPrototypeOf(anyContext);
+  native = { accept: uncurry(acceptWebSocket), all: uncurry(getWebSockets), block: uncurry(blockConcurrencyWhile), tags: getTags.bind(anyContext) };
+  intercept(anyContext, "acceptWebSocket", (method, /** @type {any} */ ctx, args) => {
+    const [socket, tags = []] = args;
+    const hasRoom = keys.has(ctx) && Array.isArray(tags) && tags.length < MOST_TAGS;
+    return apply(method, ctx, hasRoom ? [socket, [TAG + newId(), ...tags]] : args);
+  });
+  intercept(anyContext, "getTags", (...call) => {
+    const tags = apply(...call);
+    return tags[0]?.startsWith(TAG) ? tags.slice(1) : tags;
+  });
+  intercept(anyContext, "getWebSocketAutoResponseTimestamp", (method, ctx, args) => {
+    const earlier = guests.get(idOf(args[0]))?.answeredAt;
+    return apply(method, ctx, args) ?? (earlier ? new Date(earlier) : null);
+  });
+  for (const name of ["setWebSocketAutoResponse", "setHibernatableWebSocketEventTimeout"]) {
+    intercept(anyContext, name, (method, /** @type {any} */ ctx, args) => (apply(method, ctx, args), noteSettings(ctx)));
+  }
+}
+
+/**
+ * Call it as a granted object's instance is made, before its constructor.
+ * @param {DurableObjectState} ctx
+ * @param {string} key
+ */
+export function seatGuests(ctx, key) {
+  if (!native) install(ctx);
+  const room = rooms.get(key);
+  if (room?.isNew) {
+    room.isNew = false;
+    const [request, response, timeoutMs] = room.settings;
+    if (typeof request === "string") ctx.setWebSocketAutoResponse(new AutoResponse(request, response));
+    if (timeoutMs) ctx.setHibernatableWebSocketEventTimeout(timeoutMs);
+    room.guests.forEach(({ id, tags, attachment }) => {
+      const { 0: far, 1: near } = new Pair();
+      native.accept(ctx, near, [TAG + id, ...tags]);
+      if (attachment) writeAttachment(near, decode(attachment));
+      room.expected.set(id, far);
+    });
+  } else if (room) {
+    // They went with the last instance.
+    forgetSockets(key, [...room.expected.keys()]);
+  }
+  keys.set(ctx, key);
+}
+
+/**
+ * Answers a request with an `Upgrade` header.
+ * @param {DurableObjectState} ctx
+ * @param {Request} request
+ * @param {() => any} handle Calls the object's own handler.
+ */
+export function upgrade(ctx, request, handle) {
+  const [key, id] = [keys.get(ctx), request.headers.get(SOCKET_HEADER)];
+  if (key === undefined) return handle();
+  if (id !== null) {
+    const webSocket = rooms.get(key)?.expected.get(id);
+    rooms.get(key)?.expected.delete(id);
+    return new Response(null, webSocket ? { status: 101, webSocket, headers: { [SOCKET_HEADER]: id } } : { status: 410 });
+  }
+  const answer = handle();
+  return typeof answer?.then === "function" ? answer.then((/** @type {unknown} */ it) => introduce(ctx, key, it)) : introduce(ctx, key, answer);
+}
+
+/**
+ * @param {DurableObjectState} ctx
+ * @param {string} key
+ * @param {any} response
+ */
+function introduce(ctx, key, response) {
+  const socket = otherEnds.get(response?.webSocket);
+  const id = socket && idOf(socket);
+  if (!id || guests.has(id)) return response;
+  response.headers.set(SOCKET_HEADER, id);
+  addGuest(roomOf(key), id, native.tags(socket).slice(1));
+  noteAttachment(socket);
+  noteSettings(ctx);
+  return response;
+}
+
+/**
+ * A socket can't go on if a message's handler is cut, since its client would never know.
+ * @param {WebSocket} socket
+ * @param {unknown} result The handler's.
+ */
+export function watchHandler(socket, result) {
+  const count = (/** @type {number} */ change) => runningHandlers.set(socket, (runningHandlers.get(socket) ?? 0) + change);
+  return watched(result, () => {
+    const end = promise();
+    count(1);
+    return () => (count(-1), end());
+  });
+}
+
+/** @param {WebSocket} socket An inert instance has taken one of its messages. */
+export function loseMessage(socket) {
+  const guest = guests.get(idOf(socket));
+  if (guest) describe(guest, undefined);
+}
+
+/**
+ * If the object's sockets are to be kept, stops its code and lets them send what they have queued. Then aborts it.
+ * @param {DurableObjectState} ctx
+ * @param {string} key
+ * @param {() => void} abort
+ */
+export function flushAndAbort(ctx, key, abort) {
+  const room = rooms.get(key);
+  if (room?.isKept && room.isNew) room.guests.forEach((guest) => (guest.stopped = "expected"));
+  return room?.isKept && !room.isNew ? native.block(ctx, () => flush(ctx, room).finally(abort)) : abort();
+}
+
+/**
+ * @param {DurableObjectState} ctx
+ * @param {Room} room
+ */
+async function flush(ctx, room) {
+  const isSending = (/** @type {WebSocket & { bufferedAmount: number }} */ socket) => {
+    const guest = guests.get(idOf(socket));
+    if (!guest || runningHandlers.get(socket) || socket.readyState !== WebSocket.OPEN) return false;
+    if (socket.bufferedAmount > 0) return !room.expected.has(guest.id);
+    guest.stopped = room.expected.has(guest.id) ? "expected" : "joined";
+    guest.answeredAt = ctx.getWebSocketAutoResponseTimestamp(socket)?.getTime();
+    return false;
+  };
+  let sending = native.all(ctx);
+  for (let turn = 0; sending.length > 0 && turn < MOST_FLUSH_TURNS; turn++) {
+    await timeToAnswer();
+    sending = sending.filter(isSending);
+  }
+}
+
+/**
+ * @param {string} key
+ * @param {SocketList} list
+ */
+export function expectSockets(key, { settings, sockets }) {
+  closeRoom(key);
+  const room = roomOf(key);
+  [room.isNew, room.settings] = [true, parse(settings)];
+  for (const { id, about } of sockets) {
+    const [tags, attachment, answeredAt] = parse(about);
+    const guest = Object.assign(addGuest(room, id, tags), { answeredAt });
+    describe(guest, attachment);
+    room.expected.set(id, undefined);
+    if (guest.attachment === undefined) forgetSockets(key, [id]);
+  }
+}
+
+/** @param {string} key */
+export const expectedSockets = (key) => [...(rooms.get(key)?.expected.keys() ?? [])];
+
+/**
+ * @param {string} key
+ * @param {string[]} ids
+ */
+export function forgetSockets(key, ids) {
+  const room = rooms.get(key);
+  for (const id of ids) {
+    characters -= room?.guests.get(id)?.size ?? 0;
+    room?.expected.delete(id);
+    if (room?.guests.delete(id)) guests.delete(id);
+  }
+}
+
+/** @param {string} key */
+export const keepSockets = (key) => void (roomOf(key).isKept = true);
+
+/** @param {string} key Its grant has ended. */
+export const revokeSockets = (key) => void (rooms.get(key)?.isKept === false && closeRoom(key));
+
+/** @param {string} key */
+function closeRoom(key) {
+  forgetSockets(key, [...(rooms.get(key)?.guests.keys() ?? [])]);
+  rooms.delete(key);
+}
+
+/**
+ * One page of the sockets that can be carried. The last is empty.
+ * @param {string} key
+ * @param {number} from
+ * @returns {SocketList}
+ */
+export function listSockets(key, from) {
+  const room = rooms.get(key) ?? new Room();
+  const sockets = [];
+  let size = 0;
+  for (const guest of room.guests.values().filter((it) => it.attachment !== undefined).drop(from)) {
+    sockets.push({ id: guest.id, about: stringify([guest.tags, guest.attachment, guest.answeredAt]), stopped: guest.stopped });
+    if ((size += guest.size) >= PAGE_CHARACTERS) break;
+  }
+  if (room.isKept && sockets.length === 0) closeRoom(key);
+  return { settings: stringify(room.settings), autoRequest: room.settings[0], sockets };
+}
