@@ -231,7 +231,7 @@ impl Load {
 pub struct Usage {
     /// The memory that the functions used in the last 30 s need, as a share of the node's budget.
     pub memory: f32,
-    /// The WebSockets and streams that a move would cut, for each shard that has any.
+    /// Always empty. A leader of 0.3.0 refuses a report without it.
     pub sockets: Vec<(ShardId, u32)>,
     /// `None` from a workload that measures nothing, such as the simulation's.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -31,9 +31,8 @@ const UNANSWERED: Duration = Duration::from_millis(800);
 const ANSWER_LIMIT: Duration = Duration::from_secs(10);
 /// Even an idle node reports this often, since an on-sale begins on one.
 const REPORT_EVERY: Duration = RENEW_EVERY.saturating_mul(2);
-/// How many shards a load report names for their calls, and for their sockets.
+/// How many shards a load report names.
 const HOT_SHARDS: usize = 16;
-const CROWDED_SHARDS: usize = 512;
 /// What a commit and an opening cost, in outputs. An output is about 0.13 ms of a process's time.
 const COMMIT_OUTPUTS: f32 = 3.0;
 const OPENING_OUTPUTS: f32 = 16.0;
@@ -129,13 +128,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
     }
 }
 
-fn take_load(
-    shared: &Shared,
-    node: Incarnation,
-    storage: &Storage,
-    mut usage: Usage,
-    period: Duration,
-) -> Load {
+fn take_load(shared: &Shared, node: Incarnation, storage: &Storage, usage: Usage, period: Duration) -> Load {
     let (map, seconds) = (shared.view.borrow().map.clone(), period.as_secs_f32());
     let rate = |load: ShardLoad| {
         let work =
@@ -151,8 +144,6 @@ fn take_load(
     for (shard, rate) in hot.drain(hot.len().min(HOT_SHARDS)..) {
         *groups.entry(shard.group()).or_default() += rate;
     }
-    usage.sockets.sort_by_key(|(_, sockets)| std::cmp::Reverse(*sockets));
-    usage.sockets.truncate(CROWDED_SHARDS);
     Load { hot, groups, open, requests: shared.take_requests(), usage }
 }
 

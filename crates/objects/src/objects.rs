@@ -229,18 +229,6 @@ impl Objects {
         busy
     }
 
-    /// For each shard that has any, the WebSockets, streams and lasting work that a move
-    /// would cut. It walks all the open objects.
-    pub fn sockets_by_shard(&self) -> Vec<(ShardId, u32)> {
-        let grants = Vec::from_iter(self.node.grants.lock().values().cloned());
-        let mut counts = BTreeMap::<ShardId, u32>::new();
-        let count = |grant: &Grant| grant.sockets() + u32::from(grant.found_working().is_some());
-        for (shard, sockets) in grants.iter().map(|grant| (grant.shard, count(grant))).filter(|of| of.1 > 0) {
-            *counts.entry(shard).or_default() += sockets;
-        }
-        counts.into_iter().collect()
-    }
-
     /// Admits one call to an object, restoring it first if need be. `name` is what its id was made
     /// from, if the caller knows.
     pub async fn enter(

@@ -48,7 +48,7 @@ impl Workload for NodeWorkload {
         let memory = self.runtimes.memory_pressure();
         let is_busy = measured.as_ref().is_some_and(|it| it.used() > it.cores / 2.0);
         self.is_strained.send_replace(is_busy || memory > 1.0);
-        Usage { memory, sockets: self.objects.sockets_by_shard(), measured }
+        Usage { memory, measured, ..Usage::default() }
     }
 
     fn finish_work(&self, shards: Vec<ShardId>) -> BoxFuture<'_, ()> {

@@ -1,4 +1,4 @@
-//! Placement heeds jurisdictions, and the CPU, sockets and memory that nodes report.
+//! Placement heeds jurisdictions, and the CPU and memory that nodes report.
 
 mod sales;
 

@@ -151,11 +151,7 @@ impl Fleet<'_> {
     /// The best node for all that the donor has of a group, if any has room.
     fn offer(&self, donor: Incarnation, group: GroupId) -> Option<Offer> {
         let share = self.share(donor, group);
-        let is_joined = self.usages.sockets_in(donor, group).any(|sockets| sockets.are_joining);
-        if is_joined
-            || self.is_hot(donor, group)
-            || (self.tallies[&donor].busy() < HOT && self.has_crowd(donor, group))
-        {
+        if self.is_hot(donor, group) {
             return None;
         }
         let may_merge = self.holders(group).len() > self.group_width;
@@ -165,8 +161,7 @@ impl Fleet<'_> {
         let taker = least(takers, |node| self.tallies[node].needed_with(share.need()))?;
         let tally = &self.tallies[&taker];
         let work = self.work(donor, group, share.shards as usize, taker) / tally.cores / PAID_OVER_SECONDS;
-        let sockets: u32 = self.usages.sockets_in(donor, group).map(|sockets| sockets.count).sum();
-        let nuisance = work / 4.0 + GAIN * sockets.checked_ilog10().unwrap_or(0) as f32;
+        let nuisance = work / 4.0;
         let taker_busy = tally.needed_with(share.need());
         (taker_busy + work <= FULL).then_some(Offer { group, cpu: share.cpu, taker, taker_busy, nuisance })
     }

@@ -79,15 +79,10 @@ impl Fleet<'_> {
                     && !self.is_hot(donor, **group)
                     && !self.runs_group(taker, **group)
                     && self.belongs(**group)(node)
-                    && !self.has_crowd(donor, **group)
                     && self.has_memory_for(taker, &[donor], **group)
             });
-            // The fewest sockets, and then the most even load.
-            let best = least(groups, |(group, share)| {
-                let sockets: u32 = self.usages.sockets_in(donor, **group).map(|sockets| sockets.count).sum();
-                let busier = tally.busy_with(share.cpu).max(theirs.busy_with(-share.cpu));
-                sockets.checked_ilog10().unwrap_or(0) as f32 + busier
-            });
+            let best =
+                least(groups, |(_, share)| tally.busy_with(share.cpu).max(theirs.busy_with(-share.cpu)));
             best.map(|(group, _)| (donor, *group))
         })
     }

@@ -59,7 +59,6 @@ impl Fleet<'_> {
     /// All of a group's other nodes hand their shares to one, at the same time.
     fn gather(&mut self, group: GroupId, holders: &[Incarnation]) -> Option<()> {
         let cpu: f32 = holders.iter().map(|node| self.share(*node, group).cpu).sum();
-        let crowded = Vec::from_iter(holders.iter().copied().filter(|node| self.has_crowd(*node, group)));
         let gain = |node: &Incarnation| {
             let share = self.share(*node, group);
             (cpu - share.cpu, GroupId::SHARDS.saturating_sub(share.shards))
@@ -67,9 +66,7 @@ impl Fleet<'_> {
         let has_room = |node: &Incarnation| {
             let tally = &self.tallies[node];
             let most = if cpu / tally.cores < SMALL { FULL - GAIN } else { BUSY + 2.0 * GAIN };
-            crowded.iter().all(|other| other == node)
-                && tally.busy_with(gain(node).0) <= most
-                && self.has_memory_for(*node, holders, group)
+            tally.busy_with(gain(node).0) <= most && self.has_memory_for(*node, holders, group)
         };
         let crowding = |node: &Incarnation| self.tallies[node].crowding(gain(node).0, gain(node).1);
         let taker = least(self.takers(group).into_iter().filter(has_room), crowding)?;
@@ -82,7 +79,7 @@ impl Fleet<'_> {
     /// The node with the least of a group hands that to another of its nodes.
     fn narrow(&mut self, group: GroupId, holders: &[Incarnation]) -> Option<()> {
         let donor = *least(holders, |node| self.share(**node, group).shards as f32)?;
-        if !self.is_still(donor) || self.has_crowd(donor, group) {
+        if !self.is_still(donor) {
             return None;
         }
         let after = |node: &Incarnation| self.tallies[node].busy_with(self.share(donor, group).cpu);

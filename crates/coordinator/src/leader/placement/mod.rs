@@ -25,7 +25,7 @@ use leasehold_model::{GroupId, Incarnation, ShardId, Tick};
 pub(super) use self::{balance::Balancer, usage::Usages, weights::Weights};
 
 // Shares of the cores that the kernel and other programs leave a node.
-/// Under this a node is at ease, however little its neighbours do. A move cuts WebSockets and
+/// Under this a node is at ease, however little its neighbours do. A move resets objects and
 /// starts processes, so it needs a better reason than symmetry.
 const BUSY: f32 = 0.5;
 /// Over this its slowest requests suffer.
@@ -352,25 +352,8 @@ impl<'a> Fleet<'a> {
         used / f32::max(cores, 1.0)
     }
 
-    /// A node's movable shards of a group, from those with the fewest sockets. It goes by order of
-    /// magnitude, so that neighbours still move together.
-    fn easiest_first(&self, node: Incarnation, group: GroupId) -> Vec<ShardId> {
-        let mut shards = Vec::from_iter(shards_of(&self.share(node, group).movable));
-        shards.sort_by_key(|shard| self.usages.sockets(node, *shard).count.checked_ilog10());
-        shards
-    }
-
-    /// The same, less those that hold a crowd.
-    fn uncrowded(&self, node: Incarnation, group: GroupId) -> Vec<ShardId> {
-        let limit = self.usages.socket_limit(node, self.tallies[&node].shards);
-        let mut shards = self.easiest_first(node, group);
-        shards.retain(|shard| self.usages.sockets(node, *shard).count <= limit);
-        shards
-    }
-
-    fn has_crowd(&self, node: Incarnation, group: GroupId) -> bool {
-        let limit = self.usages.socket_limit(node, self.tallies[&node].shards);
-        self.usages.sockets_in(node, group).any(|sockets| sockets.count > limit)
+    fn movable(&self, node: Incarnation, group: GroupId) -> Vec<ShardId> {
+        shards_of(&self.share(node, group).movable).collect()
     }
 
     fn runs_group(&self, node: Incarnation, group: GroupId) -> bool {

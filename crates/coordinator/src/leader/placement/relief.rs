@@ -44,7 +44,7 @@ impl Fleet<'_> {
         rooms.truncate(parts - usize::from(keeps_one));
 
         let each = (self.share(donor, group).shards as usize).div_ceil(parts).max(1);
-        for (piece, taker) in self.uncrowded(donor, group).chunks(each).zip(rooms) {
+        for (piece, taker) in self.movable(donor, group).chunks(each).zip(rooms) {
             self.give(Reason::Relieve, donor, taker, piece.to_vec());
         }
         Some(())

@@ -137,12 +137,12 @@ impl Fleet<'_> {
     /// Picks the shards that bring one sharer down to the level, and gives those for each of the others.
     fn deal(&self, group: GroupId, sharers: &mut [Sharer], giver: usize, level: f32) -> Vec<Vec<ShardId>> {
         let (donor, cpu) = (sharers[giver].node, |shard: &ShardId| self.need(*shard));
-        let mut hot = self.easiest_first(donor, group);
+        let mut hot = self.movable(donor, group);
         hot.sort_by(|a, b| cpu(b).total_cmp(&cpu(a)));
         // Moving the hottest object would stall the most callers, so its neighbours go instead.
         let Some(&hottest) = hot.first() else { return Vec::new() };
-        hot.retain(|shard| cpu(shard) > HOT_SHARD && !self.usages.sockets(donor, *shard).are_joining);
-        let mild = self.uncrowded(donor, group).into_iter().filter(|shard| cpu(shard) <= HOT_SHARD);
+        hot.retain(|shard| cpu(shard) > HOT_SHARD);
+        let mild = self.movable(donor, group).into_iter().filter(|shard| cpu(shard) <= HOT_SHARD);
 
         let mut gifts = vec![Vec::new(); sharers.len()];
         let mut taker = giver;
@@ -195,9 +195,7 @@ impl Fleet<'_> {
             let each = GroupId::SHARDS as usize / (holders.len() + takers.len());
             let spare = |node: &Incarnation| {
                 let over = (self.share(*node, group).shards as usize).saturating_sub(each);
-                Vec::from_iter(
-                    self.uncrowded(*node, group).into_iter().take(over).map(|shard| (*node, shard)),
-                )
+                Vec::from_iter(self.movable(*node, group).into_iter().take(over).map(|shard| (*node, shard)))
             };
             let spare = Vec::from_iter(holders.iter().flat_map(spare));
             for (taker, piece) in takers.iter().zip(spare.chunks(spare.len().div_ceil(takers.len()).max(1))) {

@@ -1,9 +1,9 @@
-//! What nodes report beside their groups' load: their size, memory, which calls for moves, and sockets, which moves cut.
+//! What nodes report beside their groups' load: their size, and their memory, which calls for moves.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use leasehold_control::{Measured, Span, wire::Load};
-use leasehold_model::{GroupId, Incarnation, ShardId, Tick};
+use leasehold_control::{Measured, wire::Load};
+use leasehold_model::{GroupId, Incarnation, Tick};
 
 use super::{BUSY, FULL};
 
@@ -26,9 +26,6 @@ const LASTING: Duration = Duration::from_secs(5);
 const CRAMPED_FOR: Duration = Duration::from_secs(1800);
 /// A node whose functions need more of its memory is given nothing for the sake of balance.
 const NEARLY_FULL: f32 = 0.75;
-/// A shard with more sockets than this, and that many times its node's median, holds a crowd.
-const FEW_SOCKETS: u32 = 32;
-const CROWD: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Usages {
@@ -48,14 +45,6 @@ struct Reported {
     cramped_until: Tick,
     /// Until when its figure doesn't show the last move that was made for memory.
     stale_until: Tick,
-    sockets: BTreeMap<ShardId, Sockets>,
-}
-
-#[derive(Clone, Copy, Default)]
-pub(super) struct Sockets {
-    pub count: u32,
-    /// More than a few, and more than at the report before.
-    pub are_joining: bool,
 }
 
 impl Usages {
@@ -67,14 +56,6 @@ impl Usages {
         if load.busy().is_some_and(|busy| busy > BUSY) {
             reported.was_busy_until = now + BUSY_REMEMBERED;
         }
-        let sockets = |&(shard, count): &(ShardId, u32)| {
-            let before = reported.sockets.get(&shard).map_or(0, |sockets| sockets.count);
-            (
-                shard,
-                Sockets { count, are_joining: count > FEW_SOCKETS.max(before.saturating_add(before / 50)) },
-            )
-        };
-        reported.sockets = usage.sockets.iter().map(sockets).collect();
         (reported.at, reported.memory) = (now, usage.memory);
         reported.short_since = (usage.memory > 1.0).then(|| reported.short_since.unwrap_or(now));
         if reported.is_short() {
@@ -159,25 +140,6 @@ impl Usages {
         self.nodes
             .get(&node)
             .is_some_and(|it| it.memory > NEARLY_FULL || it.at < it.cramped_until.max(it.stale_until))
-    }
-
-    pub(super) fn sockets(&self, node: Incarnation, shard: ShardId) -> Sockets {
-        self.nodes.get(&node).and_then(|reported| reported.sockets.get(&shard)).copied().unwrap_or_default()
-    }
-
-    pub(super) fn sockets_in(&self, node: Incarnation, group: GroupId) -> impl Iterator<Item = Sockets> {
-        let first = Span::of_group(group).first();
-        let all = self.nodes.get(&node).into_iter().flat_map(move |reported| reported.sockets.range(first..));
-        all.take_while(move |(shard, _)| shard.group() == group).map(|(_, sockets)| *sockets)
-    }
-
-    /// The most sockets that a shard may have and still be moved for balance, off a node with this
-    /// many shards. It is relative, so that a cluster whose every shard has many still balances.
-    pub(super) fn socket_limit(&self, node: Incarnation, shards: u32) -> u32 {
-        let sockets = self.nodes.get(&node).into_iter().flat_map(|reported| reported.sockets.values());
-        let mut counts = Vec::from_iter(sockets.map(|sockets| sockets.count));
-        counts.sort_by(|a, b| b.cmp(a));
-        counts.get(shards as usize / 2).map_or(0, |median| median.saturating_mul(CROWD)).max(FEW_SOCKETS)
     }
 }
 

@@ -45,7 +45,6 @@ struct World {
     actors: BTreeMap<Incarnation, Actor>,
     joined: u64,
     loads: BTreeMap<ShardId, f32>,
-    sockets: BTreeMap<ShardId, u32>,
     memory: BTreeMap<Incarnation, f32>,
     open: BTreeMap<GroupId, u32>,
     /// Without it, nodes measure nothing.
@@ -58,7 +57,7 @@ impl World {
     fn new(nodes: usize) -> Self {
         let now = Tick(Duration::from_secs(1000));
         let leader = Leader::new(now, Term(1), State::default(), 0, &[]);
-        let (actors, loads, sockets, memory) = Default::default();
+        let (actors, loads, memory) = Default::default();
         let mut world = Self {
             leader,
             now,
@@ -66,7 +65,6 @@ impl World {
             actors,
             joined: 0,
             loads,
-            sockets,
             memory,
             open: BTreeMap::new(),
             traffic: None,
@@ -203,9 +201,6 @@ impl World {
                 *load.open.entry(span.group()).or_default() += open.unwrap_or(0);
                 load.usage.memory =
                     holding.owner.and_then(|owner| self.memory.get(&owner).copied()).unwrap_or(0.0);
-                load.usage
-                    .sockets
-                    .extend(span.shards().filter_map(|shard| Some((shard, *self.sockets.get(&shard)?))));
                 load.hot.extend(
                     self.loads
                         .range(span.first()..=span.shards().next_back().unwrap())

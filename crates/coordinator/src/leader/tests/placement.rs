@@ -369,53 +369,6 @@ fn a_jurisdictions_shards_wait_rather_than_leave_it() {
 }
 
 #[test]
-fn a_room_stays_where_it_is_while_a_crowd_joins_it() {
-    let mut world = World::with_tenants(2, 1);
-    let (hot, room) = (ShardId(10), ShardId(0));
-    let home = world.map().holdings.get(room);
-    world.load(GroupId(0), 3000.0);
-    world.loads.extend([(hot, 3000.0), (room, 1000.0)]);
-    for second in 1..=20 {
-        world.sockets.insert(room, 1000 * second);
-        world.run(1.0);
-    }
-    assert_eq!(world.map().holdings.get(room), home);
-    assert!(world.leader.shards_moved > 100, "its neighbours went instead");
-}
-
-#[test]
-fn a_new_node_takes_the_shards_with_the_fewest_sockets_and_fills_even_if_all_have_many() {
-    for quiet_sockets in [0, 500] {
-        let mut world = World::split_over(2);
-        let sockets = |shard: ShardId| if shard.0.is_multiple_of(8) { 5000 } else { quiet_sockets };
-        world.sockets = GroupId(0).shards().map(|shard| (shard, sockets(shard))).collect();
-        world.run(4.0);
-        let new = world.join("a", 1)[0];
-        world.settle(10.0);
-        let taken = Vec::from_iter(world.map().runs_of(new).flat_map(|(span, _)| span.shards()));
-        assert!(taken.len() > 80 && taken.iter().all(|shard| sockets(*shard) == quiet_sockets));
-    }
-}
-
-#[test]
-fn a_group_with_a_crowd_is_neither_given_to_a_new_node_nor_gathered() {
-    let mut world = World::with_tenants(1, 4);
-    world.sockets = [0, 1, 3].map(|group| (Span::of_group(GroupId(group)).first(), 5000)).into();
-    world.run(4.0);
-    let new = world.join("a", 1)[0];
-    world.settle(10.0);
-    assert_eq!(world.groups_of(new), [GroupId(2)]);
-
-    let mut world = World::split_over(2);
-    world.sockets = [(ShardId(0), 5000), (ShardId(255), 5000)].into();
-    world.leader.group_width = 1;
-    assert_eq!(world.settle(100.0), 0);
-    world.sockets.remove(&ShardId(0));
-    let room = world.map().holdings.get(ShardId(255));
-    assert_eq!((world.settle(5.0), world.map().holdings.get(ShardId(255))), (128, room));
-}
-
-#[test]
 fn a_node_whose_functions_outgrow_its_memory_is_relieved_and_stays_so() {
     let mut world = World::with_tenants(60, 480);
     let crowded = Vec::from_iter(world.map().runs_of(World::nth(0)).map(|(span, _)| span.group()).take(2));
