@@ -77,7 +77,7 @@ async fn a_socket_goes_through_deploys_with_its_tags_attachment_and_automatic_re
         assert_eq!(join_all(sockets.iter_mut().map(next)).await, ["news", "news"]);
         let after = ask(&mut sockets[0], "hello").await;
         let expected = json!({
-            "version": version.to_string(), "life": after["life"], "atBirth": 2, "sockets": ["left", "right"], "joins": 2,
+            "version": version, "life": after["life"], "atBirth": 2, "sockets": ["left", "right"], "joins": 2,
             "closes": [], "heard": version - 1, "odd": "5 2 7", "tags": ["all", "left"], "pinged": before["pinged"].as_str().unwrap(),
         });
         assert_eq!(after, expected);
@@ -104,7 +104,7 @@ async fn a_deploy_waits_for_running_handlers_and_for_frames_that_are_queued() {
         for heard in 0.. {
             let answer = ask(&mut talker, "slowly").await;
             assert_eq!(answer["heard"], heard, "{answer}");
-            if answer["version"] == "2" {
+            if answer["version"] == 2 {
                 break;
             }
         }
