@@ -1,6 +1,6 @@
 # A workflow's replay took another turn, and some values changed
 
-**Found by** a model tester of workflows. Two bugs are fixed, and two are open.
+**Found by** a model tester of workflows. All four bugs are fixed.
 
 ## A large result lost a race that it had won
 
@@ -25,4 +25,6 @@ An object that a value reaches twice still comes back as two. Tags for that woul
 The engine in Cloudflare's `workers-sdk` (`workflows-shared/src/context.ts`) counts names in the same way. We read that, and did not run it.
 
 The first is fixed. `AsyncLocalStorage` tells the driver which attempt a step is inside. The step's name then starts with the outer one's, and it is counted within that attempt.
-Counting across attempts would have let a retry run inner steps again, but a replay after a retry would still have mixed up two namesakes in one outer step. The first form of the fix let a retry begin an inner step that was still running, which a model reader caught. A retry now joins it. The second is open.
+Counting across attempts would have let a retry run inner steps again, but a replay after a retry would still have mixed up two namesakes in one outer step. The first form of the fix let a retry begin an inner step that was still running, which a model reader caught. A retry now joins it.
+
+For the second, a pause that is waiting holds no step inside an attempt in progress. The node finds the outer step by the inner one's name.

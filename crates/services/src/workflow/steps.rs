@@ -49,6 +49,11 @@ impl StepName {
         format!("{}:{}:{}", json!(self.kind).as_str().unwrap_or_default(), self.count, self.name)
     }
 
+    /// The key of the step that this one is inside.
+    fn outer_key(&self) -> Option<&str> {
+        Some(self.name.rsplit_once('\t')?.0)
+    }
+
     pub fn shown(&self) -> String {
         format!("{}-{}", self.name, self.count)
     }
@@ -127,9 +132,18 @@ impl Instance<'_> {
     }
 
     pub fn step(&self, name: &StepName) -> Result<Option<Step>> {
+        self.step_at(&name.key())
+    }
+
+    fn is_inside_an_attempt(&self, name: &StepName) -> Result<bool> {
+        let Some(outer) = name.outer_key() else { return Ok(false) };
+        Ok(self.step_at(outer)?.is_some_and(|outer| outer.attempting.is_some()))
+    }
+
+    fn step_at(&self, key: &str) -> Result<Option<Step>> {
         // Left to itself, SQLite would search all of the instance's steps.
         let by_key = "AND number = (SELECT number FROM steps WHERE instance = ?1 AND key = ?2)";
-        Ok(self.select_steps(by_key, params![self.number, name.key()])?.pop())
+        Ok(self.select_steps(by_key, params![self.number, key])?.pop())
     }
 
     fn add_step(&mut self, mut step: Step) -> Result<Step> {
@@ -187,8 +201,10 @@ impl Instance<'_> {
         if let Some(outcome) = step.map(|step| self.outcome_of(step)).transpose()?.flatten() {
             return Ok(Some(Answer::Ended(outcome)));
         }
+        // A pause waits for the attempts in progress, so it must not hold what they wait for.
+        let is_awaited = self.status == Status::WaitingForPause && self.is_inside_an_attempt(name)?;
         Ok(match self.status {
-            Status::Paused | Status::WaitingForPause => Some(self.pending(None)?),
+            Status::Paused | Status::WaitingForPause if !is_awaited => Some(self.pending(None)?),
             status if (status == Status::RollingBack) != (name.kind == StepKind::Rollback) => {
                 Some(Answer::Parked)
             }

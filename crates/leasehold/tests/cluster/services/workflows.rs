@@ -10,7 +10,7 @@ use std::{
 
 use axum::{Json, Router, extract::Path, routing::get};
 use futures::future::join_all;
-use leasehold_testbed::{Fleet, Member, Script, Signal, eventually, expected_failure};
+use leasehold_testbed::{Fleet, Member, Script, Signal, eventually};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -227,12 +227,11 @@ async fn a_retry_runs_no_saved_nested_step_again() {
     assert_eq!(orders.run("overtaken").await["output"], json!(["paid", 1]));
 }
 
-/// An open bug. The pause waits for the outer step, and the inner one waits for the pause to end.
+/// The pause waits for the outer step, which waits for the inner one.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pause_fails_no_nested_step() {
     let orders = Orders::start(1).await;
     orders.fleet.app("orders").get("/nested/nested").await.ok();
     let ended = orders.ask_until_ended("/resume/nested").await;
-    expected_failure("Execution timed out", async { assert_eq!(ended["status"], "complete", "{ended}") })
-        .await;
+    assert_eq!(ended["status"], "complete", "{ended}");
 }
