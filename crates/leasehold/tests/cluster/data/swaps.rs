@@ -104,8 +104,12 @@ async fn a_standby_and_a_new_node_take_over_nothing_in_an_old_copy() {
 async fn processes_that_start_on_an_empty_bucket_join_the_real_one_once_it_is_back() {
     let (mut fleet, empty) = tokio::join!(Fleet::start(1, 1), Minio::start());
     fleet.deploy(notes("notes")).await.post("/alice", "before").await.ok();
-    let address = empty.address;
-    fleet.store.treat(move |_| Treatment::Divert(address));
+    // A last put of the leader's would show that the bucket is not a new one, and no coordinator would lead there.
+    let (leader, address) = (fleet.coordinators[0].ip, empty.address);
+    fleet.store.treat(move |request| match request.sender == leader {
+        true => Treatment::Reset,
+        false => Treatment::Divert(address),
+    });
     fleet.coordinators[0].process.kill();
     fleet.add_coordinator(Launch::default()).await.ready().await;
     fleet.add_node(Launch::default()).await.ready().await;
