@@ -66,6 +66,9 @@ enum Action {
     /// Grant, list or revoke the Workers AI models that a tenant may run, such as '@cf/meta/*' or '*'
     #[command(subcommand)]
     Ai(GrantAction),
+    /// Grant, list or revoke the domains for which a tenant may send and receive mail
+    #[command(subcommand)]
+    Email(GrantAction),
 }
 
 #[derive(Subcommand)]
@@ -150,6 +153,7 @@ pub async fn run(Arguments { action, cluster }: Arguments) -> Result<()> {
             println!("Revoked");
         }
         Action::Ai(action) => change_grants(&api, "ai", action).await?,
+        Action::Email(action) => change_grants(&api, "email", action).await?,
         Action::Domain(DomainAction::Grant { tenant, hosts, origin }) => {
             for hosts in hosts {
                 api.grant_domain(&tenant, &hosts, origin.clone()).await?;

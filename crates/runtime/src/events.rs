@@ -1,10 +1,11 @@
-//! Runs `scheduled` and `queue` handlers, through the dispatcher in `glue/dispatcher.js`, and workflows.
+//! Runs `scheduled` and `queue` handlers, through the dispatcher in `glue/dispatcher.js`, and workflows and `email` handlers.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
+use axum::body::Body;
 use bytes::{BufMut, Bytes};
 use leasehold_model::{Incarnation, VersionId, catalog::Tenant, version::Code};
 use leasehold_sandbox::Status;
@@ -193,6 +194,18 @@ impl Runtimes {
         let booking = self.pool.book(tenant, (version, role), Some(&gate)).await?;
         let events = booking.process().life().events.clone();
         Ok((booking.fetch(request).await?, events))
+    }
+
+    /// Starts an `email` handler, whose questions are the response's body. The message can be used until `answers` ends.
+    pub async fn email(
+        &self,
+        tenant: &Arc<Tenant>,
+        version: VersionId,
+        answers: Body,
+    ) -> Result<Response, RunError> {
+        let role = Role::Mail { traced: self.pool.is_traced(version).await };
+        let request = http::Request::post("http://glue/").body(answers).expect("the URL is valid");
+        self.pool.book(tenant, (version, role), None).await?.fetch(request).await
     }
 
     /// workerd gives a batch that finds no handler the outcome of one whose handler threw. This tells

@@ -11,6 +11,7 @@ mod clock;
 mod countdowns;
 mod cron;
 mod d1;
+mod email;
 #[doc(hidden)]
 pub mod fuzz;
 mod grants;
@@ -41,6 +42,7 @@ use leasehold_runtime::config::Wiring;
 use self::service::{Node, Service};
 pub use self::{
     ai::{AiEndpoint, AiModel, AiModels},
+    email::SmtpRelay,
     kv::{KvNews, KvWrites, Running, is_kv_write},
     revert::PutBack,
     service::{Definition, Layout, Options},
@@ -64,6 +66,7 @@ static SERVICES: LazyLock<Vec<Listed>> = LazyLock::new(|| {
         listed::<workflow::Workflows>(),
         listed::<hyperdrive::Hyperdrive>(),
         listed::<ai::Ai>(),
+        listed::<email::Email>(),
     ]
 });
 
@@ -114,7 +117,7 @@ mod tests {
 
     #[test]
     fn no_two_services_share_a_kind_or_a_type_of_binding() {
-        let mut kinds = BTreeSet::from([Kind::Durable, Kind::JANITOR, ai::GRANTS.kind]);
+        let mut kinds = BTreeSet::from([Kind::Durable, Kind::JANITOR, ai::GRANTS.kind, email::GRANTS.kind]);
         let mut types = BTreeSet::new();
         for Definition { name, offer, objects } in definitions() {
             let mut own = Vec::from_iter(objects.iter().map(|(kind, _)| *kind));

@@ -112,6 +112,8 @@ pub struct Options {
     pub dir: PathBuf,
     pub secret: Secret,
     pub models: crate::AiModels,
+    pub relay: Option<crate::SmtpRelay>,
+    pub mail_listener: Option<Arc<tokio::net::TcpListener>>,
 }
 
 /// The binding that a request came through.

@@ -24,7 +24,7 @@ pub const ANNOTATION: &str = "leasehold/warning";
 pub const LATER_ANNOTATION: &str = "leasehold/later-warning";
 const LONGEST_LATER_BYTES: usize = 4096;
 /// Cloudflare calls these, and nothing here does.
-pub const UNCALLED_HANDLERS: [&str; 4] = ["email", "tail", "tailStream", "trace"];
+pub const UNCALLED_HANDLERS: [&str; 3] = ["tail", "tailStream", "trace"];
 
 #[derive(Default, Deserialize)]
 pub struct Observability {

@@ -104,6 +104,10 @@ async fn start(arguments: &Arguments, data: &Path, children: &mut Children) -> a
         node.command.args(Jurisdiction::ALL.map(|area| format!("--jurisdiction={}", area.name())));
         node.command
             .args(arguments.allow_outbound.iter().map(|network| format!("--allow-outbound={network}")));
+        if index > 0 {
+            // Only one can have the address.
+            node.command.env_remove("LEASEHOLD_MAIL_LISTEN");
+        }
         launches.push(node);
     }
 

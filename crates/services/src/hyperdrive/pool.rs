@@ -33,6 +33,15 @@ pub struct Connection {
 }
 
 impl Terms {
+    /// For an idle connection. With no farewell, MySQL would log a warning.
+    pub async fn disconnect(&self, Connection { mut link, .. }: Connection) {
+        match self {
+            Self::Postgres(_) => postgres_protocol::message::frontend::terminate(&mut link.output),
+            Self::Mysql(_) => link.output.extend_from_slice(&mysql::QUIT),
+        }
+        link.close().await;
+    }
+
     pub async fn connect(&self, origin: &Origin) -> io::Result<Connection> {
         match self {
             Self::Postgres(parameters) => postgres::log_in(origin, parameters).await,
@@ -111,8 +120,8 @@ impl Pool {
             let is_full = idle.len() > self.loans.available_permits();
             idle.pop_front_if(|_| is_full)
         };
-        if let Some((_, mut connection, _)) = in_the_way {
-            connection.link.close().await;
+        if let Some((other, connection, _)) = in_the_way {
+            other.disconnect(connection).await;
         }
         // Most loans need none of its kilobytes.
         Box::pin(terms.connect(&self.origin)).await
@@ -121,10 +130,10 @@ impl Pool {
     /// Closes the idle connections that are old, which they soon are on a node that is not the keeper. Says whether any is left.
     pub fn sweep(&self, is_kept_here: bool) -> bool {
         let mut idle = self.idle.lock();
-        while let Some((_, mut connection, _)) = idle.pop_front_if(|(.., since)| {
+        while let Some((terms, connection, _)) = idle.pop_front_if(|(.., since)| {
             since.elapsed() > if is_kept_here { times::IDLE } else { times::SWEEP }
         }) {
-            leasehold_tasks::spawn(async move { connection.link.close().await });
+            leasehold_tasks::spawn(async move { terms.disconnect(connection).await });
         }
         !idle.is_empty()
     }

@@ -171,7 +171,7 @@ impl Change {
         let settings = Settings::of(&config);
         let log_in = async {
             let origin = Origin::new(config, call.tenant.id, &call.secret, &call.runtimes)?;
-            terms.connect(&origin).await?.link.close().await;
+            terms.disconnect(terms.connect(&origin).await?).await;
             std::io::Result::Ok(())
         };
         match tokio::time::timeout(times::BORROW, log_in).await.unwrap_or_else(|late| Err(late.into())) {

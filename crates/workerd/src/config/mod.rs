@@ -2,18 +2,19 @@
 
 mod afterwork;
 mod calls;
+mod drivers;
 mod encode;
 mod exports;
 mod platform;
 mod script;
 mod tree;
-mod workflows;
 
 use std::path::Path;
 
 pub use afterwork::{AFTERWORK_HOST, AFTERWORK_SOCKET};
 use bytes::Bytes;
 pub use calls::STUB_PROXY;
+pub use drivers::{OUTGOING_MAIL, WORKFLOW_VALUES, joined};
 use leasehold_model::{
     catalog::Tenant,
     version::{Binding, Code, Module, ModuleKind, Version},
@@ -22,7 +23,6 @@ pub use platform::{Wiring, Wirings};
 use script::prepend;
 use serde_json::json;
 pub use tree::*;
-pub use workflows::{WORKFLOW_VALUES, joined};
 
 /// The service that runs the tenant's code.
 pub const FUNCTION: &str = "function";
@@ -79,6 +79,10 @@ pub enum Role {
         /// Above 0, it has only instances whose last run broke off.
         lane: u8,
     },
+    /// `email` handlers.
+    Mail {
+        traced: bool,
+    },
     Objects,
     /// Shows that a version starts, and says what it exports.
     Check,
@@ -98,6 +102,7 @@ impl Role {
             self,
             Self::Requests { traced: true, .. }
                 | Self::Events { traced: true, .. }
+                | Self::Mail { traced: true }
                 | Self::Workflows { traced: true, .. }
         )
     }
@@ -108,7 +113,7 @@ impl Role {
 pub enum Unfit {
     #[error("The function has no code.")]
     NoCode,
-    #[error("A service-worker script can't export a workflow.")]
+    #[error("A service-worker script can't export a workflow, or take mail.")]
     NoModules,
     #[error("the data folder's name is not UTF-8")]
     FolderName,
@@ -184,7 +189,8 @@ impl Plan<'_> {
         match role {
             Role::Requests { .. } | Role::Objects | Role::Flags => {}
             Role::Events { .. } => config.add_dispatcher(),
-            Role::Workflows { .. } => workflows::wire(&mut worker, &mut config)?,
+            Role::Workflows { .. } => drivers::wire(&mut worker, &mut config, &drivers::WORKFLOWS)?,
+            Role::Mail { .. } => drivers::wire(&mut worker, &mut config, &drivers::MAIL)?,
             Role::Check => exports::describe(&mut worker, &mut config, version),
         }
         config.services.push((FUNCTION.into(), Service::Worker(worker.into())));

@@ -8,6 +8,7 @@ mod cron_fence;
 mod d1;
 mod d1_files;
 mod disk_shares;
+mod email;
 mod hyperdrive;
 mod kv;
 mod odd_values;

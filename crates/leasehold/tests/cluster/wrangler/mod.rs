@@ -3,6 +3,7 @@
 
 mod classes;
 mod data;
+mod email;
 mod hyperdrive;
 mod releases;
 mod resources;

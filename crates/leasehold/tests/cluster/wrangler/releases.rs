@@ -211,7 +211,7 @@ async fn a_field_handler_or_rule_that_nothing_reads_is_named(project: Project) {
     for said in [
         "code_update_strategy, limits.next_year, observability.logs.destinations.",
         "Skipped in _redirects: line 2",
-        "never calls these handlers: email, trace.",
+        "never calls these handlers: trace.",
     ] {
         assert!(printed.contains(said), "{printed}");
     }

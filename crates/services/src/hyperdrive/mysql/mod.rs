@@ -26,7 +26,7 @@ const UTF8MB4: u8 = 45;
 const AUTOCOMMIT: u8 = 2;
 const NATIVE_PASSWORD: &[u8] = b"mysql_native_password";
 /// The packet of `COM_QUIT`.
-const QUIT: [u8; 5] = [1, 0, 0, 0, 1];
+pub const QUIT: [u8; 5] = [1, 0, 0, 0, 1];
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Terms {

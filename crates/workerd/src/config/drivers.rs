@@ -1,18 +1,23 @@
-//! Puts the driver in `glue/workflows` behind the socket of a process that runs workflows.
+//! Puts the driver in `glue/workflows` or `glue/mail` behind the socket of a process, inside the function's own isolate.
 
 use std::sync::LazyLock;
 
 use super::{Config, Extension, FUNCTION, Source, Target, Worker};
 
-/// The module that the driver shares with the binding.
+/// The modules that the drivers share with their bindings.
 pub const WORKFLOW_VALUES: &str = include_str!("../../glue/workflows/values.js");
+pub const OUTGOING_MAIL: &str = include_str!("../../glue/mail/outgoing.js");
+const TALK: &str = include_str!("../../glue/workflows/talk.js");
 /// The name under which other processes take the node's orders, which the glue hides from `ctx.exports`.
 const ENTRYPOINT: &str = "__leasehold_orders";
 
-static DRIVER: LazyLock<String> = LazyLock::new(|| {
+pub(super) static MAIL: LazyLock<String> =
+    LazyLock::new(|| joined(&[TALK, OUTGOING_MAIL, include_str!("../../glue/mail/driver.js")]));
+
+pub(super) static WORKFLOWS: LazyLock<String> = LazyLock::new(|| {
     joined(&[
         WORKFLOW_VALUES,
-        include_str!("../../glue/workflows/talk.js"),
+        TALK,
         include_str!("../../glue/workflows/attempts.js"),
         include_str!("../../glue/workflows/past.js"),
         include_str!("../../glue/workflows/steps.js"),
@@ -27,10 +32,14 @@ pub fn joined(modules: &[&str]) -> String {
 }
 
 /// It must follow the call path's wiring, which adds the entry module.
-pub(super) fn wire(worker: &mut Worker, config: &mut Config) -> Result<(), super::Unfit> {
+pub(super) fn wire(
+    worker: &mut Worker,
+    config: &mut Config,
+    driver: &'static str,
+) -> Result<(), super::Unfit> {
     let Source::Modules(modules) = &mut worker.source else { return Err(super::Unfit::NoModules) };
-    let name = "leasehold:workflows";
-    config.extensions.push(Extension { name: name.into(), internal: false, source: DRIVER.as_str().into() });
+    let name = "leasehold:driver";
+    config.extensions.push(Extension { name: name.into(), internal: false, source: driver.into() });
     let export = format!("import {{ driver }} from '{name}'; export const {ENTRYPOINT} = driver(main);");
     modules[0].content = [&modules[0].content, export.as_bytes()].concat().into();
     config.serve(Target::entrypoint(FUNCTION, ENTRYPOINT));
