@@ -25,6 +25,7 @@ impl Buckets {
     /// in. For a reader, a copy of that will do.
     #[must_use]
     pub fn for_process(self, mark: Mark) -> Self {
+        self.heed_objections();
         Self { mark: Some(mark), ..self }
     }
 

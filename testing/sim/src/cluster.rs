@@ -172,6 +172,7 @@ impl Cluster {
         });
         let control =
             Buckets::new(enter_by(&env, &buckets.next().expect("there is a region"), IDENTITY.into()));
+        control.heed_objections();
         tracing::info!(?side, seat, process = process.0, "starting");
         (process, machine, buckets.fold(control, |all, bucket| all.with_entered(bucket, IDENTITY.into())))
     }

@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use common::with_each_seed;
 use leasehold_model::set_flaw;
-use leasehold_sim::{Clients, Cluster, Shape, Sim, StandIn, Violation};
+use leasehold_sim::{Clients, Cluster, CutKind, Shape, Side, Sim, StandIn, Violation};
 use leasehold_storage::Options;
 
 const SEEDS: u64 = 16;
@@ -50,6 +50,10 @@ enum Stranger {
     NewCoordinator,
     /// The copy is of the control bucket, and a node that knows better lives on.
     NewLeader,
+    /// The same, for one that wakes as the leader dies.
+    PausedStandby,
+    /// It wakes with no way to any other process.
+    PausedNode,
 }
 
 /// It meets the copy at any moment, from just before the swap until just before the original is back.
@@ -57,8 +61,11 @@ fn meet_an_old_copy(seed: u64, stranger: Stranger) -> Result<(), Violation> {
     use Stranger::*;
     Sim::run(seed, async move |sim: Sim| {
         let cluster = Cluster::start(sim.clone(), Shape { nodes: 4, regions: 2, ..Shape::default() }).await;
-        let is_at_rest = matches!(stranger, NodeAtRest | NodeAtRestWithNoCoordinator);
-        let region = if is_at_rest { sim.dice.pick(&[0, 1]) } else { (stranger != NewLeader).into() };
+        let region = match stranger {
+            NodeAtRest | NodeAtRestWithNoCoordinator | PausedNode => sim.dice.pick(&[0, 1]),
+            NewNode | Standby | NewCoordinator => 1,
+            NewLeader | PausedStandby => 0,
+        };
         let others = Vec::from_iter(cluster.nodes().into_iter().skip(1 - region).step_by(2));
         let move_objects_in =
             || futures::future::join_all(others.iter().map(|node| cluster.terminate(*node)));
@@ -74,10 +81,30 @@ fn meet_an_old_copy(seed: u64, stranger: Stranger) -> Result<(), Violation> {
             kill(cluster.coordinators());
         }
         let arrive = async {
-            sim.sleep(sim.dice.millis(11_000..31_000)).await;
+            // A node that wakes writes at once, so the promises assume that another has met the copy first.
+            let absence = sim.dice.millis(if stranger == PausedNode { 15_000 } else { 11_000 }..31_000);
+            let pause = |process| sim.pause(process, 0, absence);
+            if stranger == PausedStandby {
+                cluster
+                    .coordinators()
+                    .into_iter()
+                    .filter(|it| !cluster.leaders().contains(it))
+                    .for_each(pause);
+            } else if stranger == PausedNode {
+                let node = cluster.owners(0)[0];
+                pause(node);
+                for peers in [Side::Nodes, Side::Coordinators] {
+                    cluster.cut_both_ways(Side::One(node), peers, CutKind::Drop, 10 * absence);
+                }
+            }
+            sim.sleep(absence).await;
             let clients = Clients::start(&cluster, 50, 800);
             match stranger {
-                NodeAtRest | NodeAtRestWithNoCoordinator => {}
+                NodeAtRest | NodeAtRestWithNoCoordinator | PausedNode => {}
+                PausedStandby => {
+                    kill(cluster.leaders());
+                    [4, 6].into_iter().for_each(|seat| cluster.start_node(seat));
+                }
                 NewNode => {
                     cluster.start_node(5);
                     sim.sleep(Duration::from_secs(2)).await;
@@ -137,13 +164,21 @@ fn a_process_that_has_not_used_a_bucket_since_it_was_copied_tells_the_copy() {
     }
 }
 
-/// An open bug. Nothing tells a starting coordinator of the control bucket's newest anchor. The first seed to fail shows a stall, not the loss.
+fn assert_heeds_objections(stranger: Stranger) {
+    let run = |seed| meet_an_old_copy(seed, stranger);
+    with_each_seed(SEEDS, |seed| assert_eq!(run(seed), Ok(()), "{stranger:?}, seed {seed}"));
+    assert_is_caught("no-objection", run);
+}
+
 #[test]
-#[should_panic(expected = "an object takes no writes")]
-fn expected_failure_a_coordinator_that_starts_on_an_old_copy_does_not_lead() {
-    for seed in 0..100 {
-        meet_an_old_copy(seed, Stranger::NewLeader).unwrap();
-    }
+fn a_coordinator_that_starts_on_an_old_copy_does_not_lead() {
+    assert_heeds_objections(Stranger::NewLeader);
+}
+
+#[test]
+fn a_process_that_was_paused_since_a_copy_was_made_confirms_nothing_there() {
+    assert_heeds_objections(Stranger::PausedStandby);
+    assert_heeds_objections(Stranger::PausedNode);
 }
 
 #[test]

@@ -16,6 +16,8 @@
 //! Amazon's own addresses lead to one bucket for good. That can be emptied, but nothing else stands in for it and goes
 //! again. There a recent look is enough, and the first anchor stays.
 
+mod objection;
+
 use std::{
     ops::Range,
     pin::pin,
@@ -24,9 +26,11 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use leasehold_model::{Env, Tick, flaw};
 use parking_lot::Mutex;
 
+use self::objection::Objections;
 use super::{
     Entrance, Hint,
     manner::{HINT, LOOKS_OWED, ON_ANSWER, is_proven},
@@ -41,7 +45,7 @@ use crate::{
 /// While there are requests. A wrong store that stays for longer is seen.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Time for a look to be lost or slow. After that, a wrong store may have come and gone.
-const LONGEST_UNSEEN: Duration = Duration::from_secs(5);
+pub(super) const LONGEST_UNSEEN: Duration = Duration::from_secs(5);
 /// One miss puts the requests that are under way in doubt. It takes this many to stop new ones.
 const MISSES_IN_A_ROW: u32 = 3;
 /// How much of a file is read to see that it is there. It covers a slot's header, which has the checksum of the rest.
@@ -53,16 +57,25 @@ pub(super) struct FirstAnchor {
     pub content: Bytes,
 }
 
+/// What shows that a store is a wrong one.
+#[derive(Clone, Copy)]
+enum Lack {
+    First,
+    Anchor(Anchor),
+    /// An anchor that another process knows of.
+    Objected,
+}
+
 struct State {
     stretch: u64,
     seen_at: Tick,
     last_look: Tick,
-    /// The key of the anchor that is missing.
-    missing: Option<String>,
+    missing: Option<Lack>,
     /// A request has failed since the anchor was seen, as they do while a store is replaced.
     has_failed: bool,
     /// The last that this process has put, if its series can go on.
     own: Option<Anchor>,
+    objections: Objections,
 }
 
 pub(super) struct Anchored {
@@ -73,6 +86,7 @@ pub(super) struct Anchored {
     first: FirstAnchor,
     knowledge: Arc<Knowledge>,
     is_irreplaceable: bool,
+    opened_at: Tick,
     state: Mutex<State>,
     this: Weak<Self>,
 }
@@ -93,8 +107,15 @@ impl Anchored {
     /// The anchor has just been read from the bucket.
     pub fn new(entrance: &Entrance, bucket: Bucket, id: BucketId, first: FirstAnchor) -> Arc<Self> {
         let (now, url, store) = (entrance.env.now(), bucket.url().clone(), bucket.into_store());
-        let state =
-            State { stretch: 0, seen_at: now, last_look: now, missing: None, has_failed: false, own: None };
+        let state = State {
+            stretch: 0,
+            seen_at: now,
+            last_look: now,
+            missing: None,
+            has_failed: false,
+            own: None,
+            objections: Objections::default(),
+        };
         Arc::new_cyclic(|this| Self {
             env: entrance.env.clone(),
             is_irreplaceable: url.is_on_amazon() || flaw("look-after-failure"),
@@ -103,6 +124,7 @@ impl Anchored {
             id,
             first,
             knowledge: entrance.knowledge.clone(),
+            opened_at: now,
             state: state.into(),
             this: this.clone(),
         })
@@ -118,12 +140,13 @@ impl Anchored {
 
     fn unsure(&self) -> BucketError {
         let url = &self.url;
-        BucketError::Unavailable(match &self.state.lock().missing {
-            Some(key) => {
-                format!(
-                    "{url} is not the bucket that this process was using: its `{key}` is gone or has changed"
-                )
-            }
+        let gone = |key: &str| {
+            format!("{url} is not the bucket that this process was using: its `{key}` is gone or has changed")
+        };
+        BucketError::Unavailable(match self.state.lock().missing {
+            Some(Lack::First) => gone(self.first.key),
+            Some(Lack::Anchor(anchor)) => gone(&anchor.key()),
+            Some(Lack::Objected) => format!("{url} is not the bucket that other processes were using"),
             None => format!("it is not certain that the answer came from {url}"),
         })
     }
@@ -139,34 +162,48 @@ impl Anchored {
         Ok(self.read(&anchor.key()).await?.and_then(|file| anchor.lead_of(&file)))
     }
 
-    /// Its key, if the store lacks it. `None` stands for the first. Only the newest must show the bucket's age.
-    async fn lack_of(&self, anchor: Option<Anchor>, is_newest: bool) -> Result<Option<String>, BucketError> {
-        let Some(anchor) = anchor else {
-            let FirstAnchor { key, content } = &self.first;
-            return Ok((self.read(key).await?.as_ref() != Some(content)).then(|| key.to_string()));
-        };
-        Ok(match self.lead_of(anchor).await? {
-            None => Some(anchor.key()),
-            // That may be the one put of its series that went astray.
-            Some(1..) if is_newest => {
-                self.lead_of(anchor.next()).await?.is_none().then(|| anchor.next().key())
-            }
-            Some(_) => None,
-        })
+    /// Whether the store is from before an anchor, whose file doesn't show it.
+    ///
+    /// Once a series has come round, a copy that has the two anchors before this one has its file too, with an older
+    /// number. If there is none, the store has only lost it. It takes two, since one may have gone astray.
+    async fn predates(&self, anchor: Anchor, has_file: bool) -> Result<bool, BucketError> {
+        let Some([one, other]) = anchor.two_before().filter(|_| !has_file) else { return Ok(true) };
+        Ok(self.lead_of(one).await?.is_none() || self.lead_of(other).await?.is_none())
     }
 
-    /// The key of an anchor that the store should have, and doesn't.
-    async fn lack(&self) -> Result<Option<String>, BucketError> {
-        let Known { seen, unseen, .. } = self.known(|known| *known).unwrap_or_default();
-        if unseen.is_none() {
-            return self.lack_of(seen, true).await;
+    /// `None` stands for the first. Only the newest must show the bucket's age.
+    async fn lack_of(&self, anchor: Option<Anchor>, is_newest: bool) -> Result<Option<Lack>, BucketError> {
+        let Some(anchor) = anchor else {
+            let FirstAnchor { key, content } = &self.first;
+            return Ok((self.read(key).await?.as_ref() != Some(content)).then_some(Lack::First));
+        };
+        for wanted in [anchor, anchor.next()] {
+            let file = self.read(&wanted.key()).await?;
+            match file.as_ref().and_then(|file| wanted.lead_of(file)) {
+                None if self.predates(wanted, file.is_some()).await? => {
+                    return Ok(Some(Lack::Anchor(anchor)));
+                }
+                // That may be the one put of its series that went astray.
+                Some(1..) if is_newest => {}
+                _ => break,
+            }
         }
-        let (new, old) =
-            futures::join!(self.lack_of(unseen, true), on_one_connection(self.lack_of(seen, false)));
-        let lack = new?.or(old?);
+        Ok(None)
+    }
+
+    /// An anchor that this process knows the store should have, and that it doesn't.
+    async fn lack(&self) -> Result<Option<Lack>, BucketError> {
+        let Known { seen, unseen, .. } = self.known(|known| known.clone()).unwrap_or_default();
+        let Some((newest, earlier)) = unseen.split_last() else { return self.lack_of(seen, true).await };
+        let is_followed = |old: Anchor| unseen.iter().any(|new| new.follows(old));
+        let others = earlier.iter().copied().map(Some).chain([seen]);
+        let others = others.map(|old| on_one_connection(self.lack_of(old, !old.is_some_and(is_followed))));
+        let (new, others) = futures::join!(self.lack_of(Some(*newest), true), try_join_all(others));
+        let lack = new?.or(others?.into_iter().flatten().next());
         self.known(|known| {
             if lack.is_none() && known.seen == seen {
-                (known.seen, known.unseen) = (unseen, known.unseen.filter(|it| Some(*it) != unseen));
+                known.seen = Some(*newest);
+                known.unseen.retain(|anchor| !unseen.contains(anchor));
             }
         });
         Ok(lack)
@@ -181,7 +218,9 @@ impl Anchored {
                 state.last_look = self.env.now();
                 state.stretch
             };
-            lack = Box::pin(self.lack()).await?;
+            let (own, others) =
+                futures::join!(Box::pin(self.lack()), on_one_connection(Box::pin(self.heed_objection())));
+            lack = own?.or(others?);
             if lack.is_none() {
                 return self.note_sight(stretch).map(|()| misses == 0);
             }
@@ -189,6 +228,9 @@ impl Anchored {
             self.state.lock().stretch += 1;
         }
         let was_missing = std::mem::replace(&mut self.state.lock().missing, lack).is_some();
+        if let Some(Lack::Anchor(anchor)) = lack {
+            self.object(anchor);
+        }
         if !was_missing {
             tracing::error!(
                 cause = %self.unsure(),
@@ -334,7 +376,7 @@ impl Anchored {
         // To take one that went astray would stall the cluster for good.
         self.lead_of(next).await?.ok_or_else(|| self.unsure())?;
         self.state.lock().own = Some(next);
-        self.known(|known| (known.seen, known.since) = (Some(next), self.env.now()));
+        self.known(|known| known.note_own(self.env.now(), next));
         Ok(())
     }
 }

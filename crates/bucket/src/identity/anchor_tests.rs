@@ -228,10 +228,9 @@ async fn a_process_follows_no_leader_into_a_copy() {
     assert!(is_outage(bucket.create("logs/1", "write".into()).await));
 }
 
-/// An open bug. The copy's anchor takes the place of the real one, which the process has heard of but never seen.
+/// It has heard of the real anchor, but has never seen it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the put was confirmed")]
-async fn expected_failure_a_process_at_rest_follows_no_leader_into_a_copy() {
+async fn a_process_at_rest_follows_no_leader_into_a_copy() {
     let (address, bucket) = Address::entered().await;
     address.copy().await;
     let (leader, process) = (lead(&address.clone().enter().await), Buckets::new(bucket.clone()));
@@ -271,4 +270,91 @@ async fn an_anchor_that_goes_astray_is_not_taken() {
     sleep(Duration::from_secs(20)).await;
     assert_eq!(address.wrong.list(ANCHORS).await.unwrap().len(), 1);
     assert_eq!(bucket.create("logs/2", "write".into()).await, Ok(()));
+}
+
+/// A node or coordinator that is told of no anchor.
+async fn stranger(address: &Arc<Address>) -> Bucket {
+    let bucket = address.clone().enter().await;
+    Buckets::new(bucket.clone()).heed_objections();
+    bucket
+}
+
+/// Returns the task of a process that knows better.
+async fn swap_for_a_copy(address: &Address, bucket: Bucket) -> tokio::task::JoinHandle<()> {
+    address.copy().await;
+    Buckets::new(bucket.clone()).newest_anchors();
+    let task = tokio::spawn(bucket.keep_anchored(Env::paused(0), Duration::from_secs(5)));
+    sleep(Duration::from_secs(31)).await;
+    *address.route.lock() = vec![true];
+    task
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_takes_no_strangers_write_for_as_long_as_a_process_that_knows_better_runs() {
+    let (address, bucket) = Address::entered().await;
+    let paused = stranger(&address).await;
+    paused.put("file", "before".into()).await.unwrap();
+    let objector = swap_for_a_copy(&address, bucket).await;
+    sleep(Duration::from_secs(5)).await;
+    let started = stranger(&address).await;
+    for _ in 0..60 {
+        for process in [&paused, &started] {
+            assert!(is_outage(process.put("file", "meanwhile".into()).await));
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+    objector.abort();
+    for _ in 0..11 {
+        _ = started.put("file", "meanwhile".into()).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    for process in [started, stranger(&address).await] {
+        assert_eq!(process.put("file", "after".into()).await, Ok(()));
+    }
+}
+
+/// An open bug. Only a wait after every start, pause and outage would close it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_stranger_that_is_first_to_meet_a_copy_confirms_nothing() {
+    let (address, bucket) = Address::entered().await;
+    let paused = stranger(&address).await;
+    swap_for_a_copy(&address, bucket).await;
+    assert!(paused.create("logs/1", "write".into()).await.is_err(), "the put was confirmed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_objection_that_lands_in_the_right_store_stops_nobody() {
+    let (address, bucket) = Address::entered().await;
+    swap_for_a_copy(&address, bucket).await;
+    sleep(Duration::from_secs(5)).await;
+    let key = address.wrong.list("anchors/missed-").await.unwrap().remove(0).key;
+    address.real.put(&key, address.wrong.get(&key, None).await.unwrap()).await.unwrap();
+    *address.route.lock() = vec![false];
+    assert_eq!(stranger(&address).await.put("file", "write".into()).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_objection_is_left_in_an_empty_bucket() {
+    let (address, bucket) = Address::entered().await;
+    swap_for_a_copy(&address, bucket).await;
+    address.wrong.delete(vec![SECRET_CHECK.into()]).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(address.wrong.list("anchors/missed-").await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_loses_any_one_anchor_is_still_the_right_one() {
+    for lost in 0..4 {
+        let (address, bucket) = Address::entered().await;
+        lead(&bucket);
+        sleep(Duration::from_secs(21)).await;
+        let key = address.real.list(ANCHORS).await.unwrap().remove(lost).key;
+        address.real.delete(vec![key]).await.unwrap();
+        for _ in 0..10 {
+            assert_eq!(bucket.put("file", "write".into()).await, Ok(()));
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(address.real.list(ANCHORS).await.unwrap().len(), 4);
+    }
 }

@@ -57,6 +57,11 @@ impl Buckets {
         self.hear_of(anchors);
     }
 
+    /// From now on, a bucket in which another process misses an anchor is a wrong one. A command may still read such a copy.
+    pub fn heed_objections(&self) {
+        self.control().entrance().inspect(|entrance| entrance.knowledge.heed_objections());
+    }
+
     /// Whether this process has yet to hear of anchors, or to hand them on.
     pub fn has_nothing_to_lose(&self) -> bool {
         self.control().entrance().is_none_or(|entrance| entrance.knowledge.is_blank())

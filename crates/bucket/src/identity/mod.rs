@@ -8,6 +8,7 @@
 //! | --- | --- | --- |
 //! | `identity` | The control bucket | A test of the secret, or the folder of a restored cluster's [`Generation`] |
 //! | `anchors/<series>-<0 to 3>` | Any | A rising number, which shows a process that this is still its bucket |
+//! | `anchors/missed-<hash of the bucket's claim>` | An old copy of any | An anchor that a running process misses there |
 //! | `cluster` | The control bucket | The cluster's random id |
 //! | `processes/<hash of an address>` | The control bucket | The mark of the last process to start at that address |
 //! | `log-buckets/<hash of a URL>` | The control bucket | The URL of a log bucket that the cluster has claimed |

@@ -9,17 +9,22 @@
 //! - That put may land late, and must not wind a file back.
 //! - It may have landed in an old copy. It is the only one that has, so the next file still shows the copy's age.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use leasehold_model::{Env, Tick, flaw};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::ANCHORS;
+use super::{ANCHORS, anchor::LONGEST_UNSEEN};
 
 /// A look takes a second request once its anchor's file has been overwritten. With two, late news was enough for that.
 const FILES: u64 = 4;
+/// Each leader begins a series, and each series costs a get in the first look after a rest.
+const MOST_UNSEEN: usize = 8;
 
 /// A series, and a number in it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +37,15 @@ impl Anchor {
 
     pub fn next(self) -> Self {
         Self(self.0, self.1.saturating_add(1))
+    }
+
+    pub fn follows(self, other: Self) -> bool {
+        self.0 == other.0 && self.1 > other.1
+    }
+
+    /// `None` if it is the first in its file.
+    pub fn two_before(self) -> Option<[Self; 2]> {
+        (self.1 >= FILES).then(|| [1, 2].map(|back| Self(self.0, self.1 - back)))
     }
 
     pub fn key(self) -> String {
@@ -56,42 +70,81 @@ pub(super) type BucketId = u64;
 pub struct Anchors(pub(super) BTreeMap<BucketId, Anchor>);
 
 /// What a process knows to be in one bucket.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Known {
     pub seen: Option<Anchor>,
-    /// It takes the place of the last once both are seen, since a leader may itself be in a copy.
-    pub unseen: Option<Anchor>,
+    /// The newest of each series, in the order heard. None is forgotten until all are seen together, since a leader may
+    /// itself be in a copy.
+    pub unseen: Vec<Anchor>,
     last_heard: Option<Anchor>,
     /// When the newest was put or heard of.
     pub since: Tick,
+    /// When one last came after a long time with none.
+    caught_up_at: Tick,
 }
 
-/// The same for all of them. It is blank until the process's cluster has something to lose.
+impl Known {
+    /// The last time at which it may have known no anchor that an old copy lacks.
+    pub fn behind_at(&self, now: Tick) -> Tick {
+        let knows_none = self.seen.is_none() && self.unseen.is_empty();
+        if knows_none || now - self.since > LONGEST_UNSEEN { now } else { self.caught_up_at }
+    }
+
+    pub fn note_own(&mut self, now: Tick, anchor: Anchor) {
+        (self.caught_up_at, self.since, self.seen) = (self.behind_at(now), now, Some(anchor));
+    }
+
+    fn hear(&mut self, now: Tick, anchor: Anchor) {
+        if self.unseen.iter().chain(&self.last_heard).any(|known| *known == anchor || known.follows(anchor)) {
+            return;
+        }
+        (self.caught_up_at, self.since, self.last_heard) = (self.behind_at(now), now, Some(anchor));
+        self.unseen.retain(|old| !anchor.follows(*old));
+        if self.unseen.len() == MOST_UNSEEN {
+            self.unseen.remove(0);
+        }
+        self.unseen.push(anchor);
+    }
+}
+
+/// The same for all of them.
 #[derive(Default)]
-pub(super) struct Knowledge(Mutex<Option<BTreeMap<BucketId, Known>>>);
+pub(super) struct Knowledge {
+    /// It is blank until the process's cluster has something to lose.
+    buckets: Mutex<Option<BTreeMap<BucketId, Known>>>,
+    heeds_objections: AtomicBool,
+}
 
 impl Knowledge {
     pub fn is_blank(&self) -> bool {
-        self.0.lock().is_none()
+        self.buckets.lock().is_none()
+    }
+
+    pub fn heed_objections(&self) {
+        self.heeds_objections.store(true, Relaxed);
+    }
+
+    pub fn heeds_objections(&self) -> bool {
+        self.heeds_objections.load(Relaxed)
     }
 
     pub fn of<T>(&self, bucket: BucketId, now: Tick, edit: impl FnOnce(&mut Known) -> T) -> Option<T> {
-        Some(edit(self.0.lock().as_mut()?.entry(bucket).or_insert(Known { since: now, ..Known::default() })))
+        let mut all = self.buckets.lock();
+        Some(edit(all.as_mut()?.entry(bucket).or_insert(Known { since: now, ..Known::default() })))
     }
 
     pub fn newest(&self) -> Anchors {
-        let newest = |(bucket, known): (&BucketId, &Known)| Some((*bucket, known.unseen.or(known.seen)?));
-        Anchors(self.0.lock().get_or_insert_default().iter().filter_map(newest).collect())
+        let newest = |(bucket, known): (&BucketId, &Known)| {
+            Some((*bucket, known.unseen.last().copied().or(known.seen)?))
+        };
+        Anchors(self.buckets.lock().get_or_insert_default().iter().filter_map(newest).collect())
     }
 
     pub fn hear(&self, now: Tick, anchors: Anchors) {
-        let mut all = self.0.lock();
+        let mut all = self.buckets.lock();
         let all = all.get_or_insert_default();
         for (bucket, anchor) in anchors.0.into_iter().filter(|_| !flaw("anchors-untold")) {
-            let known = all.entry(bucket).or_default();
-            if known.last_heard.is_none_or(|last| last.0 != anchor.0 || last.1 < anchor.1) {
-                (known.unseen, known.last_heard, known.since) = (Some(anchor), Some(anchor), now);
-            }
+            all.entry(bucket).or_default().hear(now, anchor);
         }
     }
 }

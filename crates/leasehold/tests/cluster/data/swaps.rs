@@ -28,6 +28,17 @@ async fn until_anchors_are_put(fleet: &Fleet, count: u32) {
     eventually("anchors are put", async || (puts.load(Relaxed) >= count).then_some(())).await;
 }
 
+async fn make_an_old_copy(fleet: &Fleet, copy: &Minio, bucket: &str, first_anchor: &str) {
+    until_anchors_are_put(fleet, 3).await;
+    fleet.minio.process().pause();
+    let folders = [&fleet.minio, copy].map(|store| store.folder().with_file_name(bucket));
+    // It may complain of a file that the store was replacing as it was paused.
+    Command::new("cp").arg("-rT").args(&folders).output().unwrap();
+    assert!(folders[1].join("cluster").join(first_anchor).exists());
+    fleet.minio.process().resume();
+    until_anchors_are_put(fleet, 4).await;
+}
+
 struct Swapped {
     fleet: Fleet,
     app: App,
@@ -41,14 +52,7 @@ impl Swapped {
         let app = fleet.deploy(notes("notes")).await;
         app.post("/alice", "before").await.ok();
         fleet.add_coordinator(Launch::default()).await.ready().await;
-        until_anchors_are_put(&fleet, 3).await;
-        fleet.minio.process().pause();
-        let folders = [fleet.minio.folder().with_file_name("logs"), copy.folder().with_file_name("logs")];
-        // It may complain of a file that the store was replacing as it was paused.
-        Command::new("cp").arg("-r").args(&folders).output().unwrap();
-        assert!(folders[1].join("cluster/owner").exists());
-        fleet.minio.process().resume();
-        until_anchors_are_put(&fleet, 4).await;
+        make_an_old_copy(&fleet, &copy, "logs", "owner").await;
         let address = copy.address;
         fleet.store.treat(move |request| match request.path.starts_with("/logs") {
             true => Treatment::Divert(address),
@@ -98,6 +102,27 @@ async fn a_standby_and_a_new_node_take_over_nothing_in_an_old_copy() {
     until_logged(&swapped.fleet.coordinators[1], WAITS).await;
     until_logged(&swapped.fleet.nodes[1], WAITS).await;
     swapped.ends_with_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_that_starts_on_an_old_copy_leads_only_once_the_original_is_back() {
+    let (mut fleet, copy) = tokio::join!(with_log_bucket(), Minio::start());
+    fleet.deploy(notes("notes")).await.post("/alice", "before").await.ok();
+    make_an_old_copy(&fleet, &copy, Minio::BUCKET, "identity").await;
+    fleet.coordinators[0].process.kill();
+    let address = copy.address;
+    fleet.store.treat(move |request| match request.path.starts_with("/logs") {
+        true => Treatment::Pass,
+        false => Treatment::Divert(address),
+    });
+    until_logged(&fleet.nodes[0], WAITS).await;
+    fleet.add_coordinator(Launch::default()).await;
+    until_logged(&fleet.coordinators[1], "not the bucket that other processes were using").await;
+    assert!(!std::fs::read_to_string(&fleet.coordinators[1].log).unwrap().contains("leading"));
+    fleet.store.heal();
+    until_logged(&fleet.coordinators[1], "leading").await;
+    assert_eq!(fleet.app("notes").get_when_served("/alice").await.json()[0], "before");
+    fleet.deploy(notes("more")).await.post("/bob", "after").await.ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]
