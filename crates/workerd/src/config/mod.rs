@@ -2,19 +2,18 @@
 
 mod afterwork;
 mod calls;
-mod drivers;
 mod encode;
 mod exports;
 mod platform;
 mod script;
 mod tree;
+mod workflows;
 
 use std::path::Path;
 
 pub use afterwork::{AFTERWORK_HOST, AFTERWORK_SOCKET};
 use bytes::Bytes;
 pub use calls::STUB_PROXY;
-pub use drivers::{OUTGOING_MAIL, WORKFLOW_VALUES, joined};
 use leasehold_model::{
     catalog::Tenant,
     version::{Binding, Code, Module, ModuleKind, Version},
@@ -23,6 +22,7 @@ pub use platform::{Wiring, Wirings};
 use script::prepend;
 use serde_json::json;
 pub use tree::*;
+pub use workflows::{OUTGOING_MAIL, WORKFLOW_VALUES, joined};
 
 /// The service that runs the tenant's code.
 pub const FUNCTION: &str = "function";
@@ -189,8 +189,8 @@ impl Plan<'_> {
         match role {
             Role::Requests { .. } | Role::Objects | Role::Flags => {}
             Role::Events { .. } => config.add_dispatcher(),
-            Role::Workflows { .. } => drivers::wire(&mut worker, &mut config, &drivers::WORKFLOWS)?,
-            Role::Mail { .. } => drivers::wire(&mut worker, &mut config, &drivers::MAIL)?,
+            Role::Workflows { .. } => workflows::wire(&mut worker, &mut config, &workflows::WORKFLOWS)?,
+            Role::Mail { .. } => workflows::wire(&mut worker, &mut config, &workflows::MAIL)?,
             Role::Check => exports::describe(&mut worker, &mut config, version),
         }
         config.services.push((FUNCTION.into(), Service::Worker(worker.into())));
