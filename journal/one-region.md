@@ -10,3 +10,41 @@ On 100 machines it deposed three nodes, and 87% of the seller's buyers gave up. 
 
 Both compare with a run of 0.3.0 on 100 nodes, and the first is about that very ratio, so no smaller fleet answers them.
 The script is rehearsed first on one machine, with 12 nodes.
+
+## The run
+
+It was one run of b805525, held for 13 minutes. docs/scale.md has the set-up and the figures. Both questions were answered.
+
+| | 0.3.0 | b805525 |
+| --- | --- | --- |
+| A crowd of 10,000 a second in 10 s: buyers who gave up; healthy nodes expired | 87%; 3 | None; none |
+| Its seat maps' longest stall | 74 s | 5.1 s |
+| Other tenants' write p99 meanwhile | 2,100 ms | 162 ms, as before it |
+| At 50,000 a second: gave up; write p50 and p99 | 20,122; 95 and 9,830 ms | None; 46 and 516 ms |
+| CPU a request there, in the node and in workerd | 1.4 and 2.4 ms | 1.3 and 2.1 ms |
+| Write p99 at 15,000 a second | 128 ms | 170 ms |
+| Deploying 10,000 functions | 43 s, and the leader's log got 429s | 37 s, and no log put of the leader's failed |
+
+These are different machines on different days. 0.3.0's steps were 60 s and ours 50 s, and its seller had other busy functions, where ours had none.
+
+**Nothing was full at 50,000 a second.** The median machine used 2.3 of its 4 cores: 0.63 for the node, 1.05 for workerd and 0.24 for its tunnels. The busiest used 2.8, and a log store 1.2.
+The hosts took up to 1.8 cores from some machines.
+
+## What the slow seconds are
+
+We laid the leader's moves over the clients' timeline, and the machines' CPU over the moves.
+
+| Seen | Cause |
+| --- | --- |
+| Openings of 2.9 s (in 10 s) and 4.3 s (in 1 s), where 1 and 3 are the targets | The leader orders the split at 1.05 to 1.65 s. The swamped owner then needs 2.0 to 2.6 s to let go, and its heirs about 1.3 s more |
+| Spikes of 0.6 to 2.7 s in mid-sale, announced or not | Most follow a move of the seller's shards off a node that was about three quarters busy, often with one core taken by its host. One of 1.2 s, 20 s into the announced sale, had no move beside it, and we did not trace it |
+| Stalls of 6 and 7 s at 25,000 a second | Groups were shed whole from such nodes, which took 3.5 and 5.0 s to hand them over. One was split 2 s after it had arrived |
+| A write p99 of 82 to 160 ms in the calmest seconds | Not traced. The store's p50 is 5 ms, a read's 12 and a write's 32 |
+
+I guessed that the balancer mistook stolen time for load, and moved shards off idle nodes. It didn't: those nodes really had little left. What hurts is the price of a move from a busy node.
+757 starts failed with "too many functions are starting", all on one node, while the clients were reading their ledgers back.
+
+## The rehearsal
+
+With a memory budget of 1,500 MB, on a machine that was busy with builds, a crowd of only 166 a second stalled for 27 s. Its owner had used 93% of the budget, and was ending processes to make room.
+With 4,000 MB the same crowd and kill stalled for 5.2 s, which is the failover. We did not trace it further.
