@@ -55,13 +55,15 @@ pub(crate) fn align(program: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// Reads in what is not in the cache. Whatever is there stays as it is.
+///
+/// The kernel must not read ahead: where two nodes that start together meet each other's pages, it goes on in small ones.
 pub fn load(program: &Path) -> io::Result<()> {
     let file = File::open(program)?;
     let length = file.metadata()?.len() as usize;
     // SAFETY: the mapping is new, nothing reads through it, and it is gone before this returns.
     unsafe {
         let start = mmap(ptr::null_mut(), length, ProtFlags::READ, MapFlags::SHARED, &file, 0)?;
-        let loaded = [Advice::LinuxHugepage, Advice::LinuxPopulateRead]
+        let loaded = [Advice::LinuxHugepage, Advice::Random, Advice::LinuxPopulateRead]
             .into_iter()
             .try_for_each(|advice| madvise(start, length, advice));
         Ok(munmap(start, length).and(loaded)?)
