@@ -1,4 +1,4 @@
-//! The C functions that this library replaces. A call that doesn't concern an object's files or
+//! The C functions for files that this library replaces. A call that doesn't concern an object's files or
 //! transactions goes straight to the kernel, with no lock taken.
 //!
 //! Every function here has its C namesake's contract, and that is what makes its body sound:
@@ -308,59 +308,21 @@ unsafe extern "C" fn mprotect(at: *mut Mailbox, length: usize, access: c_int) ->
 }
 
 /// Logs are exempt from the gate, and this library's own are written with [`FILES`] locked.
-fn before_sending(fd: c_int) {
+pub fn before_sending(fd: c_int) {
     const STANDARD_ERROR: c_int = 2;
     if fd > STANDARD_ERROR && IN_TRANSACTION.get() {
         with_files(Files::before_output);
     }
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn write(fd: c_int, bytes: *const c_void, length: usize) -> c_long {
-    before_sending(fd);
-    syscall(sys::WRITE, fd, bytes, length)
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn writev(fd: c_int, pieces: *const c_void, count: c_int) -> c_long {
-    before_sending(fd);
-    syscall(sys::WRITEV, fd, pieces, c_long::from(count))
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn sendmsg(fd: c_int, message: *const c_void, flags: c_int) -> c_long {
-    before_sending(fd);
-    syscall(sys::SENDMSG, fd, message, flags)
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn send(fd: c_int, bytes: *const c_void, length: usize, flags: c_int) -> c_long {
-    sendto(fd, bytes, length, flags, std::ptr::null(), 0)
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn sendto(
-    fd: c_int,
-    bytes: *const c_void,
-    length: usize,
-    flags: c_int,
-    address: *const c_void,
-    address_length: c_uint,
-) -> c_long {
-    before_sending(fd);
-    syscall(sys::SENDTO, fd, bytes, length, flags, address, address_length)
-}
-
 /// When the event loop polls, no call on an object's files is half done.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn epoll_wait(fd: c_int, events: *mut c_void, capacity: c_int, timeout_ms: c_int) -> c_int {
+pub fn before_polling(may_sleep: bool) {
     if let Some(polls) = POLLS.get() {
         polls.fetch_add(1, Relaxed);
     }
     if UNSETTLED.get() {
-        UNSETTLED.set(!with_files(|files| files.settle(timeout_ms != 0)));
+        UNSETTLED.set(!with_files(|files| files.settle(may_sleep)));
     }
-    syscall(sys::EPOLL_PWAIT, fd, events, capacity, timeout_ms, 0_usize, 0_usize) as c_int
 }
 
 /// workerd calls this at start if any library has it, and this one's libgcc does. The first stack

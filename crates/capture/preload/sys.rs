@@ -5,6 +5,7 @@ use std::{
     fmt::Display,
 };
 
+pub use crate::sockets::call::WRITE;
 use crate::wire::FILES_FAILED;
 
 unsafe extern "C" {
@@ -16,16 +17,12 @@ unsafe extern "C" {
 
 #[cfg(target_arch = "x86_64")]
 mod arch {
-    pub const WRITE: i64 = 1;
     pub const CLOSE: i64 = 3;
     pub const FSTAT: i64 = 5;
     pub const MMAP: i64 = 9;
     pub const MPROTECT: i64 = 10;
     pub const PREAD: i64 = 17;
     pub const PWRITE: i64 = 18;
-    pub const WRITEV: i64 = 20;
-    pub const SENDTO: i64 = 44;
-    pub const SENDMSG: i64 = 46;
     pub const FCNTL: i64 = 72;
     pub const FTRUNCATE: i64 = 77;
     pub const FCHOWN: i64 = 93;
@@ -34,7 +31,6 @@ mod arch {
     pub const FSTATAT: i64 = 262;
     pub const UNLINKAT: i64 = 263;
     pub const FACCESSAT: i64 = 269;
-    pub const EPOLL_PWAIT: i64 = 281;
     pub const O_DIRECTORY: i32 = 0o200000;
     pub const O_NOFOLLOW: i32 = 0o400000;
 
@@ -53,7 +49,6 @@ mod arch {
 
 #[cfg(target_arch = "aarch64")]
 mod arch {
-    pub const EPOLL_PWAIT: i64 = 22;
     pub const FCNTL: i64 = 25;
     pub const UNLINKAT: i64 = 35;
     pub const FTRUNCATE: i64 = 46;
@@ -61,15 +56,11 @@ mod arch {
     pub const FCHOWN: i64 = 55;
     pub const OPENAT: i64 = 56;
     pub const CLOSE: i64 = 57;
-    pub const WRITE: i64 = 64;
-    pub const WRITEV: i64 = 66;
     pub const PREAD: i64 = 67;
     pub const PWRITE: i64 = 68;
     pub const FSTATAT: i64 = 79;
     pub const FSTAT: i64 = 80;
     pub const FUTEX: i64 = 98;
-    pub const SENDTO: i64 = 206;
-    pub const SENDMSG: i64 = 211;
     pub const MMAP: i64 = 222;
     pub const MPROTECT: i64 = 226;
     pub const O_DIRECTORY: i32 = 0o40000;
