@@ -27,12 +27,15 @@ const anyWorkKeeps = flags?.durable_object_io_tasks_prevent_eviction;
 
 /** @typedef {Set<{ began: number }>} Pending */
 
+class SealedSet extends Set {}
+sealed(SealedSet.prototype);
+
 /** That of one instance. */
 class Work {
   /** What it has given to `waitUntil`, and its unanswered outbound requests, oldest first. */
-  promised = sealed(/** @type {Pending} */ (new Set()));
+  promised = /** @type {Pending} */ (new SealedSet());
   /** While it is in a block, it can't answer a look. workerd ends one within `PROMISED_FOR_MS`. */
-  blocks = sealed(/** @type {Pending} */ (new Set()));
+  blocks = /** @type {Pending} */ (new SealedSet());
   wentOut = 0;
   /** @type {((value?: unknown) => void) | undefined} Missing from a look until its next request. */
   poke;
