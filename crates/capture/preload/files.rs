@@ -14,7 +14,7 @@ use std::{
 use crate::{
     arrivals::Arrivals,
     database::Database,
-    mailbox::Message,
+    mailbox::{Message, Notices},
     name::{ALARM_LIST, FileName, Place, Role},
     pages::Disk,
     parents::Parents,
@@ -257,10 +257,11 @@ impl Files {
     }
 
     /// Returns the reply.
-    pub fn hear(&mut self, message: Message) -> u32 {
+    pub fn hear(&mut self, message: Message, notices: &mut Notices) -> u32 {
         let transactions = &mut self.transactions;
         match (message, Context::running()) {
             (Message::Entrypoint, _) => transactions.listeners.add_entrypoints(),
+            (Message::AnyNotices, _) => return self.ring.take_notices(notices),
             (Message::Received, _) => self.ring.count_message(),
             (Message::Chunk, Some(context)) => transactions.told(context),
             (Message::HiddenSource, Some(context)) => {

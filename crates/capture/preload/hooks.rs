@@ -302,7 +302,8 @@ unsafe extern "C" fn mprotect(at: *mut Mailbox, length: usize, access: c_int) ->
         && POLLS.get().is_some()
         && let Some(message) = (*at).message()
     {
-        (*at).answer(with_files(|files| files.hear(message)));
+        let reply = with_files(|files| files.hear(message, &mut (*at).notices));
+        (*at).answer(reply);
     }
     outcome
 }

@@ -3,6 +3,8 @@
 //! JavaScript can make no call of its own. But V8 calls `mprotect` on a resizable buffer each time that it grows,
 //! so the glue leaves a message at the start of one, and grows it by a byte.
 
+use crate::wire::NOTICE_BYTES;
+
 /// A whole number of pages on any machine.
 pub const MAILBOX_BYTES: usize = 64 << 10;
 const LABEL: [u8; 16] = *b"leasehold's mail";
@@ -22,6 +24,8 @@ pub enum Message {
     AbortingFacets,
     /// It is being given a WebSocket's message.
     Received,
+    /// Asks for what the node has posted since it last asked, and how many bytes that is.
+    AnyNotices,
 }
 
 #[repr(C)]
@@ -30,6 +34,14 @@ pub struct Mailbox {
     /// It is cleared to show that it was heard.
     message: u32,
     reply: u32,
+    pub notices: Notices,
+}
+
+#[repr(C)]
+pub struct Notices {
+    /// How many bytes were handed over before these.
+    pub position: u32,
+    pub bytes: [u8; NOTICE_BYTES as usize],
 }
 
 impl Mailbox {
@@ -46,6 +58,7 @@ impl Mailbox {
             5 => Some(Message::Resetting),
             6 => Some(Message::AbortingFacets),
             7 => Some(Message::Received),
+            8 => Some(Message::AnyNotices),
             _ => None,
         }
     }

@@ -4,13 +4,14 @@ use std::{
     ptr,
     sync::atomic::{
         AtomicU32,
-        Ordering::{Acquire, Release, SeqCst},
+        Ordering::{Acquire, Relaxed, Release, SeqCst},
         fence,
     },
 };
 
 use crate::{
     Page,
+    mailbox::Notices,
     name::FileName,
     sys::{self, syscall},
     wire::{CAPACITY, DOORBELL_FD, Header, MAPPED, MEMORY_FD, PAGE, RECORD_HEAD, Tag},
@@ -58,6 +59,19 @@ impl Ring {
 
     pub fn count_message(&self) {
         self.header.messages.fetch_add(1, Release);
+    }
+
+    /// Returns how many bytes there were.
+    pub fn take_notices(&self, into: &mut Notices) -> u32 {
+        // Pairs with the node, which posts and then looks for instances that it may have missed.
+        fence(SeqCst);
+        let (noticed, posted) = (self.header.noticed.load(Relaxed), self.header.posted.load(Acquire));
+        let length = posted.wrapping_sub(noticed);
+        let unread = self.header.notices_from(noticed).take(length as usize);
+        unread.zip(&mut into.bytes).for_each(|(byte, to)| *to = byte.load(Relaxed));
+        into.position = noticed;
+        self.header.noticed.store(posted, Release);
+        length
     }
 
     /// Whether the tenant's share of the disk has room for so much more.

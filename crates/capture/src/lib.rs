@@ -14,7 +14,7 @@ mod symbols;
 mod wire;
 
 pub use record::{Edit, Event, FileId, Page, Record};
-pub use ring::{Answer, Answerer, Doorbell, Malformed, Ring};
+pub use ring::{Answer, Answerer, Doorbell, Malformed, Noticeboard, Ring};
 pub use symbols::locate_functions;
 pub use wire::{FILES_FAILED, LOST_TURN, ON_DEMAND_BYTES};
 

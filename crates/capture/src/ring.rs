@@ -10,7 +10,10 @@ use std::{
     ptr::{self, NonNull},
     sync::{
         Arc,
-        atomic::Ordering::{Acquire, SeqCst},
+        atomic::{
+            Ordering::{Acquire, Relaxed, SeqCst},
+            fence,
+        },
     },
 };
 
@@ -24,7 +27,7 @@ use tokio::io::{Interest, unix::AsyncFd};
 
 use crate::{
     record::{Head, Page, Record},
-    wire::{CAPACITY, Header, MAPPED, PAGE, RECORD_HEAD, UNREADABLE, WHOLE_FILE},
+    wire::{CAPACITY, Header, MAPPED, NOTICE_BYTES, PAGE, RECORD_HEAD, UNREADABLE, WHOLE_FILE},
 };
 
 /// The process wrote something that the library never would.
@@ -112,6 +115,26 @@ impl Answerer {
     }
 }
 
+/// Leaves bytes for the glue, which wakes nobody. Its user must post one thing at a time.
+pub struct Noticeboard(Arc<Mapping>);
+
+impl Noticeboard {
+    /// Says whether there was room. If so, a record that the next drain doesn't find is published
+    /// late enough for the glue's next look to find these bytes.
+    pub fn post(&self, bytes: &[u8]) -> bool {
+        let header = self.0.header();
+        let posted = header.posted.load(Relaxed);
+        let unread = posted.wrapping_sub(header.noticed.load(Acquire));
+        if unread as usize + bytes.len() > NOTICE_BYTES as usize {
+            return false;
+        }
+        header.notices_from(posted).zip(bytes).for_each(|(to, byte)| to.store(*byte, Relaxed));
+        header.posted.store(posted.wrapping_add(bytes.len() as u32), SeqCst);
+        fence(SeqCst);
+        true
+    }
+}
+
 impl Ring {
     /// Makes a ring, its doorbell, and the two descriptors for the process.
     pub fn new() -> io::Result<(Self, Doorbell, [OwnedFd; 2])> {
@@ -148,6 +171,10 @@ impl Ring {
     /// How many commits those limits have refused.
     pub fn refusals(&self) -> u32 {
         self.mapping.header().refusals.load(SeqCst)
+    }
+
+    pub fn noticeboard(&self) -> Noticeboard {
+        Noticeboard(self.mapping.clone())
     }
 
     pub fn answerer(&self) -> Answerer {
@@ -246,6 +273,18 @@ mod tests {
             prop_assert!(ring.consumed <= published);
             prop_assert_eq!(drained.is_ok(), ring.consumed == published);
         }
+    }
+
+    #[tokio::test]
+    async fn a_notice_is_posted_whole_and_never_over_one_that_is_unread() {
+        let board = Ring::new().unwrap().0.noticeboard();
+        let (header, start) = (board.0.header(), u32::MAX - 100);
+        [&header.posted, &header.noticed].into_iter().for_each(|it| it.store(start, SeqCst));
+        assert!(board.post(&[1; 2000]) && !board.post(&[2; 49]) && board.post(&[3; 48]));
+        let unread = Vec::from_iter(header.notices_from(start).map(|it| it.load(SeqCst)));
+        assert_eq!(unread, [&[1; 2000][..], &[3; 48]].concat());
+        header.noticed.store(header.posted.load(SeqCst), SeqCst);
+        assert!(board.post(&[4; 2048]));
     }
 
     #[tokio::test]

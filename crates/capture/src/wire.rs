@@ -13,11 +13,13 @@
 //! | 48 | 8 | Value, by tag |
 //! | 56 | 0, 4,096 or 8,192 | Pages, by tag |
 
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
 pub const PAGE: usize = 4096;
 pub const CAPACITY: usize = 2 << 20;
 pub const MAPPED: usize = PAGE + CAPACITY;
+/// About a dozen orders. It divides 2^32, so positions may wrap.
+pub const NOTICE_BYTES: u32 = 2048;
 pub const RECORD_HEAD: usize = 56;
 pub const FACET_INDEX: u32 = u32::MAX;
 pub const NO_ALARM: u64 = u64::MAX;
@@ -76,6 +78,21 @@ pub struct Header {
     pub refusals: AtomicU32,
     /// The bytes that commits may yet add to files. The node sets it, and the library takes from it.
     pub room: AtomicU64,
+    /// Bytes that the node has ever put in `notices`.
+    pub posted: AtomicU32,
+    /// How many of those the library has given to the glue.
+    pub noticed: AtomicU32,
+    /// A ring of its own, which leads the other way.
+    notices: [AtomicU8; NOTICE_BYTES as usize],
+}
+
+const _: () = assert!(size_of::<Header>() <= PAGE);
+
+impl Header {
+    pub fn notices_from(&self, position: u32) -> impl Iterator<Item = &AtomicU8> {
+        let (wrapped, first) = self.notices.split_at((position % NOTICE_BYTES) as usize);
+        first.iter().chain(wrapped)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

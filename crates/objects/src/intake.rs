@@ -14,7 +14,7 @@ use std::{
     time::Instant,
 };
 
-use leasehold_capture::{Edit, Event, FileId, Malformed, Record, Ring};
+use leasehold_capture::{Edit, Event, FileId, Malformed, Noticeboard, Record, Ring};
 use leasehold_model::{NamespaceId, ObjectId, ObjectKey};
 use leasehold_storage::{Change, CommitError, JointGate, OpenObject, Sighting};
 use tokio::sync::watch;
@@ -173,6 +173,11 @@ impl Intake {
 
     pub fn is_attached(&self) -> bool {
         self.ring.as_ref().is_some_and(Ring::is_attached)
+    }
+
+    /// Nothing while the process has no instance. That is all that shows of an isolate which has been replaced.
+    pub fn noticeboard(&self) -> Option<Noticeboard> {
+        self.ring.as_ref().filter(|_| self.instances() > 0).map(Ring::noticeboard)
     }
 
     /// See [`Ring::limit_growth`]. Says whether the last limit refused any commit.

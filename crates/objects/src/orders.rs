@@ -2,6 +2,9 @@
 //!
 //! The glue runs an object's code only while it has that object's grant. Anything that wakes an
 //! object without one, such as a stale alarm timer or a closing socket, meets an inert instance.
+//!
+//! A request wakes the process, which costs as much as a call. So a grant or revocation may be *posted* in shared memory
+//! instead, where the glue looks before it makes an instance or obeys a request. journal/posting-grants.md says why that is safe.
 
 use std::{
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -9,6 +12,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::pending};
+use leasehold_capture::Noticeboard;
 use leasehold_runtime::{Answer, Order, Process, RunError};
 use parking_lot::Mutex;
 use tokio::{
@@ -30,14 +34,28 @@ const MAX_INSTANCE_ORDERS: usize = 64;
 type Outcome = Result<(), String>;
 
 pub struct Orders {
-    /// At most a few for each grant.
-    queue: Mutex<Vec<(Order, oneshot::Sender<Outcome>)>>,
+    queue: Mutex<Queue>,
     queued: Notify,
     pub aborts: Semaphore,
     /// Whether a check has failed, which means that the code ran out of memory.
     pub lost_grants: AtomicBool,
     watchers: AtomicUsize,
     answers: Mutex<Answers>,
+}
+
+struct Queue {
+    /// At most a few for each grant.
+    unsent: Vec<(Order, oneshot::Sender<Outcome>)>,
+    /// How many have been sent and not answered.
+    unanswered: usize,
+    /// The process's CPU time when it was last asked a check that it passed.
+    cpu_when_checked: Duration,
+}
+
+impl Queue {
+    fn has_computed(&self, process: &Process) -> bool {
+        process.cpu_time().saturating_sub(self.cpu_when_checked) >= CHECK_AFTER_CPU
+    }
 }
 
 /// How many requests the process has answered.
@@ -49,9 +67,9 @@ pub struct Answers {
 
 impl Default for Orders {
     fn default() -> Self {
-        let queue = Mutex::new(vec![(Order::Begin, oneshot::channel().0)]);
+        let unsent = vec![(Order::Begin, oneshot::channel().0)];
         Self {
-            queue,
+            queue: Mutex::new(Queue { unsent, unanswered: 0, cpu_when_checked: Duration::ZERO }),
             queued: Notify::new(),
             aborts: Semaphore::new(MAX_INSTANCE_ORDERS),
             lost_grants: AtomicBool::new(false),
@@ -80,7 +98,7 @@ impl Orders {
     /// The same, with the glue's words for a failure.
     pub fn ask(&self, order: Order) -> impl Future<Output = Outcome> + use<> {
         let (done, applied) = oneshot::channel();
-        self.queue.lock().push((order, done));
+        self.queue.lock().unsent.push((order, done));
         self.queued.notify_one();
         async {
             match applied.await {
@@ -88,6 +106,17 @@ impl Orders {
                 Err(_) => pending().await,
             }
         }
+    }
+
+    /// Posts a grant or a revocation, which then counts as applied, and says whether it could. It can't pass an earlier
+    /// order, and a process that is due for a check must be asked.
+    pub fn post(&self, order: &Order, process: &Process, board: &Noticeboard) -> bool {
+        let (notice, queue) = (format!("{},", order.encode()), self.queue.lock());
+        let is_posted = queue.unsent.len() + queue.unanswered == 0
+            && !queue.has_computed(process)
+            && board.post(notice.as_bytes());
+        metrics::counter!("leasehold_object_orders_posted_total").increment(is_posted.into());
+        is_posted
     }
 
     pub fn answers(&self) -> Answers {
@@ -107,13 +136,14 @@ impl Orders {
     /// Sends the queue in order, as many in one request as have gathered, with a check behind them. Returns
     /// on a failure, after which nobody knows which grants the process has.
     pub async fn send_grants(&self, process: &Process, has_run: impl Fn() -> bool) -> String {
-        let (mut answered, mut cpu_when_answered) = (Instant::now(), Duration::ZERO);
+        let mut answered = Instant::now();
         let mut next_look = answered + LOOK_EVERY;
         loop {
             let (mut orders, waiters): (Vec<_>, Vec<_>) = {
                 let mut queue = self.queue.lock();
-                let count = queue.len().min(MAX_BATCH);
-                queue.drain(..count).unzip()
+                let count = queue.unsent.len().min(MAX_BATCH);
+                queue.unanswered = count;
+                queue.unsent.drain(..count).unzip()
             };
             let is_time = next_look <= Instant::now();
             if is_time {
@@ -121,7 +151,7 @@ impl Orders {
             }
             let is_in_doubt = || {
                 self.watchers.load(Relaxed) > 0
-                    || process.cpu_time().saturating_sub(cpu_when_answered) >= CHECK_AFTER_CPU
+                    || self.queue.lock().has_computed(process)
                     || answered.elapsed() >= CHECK_AFTER && has_run()
             };
             if orders.is_empty() && !(is_time && is_in_doubt()) {
@@ -129,7 +159,7 @@ impl Orders {
                 continue;
             }
             orders.push(Order::Check);
-            cpu_when_answered = process.cpu_time();
+            let cpu_when_asked = process.cpu_time();
             let mut answer = match apply(process, &orders).await {
                 Ok(answer) => answer,
                 // A check that gets no answer proves nothing.
@@ -141,6 +171,10 @@ impl Orders {
                 return failure;
             }
             answered = Instant::now();
+            {
+                let mut queue = self.queue.lock();
+                (queue.unanswered, queue.cpu_when_checked) = (0, cpu_when_asked);
+            }
             self.count_answer(is_time);
             for (waiter, outcome) in waiters.into_iter().zip(answer) {
                 _ = waiter.send(outcome);

@@ -107,7 +107,12 @@ unsafe extern "C" fn epoll_ctl(poll: c_int, change: c_int, fd: c_int, event: *co
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn epoll_wait(poll: c_int, events: *mut Event, capacity: c_int, timeout_ms: c_int) -> c_int {
+unsafe extern "C" fn epoll_wait(
+    poll: c_int,
+    events: *mut Event,
+    capacity: c_int,
+    timeout_ms: c_int,
+) -> c_int {
     before_polling(timeout_ms != 0);
     let count = syscall(call::EPOLL_PWAIT, poll, events, capacity, timeout_ms, 0_usize, 0_usize);
     if count > 0 {

@@ -5,7 +5,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use futures::future::OptionFuture;
 use leasehold_model::ObjectKey;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{Process, Request, Response, RunError};
 
@@ -43,6 +43,39 @@ pub enum Order {
     ForgetSockets(ObjectKey, Vec<String>),
     /// Before a revocation: the abort is to let its sockets send what they have queued, and they will then be listed.
     KeepSockets(ObjectKey),
+}
+
+impl Order {
+    /// As the glue reads it.
+    pub fn encode(&self) -> Value {
+        let about_sockets = |verb, key: &ObjectKey, sockets: Value| json!({ "do": verb, "namespace": key.namespace, "id": key.id, "sockets": sockets });
+        let (verb, key, name) = match self {
+            Self::Begin => return json!({ "do": "begin" }),
+            Self::Check => return json!({ "do": "check" }),
+            Self::Grant { key, name } => ("grant", key, name.as_deref()),
+            Self::CountFailures { key: ObjectKey { namespace, id, .. }, alarm_ms, failures } => {
+                let failed = json!({ "time": alarm_ms, "count": failures });
+                return json!({ "do": "count", "namespace": namespace, "id": id, "failed": failed });
+            }
+            Self::Look(look) | Self::MayStay(look) => {
+                let verb = if matches!(self, Self::Look(_)) { "look" } else { "stay" };
+                let asked = json!({ "hasFacets": look.has_facets, "agoMs": look.ago.as_millis() });
+                let ObjectKey { namespace, id, .. } = look.key;
+                return json!({ "do": verb, "namespace": namespace, "id": id, "asked": asked });
+            }
+            Self::ExpectSockets(key, list) => return about_sockets("expect", key, json!(list)),
+            Self::ForgetSockets(key, ids) => return about_sockets("forget", key, json!(ids)),
+            Self::DismissSockets(key) => ("dismiss", key, None),
+            Self::KeepSockets(key) => ("keep", key, None),
+            Self::Confirm(key) => ("confirm", key, None),
+            Self::StopAlarms(key) => ("leaving", key, None),
+            Self::Disarm(key) => ("disarm", key, None),
+            Self::Revoke(key) => ("revoke", key, None),
+            Self::Wake(key) => ("wake", key, None),
+            Self::Abort(key) => ("abort", key, None),
+        };
+        json!({ "do": verb, "namespace": key.namespace, "id": key.id, "name": name })
+    }
 }
 
 /// An object's hibernatable WebSockets, in the order of their acceptance. `glue/calls/hibernation.js` reads the texts.
@@ -113,40 +146,11 @@ impl Process {
     /// Carries out orders. Grants and revocations take effect in
     /// the order given, and the rest run side by side. The answer is not gated.
     pub async fn order(&self, orders: &[Order]) -> Result<Answer, RunError> {
-        let about_sockets = |verb, key: &ObjectKey, sockets: serde_json::Value| json!({ "do": verb, "namespace": key.namespace, "id": key.id, "sockets": sockets });
-        let encode = |order: &Order| {
-            let (verb, key, name) = match order {
-                Order::Begin => return json!({ "do": "begin" }),
-                Order::Check => return json!({ "do": "check" }),
-                Order::Grant { key, name } => ("grant", key, name.as_deref()),
-                Order::CountFailures { key: ObjectKey { namespace, id, .. }, alarm_ms, failures } => {
-                    let failed = json!({ "time": alarm_ms, "count": failures });
-                    return json!({ "do": "count", "namespace": namespace, "id": id, "failed": failed });
-                }
-                Order::Look(look) | Order::MayStay(look) => {
-                    let verb = if matches!(order, Order::Look(_)) { "look" } else { "stay" };
-                    let asked = json!({ "hasFacets": look.has_facets, "agoMs": look.ago.as_millis() });
-                    let ObjectKey { namespace, id, .. } = look.key;
-                    return json!({ "do": verb, "namespace": namespace, "id": id, "asked": asked });
-                }
-                Order::ExpectSockets(key, list) => return about_sockets("expect", key, json!(list)),
-                Order::ForgetSockets(key, ids) => return about_sockets("forget", key, json!(ids)),
-                Order::DismissSockets(key) => ("dismiss", key, None),
-                Order::KeepSockets(key) => ("keep", key, None),
-                Order::Confirm(key) => ("confirm", key, None),
-                Order::StopAlarms(key) => ("leaving", key, None),
-                Order::Disarm(key) => ("disarm", key, None),
-                Order::Revoke(key) => ("revoke", key, None),
-                Order::Wake(key) => ("wake", key, None),
-                Order::Abort(key) => ("abort", key, None),
-            };
-            json!({ "do": verb, "namespace": key.namespace, "id": key.id, "name": name })
-        };
         if orders.iter().any(|order| matches!(order, Order::Look(_))) {
             let ended = self.life().end_answered_calls.lock().as_ref().map(|end| end());
             OptionFuture::from(ended).await;
         }
-        let body = orders.iter().map(encode).collect::<serde_json::Value>().to_string();
+        let body = orders.iter().map(Order::encode).collect::<Value>().to_string();
         let (errors, alarms_ended): (Vec<Option<String>>, u32) = self.call("/", body.into()).await?;
         self.life().alarms_ended.fetch_max(alarms_ended, Relaxed);
         if errors.len() != orders.len() {

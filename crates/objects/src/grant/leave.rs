@@ -22,7 +22,7 @@ use tokio::time::sleep_until;
 use super::{
     Phase, Size,
     kept::{Kept, Shelf, remove_files},
-    life::Stay,
+    life::{IDLE_CHECK, Stay},
 };
 use crate::{
     gate::probe,
@@ -165,7 +165,9 @@ impl Stay<'_> {
                 if self.guests.stop(self.may_finish_work()) {
                     drop(host.orders.change_grant(Order::KeepSockets(key)));
                 }
-                host.orders.change_grant(Order::Revoke(key)).await
+                let is_idle = self.grant.state.lock().is_idle_for(IDLE_CHECK);
+                is_idle && self.post(&Order::Revoke(key))
+                    || host.orders.change_grant(Order::Revoke(key)).await
             }
             Task::ListGuests => {
                 self.list_guests(Occasion::Leaving).await;

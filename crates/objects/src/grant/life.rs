@@ -272,7 +272,10 @@ impl<'a> Stay<'a> {
         }
         let named = AtomicBool::new(name.is_some());
         loop {
-            host.orders.change_grant(Order::Grant { key, name: name.as_deref().map(Into::into) }).await;
+            let grant = Order::Grant { key, name: name.as_deref().map(Into::into) };
+            if !self.post(&grant) {
+                host.orders.change_grant(grant).await;
+            }
             // ...or have been made just before the grant arrived. One that a timer made just after may have calls.
             if self.has_no_instance() || host.orders.change_grant(Order::Confirm(key)).await {
                 break;
@@ -309,6 +312,15 @@ impl<'a> Stay<'a> {
             // If this fails, the glue skips the handler, and workerd then clears the alarm.
             _ = process.order(&[Order::Disarm(key)]).await;
         }
+    }
+
+    /// Says whether it could. Only an object with no instance can do without the glue's answer.
+    pub fn post(&self, order: &Order) -> bool {
+        let host = self.host();
+        let board =
+            host.drained().ok().filter(|it| !it.is_running(self.key())).and_then(|it| it.noticeboard());
+        let process = host.started().filter(|process| process.is_alive() && !host.runner.is_killed());
+        board.zip(process).is_some_and(|(board, process)| host.orders.post(order, process, &board))
     }
 
     fn has_no_instance(&self) -> bool {

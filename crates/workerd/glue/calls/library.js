@@ -6,21 +6,40 @@ const MAILBOX_BYTES = 64 << 10;
 const LABEL = new TextEncoder().encode("leasehold's mail");
 
 export const [CHUNK, HIDDEN_SOURCE, ENTRYPOINT, WHICH_TRANSACTION, RESETTING, ABORTING_FACETS, RECEIVED] = [1, 2, 3, 4, 5, 6, 7];
+const ANY_NOTICES = 8;
 
+const Bytes = Uint8Array;
+const decode = TextDecoder.prototype.decode.bind(new TextDecoder());
 const resize = uncurry(ArrayBuffer.prototype.resize);
 const mailbox = new ArrayBuffer(MAILBOX_BYTES - 1, { maxByteLength: MAILBOX_BYTES });
 new Uint8Array(mailbox).set(LABEL);
-/** The message, and the reply. */
-const words = new Uint32Array(mailbox, LABEL.length, 2);
+/** The message, the reply, and the position of the notices that follow. */
+const words = new Uint32Array(mailbox, LABEL.length, 3);
+const NOTICES_AT = LABEL.length + words.byteLength;
+let noticed = 0;
+
+/** @param {number} message */
+function isHeard(message) {
+  words[0] = message;
+  resize(mailbox, MAILBOX_BYTES);
+  resize(mailbox, MAILBOX_BYTES - 1);
+  return words[0] === 0;
+}
 
 /**
  * The library listens once the process has started an object.
  * @param {number} message
  */
 export function say(message) {
-  words[0] = message;
-  resize(mailbox, MAILBOX_BYTES);
-  resize(mailbox, MAILBOX_BYTES - 1);
-  if (words[0] !== 0) throw new Error("The capture library did not answer.");
+  if (!isHeard(message)) throw new Error("The capture library did not answer.");
   return words[1];
+}
+
+/** What the node has posted since the last call. It gives null if user code has taken any, with a mailbox of its own. */
+export function takeNotices() {
+  // The node posts nothing until the library listens.
+  if (!isHeard(ANY_NOTICES)) return "";
+  if (words[2] !== noticed) return null;
+  noticed = (noticed + words[1]) >>> 0;
+  return words[1] ? decode(new Bytes(mailbox, NOTICES_AT, words[1])) : "";
 }
