@@ -293,19 +293,16 @@ unsafe extern "C" fn mmap64(
     mmap(at, length, access, flags, fd, offset)
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn mprotect(at: *mut Mailbox, length: usize, access: c_int) -> c_int {
-    const READ_AND_WRITE: c_int = 3;
-    let outcome = syscall(sys::MPROTECT, at, length, c_long::from(access)) as c_int;
+pub unsafe fn after_growing(at: usize, length: usize) {
+    let at = at as *mut Mailbox;
     // Whatever this memory is, it has just been made readable, by the thread that runs JavaScript.
-    if (outcome, length, access) == (0, MAILBOX_BYTES, READ_AND_WRITE)
+    if length == MAILBOX_BYTES
         && POLLS.get().is_some()
         && let Some(message) = (*at).message()
     {
         let reply = with_files(|files| files.hear(message, &mut (*at).notices));
         (*at).answer(reply);
     }
-    outcome
 }
 
 /// Logs are exempt from the gate, and this library's own are written with [`FILES`] locked.

@@ -20,7 +20,6 @@ mod arch {
     pub const CLOSE: i64 = 3;
     pub const FSTAT: i64 = 5;
     pub const MMAP: i64 = 9;
-    pub const MPROTECT: i64 = 10;
     pub const PREAD: i64 = 17;
     pub const PWRITE: i64 = 18;
     pub const FCNTL: i64 = 72;
@@ -62,7 +61,6 @@ mod arch {
     pub const FSTAT: i64 = 80;
     pub const FUTEX: i64 = 98;
     pub const MMAP: i64 = 222;
-    pub const MPROTECT: i64 = 226;
     pub const O_DIRECTORY: i32 = 0o40000;
     pub const O_NOFOLLOW: i32 = 0o100000;
 

@@ -10,13 +10,14 @@ use core::{
 };
 
 use crate::{
-    before_polling, before_sending,
+    before_polling, before_sending, heaps,
     wakes::{self, Event},
 };
 
 #[cfg(target_arch = "x86_64")]
 pub mod call {
     pub const WRITE: i64 = 1;
+    pub const MPROTECT: i64 = 10;
     pub const WRITEV: i64 = 20;
     pub const SENDTO: i64 = 44;
     pub const SENDMSG: i64 = 46;
@@ -32,6 +33,7 @@ pub mod call {
     pub const WRITEV: i64 = 66;
     pub const SENDTO: i64 = 206;
     pub const SENDMSG: i64 = 211;
+    pub const MPROTECT: i64 = 226;
 }
 
 unsafe extern "C" {
@@ -114,6 +116,9 @@ unsafe extern "C" fn epoll_wait(
     timeout_ms: c_int,
 ) -> c_int {
     before_polling(timeout_ms != 0);
+    if timeout_ms != 0 {
+        heaps::before_sleeping();
+    }
     let count = syscall(call::EPOLL_PWAIT, poll, events, capacity, timeout_ms, 0_usize, 0_usize);
     if count > 0 {
         slice::from_raw_parts_mut(events, count as usize).iter_mut().for_each(wakes::deliver);
