@@ -10,3 +10,4 @@ mod pool;
 mod sandbox;
 mod stubs;
 mod tail;
+mod wakes;

@@ -11,6 +11,7 @@ mod large;
 mod measure;
 mod moves;
 mod overload;
+mod posted;
 mod processes;
 mod residence;
 mod sizes;
