@@ -5,6 +5,7 @@ mod api;
 mod owner;
 mod service;
 mod transfers;
+mod waiting;
 
 use std::{
     collections::HashMap,
@@ -59,6 +60,7 @@ pub(crate) struct D1 {
     transfers: Arc<Mutex<Vec<Weak<NamespaceId>>>>,
     /// For each database that has queries here, the turn to run one.
     turns: Arc<Mutex<HashMap<NamespaceId, Weak<tokio::sync::Mutex<()>>>>>,
+    waiting: Arc<waiting::Waiting>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

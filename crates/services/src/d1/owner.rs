@@ -12,7 +12,7 @@ use leasehold_objects::{Caller, Refusal, Visit};
 use leasehold_runtime::RunError;
 use tokio::sync::OwnedMutexGuard;
 
-use super::{Answer, BOOKMARK, Call, D1, MESSAGE_BYTES, TRANSFER_TIME};
+use super::{Answer, BOOKMARK, Call, D1, MESSAGE_BYTES, TRANSFER_TIME, waiting::Read};
 use crate::{
     table::{Keep, Table},
     wire::{self, Incoming},
@@ -155,11 +155,26 @@ impl D1 {
             self.node.env.sleep(Duration::from_millis(50)).await;
         }
         // Queued in the process, a query would be timed for those before it, and be lost with any of them.
-        let turn = self.node.env.timeout(QUEUE_TIME, self.take_turn(visit, place)).await;
+        let process = visit.process().id();
+        let mut waiter = self.waiting.join(process, Read::of(&path, &body));
+        let turn = tokio::select! {
+            biased;
+            Ok(answer) = &mut waiter.answer => return Ok(answer),
+            turn = self.node.env.timeout(QUEUE_TIME, self.take_turn(visit, place)) => turn,
+        };
         let _turn = turn.unwrap_or(Err(Failure::Overloaded))?;
+        drop(waiter);
+        let run = async {
+            match Read::of(&path, &body).and_then(|read| self.waiting.gather(process, read)) {
+                Some((reads, followers)) => {
+                    self.run_query(visit, place, "/reads".into(), reads).await.map(|all| followers.share(all))
+                }
+                None => self.run_query(visit, place, path, body).await,
+            }
+        };
         tokio::select! {
             biased;
-            answer = self.run_query(visit, place, path, body) => return answer,
+            answer = run => return answer,
             () = visit.cut() => {}
             () = self.node.env.sleep(QUERY_TIME) => {}
         }

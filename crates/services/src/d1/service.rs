@@ -77,6 +77,7 @@ impl Service for D1 {
             unread: Shares::new(UNREAD_BYTES),
             transfers: Arc::default(),
             turns: Arc::default(),
+            waiting: Arc::default(),
         }
     }
 

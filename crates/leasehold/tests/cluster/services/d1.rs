@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use futures::future::join_all;
 use leasehold_testbed::{Cluster, Process, Script, client, eventually, reqwest::Method};
 use serde_json::json;
 use tokio::time::sleep;
@@ -33,6 +34,33 @@ async fn runaway_sql_costs_only_its_own_query() {
     });
     assert!(growth.await < 100);
     assert_eq!(shop.fleet.expiries(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_that_share_a_turn_get_their_own_rows_and_errors_and_see_earlier_writes() {
+    let shop = Shop::start(1).await;
+    shop.run(0, "sql", json!(["CREATE TABLE items (id INTEGER PRIMARY KEY, note)"])).await;
+    let app = shop.app(0);
+    let sql = async |text: String| attempt(&app, "sql", json!([text])).await;
+    let buyer = async |id: usize| {
+        for round in 0..5 {
+            // The same text is answered shortly, at length, and with an error.
+            let length = if (id + round).is_multiple_of(7) { 300_000 } else { id + round };
+            let is_broken = (id + round) % 5 == 4;
+            let note = if is_broken { "{".into() } else { format!("[{length}]") };
+            sql(format!("REPLACE INTO items VALUES ({id}, '{note}')")).await.unwrap();
+            let read = format!("SELECT id, char(10) || hex(zeroblob(note ->> 0)) FROM items WHERE id = {id}");
+            for answer in join_all((0..8).map(|_| sql(read.clone()))).await {
+                match answer {
+                    Ok(rows) => {
+                        assert!(!is_broken && rows == json!([[id, format!("\n{}", "00".repeat(length))]]))
+                    }
+                    Err(error) => assert!(is_broken && error.contains("malformed JSON"), "{error}"),
+                }
+            }
+        }
+    };
+    join_all((0..12).map(buyer)).await;
 }
 
 /// Keeps a process from ending once it is killed, as a busy machine can, until the result is dropped.

@@ -10,6 +10,7 @@ import { beginRewrite, removeRollbacks, rollbacksLeft, withAbort } from "./rollb
 import { rowsOf, split, withParameters, withoutRollback, withoutUnistr } from "./statements.js";
 
 /** @typedef {{ sql: string, params?: unknown[] | null }} Query */
+/** @typedef {{ path: string, query: string }} Read */
 /** @typedef {UnenforcedKeys | KeysCheckedLast} Keys */
 
 const BOOKMARK = "x-cf-d1-session-commit-token";
@@ -22,6 +23,11 @@ const NO_PARENT_TABLE = /^no such table: main\./;
 /** A dump clears that table even if the last table with AUTOINCREMENT has been dropped. */
 const NO_SEQUENCES = /^no such table: sqlite_sequence/;
 const SLOW_IMPORT_MS = 10_000;
+/** A `SELECT` that has read no more rows than this, and taken no longer, may follow another in its turn. */
+const [QUICK_ROWS, QUICK_MS] = [1000, 5];
+const [MOST_QUICK_READS, LONGEST_QUICK_READ] = [1000, 4096];
+/** Reads are added to a turn until it has taken this long, or while their answers fit in this many characters. */
+const [TURN_MS, TURN_CHARACTERS] = [10, 1 << 20];
 
 /** @type {{ name: string | null, error: unknown } | undefined} The last transaction that failed. It outlives a reset of the object. */
 let failure;
@@ -41,6 +47,13 @@ function statementsOf(queries, apart) {
   return work;
 }
 
+/** @param {string} answer */
+function encoded(answer) {
+  const bytes = new TextEncoder().encode(answer);
+  if (bytes.length > LONGEST_ANSWER) throw new Error(TOO_LONG);
+  return bytes;
+}
+
 export class Database {
   #ctx;
   #storage;
@@ -57,6 +70,8 @@ export class Database {
   #rollbacks;
   /** @type {Promise<unknown> | null} Set while an import, an export or a script needs the database to itself. */
   #reserved = null;
+  /** @type {Set<string>} The text of each `SELECT` that was quick when it last ran. */
+  #quickReads = new Set();
 
   /** @param {DurableObjectState} ctx */
   constructor(ctx) {
@@ -81,20 +96,44 @@ export class Database {
       if (pathname === "/import") return Response.json(await this.#reserve(this.#import(request, name)));
       if (pathname === "/outcome") return this.#outcome(name);
       if (pathname === "/export") return this.#export(/** @type {import("./dump.js").Options} */ (body));
+      if (pathname === "/reads") return this.#respond(this.#transaction(name, null, () => encoded(this.#readTogether(/** @type {Read[]} */ (body)))));
       const isScript = pathname === "/script";
       const work = statementsOf(/** @type {Query[]} */ ([body].flat()), isScript);
       const answer = (/** @type {Keys | null} */ keys) =>
-        this.#transaction(name, keys, () => {
-          const json = new TextEncoder().encode(JSON.stringify(this.#run(work, keys, searchParams.get("resultsFormat"))));
-          if (json.length > LONGEST_ANSWER) throw new Error(TOO_LONG);
-          return json;
-        });
+        this.#transaction(name, keys, () => encoded(JSON.stringify(this.#run(work, keys, searchParams.get("resultsFormat")))));
       const turnsKeysOff = isScript && work.some(({ texts }) => switched(texts[0]) === false);
-      const json = turnsKeysOff ? await this.#reserve(this.#withKeysOff(answer)) : answer(null);
-      return new Response(json, { headers: { [BOOKMARK]: this.#bookmark() } });
+      return this.#respond(turnsKeysOff ? await this.#reserve(this.#withKeysOff(answer)) : answer(null));
     } catch (error) {
       return Response.json({ success: false, error: error instanceof Error ? error.message : `${error}` }, { status: 400 });
     }
+  }
+
+  /** @param {Uint8Array} json */
+  #respond(json) {
+    return new Response(json, { headers: { [BOOKMARK]: this.#bookmark() } });
+  }
+
+  /**
+   * Gives a line for the first read, and for as many that follow as are quick and succeed. ../waiting.rs is the other end.
+   * @param {Read[]} reads
+   */
+  #readTogether(reads) {
+    const began = Date.now();
+    let lines = "";
+    for (const { path, query } of reads) {
+      try {
+        const work = statementsOf([JSON.parse(query)], false);
+        if (lines && !this.#quickReads.has(work[0].texts[0])) break;
+        const line = JSON.stringify(this.#run(work, null, path.split("?resultsFormat=")[1]));
+        if (lines && lines.length + line.length > TURN_CHARACTERS) break;
+        lines += lines ? `\n${line}` : line;
+      } catch (error) {
+        if (lines) break;
+        throw error;
+      }
+      if (Date.now() - began >= TURN_MS || lines.length > TURN_CHARACTERS / 2) break;
+    }
+    return lines;
   }
 
   /**
@@ -214,8 +253,20 @@ export class Database {
         format === "ROWS_AND_COLUMNS"
           ? { columns, rows }
           : rows.map((row) => Object.fromEntries(row.map((value, index) => [columns[index], value])));
-      return { success: true, results, meta: this.#meta(before, cursor) };
+      const meta = this.#meta(before, cursor);
+      this.#noteSpeed(texts[0], meta.rows_read <= QUICK_ROWS && meta.duration <= QUICK_MS);
+      return { success: true, results, meta };
     });
+  }
+
+  /**
+   * @param {string} text
+   * @param {boolean} wasQuick
+   */
+  #noteSpeed(text, wasQuick) {
+    if (this.#quickReads.size >= MOST_QUICK_READS) this.#quickReads.clear();
+    if (wasQuick && !this.#hasWritten && text.length <= LONGEST_QUICK_READ) this.#quickReads.add(text);
+    else this.#quickReads.delete(text);
   }
 
   #counters() {
