@@ -1,6 +1,6 @@
-//! A plain `fetch` on an object's stub, which its caller has packed into an RPC on the lasting connection.
+//! A plain `fetch` on a stub, which its caller has packed into an RPC on the lasting connection.
 //!
-//! The caller's node makes the real `fetch`, so the owner and the object can't tell it from any other. A short
+//! The caller's node makes the real `fetch`, so the callee can't tell it from any other. A short
 //! response that is all there goes back as the RPC's result. For anything else the result is a ticket, with which the
 //! caller takes the `fetch` over: see [`crate::collecting`]. `glue/calls/packing.js` is the other end.
 //!

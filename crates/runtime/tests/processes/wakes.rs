@@ -7,13 +7,17 @@ use crate::bench::{Bench, text};
 const ROOM: u32 = 4;
 const LARGE: usize = 20 << 20;
 
-/// Waits until some socket of the process is watched for room, or until none is.
+/// Waits until some connection of the process is watched for room, or until none is.
 async fn until_room_is_awaited(pid: u32, is_awaited: bool) {
     let read = |entry: fs::DirEntry| fs::read_to_string(entry.path()).unwrap_or_default();
     let kinds = |line: &str| u32::from_str_radix(line.split_whitespace().nth(3).unwrap(), 16).unwrap();
+    // They never have room, and so stay watched.
+    let listeners =
+        fs::read_to_string(format!("/proc/{pid}/net/unix")).unwrap().matches(" 00010000 ").count();
     for _ in 0..3000 {
         let all = String::from_iter(fs::read_dir(format!("/proc/{pid}/fdinfo")).unwrap().flatten().map(read));
-        if all.lines().any(|line| line.starts_with("tfd:") && kinds(line) & ROOM != 0) == is_awaited {
+        let watched = all.lines().filter(|line| line.starts_with("tfd:") && kinds(line) & ROOM != 0);
+        if (watched.count() > listeners) == is_awaited {
             return;
         }
         tokio::time::sleep(Duration::from_millis(10)).await;

@@ -1,9 +1,11 @@
-// Sends a plain `fetch` on an object's stub as an RPC, which needs no connection of its own. The node makes the real
+// Sends a plain `fetch` on a stub as an RPC, which needs no connection of its own. The node makes the real
 // `fetch` from it. crates/calls/src/packed.rs is the other end.
 
 import { addressOf, canUseGateway, send } from "leasehold:lanes";
 import { apply, defineProperty, getPrototypeOf, ownKeys, sealed } from "leasehold:primordials";
 import { gateway, keepingUrl } from "leasehold:ways";
+
+/** @typedef {{ request: Request, bytes: ArrayBufferLike }} Packed */
 
 const MOST_BODY_CHARACTERS = 65_536;
 /** In the order of Cap'n Proto's `HttpMethod`. */
@@ -67,7 +69,7 @@ function isPlainInit(init) {
 
 /**
  * @param {any[]} args Those of a `fetch` that can't be an upgrade.
- * @returns {{ request: Request, bytes: ArrayBufferLike } | undefined} Nothing unless the request is plain.
+ * @returns {Packed | undefined} Nothing unless the request is plain.
  */
 export function pack([input, init]) {
   try {
@@ -114,23 +116,43 @@ function asFetched(response, url) {
 
 /**
  * @param {import("leasehold:lanes").Route} route
- * @param {{ request: Request, bytes: ArrayBufferLike }} packed
+ * @param {Packed} packed
  * @param {Function} nativeFetch
  * @param {boolean} hasBody
  * @returns {Promise<Response>}
  */
 export function sendPacked(route, { request, bytes }, nativeFetch, hasBody) {
   const call = (/** @type {any} */ methods) => methods.request(bytes);
-  return send(route, call, "packed", (address) => call(gateway(`packed ${address}`)), hasBody).then((/** @type {ArrayBuffer} */ result) => {
-    const answer = new Uint8Array(result);
-    const bodyStart = answer.indexOf(NEWLINE) + 1;
-    const head = parseHead(headDecoder.decode(answer.subarray(0, bodyStart)));
-    if (typeof head === "string") {
-      if (resting.size >= MOST_RESTING) resting.clear();
-      resting.set(startOf(request.url), REST);
-      return keepingUrl(request)(`collect ${head} ${addressOf(route.target)}`, (stub) => apply(nativeFetch, stub, [request]), route);
-    }
-    const hasContent = request.method !== "HEAD" && head.status !== 204 && head.status !== 205 && head.status !== 304;
-    return asFetched(new NativeResponse(hasContent ? answer.subarray(bodyStart) : null, head), request.url);
-  });
+  const collect = (/** @type {string} */ kind) => keepingUrl(request)(kind + addressOf(route.target), (stub) => apply(nativeFetch, stub, [request]), route);
+  const sent = send(route, call, "packed", (address) => call(gateway(`packed ${address}`)), hasBody);
+  return sent.then((/** @type {ArrayBuffer} */ result) => unpack(result, request, collect));
+}
+
+/**
+ * @param {(kind: string) => string} addressFor
+ * @param {Packed} packed
+ * @param {Function} nativeFetch
+ * @returns {Promise<Response>}
+ */
+export function sendPackedToService(addressFor, { request, bytes }, nativeFetch) {
+  const collect = (/** @type {string} */ kind) => keepingUrl(request)(addressFor(kind), (stub) => apply(nativeFetch, stub, [request]));
+  return gateway(addressFor("packed ")).request(bytes).then((/** @type {ArrayBuffer} */ result) => unpack(result, request, collect));
+}
+
+/**
+ * @param {ArrayBuffer} result
+ * @param {Request} request
+ * @param {(kind: string) => Promise<Response>} collect
+ */
+function unpack(result, request, collect) {
+  const answer = new Uint8Array(result);
+  const bodyStart = answer.indexOf(NEWLINE) + 1;
+  const head = parseHead(headDecoder.decode(answer.subarray(0, bodyStart)));
+  if (typeof head === "string") {
+    if (resting.size >= MOST_RESTING) resting.clear();
+    resting.set(startOf(request.url), REST);
+    return collect(`collect ${head} `);
+  }
+  const hasContent = request.method !== "HEAD" && head.status !== 204 && head.status !== 205 && head.status !== 304;
+  return asFetched(new NativeResponse(hasContent ? answer.subarray(bodyStart) : null, head), request.url);
 }

@@ -79,13 +79,14 @@ async fn a_script_may_declare_a_function_named_map() {
     }
 }
 
-/// A script can't ask which request is running, and so can't find that request's connection.
+/// A script can't ask which request is running, and so can't find that request's connection. Only a `fetch` that
+/// is not plain needs one, hence the option.
 #[tokio::test]
 async fn a_scripts_requests_that_overlap_keep_to_one_connection_each() {
     let cluster = Cluster::start(1).await;
     cluster.deploy(Script::new("echo", ECHO)).await;
     let code = "async function answer(event) {
-            for (let i = 0; i < 100; i++) await (await ECHO.fetch('http://echo/')).text();
+            for (let i = 0; i < 100; i++) await (await ECHO.fetch('http://echo/', { signal: null })).text();
             event.waitUntil(scheduler.wait(30_000));
             return new Response();
         }

@@ -150,7 +150,8 @@ const cases = {
 
   /** Each request takes turns with the others, and then stays until it is released. */
   async overlap(desk, _, env) {
-    for (let i = 0; i < 100; i++) await (await env.INNER.fetch("http://inner/")).text();
+    // With this option a `fetch` is not plain, and so needs a connection.
+    for (let i = 0; i < 100; i++) await (await env.INNER.fetch("http://inner/", { signal: null })).text();
     return desk("overlap").wait();
   },
 

@@ -18,6 +18,22 @@ export default suite({
     return [response.status, await response.json()];
   },
   serviceFetchThatThrows: ({ env }) => outcome(() => env.CALLEE.fetch("https://callee.example/throw")),
+  // A plain `fetch` travels as an RPC once its process has opened the lasting connection, which may take a second try.
+  plainServiceFetches: async ({ env }) => {
+    const seen = [];
+    for (const pause of [1100, 200, 0]) {
+      seen.push(await (await env.SEATS.fetch("https://seats.example/")).json());
+      await scheduler.wait(pause);
+    }
+    for (const path of ["a//b?c", "throw", "moved", "empty", "stream"]) {
+      const ask = async () => {
+        const response = await env.CALLEE.fetch(`https://callee.example/${path}`, { method: "PUT", headers: { a: "b" }, body: "c", cf: { d: 1 } });
+        return [response.status, response.url, response.redirected, response.headers.get("a"), await response.text()];
+      };
+      seen.push(await outcome(ask));
+    }
+    return seen;
+  },
   serviceSocket: async ({ env }) => {
     const { webSocket } = await env.CALLEE.fetch("https://callee.example/", { headers: { upgrade: "websocket" } });
     webSocket.accept();

@@ -84,6 +84,9 @@ export class Seats extends WorkerEntrypoint {
 export default {
   async fetch(request) {
     if (request.url.endsWith("/throw")) throw new TypeError("in the service");
+    if (request.url.endsWith("/moved")) return Response.redirect("https://callee.example/here", 307);
+    if (request.url.endsWith("/empty")) return new Response(null, { status: 204, headers: request.headers });
+    if (request.url.endsWith("/stream")) return new Response(request.body.pipeThrough(new TransformStream()));
     if (request.headers.get("upgrade")) {
       const [client, server] = Object.values(new WebSocketPair());
       server.accept();
