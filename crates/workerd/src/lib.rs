@@ -3,6 +3,7 @@
 //! The JavaScript in `glue/` goes into that configuration, around the tenant's code.
 
 pub mod config;
+pub mod kernel;
 pub mod program;
 mod tools;
 
