@@ -1,6 +1,6 @@
 //! A process hears of room in a socket only when it waits for some.
 
-use std::{fs, time::Duration};
+use std::{collections::BTreeSet, fs, time::Duration};
 
 use crate::bench::{Bench, text};
 
@@ -17,7 +17,7 @@ async fn until_room_is_awaited(pid: u32, is_awaited: bool) {
     for _ in 0..3000 {
         let all = String::from_iter(fs::read_dir(format!("/proc/{pid}/fdinfo")).unwrap().flatten().map(read));
         let watched = all.lines().filter(|line| line.starts_with("tfd:") && kinds(line) & ROOM != 0);
-        if (watched.count() > listeners) == is_awaited {
+        if (BTreeSet::from_iter(watched).len() > listeners) == is_awaited {
             return;
         }
         tokio::time::sleep(Duration::from_millis(10)).await;
