@@ -58,14 +58,16 @@ impl Source {
         };
         let visit = async |portion: Portion| {
             let mut questions = Vec::new();
-            for (shard, keys) in portion.keys_by_shard() {
+            for (shard, keys) in portion.keys_by_shard().await? {
                 // An old schedule would repeat runs that have ended. An empty one starts from the function's settings.
                 let keys = Vec::from_iter(keys.into_iter().filter(|key| key.kind != Kind::CRON));
                 questions.extend(keys.chunks(KEYS_AT_ONCE).map(|keys| (shard, keys.to_vec())));
             }
             let answers = stream::iter(questions).map(async |(shard, keys)| {
-                let mut hit = lost(shard, keys).await?;
-                hit.retain(|(key, remains)| portion.improves_on(shard, *key, *remains));
+                let mut hit = Vec::new();
+                for (key, remains) in lost(shard, keys).await? {
+                    hit.extend(portion.improves_on(shard, key, remains).await?.then_some((key, remains)));
+                }
                 Ok::<_, Fault>(hit)
             });
             let wanted = BTreeMap::from_iter(answers.buffer_unordered(QUESTIONS_AT_ONCE).try_concat().await?);

@@ -183,7 +183,8 @@ impl Source {
     pub async fn object_ids(&self, wanted: Wanted) -> anyhow::Result<BTreeSet<ObjectId>> {
         let ids = Mutex::new(BTreeSet::new());
         let visit = async |portion: Portion| -> Result<Problems, Fault> {
-            ids.lock().extend(portion.keys().iter().filter(|key| wanted.has(key)).map(|key| key.id));
+            let keys = portion.keys_by_shard().await?.into_values().flatten();
+            ids.lock().extend(keys.filter(|key| wanted.has(key)).map(|key| key.id));
             portion.rebuild(|_| false, |_| None, async |_, _| Ok(())).await
         };
         let findings = self.archive.read_confirmed(|shard| wanted.has_shard(shard), visit).await?;

@@ -25,6 +25,8 @@ pub struct Options {
 
 pub struct Taken {
     pub backup: Backup,
+    /// The backup whose checks it relied on, for the objects that have not changed since.
+    pub since: Option<u64>,
     /// How many older backups were deleted.
     pub pruned: usize,
 }
@@ -42,13 +44,20 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
     repository.admit(&Source::fingerprint_of(&source.control).await?).await?;
     let Run { number, earlier, salvaged: mut shareable } = repository.begin().await?;
     // Its damage may lie in its own files.
-    shareable.extend(earlier.filter(|it| it.problems.is_empty()).into_iter().flat_map(|it| it.files));
+    let earlier = earlier.filter(|it| it.problems.is_empty());
+    shareable.extend(earlier.iter().flat_map(|it| it.files.clone()));
     let sizes = repository.sizes().await?;
     shareable.retain(|key, file| !options.full && sizes.get(&file.key(key)) == Some(&file.size));
+    // A file that is copied again may have been damaged since it was checked.
+    let earlier = earlier.filter(|it| it.files.keys().all(|key| shareable.contains_key(key)));
+    let since = earlier.as_ref().map(|it| it.number);
     let backup_files = BackupFiles::to_fill(&repository, number, shareable, progress.clone());
     backup_files.put(SECRET_CHECK, secret_check).await?;
 
-    let walk = Walk::new(&source, options.secret.as_ref(), Some(&backup_files), progress);
+    let mut walk = Walk::new(&source, options.secret.as_ref(), Some(&backup_files), progress);
+    if let Some(earlier) = earlier {
+        walk.checked = Source::backup(&repository, earlier).archive.checked().await?;
+    }
     let note = async || {
         let files = backup_files.files.lock().clone();
         repository.note(number, files).await;
@@ -81,5 +90,5 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
             .with_context(|| format!("backup {number} is complete, but older ones could not be pruned"))?,
         None => 0,
     };
-    Ok(Taken { backup, pruned })
+    Ok(Taken { backup, since, pruned })
 }

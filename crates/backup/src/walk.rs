@@ -16,7 +16,7 @@ use leasehold_bucket::Store;
 use leasehold_model::{Kind, ObjectKey, ShardId, catalog::Catalog};
 use leasehold_peer::Secret;
 use leasehold_services::{Layout, StoredPartition};
-use leasehold_storage::{EstateId, Fault, Finding, ObjectInfo, Portion};
+use leasehold_storage::{Checked, EstateId, Fault, Finding, ObjectInfo, Portion};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -74,6 +74,8 @@ pub(crate) struct Walk<'a> {
     counts: Mutex<BTreeMap<ShardId, (u64, u64)>>,
     /// Where each shard's state is in the target.
     pub sources: Mutex<BTreeMap<ShardId, EstateId>>,
+    /// Objects that lie wholly in these packs are not rebuilt.
+    pub checked: Checked,
 }
 
 /// Checks everything. Without the secret, a cluster's code is only checked to be there.
@@ -94,6 +96,10 @@ pub async fn verify(
     Ok(problems)
 }
 
+fn is_known(kind: Kind) -> bool {
+    kind == Kind::Durable || Layout::of(kind).is_some()
+}
+
 /// The names of those who may have objects in these shards.
 fn tenants_in<'a>(catalog: &'a Catalog, shards: &[ShardId]) -> Vec<&'a str> {
     let groups = BTreeSet::from_iter(shards.iter().map(|shard| shard.group()));
@@ -109,7 +115,7 @@ impl<'a> Walk<'a> {
         target: Option<&'a Arc<BackupFiles>>,
         progress: &'a Progress,
     ) -> Self {
-        let (sound, counts, sources) = Default::default();
+        let (sound, counts, sources, checked) = Default::default();
         Self {
             source,
             secret,
@@ -119,6 +125,7 @@ impl<'a> Walk<'a> {
             sound,
             counts,
             sources,
+            checked,
         }
     }
 
@@ -170,6 +177,9 @@ impl<'a> Walk<'a> {
                     .lock()
                     .extend(estate.shards.iter().map(|(shard, _)| (*shard, estate.id.clone())));
             }
+            // Only a table's partitions say which bodies it needs.
+            let portion =
+                portion.passing_over(&self.checked, |kind| is_known(kind) && !Layout::is_table(kind));
             portion.shards().for_each(|shard| self.count(shard, |_| (0, 0)));
             let problems =
                 portion.rebuild(|_| true, stem, async |object, paths| self.object(object, paths).await);
@@ -194,7 +204,7 @@ impl<'a> Walk<'a> {
     /// `paths` has the database of a table's partition.
     async fn object(&self, object: ObjectInfo, paths: Vec<PathBuf>) -> Result<(), Fault> {
         let ObjectKey { kind, namespace, .. } = object.key;
-        if kind != Kind::Durable && Layout::of(kind).is_none() {
+        if !is_known(kind) {
             // It may have files, which would be left out.
             let why = format!("{} belongs to a service of a newer release; use that one", object.key);
             return Err(Fault::Unavailable(why));

@@ -69,27 +69,28 @@ pub async fn in_cluster(
 pub async fn on_node(
     State(console): State<Console>,
     Path((namespace, id)): Path<(NamespaceId, ObjectId)>,
-) -> Json<Option<Location>> {
+) -> Result<Json<Option<Location>>, ApiError> {
     let locate = || {
         let (shard, key) = console.place(namespace, id)?;
         let Owner::Local(storage) = console.member.owner(shard)? else { return None };
-        let epoch = storage.serving_epoch(shard)?;
-        let (saved, config) = (storage.describe(shard, key), console.member.config());
-        // The leader renames a node whose name is taken.
-        let own = console.member.nodes().into_iter().find(|node| node.address == config.address);
-        Some(Location {
-            id,
-            shard,
-            epoch,
-            node: own.map_or_else(|| config.name.clone(), |node| node.name.clone()),
-            region: config.region.clone(),
-            address: config.address.to_string(),
-            open: console.objects.is_open(&key),
-            stored: saved.is_some(),
-            name: saved.as_ref().and_then(|saved| saved.name.as_deref()).map(str::to_owned),
-            size_bytes: saved.as_ref().map_or(0, |saved| saved.size),
-            alarm_ms: saved.and_then(|saved| saved.alarm_ms),
-        })
+        Some((shard, key, storage.serving_epoch(shard)?, storage))
     };
-    Json(locate())
+    let Some((shard, key, epoch, storage)) = locate() else { return Ok(Json(None)) };
+    let saved = storage.describe(shard, key).await.map_err(ApiError::unavailable)?;
+    let config = console.member.config();
+    // The leader renames a node whose name is taken.
+    let own = console.member.nodes().into_iter().find(|node| node.address == config.address);
+    Ok(Json(Some(Location {
+        id,
+        shard,
+        epoch,
+        node: own.map_or_else(|| config.name.clone(), |node| node.name.clone()),
+        region: config.region.clone(),
+        address: config.address.to_string(),
+        open: console.objects.is_open(&key),
+        stored: saved.is_some(),
+        name: saved.as_ref().and_then(|saved| saved.name.as_deref()).map(str::to_owned),
+        size_bytes: saved.as_ref().map_or(0, |saved| saved.size),
+        alarm_ms: saved.and_then(|saved| saved.alarm_ms),
+    })))
 }

@@ -51,6 +51,7 @@ pub(super) async fn run(shared: Arc<Shared>, transport: Arc<dyn Transport>) {
         let view = views.borrow_and_update().clone();
         let (map, Some((node, storage))) = (&view.map, view.local.clone()) else { continue };
         let me = &map.nodes[&node];
+        storage.allow_format(map.format());
         if map.format() >= Format::V0_3 {
             let nodes = map.nodes.keys().copied().collect();
             storage.advise(transport.clone(), scribes_for(map, me, fewest_nodes), nodes);

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use crate::{
-    format::{Checkpoint, Framed, IndexBlock, Manifest, Patch, Segment, frame},
+    format::{AlarmBlock, Checkpoint, Framed, IndexBlock, Manifest, Patch, Segment, Sheet, frame},
     node::scribes::format::{Bundle, Delivery, Message, Released, SharedSlot},
 };
 
@@ -16,6 +16,10 @@ fn read<T: Framed + PartialEq + Debug>(input: &[u8]) -> Option<T> {
 
 pub fn formats(input: &[u8]) {
     read::<IndexBlock>(input);
+    read::<AlarmBlock>(input);
+    for summary in read::<Sheet>(input).into_iter().flat_map(|sheet| sheet.summaries) {
+        summary.find(&summary.last);
+    }
     read::<Manifest>(input);
     read::<Checkpoint>(input);
     read::<Segment>(input);

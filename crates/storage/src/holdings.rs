@@ -10,13 +10,14 @@ use std::{
     sync::Arc,
 };
 
+use futures::{StreamExt, stream};
 use leasehold_model::{Epoch, ShardId, flaw};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Fault,
     format::{Commit, Epochs, Fingerprint, Layer, Loss, Manifest, Place, Record, ShardSet},
-    packs::{Body, Chain, Link, Table, Walk},
+    packs::{Chain, Chains, Link, Places, Table, Trail, Walk},
 };
 
 /// A tail that takes no more commits and is being written as a pack.
@@ -27,15 +28,23 @@ pub struct Frozen {
 }
 
 impl Frozen {
-    pub fn chains(&self) -> impl Iterator<Item = (Place, Chain)> + Send + use<> {
+    pub fn is_empty(&self) -> bool {
+        self.table.places().next().is_none()
+    }
+
+    pub fn chains(&self) -> Chains<'static> {
         let table = self.table.clone();
-        Vec::from_iter(table.places().copied()).into_iter().map(move |place| {
+        let chains = stream::iter(Vec::from_iter(table.places().copied())).map(move |place| {
             let mut chain = Chain::default();
             chain.extend(table.links(&place));
-            (place, chain)
-        })
+            Ok((place, chain))
+        });
+        chains.boxed()
     }
 }
+
+/// The objects that a pack has lost, each with its place, if that is known, and the cause.
+pub type Lost = BTreeMap<(ShardId, Fingerprint), (Option<Place>, Arc<str>)>;
 
 /// What is left of an object that has lost writes, or may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,7 +115,7 @@ impl Holdings {
         // packs of their size lets compaction merge like with like.
         let (ours, mut at) = (&mut self.manifest.layers, 0);
         for layer in layers {
-            let size = |layer: &Layer| layer.pack.entries.len();
+            let size = |layer: &Layer| layer.pack.index.entries;
             at += ours[at..].iter().take_while(|other| size(other) > size(&layer)).count();
             ours.insert(at, layer);
             at += 1;
@@ -142,25 +151,21 @@ impl Holdings {
     }
 
     /// Puts what is left of a pack in its place, and bars the `lost` objects that need it. One checkpoint has both.
-    pub fn salvage(&mut self, layer: &Layer, left: Option<Layer>, lost: &BTreeMap<Place, Arc<str>>) {
-        let is_there =
-            |link: &Link| matches!(&link.body, Body::Stored(pack, _) if Arc::ptr_eq(pack, &layer.pack));
-        let needs_it = |place: &Place| {
-            self.manifest.epochs.contains_key(&place.0)
-                && self.chain(place).to_restore().map_or(true, |links| links.iter().any(is_there))
-        };
-        let bars =
-            Vec::from_iter(lost.iter().filter(|(place, _)| needs_it(place)).map(|((shard, key), cause)| {
-                Loss { shard: *shard, object: Some(Fingerprint::of(key)), cause: cause.clone() }
-            }));
+    pub fn salvage(&mut self, layer: &Layer, left: Option<Layer>, lost: &Lost) {
+        let needs_it = |place| self.trail(place).known().is_none_or(|chain| chain.needs(&layer.pack));
+        let mut bars = Vec::new();
+        for (&(shard, object), (place, cause)) in lost {
+            if self.manifest.epochs.contains_key(&shard) && place.is_none_or(needs_it) {
+                bars.push(Loss { shard, object: Some(object), cause: cause.clone() });
+            }
+        }
         self.manifest.losses.extend(bars);
         self.manifest.losses.sort_by_key(|loss| loss.shard);
         self.replace(std::slice::from_ref(layer), left);
     }
 
     /// `None` if the object isn't barred, or if all that it may have lost is the last moments of a log.
-    pub fn remains(&self, place: &Place) -> Option<Remains> {
-        let chain = self.chain(place);
+    pub fn remains(&self, place: &Place, chain: &Chain) -> Option<Remains> {
         let is_hit = chain.has_gap() || self.losses_of(place).any(|loss| loss.object.is_some());
         match chain.before_gap().finished().last() {
             Some(last) if is_hit => Some(Remains::Earlier(last.step.after.checksum.0)),
@@ -172,24 +177,20 @@ impl Holdings {
         }
     }
 
-    pub fn chain(&self, place: &Place) -> Chain {
-        let mut chain = Chain::default();
-        for Layer { pack, .. } in self.manifest.layers.iter().filter(|layer| layer.shards.contains(place.0)) {
-            chain.extend(pack.entries_of(place).map(|entry| Link::stored(pack, entry)));
-        }
+    pub fn trail(&self, place: Place) -> Trail {
+        let mut trail = Trail::through(&self.manifest.layers, place);
         if let Some(frozen) = self.frozen.as_ref().filter(|frozen| frozen.shards.contains(place.0)) {
-            chain.extend(frozen.table.links(place));
+            trail.extend(frozen.table.links(&place));
         }
-        chain.extend(self.tail.links(place));
-        chain
+        trail.extend(self.tail.links(&place));
+        trail
     }
 
-    /// Every place that has a chain, some more than once. It borrows nothing, so that the long
-    /// walk is made without a lock.
-    pub fn places(&self) -> impl Iterator<Item = Place> + Send + use<> {
+    /// The places of a walk through its layers, and those that are in no pack yet. It borrows nothing, so that
+    /// the long walk is made without a lock.
+    pub fn places(&self, walk: Walk) -> Places {
         let tables = self.frozen.iter().map(|frozen| &*frozen.table).chain([&self.tail]);
-        let recent = Vec::from_iter(tables.flat_map(Table::places).copied());
-        Walk::new(&self.manifest.layers).map(|(place, _)| place).chain(recent)
+        Places::new(walk, tables.flat_map(Table::places).copied())
     }
 
     /// Starts a fold. Only one runs at a time.

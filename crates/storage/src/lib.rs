@@ -28,8 +28,9 @@ pub use holdings::Remains;
 pub use node::{
     Barred, DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage, Unsaved,
 };
+pub use packs::IndexLimits;
 pub use recovery::{
-    Archive, Assignment, Estate, EstateId, Finding, Known, Portion, Problems, Roots, SweepError, Swept,
-    erase_log, settle, sweep, unless_down,
+    Archive, Assignment, Checked, Estate, EstateId, Finding, Known, Portion, Problems, Roots, SweepError,
+    Swept, erase_log, settle, sweep, unless_down,
 };
 pub use restore::ON_DEMAND_BYTES;

@@ -52,7 +52,7 @@ pub fn targets() -> Vec<Target> {
     let request = b"/a/../%61?b\nhost:a.x.com\nx-forwarded-for:192.0.2.1\nx-forwarded-proto:https\n\
         cf-ipcountry:DE\ncf-iplatitude:1.5\naccept-encoding:br;q=0.5,*\netag:\"a\"\ncookie:a\ncookie:b\n\
         cloudflare-workers-version-key:a\ncloudflare-workers-version-overrides:f=\"0101\"";
-    let stored = ["checkpoint", "estate", "index", "patch", "segment"];
+    let stored = ["alarms", "checkpoint", "estate", "index", "patch", "segment", "sheet"];
     let stored = stored.map(|name| body(&format!("storage/golden/{name}.v1")));
     let cached =
         b"HTTP/1.1 200 OK\r\ncache-control: max-age=9, private=set-cookie\r\nset-cookie: a\r\nage: 1\r\n\

@@ -40,7 +40,7 @@ pub use store::Weather;
 pub use swaps::StandIn;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 44] = [
+pub const FLAWS: [(&str, &str); 47] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -56,6 +56,9 @@ pub const FLAWS: [(&str, &str); 44] = [
     ("commit-after-release", "an object commits after its shard was released"),
     ("shared-pack-deleted", "an owner deletes a pack that other shards still use"),
     ("release-forgets", "a released shard is missing from its dead owner's estate"),
+    ("unread-block-is-empty", "an index block that is not in memory is taken for empty"),
+    ("missing-sheet-is-empty", "a sheet that is not found is taken to list no objects"),
+    ("far-alarms-stay-stored", "the alarms that a sheet lists are never read"),
     ("silent-heir-was-empty", "a shard whose heir died before logging is taken for empty"),
     ("two-leaders", "two standbys both seal the last term, and both lead"),
     ("unsealed-term", "a new leader doesn't seal the last term"),

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use leasehold_bucket::Store;
 use leasehold_control::Standing;
-use leasehold_storage::Options;
+use leasehold_storage::{IndexLimits, Options};
 use parking_lot::Mutex;
 
 use crate::{
@@ -56,6 +56,9 @@ fn draw_shape(sim: &Sim) -> Shape {
             fold_slots: dice.pick(&[4, 16, 512]),
             scribes_from: if has_scribes { 2 } else { 12 },
             scribes_from_rate: dice.pick(&[0, 0, 0, 4]),
+            // Every pack that a node writes has sheets, and alarms leave memory.
+            index: IndexLimits { block_entries: 2, resident_blocks: 0 },
+            alarm_lead: Duration::from_millis(500),
             ..Options::default()
         },
         snapshot_slots: dice.pick(&[4, 16, 128]),

@@ -30,13 +30,15 @@ pub async fn take(Take { to, bucket, keep, full, secret }: Take) -> anyhow::Resu
     let (options, progress) = (Options { secret: secret.parse()?, full, keep }, Progress::default());
     let copied = || megabytes(progress.tally().copied_bytes);
     let work = leasehold_backup::take(bucket.open()?, to.create()?, options, &progress);
-    let Taken { backup, pruned } =
+    let Taken { backup, since, pruned } =
         shown(work, || format!("{}; {} copied", walked(progress.tally()), copied())).await?;
     backup.problems.iter().for_each(|problem| println!("{problem}"));
+    let rest = since.map(|number| format!(", beside the objects that are unchanged since backup {number}"));
     println!(
-        "Backup {}: {}. Copied {} of {}.",
+        "Backup {}: {}{}. Copied {} of {}.",
         backup.number,
         checked(progress.tally()),
+        rest.unwrap_or_default(),
         copied(),
         megabytes(backup.size())
     );

@@ -90,7 +90,7 @@ pub async fn lost(
     let (node, keys) = (&node, &keys);
     let attempt = |owner| async move {
         match owner {
-            Owner::Local(storage) => lost_in(node, &storage, shard, keys.clone()),
+            Owner::Local(storage) => lost_in(node, &storage, shard, keys.clone()).await,
             Owner::Remote { address, epoch } => {
                 node.ask(&address, "/data/lost".into(), json!((shard, epoch, keys)).to_string().into()).await
             }
@@ -103,11 +103,15 @@ pub async fn lost(
 pub async fn lost_here(State(node): State<Imports>, body: Bytes) -> Reply {
     let (shard, epoch, keys) = serde_json::from_slice(&body).map_err(ApiError::invalid)?;
     let storage = node.member.hosting(shard, epoch).await;
-    lost_in(&node, &storage.map_err(|_| ApiError::unavailable("the shard has moved"))?, shard, keys)
+    lost_in(&node, &storage.map_err(|_| ApiError::unavailable("the shard has moved"))?, shard, keys).await
 }
 
-fn lost_in(node: &Imports, storage: &Storage, shard: ShardId, keys: Vec<ObjectKey>) -> Reply {
+async fn lost_in(node: &Imports, storage: &Storage, shard: ShardId, keys: Vec<ObjectKey>) -> Reply {
     let catalog = node.member.catalog();
-    let keys = keys.into_iter().filter(|key| !catalog.has_deleted(key.kind, key.namespace));
-    ok(Vec::from_iter(keys.filter_map(|key| Some((key, storage.remains(shard, key)?)))))
+    let mut lost = Vec::new();
+    for key in keys.into_iter().filter(|key| !catalog.has_deleted(key.kind, key.namespace)) {
+        let remains = storage.remains(shard, key).await.map_err(ApiError::unavailable)?;
+        lost.extend(remains.map(|remains| (key, remains)));
+    }
+    ok(lost)
 }

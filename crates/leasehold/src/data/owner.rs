@@ -219,14 +219,17 @@ async fn open(
         return storage.open_if_lost(shard, upload.key, dir.path()).await;
     }
     // First so as not to disturb its holder, and again since that holder may have written meanwhile.
-    let is_free = || match upload.lost_in {
-        Some((_, remains)) => storage.remains(shard, upload.key) == Some(remains),
-        None => upload.replace || storage.describe(shard, upload.key).is_none(),
+    let is_free = || async {
+        Ok::<_, OpenError>(match upload.lost_in {
+            Some((_, remains)) => storage.remains(shard, upload.key).await? == Some(remains),
+            None => upload.replace || storage.describe(shard, upload.key).await?.is_none(),
+        })
     };
-    if !is_free() {
+    if !is_free().await? {
         return Ok(None);
     }
-    Ok(Some(storage.open_to_replace(shard, upload.key).await?).filter(|_| is_free()))
+    let object = storage.open_to_replace(shard, upload.key).await?;
+    Ok(is_free().await?.then_some(object))
 }
 
 /// The object keeps its old state unless the whole body arrives.

@@ -1,14 +1,14 @@
 //! A manifest says where the whole state of some shards is. It is an estate when shards change
 //! hands, the content of an adoption in the heir's log, and the heart of a checkpoint.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
 use bytes::Bytes;
 use leasehold_bucket::BucketUrl;
 use leasehold_model::{Incarnation, ShardId, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Decoded, Epochs, Fingerprint, Framed, Malformed, Pack, ShardSet, Wire, wire_struct};
+use super::{Block, Decoded, Epochs, Fingerprint, Framed, Malformed, Pack, Run, ShardSet, Wire, wire_struct};
 
 pub const STATE_PREFIX: &str = "state/";
 
@@ -25,7 +25,7 @@ wire_struct!(FileId { incarnation, number, bucket });
 
 impl FileId {
     /// The key of one part of a pack, or of one copy of a manifest.
-    pub fn key(&self, part: u64) -> String {
+    pub fn key(&self, part: impl Display) -> String {
         format!("{}.{part}", self.stem())
     }
 
@@ -61,6 +61,18 @@ pub struct Layer {
 wire_struct!(Layer { pack, shards });
 
 impl Layer {
+    pub fn needs_block(&self, number: usize) -> bool {
+        let span = &self.pack.spans[number];
+        self.shards.meets(span.first, span.last)
+    }
+
+    /// The runs that count, each with its block.
+    pub fn runs(&self) -> impl Iterator<Item = (&Block, &Run)> {
+        let blocks = self.pack.index.blocks.iter();
+        let runs = blocks.flat_map(|block| block.summary.runs.iter().map(move |run| (block, run)));
+        runs.filter(|(_, run)| self.shards.contains(run.shard))
+    }
+
     pub fn narrowed(&self, keep: impl FnMut(ShardId) -> bool) -> Option<Self> {
         let shards = self.shards.filter(keep);
         (!shards.is_empty()).then(|| Self { pack: self.pack.clone(), shards })

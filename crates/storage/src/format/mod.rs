@@ -1,24 +1,28 @@
 //! Everything that this crate puts in the bucket. `docs/storage-format.md` lays it out.
 
 pub mod frame;
+mod index;
 mod manifest;
 mod pack;
 mod page;
 mod patch;
 mod segment;
 mod shards;
+mod sheet;
 mod step;
 #[cfg(test)]
 pub(crate) mod tests;
 mod wire;
 
 pub use frame::Framed;
+pub use index::{Block, Cover, Index};
 pub use manifest::{Checkpoint, EarlierSources, FileId, Layer, LogEnd, Loss, Manifest, STATE_PREFIX};
 pub use pack::{Entry, IndexBlock, IndexSpan, PART_BYTES, Pack, Place};
 pub use page::{PAGE_BYTES, Page, PageDiff};
 pub use patch::{FilePatch, MAX_FILE_BYTES, Patch, Suffix};
 pub use segment::{Commit, Fingerprint, Record, Segment, Touched};
 pub use shards::{Epochs, ShardSet};
+pub use sheet::{Alarm, AlarmBlock, AlarmSpan, Run, SHEET_BLOCKS, Sheet, Summary, alarms_of};
 pub use step::{Checksum, Head, Step};
 pub(crate) use wire::wire_struct;
 pub use wire::{Decoded, Malformed, Wire, ensure};

@@ -1,14 +1,14 @@
 //! A pack: for each of many objects, one patch that sums up a stretch of its history.
 //!
-//! It is one stream of frames, cut into files of [`PART_BYTES`]: first the patches, in order of
-//! shard and object, and then the index blocks. A large patch is several frames, in page order.
+//! It is one stream of frames, cut into files of [`PART_BYTES`]: the patches, in order of shard and
+//! object, and each index block somewhere after its own. A large patch is several frames, in page order.
 
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use leasehold_model::{ObjectKey, ShardId};
 
-use super::{Decoded, FileId, Framed, Step, Wire, ensure, wire_struct};
+use super::{Decoded, FileId, Framed, Index, Step, Wire, ensure, wire_struct};
 
 pub const PART_BYTES: u64 = 8 << 20;
 
@@ -49,12 +49,13 @@ pub struct Pack {
     pub id: Arc<FileId>,
     pub spans: Vec<IndexSpan>,
     /// As much of the index as has been loaded. A manifest stores only the fields above.
-    pub entries: Vec<Entry>,
+    pub index: Arc<Index>,
 }
 
 impl Pack {
     pub fn patch_bytes(&self) -> u64 {
-        self.spans.first().map_or(0, |span| span.bytes.start)
+        let index_bytes = self.spans.iter().map(|span| span.bytes.end - span.bytes.start);
+        index_bytes.fold(self.total_bytes(), u64::saturating_sub)
     }
 
     pub fn total_bytes(&self) -> u64 {
@@ -66,23 +67,21 @@ impl Pack {
     pub fn zone(&self, offset: u64) -> Range<u64> {
         let jurisdiction = |shard: ShardId| shard.group().jurisdiction();
         let (Some(first), Some(last)) = (self.spans.first(), self.spans.last()) else { return 0..0 };
-        if jurisdiction(first.first) == jurisdiction(last.last) {
+        let is_mixed = jurisdiction(first.first) != jurisdiction(last.last);
+        let at = self.spans.partition_point(|span| span.bytes.end <= offset);
+        let Some(IndexSpan { bytes: next, .. }) = self.spans.get(at) else { return offset..offset };
+        let previous_end = self.spans[..at].last().map(|span| span.bytes.end);
+        // A block that lies among patches is read alone.
+        if next.contains(&offset) && (is_mixed || previous_end.is_some_and(|end| end < next.start)) {
+            return next.clone();
+        }
+        if !is_mixed {
             return 0..self.total_bytes();
         }
-        if let Some(span) = self.spans.iter().find(|span| span.bytes.contains(&offset)) {
-            return span.bytes.clone();
-        }
-        let at = self.entries.partition_point(|entry| entry.bytes.end <= offset);
-        let Some(entry) = self.entries.get(at) else { return offset..offset };
-        let is_alike = |other: &Entry| jurisdiction(other.place.0) == jurisdiction(entry.place.0);
-        let first = self.entries[..at].partition_point(|other| !is_alike(other));
-        let last = at + self.entries[at..].partition_point(is_alike) - 1;
-        self.entries[first].bytes.start..self.entries[last].bytes.end
-    }
-
-    pub fn entries_of(&self, place: &Place) -> impl Iterator<Item = &Entry> {
-        let first = self.entries.partition_point(|entry| entry.place < *place);
-        self.entries[first..].iter().take_while(move |entry| entry.place == *place)
+        let zone = self.index.zones.iter().find(|zone| zone.contains(&offset));
+        zone.map_or(offset..offset, |zone| {
+            zone.start.max(previous_end.unwrap_or(0))..zone.end.min(next.start)
+        })
     }
 }
 
@@ -93,7 +92,7 @@ impl Wire for Pack {
     }
 
     fn take(input: &mut Bytes) -> Decoded<Self> {
-        Ok(Self { id: Wire::take(input)?, spans: Wire::take(input)?, entries: Vec::new() })
+        Ok(Self { id: Wire::take(input)?, spans: Wire::take(input)?, index: Arc::default() })
     }
 }
 

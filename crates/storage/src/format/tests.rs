@@ -37,9 +37,28 @@ fn manifest() -> Manifest {
     let object = Some(Fingerprint::of(&entry().place.1));
     Manifest {
         epochs: [(ShardId(1), Epoch(2)), (ShardId(2), Epoch(1)), (ShardId(70_000), Epoch(2))].into(),
-        layers: vec![Layer { pack: Arc::new(Pack { id, spans, entries: Vec::new() }), shards }],
+        layers: vec![Layer { pack: Arc::new(Pack { id, spans, index: Arc::default() }), shards }],
         losses: vec![Loss { shard: ShardId(1), object, cause: "a cause".into() }],
     }
+}
+
+fn sheet() -> Sheet {
+    let (shard, key) = entry().place;
+    let staged = Entry {
+        place: (shard, ObjectKey { id: ObjectId([3; 32]), ..key }),
+        step: Step { unfinished: true, ..entry().step },
+        bytes: 300..350,
+    };
+    Sheet {
+        pack: (Incarnation([5; 8]), 6),
+        first_block: 128,
+        summaries: Vec::from_iter(Summary::of(&[entry(), staged])),
+        alarms: vec![AlarmSpan { first_ms: 1 << 40, last_ms: 1 << 41, bytes: 0..80 }],
+    }
+}
+
+fn alarm_block() -> AlarmBlock {
+    AlarmBlock(alarms_of(&[entry()]).collect())
 }
 
 fn checkpoint() -> Checkpoint {
@@ -71,6 +90,8 @@ pub fn matches_golden<T: Framed + PartialEq + Debug>(name: &str, value: T) {
 fn version_1_files_are_still_read() {
     matches_golden("patch.v1", patch());
     matches_golden("index.v1", IndexBlock(vec![entry()]));
+    matches_golden("sheet.v1", sheet());
+    matches_golden("alarms.v1", alarm_block());
     matches_golden("estate.v1", manifest());
     matches_golden("checkpoint.v1", checkpoint());
     matches_golden("segment.v1", segment());
@@ -158,6 +179,10 @@ proptest! {
     #[test]
     fn decoders_survive_damage(edits in prop::collection::vec(any::<(prop::sample::Index, u8, u8)>(), 1..4)) {
         fuzz(IndexBlock(vec![entry()]), &edits);
+        fuzz(alarm_block(), &edits);
+        for summary in fuzz(sheet(), &edits).into_iter().flat_map(|sheet| sheet.summaries) {
+            summary.find(&entry().place);
+        }
         fuzz(manifest(), &edits);
         fuzz(checkpoint(), &edits);
         fuzz(segment(), &edits);

@@ -1,8 +1,11 @@
 //! The index of saved alarms. An alarm stays in it until a saved commit changes it, so an object
 //! that fails to wake is offered again.
 
+mod stored;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
     time::Duration,
 };
 
@@ -74,18 +77,25 @@ impl Index {
     }
 }
 
-/// By the kind's number.
-pub struct Alarms(Vec<(Mutex<Index>, Notify)>);
+pub struct Alarms {
+    /// By the kind's number.
+    by_kind: Vec<(Mutex<Index>, Notify)>,
+    /// The latest time that a consumer's clock has shown.
+    latest_clock_ms: AtomicU64,
+    /// No sheet has been asked for a later alarm.
+    taken_through_ms: AtomicU64,
+}
 
 impl Default for Alarms {
     fn default() -> Self {
-        Self((0..=u8::MAX).map(|_| Default::default()).collect())
+        let by_kind = (0..=u8::MAX).map(|_| Default::default()).collect();
+        Self { by_kind, latest_clock_ms: 0.into(), taken_through_ms: 0.into() }
     }
 }
 
 impl Alarms {
     pub fn set(&self, place: Place, at_ms: Option<u64>) {
-        let (index, sooner) = &self.0[usize::from(place.1.kind.number())];
+        let (index, sooner) = &self.by_kind[usize::from(place.1.kind.number())];
         if index.lock().set(place, at_ms) {
             sooner.notify_one();
         }
@@ -101,8 +111,15 @@ impl Alarms {
         }
     }
 
+    pub fn places(&self) -> Vec<Place> {
+        self.by_kind
+            .iter()
+            .flat_map(|(index, _)| Vec::from_iter(index.lock().alarms.keys().copied()))
+            .collect()
+    }
+
     pub fn remove(&self, unwanted: impl Fn(&Place) -> bool) {
-        for (index, _) in &self.0 {
+        for (index, _) in &self.by_kind {
             let mut index = index.lock();
             for place in Vec::from_iter(index.alarms.keys().copied().filter(&unwanted)) {
                 index.set(place, None);
@@ -111,9 +128,11 @@ impl Alarms {
     }
 
     pub async fn next_due(&self, env: &Env, kind: Kind) -> DueAlarm {
-        let (index, sooner) = &self.0[usize::from(kind.number())];
+        let (index, sooner) = &self.by_kind[usize::from(kind.number())];
         loop {
-            let due = index.lock().take_due(env.wall_ms(), env.now());
+            let wall_ms = env.wall_ms();
+            self.latest_clock_ms.fetch_max(wall_ms, SeqCst);
+            let due = index.lock().take_due(wall_ms, env.now());
             match due {
                 Ok(alarm) => return alarm,
                 Err(pause) => drop(env.timeout(pause, sooner.notified()).await),

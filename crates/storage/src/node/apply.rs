@@ -118,8 +118,8 @@ pub async fn apply(node: Arc<StorageNode>, mut sent: mpsc::UnboundedReceiver<Sen
         node.standing.send_modify(|standing| standing.saved_through = number.next());
         metrics::histogram!("leasehold_storage_segment_seconds").record(node.env.now() - at);
 
-        node.alarms.follow(&records);
         let mut holdings = node.holdings.write();
+        node.alarms.follow(&records);
         records.into_iter().for_each(|record| holdings.apply(record));
         // Under the lock, so that a fold sees the holdings and their position together.
         node.backlog.send_modify(|backlog| {

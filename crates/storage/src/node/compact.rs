@@ -4,6 +4,8 @@
 //! A damaged pack is never merged away: it stays in the bucket to be repaired, and merges go on
 //! either side of it.
 
+mod survey;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -12,7 +14,7 @@ use std::{
 };
 
 use leasehold_bucket::BucketUrl;
-use leasehold_model::{NamespaceId, Tick};
+use leasehold_model::{Format, NamespaceId, Tick};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
@@ -23,18 +25,16 @@ use super::{
 use crate::{
     Fault,
     format::{FileId, Layer, Place},
-    packs::{Chain, Link, PackWriter, Walk},
+    packs::{Chain, Files, Walk},
 };
 
 pub const SMALL_MERGE_BYTES: u64 = 64 << 20;
 /// How long a damaged pack is left alone before a merge tries it again.
 const QUARANTINE: Duration = Duration::from_secs(600);
-/// Looking for overwritten and deleted data walks every index, so it is done once in so many folds.
+/// Looking for overwritten and deleted data reads index blocks, so it is done once in so many folds.
 const SURVEY_FOLDS: u32 = 8;
 /// Packs are rewritten just to erase a deleted namespace, or to let a borrowed one go, at no more than this rate, on average.
 const ERASE_BYTES_PER_SECOND: u64 = 4 << 20;
-/// What a patch takes beyond the bytes of its files.
-const PATCH_OVERHEAD_BYTES: u64 = 256;
 
 #[derive(Default)]
 pub struct Compaction {
@@ -60,6 +60,8 @@ struct View {
     /// The node's log bucket, and the one in which a file lies if it names none.
     bucket: BucketUrl,
     control: BucketUrl,
+    /// The large packs that lack a sheet, once the cluster's format allows those.
+    unsheeted: BTreeSet<FileId>,
 }
 
 impl View {
@@ -71,7 +73,12 @@ impl View {
         unavailable.extend(damaged.lock().keys().cloned());
         let layers = node.holdings.read().manifest.layers.clone();
         let [bucket, control] = [&node.bucket, node.files.buckets.control()].map(|it| it.url().clone());
-        Self { layers, unavailable, forgotten: forgotten.lock().clone(), bucket, control }
+        let has_sheets = *node.format.lock() >= Format::V0_4;
+        let large =
+            layers.iter().map(|layer| &layer.pack).filter(|pack| has_sheets && node.files.is_large(pack));
+        let unsheeted = large.filter(|pack| pack.index.blocks.iter().any(|block| block.entries.is_some()));
+        let unsheeted = unsheeted.map(|pack| FileId::clone(&pack.id)).collect();
+        Self { layers, unavailable, forgotten: forgotten.lock().clone(), bucket, control, unsheeted }
     }
 
     fn is_free(&self, layer: &Layer) -> bool {
@@ -79,28 +86,29 @@ impl View {
     }
 
     fn candidate(&self, layer: &Layer) -> Candidate {
-        let shards = layer.pack.entries.chunk_by(|a, b| a.place.0 == b.place.0);
-        let ours = shards.filter(|entries| layer.shards.contains(entries[0].place.0)).flatten();
-        let live = ours.filter(|entry| !self.forgotten.contains(&entry.place.1.namespace));
-        let live = live.map(|entry| entry.bytes.end - entry.bytes.start).sum();
+        let live = layer.runs().filter(|(_, run)| !self.forgotten.contains(&run.namespace));
+        let live = live.map(|(_, run)| run.bytes.end - run.bytes.start).sum();
         Candidate { live, stored: layer.pack.patch_bytes(), free: self.is_free(layer) }
     }
 
     /// Finds neighbours that hold mostly bytes which have since been overwritten or deleted.
-    fn survey(&self) -> Option<Range<usize>> {
-        let mut start = 0;
-        self.layers.split(|layer| !self.is_free(layer)).find_map(|run| {
-            let window = start..start + run.len().min(policy::MAX_INPUTS);
-            start += run.len() + 1;
-            let (mut needed, mut stored) = (0, 0);
-            for (_, chain) in Walk::new(&self.layers[window.clone()]) {
-                let bytes = chain.finished().iter().map(Link::stored_bytes).sum::<u64>();
-                let merged = chain.head().size + PATCH_OVERHEAD_BYTES;
-                needed += if chain.finished().len() > 1 { bytes.min(merged) } else { bytes };
-                stored += bytes;
+    /// `lean` has those that the last survey found not to, so that a node at rest reads nothing.
+    async fn survey(&self, files: &Files, lean: &mut Vec<Vec<FileId>>) -> Option<Range<usize>> {
+        let (mut start, known) = (0, std::mem::take(lean));
+        let runs = Vec::from_iter(self.layers.split(|layer| !self.is_free(layer)).map(<[_]>::len));
+        for length in runs {
+            let window = start..start + length.min(policy::MAX_INPUTS);
+            start += length + 1;
+            let layers = &self.layers[window.clone()];
+            let ids = Vec::from_iter(layers.iter().map(|layer| FileId::clone(&layer.pack.id)));
+            match if known.contains(&ids) { Ok(false) } else { survey::is_wasteful(files, layers).await } {
+                Ok(true) => return Some(window),
+                // A damaged pack can't be merged.
+                Ok(false) | Err(Fault::Damaged(_)) => lean.push(ids),
+                Err(Fault::Unavailable(_)) => {}
             }
-            policy::is_wasteful(needed, stored).then_some(window)
-        })
+        }
+        None
     }
 
     /// Whether this node would otherwise keep alive what it has no use for: a pack in any bucket but its own, which may
@@ -110,25 +118,21 @@ impl View {
         live < stored || *layer.pack.id.bucket.as_ref().unwrap_or(&self.control) != self.bucket
     }
 
-    /// Finds a pack of at most `limit` live bytes that holds some of a deleted namespace, or else is borrowed. The newest
-    /// goes first, so that what is left of an object is always the start of its history.
+    /// Finds a pack of at most `limit` live bytes that holds some of a deleted namespace, or else is borrowed or lacks a
+    /// sheet. The newest goes first, so that what is left of an object is always the start of its history.
     fn erasable(&self, limit: u64) -> Option<(Range<usize>, u64)> {
-        let is_tainted = |layer: &Layer| {
-            let mut places = layer.pack.entries.iter().map(|entry| &entry.place);
-            places
-                .any(|(shard, key)| self.forgotten.contains(&key.namespace) && layer.shards.contains(*shard))
-        };
+        let is_tainted = |layer: &Layer| layer.runs().any(|(_, run)| self.forgotten.contains(&run.namespace));
+        let is_due = |layer: &Layer| self.is_borrowed(layer) || self.unsheeted.contains(&layer.pack.id);
         let layers = || self.layers.iter().enumerate().rev().filter(|(_, layer)| self.is_free(layer));
         let tainted = layers().find(|(_, layer)| !self.forgotten.is_empty() && is_tainted(layer));
-        let (index, layer) = tainted.or_else(|| layers().find(|(_, layer)| self.is_borrowed(layer)))?;
+        let (index, layer) = tainted.or_else(|| layers().find(|(_, layer)| is_due(layer)))?;
         let live = self.candidate(layer).live;
         (live <= limit).then_some((index..index + 1, live))
     }
 
     /// A deleted object leaves no trace once there is nothing older for its last step to hide.
     fn is_needed(&self, older: usize, place: &Place, chain: &Chain) -> bool {
-        let has_it =
-            |layer: &Layer| layer.shards.contains(place.0) && layer.pack.entries_of(place).count() > 0;
+        let has_it = |layer: &Layer| layer.shards.contains(place.0) && layer.pack.index.has(place);
         !self.forgotten.contains(&place.1.namespace)
             && (chain.head().exists()
                 || !chain.unfinished().is_empty()
@@ -139,16 +143,16 @@ impl View {
 /// Runs merges of up to `limit` bytes.
 pub async fn compact(node: Arc<StorageNode>, limit: u64) {
     let mut folded = node.compaction.folded.subscribe();
-    let (mut folds, mut erased_at) = (0, node.env.now());
+    let (mut folds, mut erased_at, mut lean) = (0, node.env.now(), Vec::new());
     while folded.changed().await.is_ok() {
         folds += 1;
         let thorough = limit > SMALL_MERGE_BYTES && folds % SURVEY_FOLDS == 0;
         let mut survey = thorough;
         loop {
             let view = View::of(&node);
+            let wasteful = if survey { view.survey(&node.files, &mut lean).await } else { None };
             let plan = move || {
                 let candidates = Vec::from_iter(view.layers.iter().map(|layer| view.candidate(layer)));
-                let wasteful = if survey { view.survey() } else { None };
                 (wasteful.or_else(|| policy::pick(&candidates, limit)), view)
             };
             let (Some(window), view) = node.env.offload(plan).await else { break };
@@ -163,9 +167,9 @@ pub async fn compact(node: Arc<StorageNode>, limit: u64) {
     }
 }
 
-/// Rewrites the packs that still hold some of a deleted namespace or are borrowed, however little that frees.
+/// Rewrites the packs that still hold some of a deleted namespace, are borrowed or lack a sheet, however little that frees.
 /// `paid_through` is the time up to which the rate has been spent.
-async fn erase(node: &StorageNode, paid_through: &mut Tick) {
+async fn erase(node: &Arc<StorageNode>, paid_through: &mut Tick) {
     loop {
         let view = View::of(node);
         let limit = (node.env.now() - *paid_through).as_secs() * ERASE_BYTES_PER_SECOND;
@@ -181,22 +185,25 @@ async fn erase(node: &StorageNode, paid_through: &mut Tick) {
 }
 
 /// Returns whether it is worth planning another.
-async fn merge(node: &StorageNode, view: &View, window: Range<usize>) -> bool {
+async fn merge(node: &Arc<StorageNode>, view: &View, window: Range<usize>) -> bool {
     let inputs = &view.layers[window.clone()];
     if !claim(node, inputs) {
         return true;
     }
-    let chains = Walk::new(inputs).filter(|(place, chain)| view.is_needed(window.start, place, chain));
-    let id = node.pins.lock().new_file();
-    let merged = PackWriter::new(&node.files, &node.bucket, id).unhurried().write(chains).await;
+    let needed =
+        |place: &Place, chain| Some(chain).filter(|chain| view.is_needed(window.start, place, chain));
+    let merged = node.pack_writer().unhurried().write(Walk::new(&node.files, inputs).chains(needed)).await;
     if let Err(Fault::Damaged(cause)) = &merged {
         let named = inputs.iter().filter(|input| cause.starts_with(&input.pack.id.stem()));
         let now = node.env.now();
         node.compaction.damaged.lock().extend(named.map(|input| (FileId::clone(&input.pack.id), now)));
     }
-    let result = merged.map(|merged| node.holdings.write().replace(inputs, merged));
+    let result = merged.inspect(|merged| node.holdings.write().replace(inputs, merged.clone()));
     inputs.iter().for_each(|input| node.files.forget(&input.pack.id));
     release(node, inputs);
+    if let Ok(Some(merged)) = &result {
+        node.take_alarms_of(merged.pack.clone()).await;
+    }
     result.inspect_err(|cause| tracing::error!(%cause, "could not merge packs")).is_ok()
 }
 

@@ -16,7 +16,6 @@ use super::{Backlog, StorageNode};
 use crate::{
     format::{Checkpoint, Framed, Manifest},
     holdings::Frozen,
-    packs::PackWriter,
 };
 
 /// Segments without records, as a lapsed lease makes, are trimmed once there are this many.
@@ -56,21 +55,22 @@ impl StorageNode {
         frozen.await.expect("the node keeps the request until it is met")
     }
 
-    async fn fold_tail(&self) -> Backlog {
+    async fn fold_tail(self: &Arc<Self>) -> Backlog {
         let (frozen, at) = self.freeze().await;
-        let mut chains = frozen.chains().peekable();
         let mut layer = None;
-        if chains.peek().is_some() {
-            let id = self.pins.lock().new_file();
-            let written = PackWriter::new(&self.files, &self.bucket, id).write(chains).await;
-            layer = written.expect("a fold reads only memory");
+        if !frozen.is_empty() {
+            layer = self.pack_writer().write(frozen.chains()).await.expect("a fold reads only memory");
         }
-        self.holdings.write().thaw(layer);
+        self.holdings.write().thaw(layer.clone());
         self.backlog.send_modify(|backlog| {
             (backlog.folded_through, backlog.folded_bytes) = (at.applied_through, at.applied_bytes);
             backlog.folded_slots = at.applied_slots;
         });
         self.compaction.consider();
+        // The commits have set the alarms of a pack that is all in memory, and nothing drops those.
+        if let Some(layer) = layer.filter(|layer| !layer.pack.index.sheets.is_empty()) {
+            self.take_alarms_of(layer.pack).await;
+        }
         self.env.offload(move || drop(frozen)).await;
         at
     }

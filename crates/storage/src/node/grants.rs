@@ -127,6 +127,11 @@ impl GrantTable {
         self.granted.contains_key(&shard)
     }
 
+    /// Every object that has a holder.
+    pub fn held(&self) -> Vec<Place> {
+        self.granted.values().flat_map(BTreeMap::values).map(|grant| grant.place).collect()
+    }
+
     pub fn ask_back(&self, shard: ShardId) {
         for grant in self.granted.get(&shard).into_iter().flat_map(BTreeMap::values) {
             grant.ask_back();

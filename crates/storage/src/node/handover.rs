@@ -25,8 +25,7 @@ use super::{
 };
 use crate::{
     Assignment, Estate, EstateId, Fault,
-    format::{Epochs, Framed, Loss, Manifest, Record},
-    packs::Walk,
+    format::{Epochs, Framed, Layer, Loss, Manifest, Record},
     recovery::inherit_or_mend,
 };
 
@@ -96,20 +95,8 @@ impl StorageNode {
         }
     }
 
-    async fn take_in(&self, estate: Manifest) {
+    async fn take_in(self: &Arc<Self>, estate: Manifest) {
         estate.layers.iter().for_each(|layer| self.pins.lock().watch(&layer.pack.id));
-        let walk = Walk::new(&estate.layers);
-        let forgotten = self.compaction.forgotten.lock().clone();
-        let walk = walk.filter(move |((_, key), _)| !forgotten.contains(&key.namespace));
-        let survey = move || {
-            let (mut alarms, mut namespaces) = (Vec::new(), BTreeSet::new());
-            for (place @ (_, key), chain) in walk {
-                alarms.extend(chain.head().alarm_ms.map(|at_ms| (place, at_ms)));
-                namespaces.insert((key.kind, key.namespace));
-            }
-            (alarms, namespaces)
-        };
-        let (alarms, namespaces) = self.env.offload(survey).await;
         // Queued under the lock, so that it can't follow the shard's release or discard.
         let queued = self.grants.update(|grants| {
             let mut shards = estate.epochs.clone();
@@ -118,18 +105,19 @@ impl StorageNode {
             let record = Record::Adopt(estate.narrowed(shards.clone()));
             (!shards.is_empty()).then(|| (self.outbox.push(record, 0), shards))
         });
-        let Some((slot, mut shards)) = queued else { return };
+        let Some((slot, shards)) = queued else { return };
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
         self.grants.update(|grants| {
-            shards.retain(|shard, epoch| {
-                let pending = grants.phase(*shard, *epoch).filter(|phase| phase.is_pending());
-                pending.map(|phase| *phase = Phase::Serving).is_some()
-            });
-            for (place, at_ms) in alarms.into_iter().filter(|(place, _)| shards.contains_key(&place.0)) {
-                self.alarms.set(place, Some(at_ms));
+            for (shard, epoch) in shards {
+                if let Some(phase) = grants.phase(shard, epoch).filter(|phase| phase.is_pending()) {
+                    *phase = Phase::Serving;
+                }
             }
         });
+        let runs = estate.layers.iter().flat_map(Layer::runs);
+        let namespaces = BTreeSet::from_iter(runs.map(|(_, run)| (run.kind, run.namespace)));
         self.inherited.send_modify(|inherited| inherited.extend(namespaces));
+        join_all(estate.layers.into_iter().map(|layer| self.take_alarms_of(layer.pack))).await;
     }
 
     pub(super) async fn release(&self, shards: &[ShardId]) -> Estate {

@@ -6,30 +6,30 @@
 //! 2. A backup is put back, if there is one, for each object that it has more of than [`Storage::remains`].
 //! 3. [`Storage::accept_losses`] lifts the bars.
 
+mod salvage;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use leasehold_bucket::Backoff;
 use leasehold_model::{Epoch, ObjectKey, ShardId};
 use tokio::sync::oneshot;
 
 use super::{
-    OpenObject, Storage, StorageNode, compact,
+    OpenObject, Storage, StorageNode,
     grants::{Grant, GrantTable, Hold, Phase},
 };
 use crate::{
-    Change, Deposed, Fault, Remains,
-    format::{Epochs, Fingerprint, Layer, Loss, PART_BYTES, Place, Record},
-    packs::{Chain, Merge, PackWriter, Walk},
+    Change, Deposed, Fault, OpenError, Remains,
+    format::{Epochs, Fingerprint, Loss, Place, Record},
+    packs::{Chain, Trail, Walk, give_way},
     restore::restore,
 };
 
 /// An object's last readable state is written again as one commit, if it is no larger.
 const MOST_REWRITTEN_BYTES: u64 = 64 << 20;
-const CHECKS_AT_ONCE: usize = 32;
 
 /// The shards in which objects are barred.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -60,8 +60,11 @@ impl Storage {
     }
 
     /// What a backup would overwrite. `None` if it must not, since the object isn't barred or may have its latest state.
-    pub fn remains(&self, shard: ShardId, key: ObjectKey) -> Option<Remains> {
-        self.serving_epoch(shard).and_then(|_| self.node.holdings.read().remains(&(shard, key)))
+    pub async fn remains(&self, shard: ShardId, key: ObjectKey) -> Result<Option<Remains>, OpenError> {
+        let epoch = self.serving_epoch(shard);
+        let chain = self.node.chain((shard, key)).await.map_err(|fault| fault.opening(key))?;
+        let remains = self.node.holdings.read().remains(&(shard, key), &chain);
+        Ok(remains.filter(|_| epoch.is_some() && epoch == self.serving_epoch(shard)))
     }
 
     /// Serves these isolated shards again, from what can still be read. Those that have changed hands since stay barred.
@@ -83,6 +86,10 @@ impl Storage {
         });
         outcome.await.map_err(|_| Deposed)
     }
+}
+
+fn unless_damaged(chain: Result<Chain, Fault>) -> Result<Option<Chain>, Fault> {
+    chain.map(Some).or_else(|fault| fault.damage().map(|_| None))
 }
 
 fn damage_of(phase: &Phase) -> Option<Arc<str>> {
@@ -118,7 +125,7 @@ impl StorageNode {
     async fn isolate_losses(self: &Arc<Self>, surveyed: BTreeMap<ShardId, Option<Epoch>>) -> Barred {
         self.adopt_without_damage(surveyed).await;
         let mut hit = self.replace_lost_packs().await;
-        hit.extend(self.with_gaps().await);
+        hit.extend(self.outwaiting(|| self.with_gaps()).await);
         hit.retain(|place| !self.is_forgotten(place));
         self.grants.read(|grants| hit.iter().for_each(|place| grants.note_only_copy(place)));
         // All at once, since one that can't be stopped ends its process, and with that its neighbours' files.
@@ -127,12 +134,14 @@ impl StorageNode {
             self.grants.wait_for(|grants| grants.only_copy(place).is_none().then_some(())).await;
         }
         for place in &hit {
-            if let Ok(_hold) = Hold::take(self, *place, true).await {
-                let alarm_ms = self.holdings.read().chain(place).head().alarm_ms;
-                self.alarms.set(*place, alarm_ms);
+            if let Ok(_hold) = Hold::take(self, *place, true).await
+                && let Some(chain) = self.chain_unless_lost(*place).await
+            {
+                self.alarms.set(*place, chain.head().alarm_ms);
             }
         }
-        let mut barred = Barred { emptied: self.count_emptied().await, ..self.barred().await };
+        let mut barred =
+            Barred { emptied: self.outwaiting(|| self.count_emptied()).await, ..self.barred().await };
         let epochs = &self.holdings.read().manifest.epochs;
         // No backup can be put back into a shard until it is adopted, so its bar must not be lifted if another run does that.
         barred.shards.retain(|shard, epoch| epochs.get(shard) == Some(epoch));
@@ -145,7 +154,7 @@ impl StorageNode {
         if shards.is_empty() {
             return;
         }
-        for place in self.with_gaps().await {
+        for place in self.outwaiting(|| self.with_gaps()).await {
             if shards.contains_key(&place.0) && !self.is_forgotten(&place) {
                 self.wind_back(place).await;
             }
@@ -160,32 +169,63 @@ impl StorageNode {
         self.compaction.forgotten.lock().contains(&key.namespace)
     }
 
-    async fn with_gaps(self: &Arc<Self>) -> BTreeSet<Place> {
-        let (node, places) = (self.clone(), self.holdings.read().places());
-        let has_gap = move |place: &Place| node.holdings.read().chain(place).has_gap();
-        self.env.offload(move || places.filter(has_gap).collect()).await
+    /// Repeats work for as long as an outage stops it.
+    async fn outwaiting<T, F: Future<Output = Result<T, Fault>>>(&self, work: impl Fn() -> F) -> T {
+        let mut backoff = Backoff::default();
+        loop {
+            match work().await {
+                Ok(done) => return done,
+                Err(cause) => tracing::debug!(%cause, "could not read what is left after a loss"),
+            }
+            backoff.wait(&self.env).await;
+        }
+    }
+
+    async fn chain_unless_lost(&self, place: Place) -> Option<Chain> {
+        self.outwaiting(|| async move { unless_damaged(self.chain(place).await) }).await
+    }
+
+    /// Shows `visit` each object that a readable index block names, with its chain unless that needs a damaged one.
+    /// The only error is an outage.
+    pub(super) async fn visit_objects(
+        &self,
+        mut visit: impl FnMut(Place, Option<Chain>),
+    ) -> Result<(), Fault> {
+        let mut places = {
+            let holdings = self.holdings.read();
+            holdings.places(Walk::new(&self.files, &holdings.manifest.layers))
+        };
+        while let batch @ [_, ..] = &places.next_batch().await?[..] {
+            let trails = Vec::from_iter(batch.iter().map(|place| self.holdings.read().trail(*place)));
+            for (place, chain) in batch.iter().zip(Trail::follow_all(&self.files, &trails).await) {
+                visit(*place, unless_damaged(chain)?);
+            }
+            give_way().await;
+        }
+        Ok(())
+    }
+
+    async fn with_gaps(&self) -> Result<BTreeSet<Place>, Fault> {
+        let mut found = BTreeSet::new();
+        self.visit_objects(|place, chain| found.extend(chain.filter(Chain::has_gap).map(|_| place))).await?;
+        Ok(found)
     }
 
     /// A loss names its object only by a fingerprint, and one with nothing left may have no chain.
-    async fn count_emptied(self: &Arc<Self>) -> usize {
-        let (node, places) = (self.clone(), self.holdings.read().places());
-        let count = move || {
-            let named = |loss: &Loss| Some((loss.shard, loss.object?));
-            let mut emptied =
-                BTreeSet::from_iter(node.holdings.read().manifest.losses.iter().filter_map(named));
-            for place in places {
-                let object = (place.0, Fingerprint::of(&place.1));
-                if !node.is_forgotten(&place)
-                    && node.holdings.read().remains(&place) == Some(Remains::Nothing)
-                {
-                    emptied.insert(object);
-                } else {
-                    emptied.remove(&object);
-                }
+    async fn count_emptied(&self) -> Result<usize, Fault> {
+        let named = |loss: &Loss| Some((loss.shard, loss.object?));
+        let mut emptied = BTreeSet::from_iter(self.holdings.read().manifest.losses.iter().filter_map(named));
+        let count = |place: Place, chain: Option<Chain>| {
+            let object = (place.0, Fingerprint::of(&place.1));
+            let remains = chain.and_then(|chain| self.holdings.read().remains(&place, &chain));
+            if !self.is_forgotten(&place) && remains == Some(Remains::Nothing) {
+                emptied.insert(object);
+            } else {
+                emptied.remove(&object);
             }
-            emptied.len()
         };
-        self.env.offload(count).await
+        self.visit_objects(count).await?;
+        Ok(emptied.len())
     }
 
     async fn adopt_without_damage(&self, surveyed: BTreeMap<ShardId, Option<Epoch>>) {
@@ -201,89 +241,10 @@ impl StorageNode {
         self.grants.wait_for(|grants| adopted(grants).then_some(())).await;
     }
 
-    /// This node has its packs' indexes in memory, so it bars only the objects whose own patches are lost. An heir
-    /// would bar whole shards, so this replaces each pack that is not all there. It returns those objects.
-    async fn replace_lost_packs(&self) -> BTreeSet<Place> {
-        let layers = self.holdings.read().manifest.layers.clone();
-        let mut hit = BTreeSet::new();
-        for (layer, is_lost) in layers.iter().zip(join_all(layers.iter().map(|it| self.is_lost(it))).await) {
-            if is_lost {
-                hit.extend(self.salvage(layer).await);
-            }
-        }
-        // Even if none was replaced: a merge may have copied a lost pack from the cache since the last checkpoint.
-        self.save_checkpoint().await;
-        hit
-    }
-
-    /// Whether it lacks a part or its index. An outage is not among the causes, since it passes.
-    async fn is_lost(&self, layer: &Layer) -> bool {
-        self.files.forget(&layer.pack.id);
-        let (_, faults) = self.files.load(layer).await;
-        let (id, length) = (&layer.pack.id, layer.pack.total_bytes());
-        let ends = (1..=length.div_ceil(PART_BYTES)).map(|count| length.min(count * PART_BYTES));
-        let parts = stream::iter(ends).map(|end| self.files.read_uncached(id, end - 1..end));
-        let parts: Vec<_> = parts.buffer_unordered(CHECKS_AT_ONCE).collect().await;
-        let mut faults =
-            faults.into_iter().map(|(_, fault)| fault).chain(parts.into_iter().filter_map(Result::err));
-        faults.any(|fault| matches!(fault, Fault::Damaged(_)))
-    }
-
-    /// Replaces a pack with what can be read of it, and returns the objects that are left out.
-    async fn salvage(&self, layer: &Layer) -> BTreeSet<Place> {
-        let (layers, mut backoff) = (std::slice::from_ref(layer), Backoff::default());
-        while !compact::claim(self, layers) {
-            // It has been merged meanwhile, and so was not lost.
-            if !self.holdings.read().has(layer) {
-                return BTreeSet::new();
-            }
-            backoff.wait(&self.env).await;
-        }
-        loop {
-            match self.copy_what_is_left(layers).await {
-                Ok((copy, lost)) => {
-                    self.holdings.write().salvage(layer, copy, &lost);
-                    compact::release(self, layers);
-                    return lost.into_keys().collect();
-                }
-                Err(cause) => tracing::debug!(%cause, "could not copy what is left of a pack"),
-            }
-            backoff.wait(&self.env).await;
-        }
-    }
-
-    async fn copy_what_is_left(
-        &self,
-        layers: &[Layer],
-    ) -> Result<(Option<Layer>, BTreeMap<Place, Arc<str>>), Fault> {
-        let chains = || Walk::new(layers).map(|(place, chain)| (place, chain.without_needless_patches()));
-        let checks = stream::iter(chains()).map(|(place, chain)| async move {
-            let links = [chain.finished(), chain.unfinished()].concat();
-            let mut merge = Merge::new(&self.files, &links);
-            let cause = loop {
-                match merge.next().await {
-                    Ok(Some(_)) => {}
-                    Ok(None) => return Ok(None),
-                    Err(fault) => break fault.damage()?,
-                }
-            };
-            // Its holder may be about to leave of its own accord.
-            self.grants.read(|grants| grants.note_only_copy(&place));
-            Ok::<_, Fault>(Some((place, cause)))
-        });
-        let lost: Vec<_> = checks.buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
-        let lost = BTreeMap::from_iter(lost.into_iter().flatten());
-        let (id, left) = (self.pins.lock().new_file(), chains().filter(|(it, _)| !lost.contains_key(it)));
-        Ok((PackWriter::new(&self.files, &self.bucket, id).write(left).await?, lost))
-    }
-
     /// Later commits can't be applied without the missing ones, so the state before those is written over them.
     async fn wind_back(self: &Arc<Self>, place: Place) {
         let Ok(hold) = Hold::take(self, place, true).await else { return };
-        let chain = self.holdings.read().chain(&place);
-        if !chain.has_gap() {
-            return;
-        }
+        let Some(chain) = self.chain_unless_lost(place).await.filter(Chain::has_gap) else { return };
         let rewritten = async {
             let change = self.state_of(&chain.before_gap()).await?;
             Ok::<_, Box<dyn std::error::Error>>(OpenObject::new(hold, &Chain::default())?.commit(change)?)

@@ -36,7 +36,7 @@ use std::{
 use futures::future::{Either, select};
 use leasehold_bucket::Bucket;
 use leasehold_log::LogWriter;
-use leasehold_model::{Env, Incarnation, Kind, NamespaceId, Slot, Tick};
+use leasehold_model::{Env, Format, Incarnation, Kind, NamespaceId, Slot, Tick};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot, watch};
 
@@ -51,7 +51,7 @@ pub use storage::{Health, ObjectInfo, Options, Storage};
 use crate::{
     Deposed,
     holdings::{Frozen, Holdings},
-    packs::Files,
+    packs::{Files, PackWriter},
 };
 
 /// What gates wait on. Batches are numbered as slots are, and without scribes each takes one.
@@ -83,11 +83,13 @@ struct Backlog {
 }
 
 /// No two of these locks are held at once, except that `grants` may be held to take another, and
-/// `holdings` to take `freeze_wanted`.
+/// `holdings` to take `freeze_wanted`, the forgotten namespaces or the alarms, in that order.
 struct StorageNode {
     env: Env,
     incarnation: Incarnation,
     options: Options,
+    /// The cluster's, as last heard.
+    format: Mutex<Format>,
     files: Files,
     bucket: Bucket,
     writer: LogWriter,
@@ -119,6 +121,11 @@ impl StorageNode {
         self.standing.send_modify(|standing| standing.deposed = true);
         self.stopped.send_replace(true);
         self.writer.abandon_uploads();
+    }
+
+    fn pack_writer(&self) -> PackWriter {
+        let id = self.pins.lock().new_file();
+        PackWriter::new(&self.files, &self.bucket, id).in_format(*self.format.lock())
     }
 
     fn is_deposed(&self) -> bool {

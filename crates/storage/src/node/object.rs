@@ -306,10 +306,23 @@ impl State {
 }
 
 impl StorageNode {
-    pub(super) fn chain_to_open(&self, place: Place) -> Result<Chain, OpenError> {
-        let holdings = self.holdings.read();
-        holdings.check_loss(&place).map_err(|fault| fault.opening(place.1))?;
-        Ok(holdings.chain(&place))
+    pub(super) async fn chain_to_open(&self, place: Place) -> Result<Chain, OpenError> {
+        let trail = {
+            let holdings = self.holdings.read();
+            holdings.check_loss(&place).map_err(|fault| fault.opening(place.1))?;
+            holdings.trail(place)
+        };
+        if let Some(chain) = trail.known() {
+            return Ok(chain);
+        }
+        let chain = self.unless_deposed(Box::pin(trail.follow_to_restore(&self.files))).await?;
+        chain.map_err(|fault| fault.opening(place.1))
+    }
+
+    /// The object's history as of now, whether or not it is barred.
+    pub(super) async fn chain(&self, place: Place) -> Result<Chain, Fault> {
+        let trail = self.holdings.read().trail(place);
+        trail.follow(&self.files).await
     }
 
     pub(super) async fn room(self: Arc<Self>, bulk: bool) -> Result<(), Deposed> {

@@ -9,7 +9,9 @@ use std::{
 
 use futures::{Stream, stream};
 use leasehold_bucket::{Bucket, Buckets};
-use leasehold_model::{Env, Epoch, GroupId, Incarnation, Kind, NamespaceId, ObjectKey, ShardId, Tick};
+use leasehold_model::{
+    Env, Epoch, Format, GroupId, Incarnation, Kind, NamespaceId, ObjectKey, ShardId, Tick,
+};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -21,9 +23,9 @@ use super::{
     ship,
 };
 use crate::{
-    Assignment, Deposed, Estate, OpenError,
+    Assignment, Deposed, Estate, Fault, OpenError,
     format::{Head, Place},
-    packs::{Chain, Files},
+    packs::{Chain, Files, IndexLimits},
     recovery::Home,
 };
 
@@ -48,6 +50,9 @@ pub struct Options {
     pub scribes_from: usize,
     /// An owner with fewer batches a second than this keeps to its own log.
     pub scribes_from_rate: u32,
+    pub index: IndexLimits,
+    /// An alarm that a sheet lists is read between this and twice this long before it is due.
+    pub alarm_lead: Duration,
 }
 
 impl Default for Options {
@@ -62,6 +67,8 @@ impl Default for Options {
             fold_bytes: 16 << 20,
             scribes_from: 12,
             scribes_from_rate: 10,
+            index: IndexLimits::default(),
+            alarm_lead: Duration::from_secs(30),
         }
     }
 }
@@ -126,11 +133,14 @@ impl Storage {
         incarnation: Incarnation,
         options: Options,
     ) -> Self {
-        let home = Home::new(&Files::new(env.clone(), buckets).doubting_not_found(), &bucket, incarnation);
+        let mut files = Files::new(env.clone(), buckets).doubting_not_found();
+        files.limits = options.index;
+        let home = Home::new(&files, &bucket, incarnation);
         let node = Arc::new(StorageNode {
             writer: home.log.writer(options.window),
             pins: Mutex::new(Pins::new(home.file(0))),
             files: home.files,
+            format: Mutex::new(Format::FIRST),
             env,
             incarnation,
             options,
@@ -175,6 +185,11 @@ impl Storage {
         storage.adopt((0..u32::from(GroupId::FIRST) * GroupId::SHARDS).map(assign).collect());
         storage.node.backlog_until(|backlog| backlog.applied_through.0 > 0).await;
         storage
+    }
+
+    /// Until it is told the cluster's format, it writes only what every release reads.
+    pub fn allow_format(&self, format: Format) {
+        *self.node.format.lock() = format;
     }
 
     /// Lets output go without a store request until then, by [`Env::lease_now`]. A lease never gets shorter.
@@ -279,12 +294,20 @@ impl Storage {
         self.node.discard(shards);
     }
 
-    /// Becomes the object's one holder, which needs no store request. It waits while the shard is
-    /// arriving or leaving, and while an earlier holder closes.
+    /// Becomes the object's one holder, which for a new object needs no store request. It waits while the
+    /// shard is arriving or leaving, and while an earlier holder closes.
     pub async fn open(&self, shard: ShardId, key: ObjectKey) -> Result<OpenObject, OpenError> {
         let open = async {
-            let hold = Hold::take(&self.node, (shard, key), false).await?;
-            OpenObject::new(hold, &self.node.chain_to_open((shard, key))?)
+            loop {
+                let hold = Hold::take(&self.node, (shard, key), false).await?;
+                // A slow read of the index must not hold up a move.
+                let chain = tokio::select! {
+                    biased;
+                    chain = self.node.chain_to_open((shard, key)) => chain?,
+                    () = hold.grant.wanted_back() => continue,
+                };
+                return OpenObject::new(hold, &chain);
+            }
         };
         self.node.gate_damage(self.node.testing_the_log(open).await).await
     }
@@ -341,11 +364,15 @@ impl Storage {
         Ok(self.node.inherited.send_replace(BTreeSet::new()))
     }
 
-    /// A namespace's objects on this node. It walks every index.
-    pub fn objects(&self, namespace: NamespaceId) -> Vec<ObjectInfo> {
-        let places = self.node.holdings.read().places();
-        let places = BTreeSet::from_iter(places.filter(|(_, key)| key.namespace == namespace));
-        places.into_iter().filter_map(|(shard, key)| self.describe(shard, key)).collect()
+    /// A namespace's objects on this node, but for those whose entries are lost. It reads every index.
+    pub async fn objects(&self, namespace: NamespaceId) -> Result<Vec<ObjectInfo>, Fault> {
+        let mut objects = Vec::new();
+        let describe = |place: Place, chain: Option<Chain>| {
+            let epoch = self.serving_epoch(place.0).filter(|_| place.1.namespace == namespace)?;
+            ObjectInfo::new(place, epoch, chain?.head())
+        };
+        self.node.visit_objects(|place, chain| objects.extend(describe(place, chain))).await?;
+        Ok(objects)
     }
 
     /// `None` unless the shard is served here.
@@ -370,8 +397,9 @@ impl Storage {
     }
 
     /// `None` if it has neither files nor an alarm, or its shard isn't served here.
-    pub fn describe(&self, shard: ShardId, key: ObjectKey) -> Option<ObjectInfo> {
-        let epoch = self.serving_epoch(shard)?;
-        ObjectInfo::new((shard, key), epoch, self.node.holdings.read().chain(&(shard, key)).head())
+    pub async fn describe(&self, shard: ShardId, key: ObjectKey) -> Result<Option<ObjectInfo>, OpenError> {
+        let Some(epoch) = self.serving_epoch(shard) else { return Ok(None) };
+        let chain = self.node.chain((shard, key)).await.map_err(|fault| fault.opening(key))?;
+        Ok(ObjectInfo::new((shard, key), epoch, chain.head()))
     }
 }

@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
+use futures::stream::BoxStream;
+
 use crate::{
     Fault,
-    format::{Entry, Head, Layer, Pack, Patch, Place, Step},
+    format::{Entry, Head, Pack, Patch, Place, Step},
 };
 
 #[derive(Clone)]
@@ -31,6 +33,9 @@ impl Link {
         }
     }
 }
+
+/// Objects in order, each with its chain.
+pub type Chains<'a> = BoxStream<'a, Result<(Place, Chain), Fault>>;
 
 /// Consecutive steps, oldest first, without those of commits that were abandoned.
 #[derive(Clone, Default)]
@@ -74,6 +79,19 @@ impl Chain {
         } else {
             Err(Fault::Damaged("part of its history is missing".into()))
         }
+    }
+
+    /// Whether no link before these could change what they amount to.
+    pub fn stands_alone(&self) -> bool {
+        let links = self.finished();
+        links.iter().any(|link| link.step.is_base())
+            || links.last().is_some_and(|last| last.step.after.checksum == Head::NOTHING.checksum)
+    }
+
+    /// Whether a restore would read this pack, or fail anyway.
+    pub fn needs(&self, pack: &Arc<Pack>) -> bool {
+        let is_there = |link: &Link| matches!(&link.body, Body::Stored(other, _) if Arc::ptr_eq(other, pack));
+        self.to_restore().map_or(true, |links| links.iter().any(is_there))
     }
 
     /// Whether its files can't be restored for a missing link.
@@ -149,50 +167,5 @@ impl Table {
 
     pub fn retain(&mut self, keep: impl Fn(&Place) -> bool) {
         self.0.retain(|place, _| keep(place));
-    }
-}
-
-/// Every object in some layers, in order, with its chain through them.
-pub struct Walk(Vec<Cursor>);
-
-struct Cursor {
-    layer: Layer,
-    next: usize,
-}
-
-impl Cursor {
-    fn peek(&self) -> Option<&Entry> {
-        self.layer.pack.entries.get(self.next)
-    }
-
-    fn skip_hidden(&mut self) {
-        while self.peek().is_some_and(|entry| !self.layer.shards.contains(entry.place.0)) {
-            self.next += 1;
-        }
-    }
-}
-
-impl Walk {
-    pub fn new(layers: &[Layer]) -> Self {
-        let mut cursors = Vec::from_iter(layers.iter().map(|layer| Cursor { layer: layer.clone(), next: 0 }));
-        cursors.iter_mut().for_each(Cursor::skip_hidden);
-        Self(cursors)
-    }
-}
-
-impl Iterator for Walk {
-    type Item = (Place, Chain);
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let place = *self.0.iter().filter_map(|cursor| Some(&cursor.peek()?.place)).min()?;
-        let mut chain = Chain::default();
-        for cursor in &mut self.0 {
-            while let Some(entry) = cursor.peek().filter(|entry| entry.place == place) {
-                chain.push(Link::stored(&cursor.layer.pack, entry));
-                cursor.next += 1;
-                cursor.skip_hidden();
-            }
-        }
-        Some((place, chain))
     }
 }

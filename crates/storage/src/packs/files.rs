@@ -1,7 +1,7 @@
 //! Reads and writes the files under `state/`. Writes wait out an outage; reads give up, because
 //! somebody is waiting for an answer.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{fmt::Display, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -11,13 +11,14 @@ use leasehold_model::{Env, TimedOut};
 use tokio::sync::Semaphore;
 
 use super::{
+    IndexLimits,
     cache::{BLOCK_BYTES, Block, Cache},
     missing::Missing,
     unreachable::Unreachable,
 };
 use crate::{
     Fault,
-    format::{FileId, Framed, IndexBlock, IndexSpan, Layer, Malformed, PART_BYTES, Pack, ShardSet},
+    format::{FileId, Framed, Malformed, PART_BYTES, Pack},
 };
 
 const READS_IN_FLIGHT: usize = 128;
@@ -29,6 +30,7 @@ pub const MANIFEST_COPIES: u64 = 2;
 pub struct Files {
     pub env: Env,
     pub buckets: Buckets,
+    pub limits: IndexLimits,
     cache: Arc<Cache>,
     reads: Arc<Semaphore>,
     /// When any read last moved or was answered.
@@ -43,6 +45,7 @@ impl Files {
             answers: Progress::new(&env),
             env,
             buckets,
+            limits: IndexLimits::default(),
             cache: Arc::default(),
             reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             missing: None,
@@ -93,7 +96,12 @@ impl Files {
         Fault::undecodable(&file.key(offset / PART_BYTES), cause)
     }
 
-    async fn get(&self, file: &FileId, part: u64, range: Option<Range<u64>>) -> Result<Bytes, Fault> {
+    async fn get(
+        &self,
+        file: &FileId,
+        part: impl Display,
+        range: Option<Range<u64>>,
+    ) -> Result<Bytes, Fault> {
         let (bucket, key) = (self.buckets.named(file.bucket.as_ref())?, file.key(part));
         self.require_reachable(&bucket).await?;
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
@@ -129,6 +137,16 @@ impl Files {
                 _ => return answer.map_err(|error| Fault::damaged(&key, error)),
             }
         }
+    }
+
+    /// Reads a file beside a pack that its reader can do without, and so believes the first "not found".
+    pub async fn read_dispensable(
+        &self,
+        file: &FileId,
+        part: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Bytes, Fault> {
+        Self { missing: None, ..self.clone() }.get(file, part, range).await
     }
 
     /// Reads a range of a pack that lies within one part.
@@ -174,34 +192,6 @@ impl Files {
             let cell = self.cache.block(file, (start, start + block.len() as u64));
             drop(cell.set(Bytes::copy_from_slice(block)));
         }
-    }
-
-    /// Loads the index for a layer's shards. Those whose index can't be read are returned apart,
-    /// and the layer is of no use for them.
-    pub async fn load(&self, layer: &Layer) -> (Layer, Vec<(ShardSet, Fault)>) {
-        let Layer { pack, shards } = layer;
-        let spans = Vec::from_iter(pack.spans.iter().filter(|span| shards.meets(span.first, span.last)));
-        let (mut entries, mut faults) = (Vec::new(), Vec::new());
-        for spans in spans.chunks(READS_IN_FLIGHT) {
-            let blocks = join_all(spans.iter().map(|span| self.index_block(pack, span))).await;
-            for (span, block) in spans.iter().zip(blocks) {
-                match block {
-                    Ok(block) => entries.extend(block.0.into_iter().filter(|e| shards.contains(e.place.0))),
-                    Err(fault) => {
-                        faults
-                            .push((shards.filter(|shard| (span.first..=span.last).contains(&shard)), fault));
-                    }
-                }
-            }
-        }
-        entries.shrink_to_fit();
-        let pack = Arc::new(Pack { id: pack.id.clone(), spans: pack.spans.clone(), entries });
-        (Layer { pack, shards: shards.clone() }, faults)
-    }
-
-    async fn index_block(&self, pack: &Pack, span: &IndexSpan) -> Result<IndexBlock, Fault> {
-        let frame = self.read(pack, span.bytes.clone()).await?;
-        IndexBlock::from_frame(&frame).map_err(|cause| self.damaged(&pack.id, span.bytes.start, cause))
     }
 
     pub async fn read_manifest<T: Framed>(&self, file: &FileId) -> Result<T, Fault> {

@@ -6,16 +6,22 @@
 mod cache;
 mod chain;
 mod files;
+mod indexes;
 mod merge;
 mod missing;
 mod pages;
 mod seek;
+mod trail;
 mod unreachable;
+mod walk;
 mod writer;
 
-pub use chain::{Body, Chain, Link, Table, Walk};
+pub use chain::{Body, Chain, Chains, Link, Table};
 pub use files::{Files, MANIFEST_COPIES};
+pub use indexes::{BLOCKS_AT_ONCE, IndexLimits};
 pub use merge::Merge;
 pub use pages::PageReader;
+pub use trail::Trail;
 pub use unreachable::outage_of;
-pub use writer::{PackWriter, read_ahead};
+pub use walk::{LostBlock, Places, Walk};
+pub use writer::{PackWriter, give_way, read_ahead};

@@ -1,28 +1,34 @@
 //! Writes a pack from chains that come in order, with only a few parts in memory.
 
+mod index;
+
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::Arc,
     task::Poll,
 };
 
-use futures::future::{join_all, poll_fn};
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, poll_fn},
+};
 use leasehold_bucket::Bucket;
-use leasehold_model::Task;
+use leasehold_model::{Format, Task};
 
+use self::index::GrowingIndex;
 use super::{
-    Body, Chain, Files, Link, Merge,
+    Body, Chain, Chains, Files, Link, Merge,
     chain::{are_joined, since_base},
     merge::{Frames, SMALL_BYTES},
 };
 use crate::{
     Fault,
-    format::{Entry, FileId, Framed, IndexBlock, IndexSpan, Layer, PART_BYTES, Pack, Patch, Place, frame},
+    format::{Entry, FileId, Framed, Layer, PART_BYTES, Patch, Place, frame},
 };
 
 /// A search for a page relies on no stored frame being much longer, so raising this changes the format.
 pub const FRAME_BYTES: usize = 256 << 10;
-const INDEX_BLOCK_ENTRIES: usize = 512;
 const UPLOADS_IN_FLIGHT: usize = 2;
 /// Objects are taken in batches, whose blocks are read in one round trip.
 const BATCH_BLOCKS: usize = 32;
@@ -35,7 +41,8 @@ pub struct PackWriter {
     files: Files,
     bucket: Bucket,
     id: Arc<FileId>,
-    entries: Vec<Entry>,
+    index: GrowingIndex,
+    may_write_sheets: bool,
     part: Vec<u8>,
     written: u64,
     uploads: VecDeque<Task<()>>,
@@ -49,7 +56,8 @@ impl PackWriter {
             files: files.clone(),
             bucket: bucket.clone(),
             id,
-            entries: Vec::new(),
+            index: GrowingIndex::default(),
+            may_write_sheets: false,
             part: Vec::new(),
             written: 0,
             uploads: VecDeque::new(),
@@ -63,22 +71,26 @@ impl PackWriter {
         Self { most_uploads: 1, ..self }
     }
 
+    /// Otherwise it writes only what every release reads.
+    pub fn in_format(self, format: Format) -> Self {
+        Self { may_write_sheets: format >= Format::V0_4, ..self }
+    }
+
     /// Sums up each chain. The result is `None` if there were none, and then nothing is written.
-    pub async fn write(
-        mut self,
-        mut chains: impl Iterator<Item = (Place, Chain)>,
-    ) -> Result<Option<Layer>, Fault> {
+    pub async fn write(mut self, chains: Chains<'_>) -> Result<Option<Layer>, Fault> {
+        let mut chains = chains.fuse().boxed();
         loop {
-            let batch = read_ahead(&self.files, &mut chains).await;
+            let batch = read_ahead(&self.files, &mut chains).await?;
             if batch.is_empty() {
                 return Ok(self.finish().await);
             }
             for (place, chain) in batch {
-                for links in [chain.finished(), chain.unfinished()] {
-                    let together = if are_joined(since_base(links)) { links.len().max(1) } else { 1 };
-                    for links in links.chunks(together) {
-                        self.add(place, links).await?;
-                    }
+                let [finished, unfinished] = [chain.finished(), chain.unfinished()].map(|links| {
+                    links.chunks(if are_joined(since_base(links)) { links.len().max(1) } else { 1 })
+                });
+                self.make_room(place, finished.len() + unfinished.len()).await;
+                for links in finished.chain(unfinished) {
+                    self.add(place, links).await?;
                 }
             }
         }
@@ -91,8 +103,7 @@ impl PackWriter {
         match since_base(links) {
             [Link { body: Body::Stored(pack, range), .. }] => {
                 let mut frames = Frames::new(&self.files, pack, range);
-                let verified =
-                    |frame: bytes::Bytes| frame::verify(Patch::MAGIC, &frame).map(drop).map(|()| frame);
+                let verified = |frame: Bytes| frame::verify(Patch::MAGIC, &frame).map(drop).map(|()| frame);
                 while let Some(frame) = frames.next(verified).await? {
                     self.append(&frame).await;
                 }
@@ -107,7 +118,7 @@ impl PackWriter {
                 }
             }
         }
-        self.entries.push(Entry { place, step, bytes: start..self.written });
+        self.index.open.push(Entry { place, step, bytes: start..self.written });
         Ok(())
     }
 
@@ -124,7 +135,7 @@ impl PackWriter {
             self.part.extend_from_slice(piece);
             self.written += piece.len() as u64;
             if piece.len() == room {
-                self.upload().await;
+                self.upload_part().await;
             }
         }
         self.turn_bytes += frame.len().max(TURN_BYTES / TURN_FRAMES);
@@ -134,51 +145,43 @@ impl PackWriter {
         }
     }
 
-    async fn upload(&mut self) {
+    async fn upload_part(&mut self) {
+        let key = self.id.key((self.written - self.part.len() as u64) / PART_BYTES);
+        let part = std::mem::take(&mut self.part);
+        self.upload(key, part.into()).await;
+    }
+
+    async fn upload(&mut self, key: String, content: Bytes) {
         if self.uploads.len() == self.most_uploads {
             join_all(self.uploads.pop_front()).await;
         }
-        let key = self.id.key((self.written - self.part.len() as u64) / PART_BYTES);
-        let (files, bucket, part) = (self.files.clone(), self.bucket.clone(), std::mem::take(&mut self.part));
-        let upload = async move { files.write(&bucket, key, part.into()).await };
-        self.uploads.push_back(self.files.env.task(upload));
+        let (files, bucket) = (self.files.clone(), self.bucket.clone());
+        self.uploads.push_back(self.files.env.task(async move { files.write(&bucket, key, content).await }));
     }
 
     async fn finish(mut self) -> Option<Layer> {
-        let mut entries = std::mem::take(&mut self.entries);
-        entries.shrink_to_fit();
-        let mut spans = Vec::new();
-        // An index block holds objects' names, so it must not span jurisdictions.
-        let jurisdiction = |entry: &Entry| entry.place.0.group().jurisdiction();
-        let zones = entries.chunk_by(|a, b| jurisdiction(a) == jurisdiction(b));
-        for block in Vec::from_iter(zones.flat_map(|zone| zone.chunks(INDEX_BLOCK_ENTRIES))) {
-            let (first, last, start) = (block.first()?.place.0, block.last()?.place.0, self.written);
-            self.append(&IndexBlock(block.to_vec()).to_frame()).await;
-            spans.push(IndexSpan { first, last, bytes: start..self.written });
-        }
+        let pack = self.end_index().await?;
         if self.written < PART_BYTES / 2 {
             self.files.remember(&self.id, &self.part);
         }
         if !self.part.is_empty() {
-            self.upload().await;
+            self.upload_part().await;
         }
         join_all(self.uploads).await;
         metrics::counter!("leasehold_storage_packed_bytes_total").increment(self.written);
-        let shards = entries.chunk_by(|a, b| a.place.0 == b.place.0).map(|same| same[0].place.0).collect();
-        (!spans.is_empty()).then(|| Layer { pack: Arc::new(Pack { id: self.id, spans, entries }), shards })
+        let shards =
+            pack.index.blocks.iter().flat_map(|block| &block.summary.runs).map(|run| run.shard).collect();
+        Some(Layer { pack: Arc::new(pack), shards })
     }
 }
 
 /// Takes a batch of chains and brings their small patches into the cache. A failure here is met
 /// again, and reported, when the patch is read.
-pub async fn read_ahead(
-    files: &Files,
-    chains: &mut impl Iterator<Item = (Place, Chain)>,
-) -> Vec<(Place, Chain)> {
+pub async fn read_ahead(files: &Files, chains: &mut Chains<'_>) -> Result<Vec<(Place, Chain)>, Fault> {
     let (mut batch, mut blocks) = (Vec::new(), BTreeSet::new());
     while blocks.len() < BATCH_BLOCKS
         && batch.len() < BATCH_OBJECTS
-        && let Some((place, chain)) = chains.next()
+        && let Some((place, chain)) = chains.try_next().await?
     {
         for link in since_base(chain.finished()).iter().filter(|link| link.stored_bytes() <= SMALL_BYTES) {
             if let Body::Stored(pack, range) = &link.body {
@@ -188,11 +191,11 @@ pub async fn read_ahead(
         batch.push((place, chain));
     }
     join_all(blocks.iter().map(|(file, block)| files.block(file, *block))).await;
-    batch
+    Ok(batch)
 }
 
 /// Goes to the back of the executor's queue, whichever executor it is.
-async fn give_way() {
+pub async fn give_way() {
     let mut waited = false;
     poll_fn(|context| {
         if std::mem::replace(&mut waited, true) {

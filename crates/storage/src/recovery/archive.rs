@@ -22,7 +22,7 @@ use leasehold_model::{Env, Epoch, Incarnation, ShardId};
 use parking_lot::Mutex;
 
 use super::{
-    Assignment, EstateId, Finding, Home, Portion, Problems, Roots,
+    Assignment, Checked, EstateId, Finding, Home, Portion, Problems, Roots,
     estate::{Faults, inherit, load_indexes},
 };
 use crate::{
@@ -129,6 +129,25 @@ impl Archive {
             copied.extend(epochs.into_iter().filter(|(shard, _)| shards.contains_key(shard)));
         }
         Ok(copied)
+    }
+
+    /// For a backup in which every object was found sound: the packs that those were made of.
+    pub async fn checked(&self) -> Result<Checked, Fault> {
+        let estates = origins(self.roots.shards.clone()).into_iter().filter_map(|origin| match origin {
+            Origin::Estate(EstateId(id), shards) => Some((id, shards)),
+            Origin::Owner(..) => None,
+        });
+        let reads = stream::iter(estates).map(async |(id, shards)| {
+            Ok::<_, Fault>(self.files.read_manifest::<Manifest>(&id).await?.narrowed(shards))
+        });
+        let (mut reads, mut checked) = (reads.buffer_unordered(PORTIONS_AT_ONCE), Checked::default());
+        while let Some(estate) = reads.next().await {
+            match estate {
+                Ok(estate) => checked.add(&estate.layers),
+                Err(fault) => drop(fault.damage()?),
+            }
+        }
+        Ok(checked)
     }
 
     /// Shows `visit` everything that has been confirmed in the wanted shards, a portion at a time.

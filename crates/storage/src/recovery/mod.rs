@@ -2,6 +2,8 @@
 //! read them with no cluster running.
 
 mod archive;
+mod checked;
+mod copy;
 mod estate;
 mod mend;
 mod portion;
@@ -16,6 +18,7 @@ use leasehold_log::Log;
 use leasehold_model::{Incarnation, Slot};
 
 pub use archive::{Archive, unless_down};
+pub use checked::Checked;
 pub use estate::{Assignment, Estate, EstateId};
 pub use mend::inherit_or_mend;
 pub use portion::{Finding, Portion, Problems};

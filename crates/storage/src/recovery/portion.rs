@@ -1,5 +1,5 @@
 //! The saved state of some shards, as an [`Archive`](super::Archive) found it, and what can be done
-//! with it: check it, write it out as files, or copy it to another bucket.
+//! with it: check it, or write it out as files.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,23 +9,18 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use leasehold_bucket::{Bucket, Buckets};
-use leasehold_model::{Epoch, Incarnation, ObjectKey, ShardId};
-use tokio::sync::Semaphore;
+use leasehold_model::{Epoch, Kind, ObjectKey, ShardId};
 
-use super::{Estate, Home, estate::Faults};
+use super::{Checked, estate::Faults};
 use crate::{
     Damage, Fault, ObjectInfo,
-    format::{FileId, Fingerprint, Framed, Layer, Loss, PART_BYTES, Pack, Place},
+    format::{Fingerprint, Loss, Place, ShardSet},
     holdings::{Holdings, Remains},
-    packs::{Files, PackWriter, read_ahead},
+    packs::{Chain, Files, LostBlock, Places, Trail, Walk, read_ahead},
     restore::{Disk, restore},
 };
 
 const RESTORES_AT_ONCE: usize = 8;
-const PARTS_AT_ONCE: usize = 4;
-/// For all portions together, so that each read is short enough even on a slow link.
-static PART_TURNS: Semaphore = Semaphore::const_new(PARTS_AT_ONCE);
 
 /// Something wrong in the bucket.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +28,8 @@ pub enum Finding {
     Object(Damage),
     /// An object whose only commits were lost, so that its shard is all that is known of it.
     Unnamed(ShardId, Arc<str>),
+    /// A damaged index block had the ids of this many objects, some of which may be known from other packs.
+    Entries(ShardId, usize, Arc<str>),
     /// No object in these shards can be served, whether or not it is known to exist.
     Shards(Vec<ShardId>, Arc<str>),
     /// These shards need a log bucket that is down.
@@ -51,6 +48,9 @@ impl fmt::Display for Finding {
         match self {
             Self::Object(damage) => damage.fmt(f),
             Self::Unnamed(shard, cause) => write!(f, "a new object in shard {shard} is lost: {cause}"),
+            Self::Entries(shard, count, cause) => {
+                write!(f, "up to {count} objects in shard {shard} are damaged: {cause}")
+            }
             Self::Shards(shards, cause) => match &shards[..] {
                 [shard] => write!(f, "every object in shard {shard} is damaged: {cause}"),
                 _ => write!(f, "every object in {} shards is damaged: {cause}", shards.len()),
@@ -78,22 +78,30 @@ impl Fault {
 }
 
 pub struct Portion {
-    files: Files,
-    holdings: Holdings,
+    pub(super) files: Files,
+    pub(super) holdings: Holdings,
     /// In a copy, what it lacks.
-    left_out: Problems,
+    pub(super) left_out: Problems,
+    passed_over: Option<PassedOver>,
+}
+
+struct PassedOver {
+    /// For each layer.
+    shards: Vec<ShardSet>,
+    kinds: fn(Kind) -> bool,
 }
 
 impl Portion {
     pub(super) fn new(files: &Files, holdings: Holdings, faults: Faults) -> Result<Self, Fault> {
-        let mut portion = Self { files: files.clone(), holdings, left_out: Problems::new() };
+        let mut portion =
+            Self { files: files.clone(), holdings, left_out: Problems::new(), passed_over: None };
         let causes = faults.iter().map(|(shard, fault)| Ok((*shard, Fault::clone(fault).damage()?)));
         portion.bar(causes.collect::<Result<_, Fault>>()?);
         Ok(portion)
     }
 
     /// Records that nothing of these shards can be read.
-    fn bar(&mut self, causes: BTreeMap<ShardId, Arc<str>>) {
+    pub(super) fn bar(&mut self, causes: BTreeMap<ShardId, Arc<str>>) {
         let shards = BTreeMap::from_iter(causes.keys().map(|shard| (*shard, Epoch::default())));
         self.holdings.remove(&shards);
         let manifest = &mut self.holdings.manifest;
@@ -106,24 +114,47 @@ impl Portion {
         self.holdings.manifest.epochs.keys().copied()
     }
 
-    /// Every object that has a history, even one that ends in its deletion.
-    pub fn keys(&self) -> BTreeSet<ObjectKey> {
-        self.holdings.places().map(|(_, key)| key).collect()
+    /// Leaves out the objects of these `kinds` whose whole history lies in packs that have been checked.
+    #[must_use]
+    pub fn passing_over(self, checked: &Checked, kinds: fn(Kind) -> bool) -> Self {
+        Self {
+            passed_over: Some(PassedOver { shards: checked.within(&self.holdings.manifest), kinds }),
+            ..self
+        }
     }
 
-    /// The same, by shard.
-    pub fn keys_by_shard(&self) -> BTreeMap<ShardId, BTreeSet<ObjectKey>> {
-        let mut shards = BTreeMap::<_, BTreeSet<_>>::new();
-        self.holdings.places().for_each(|(shard, key)| _ = shards.entry(shard).or_default().insert(key));
-        shards
+    fn places(&self) -> Places {
+        let layers = &self.holdings.manifest.layers;
+        let Some(PassedOver { shards, kinds }) = &self.passed_over else {
+            return self.holdings.places(Walk::new(&self.files, layers));
+        };
+        let (mut walk, kinds) = (Walk::new(&self.files, &[]), *kinds);
+        for (layer, checked) in layers.iter().zip(shards.clone()) {
+            walk.add(layer, move |shard, kind| !(checked.contains(shard) && kinds(kind)));
+        }
+        self.holdings.places(walk)
+    }
+
+    /// Every object that has a history, even one that ends in its deletion. It lacks those whose ids only a
+    /// damaged index block has, which [`rebuild`](Self::rebuild) reports.
+    pub async fn keys_by_shard(&self) -> Result<BTreeMap<ShardId, Vec<ObjectKey>>, Fault> {
+        let (mut places, mut shards) = (self.places(), BTreeMap::<_, Vec<_>>::new());
+        while let batch @ [_, ..] = &places.next_batch().await?[..] {
+            batch.iter().for_each(|(shard, key)| shards.entry(*shard).or_default().push(*key));
+        }
+        Ok(shards)
     }
 
     /// Whether the object is known to have gone further here than what `remains` of it elsewhere. Merges only remove
     /// steps, so a state that is left from before a backup ends one of that backup's steps.
-    pub fn improves_on(&self, shard: ShardId, key: ObjectKey, remains: Remains) -> bool {
-        let chain = self.holdings.chain(&(shard, key));
+    pub async fn improves_on(&self, shard: ShardId, key: ObjectKey, remains: Remains) -> Result<bool, Fault> {
+        let chain = match self.holdings.trail((shard, key)).follow(&self.files).await {
+            Ok(chain) => chain,
+            // A rebuild reports the block.
+            Err(fault) => return fault.damage().map(|_| false),
+        };
         let (steps, after) = match remains {
-            Remains::Nothing => return true,
+            Remains::Nothing => return Ok(true),
             Remains::Earlier(after) => (chain.finished(), after),
             // One that has come back to an earlier state since the backup did so from a later one.
             Remains::MaybeEarlier { before, after } => {
@@ -131,7 +162,7 @@ impl Portion {
                 (from.map_or(&[][..], |from| &chain.finished()[from..]), after)
             }
         };
-        chain.head().checksum.0 != after && steps.iter().any(|link| link.step.after.checksum.0 == after)
+        Ok(chain.head().checksum.0 != after && steps.iter().any(|link| link.step.after.checksum.0 == after))
     }
 
     /// Rebuilds the wanted objects, checks each against its checksum, and gives the sound ones to
@@ -142,94 +173,67 @@ impl Portion {
         stem: impl Fn(&ObjectKey) -> Option<PathBuf>,
         sound: impl AsyncFn(ObjectInfo, Vec<PathBuf>) -> Result<(), Fault>,
     ) -> Result<Problems, Fault> {
-        let places = BTreeSet::from_iter(self.holdings.places());
-        let mut problems = [self.losses(&places), self.left_out.clone()].concat();
-        let places = places.into_iter().filter(|(_, key)| wanted(key));
-        let mut chains = places.map(|place| (place, self.holdings.chain(&place)));
-        while let batch @ [_, ..] = &read_ahead(&self.files, &mut chains).await[..] {
-            let outcomes = stream::iter(batch).map(async |(place, chain)| {
-                let rebuilt = async {
-                    self.holdings.check_loss(place)?;
-                    let links = chain.to_restore()?;
-                    let paths = match stem(&place.1) {
-                        Some(stem) => restore(&self.files, &links, Disk::new(stem, ())).await?.1.keep(),
-                        None => restore(&self.files, &links, ()).await.map(|_| Vec::new())?,
-                    };
-                    let epoch = self.holdings.manifest.epochs.get(&place.0).copied().unwrap_or_default();
-                    match ObjectInfo::new(*place, epoch, chain.head()) {
-                        Some(object) => sound(object, paths).await,
-                        None => Ok(()),
-                    }
-                };
-                rebuilt.await.err().map(|fault| fault.of_object(place.0, place.1)).transpose()
-            });
-            let outcomes: Vec<_> = outcomes.buffered(RESTORES_AT_ONCE).try_collect().await?;
-            problems.extend(outcomes.into_iter().flatten());
+        let (mut places, mut problems) = (self.places(), self.left_out.clone());
+        let mut unnamed =
+            BTreeSet::from_iter(self.holdings.manifest.losses.iter().filter_map(|loss| loss.object));
+        let rebuild = async |(place, chain): &(Place, Chain)| {
+            self.holdings.check_loss(place)?;
+            let links = chain.to_restore()?;
+            let paths = match stem(&place.1) {
+                Some(stem) => restore(&self.files, &links, Disk::new(stem, ())).await?.1.keep(),
+                None => restore(&self.files, &links, ()).await.map(|_| Vec::new())?,
+            };
+            let epoch = self.holdings.manifest.epochs.get(&place.0).copied().unwrap_or_default();
+            match ObjectInfo::new(*place, epoch, chain.head()) {
+                Some(object) => sound(object, paths).await,
+                None => Ok(()),
+            }
+        };
+        while let batch @ [_, ..] = &places.next_batch().await?[..] {
+            batch.iter().for_each(|(_, key)| _ = unnamed.remove(&Fingerprint::of(key)));
+            let trails = Vec::from_iter(
+                batch.iter().filter(|(_, key)| wanted(key)).map(|it| self.holdings.trail(*it)),
+            );
+            let mut chains = Vec::new();
+            for (Trail { place, .. }, chain) in
+                trails.iter().zip(Trail::follow_all(&self.files, &trails).await)
+            {
+                match chain {
+                    Ok(chain) => chains.push(Ok((*place, chain))),
+                    Err(fault) => problems.push(fault.of_object(place.0, place.1)?),
+                }
+            }
+            let mut chains = stream::iter(chains).boxed();
+            while let batch @ [_, ..] = &read_ahead(&self.files, &mut chains).await?[..] {
+                let outcomes = stream::iter(batch).map(async |object @ ((shard, key), _)| {
+                    rebuild(object).await.err().map(|fault| fault.of_object(*shard, *key)).transpose()
+                });
+                let outcomes: Vec<_> = outcomes.buffered(RESTORES_AT_ONCE).try_collect().await?;
+                problems.extend(outcomes.into_iter().flatten());
+            }
         }
-        Ok(problems)
+        Ok([self.losses(&unnamed), lost_entries(places.lost)?, problems].concat())
     }
 
     /// Damage that no known object accounts for.
-    fn losses(&self, places: &BTreeSet<Place>) -> Problems {
-        let known = BTreeSet::from_iter(places.iter().map(|(_, key)| Fingerprint::of(key)));
+    fn losses(&self, unnamed: &BTreeSet<Fingerprint>) -> Problems {
         let finding = |Loss { shard, object, cause }: Loss| match object {
             None => Some((shard, Finding::Shards(vec![shard], cause))),
-            Some(object) if known.contains(&object) => None,
-            Some(_) => Some((shard, Finding::Unnamed(shard, cause))),
+            Some(object) => unnamed.contains(&object).then_some((shard, Finding::Unnamed(shard, cause))),
         };
         self.holdings.manifest.losses.iter().cloned().filter_map(finding).collect()
     }
+}
 
-    /// Makes an estate in `target` that needs no other bucket, and returns it with the portion as it
-    /// lies there. Packs keep their keys, and a part that `has` is not copied again. A part that
-    /// can't be read is left out, and a shard whose index lay there is barred in the copy.
-    pub async fn copy_to(
-        mut self,
-        target: &Bucket,
-        has: impl Fn(&str) -> bool,
-    ) -> Result<(Estate, Self), Fault> {
-        let env = &self.files.env;
-        let there = Files::new(env.clone(), Buckets::new(target.clone()));
-        let (mut causes, mut left_out) = (BTreeMap::new(), Problems::new());
-        // The newest packs are the first to be merged and swept.
-        for layer in self.holdings.manifest.layers.iter_mut().rev() {
-            let Pack { id, spans, entries } = &*layer.pack;
-            let parts =
-                (0..layer.pack.total_bytes().div_ceil(PART_BYTES)).filter(|part| !has(&id.key(*part)));
-            let copies = stream::iter(parts).map(async |part| {
-                let _turn = PART_TURNS.acquire().await;
-                let range = part * PART_BYTES..layer.pack.total_bytes().min((part + 1) * PART_BYTES);
-                match self.files.read_uncached(id, range.clone()).await {
-                    Ok(content) => there.write(target, id.key(part), content).await,
-                    Err(fault) => return Ok(Some((range, fault.damage()?))),
-                }
-                Ok::<_, Fault>(None)
-            });
-            let outcomes: Vec<_> = copies.buffer_unordered(PARTS_AT_ONCE).try_collect().await?;
-            for (range, cause) in outcomes.into_iter().flatten() {
-                left_out.extend(layer.shards.iter().map(|shard| (shard, Finding::Part(cause.clone()))));
-                for span in
-                    spans.iter().filter(|span| span.bytes.start < range.end && range.start < span.bytes.end)
-                {
-                    let indexed =
-                        layer.shards.iter().filter(|shard| (span.first..=span.last).contains(shard));
-                    causes.extend(indexed.map(|shard| (shard, cause.clone())));
-                }
-            }
-            let id = Arc::new(FileId { bucket: None, ..FileId::clone(id) });
-            let pack = Arc::new(Pack { id, spans: spans.clone(), entries: entries.clone() });
-            *layer = Layer { pack, shards: layer.shards.clone() };
-        }
-        let home = Home::new(&there, target, Incarnation::random(env));
-        self.bar(causes);
-
-        let Self { mut holdings, .. } = self;
-        let tail = PackWriter::new(&there, target, Arc::new(home.file(0))).write(holdings.freeze().chains());
-        holdings.thaw(tail.await?);
-        let id = home.file(1);
-        there.write_manifest(target, &id, holdings.manifest.to_frame()).await;
-        // A new cache, so that what is read next really comes from the target.
-        let files = Files::new(there.env, there.buckets);
-        Ok((Estate::new(&id, &holdings.manifest), Self { files, holdings, left_out }))
+/// One finding for each shard and cause.
+fn lost_entries(blocks: Vec<LostBlock>) -> Result<Problems, Fault> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for LostBlock { objects, fault } in blocks {
+        let cause = fault.damage()?;
+        objects.iter().for_each(|(shard, _)| *counts.entry((*shard, cause.clone())).or_default() += 1);
     }
+    Ok(counts
+        .into_iter()
+        .map(|((shard, cause), count)| (shard, Finding::Entries(shard, count, cause)))
+        .collect())
 }

@@ -40,7 +40,7 @@ async fn deleted_and_forgotten_objects_leave_the_bucket() {
     for forget in [false, true] {
         node.write(place(0, 0), &world.noise(3 << 20)).await;
         sleep(seconds(5)).await;
-        assert_eq!(node.storage.objects(NAMESPACE)[0].size, 3 << 20);
+        assert_eq!(node.storage.objects(NAMESPACE).await.unwrap()[0].size, 3 << 20);
         if forget {
             node.storage.forget(NAMESPACE);
         } else {
@@ -51,7 +51,7 @@ async fn deleted_and_forgotten_objects_leave_the_bucket() {
         sleep(seconds(60)).await;
         world.sweep().await.unwrap();
         assert!(world.stored_bytes().await < 2000);
-        assert_eq!(node.storage.objects(NAMESPACE), []);
+        assert_eq!(node.storage.objects(NAMESPACE).await.unwrap(), []);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Files are lost while their node lives.
 
+use futures::future::join_all;
 use leasehold_bucket::Store;
 use leasehold_storage::{Change, Portion, Remains};
 use tokio::time::{sleep, timeout};
@@ -334,11 +335,11 @@ async fn an_acceptance_that_is_cut_short_and_repeated_saves_every_open_object() 
 }
 
 async fn put_back(node: &TestNode, (shard, key): Place) {
-    assert_eq!(node.storage.remains(shard, key), Some(Remains::Nothing));
+    assert_eq!(node.storage.remains(shard, key).await.unwrap(), Some(Remains::Nothing));
     let object = node.storage.open_to_replace(shard, key).await.unwrap();
     object.commit_replacement(put(b"backup")).unwrap();
     object.gate().pass().await.unwrap();
-    assert_eq!(node.storage.remains(shard, key), None);
+    assert_eq!(node.storage.remains(shard, key).await.unwrap(), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -367,10 +368,14 @@ async fn lost_shards_stay_barred_through_moves_and_failovers_until_the_loss_is_a
         assert_damaged(&last, second, folder).await;
 
         let isolated = last.isolate_losses(&[].into()).await.unwrap();
-        assert_eq!(last.storage.remains(first.0, first.1), None);
+        assert_eq!(last.storage.remains(first.0, first.1).await.unwrap(), None);
         put_back(&last, second).await;
         last.storage.accept_losses(isolated.shards).await.unwrap();
-        assert_eq!(last.storage.remains(objects[2].0.0, objects[2].0.1), None, "a late upload would land");
+        assert_eq!(
+            last.storage.remains(objects[2].0.0, objects[2].0.1).await.unwrap(),
+            None,
+            "a late upload would land"
+        );
         let last = world.fail_over(&last).await;
         assert_eq!([last.read(first).await, last.read(second).await], [b"backup"; 2]);
         assert_eq!(world.findings().await, []);
@@ -402,8 +407,11 @@ async fn the_objects_of_a_live_nodes_lost_pack_stay_barred_and_those_with_nothin
         assert_damaged(&heir, place, &pack).await;
     }
     assert_eq!(heir.read(elsewhere).await, b"third");
-    assert!(matches!(heir.storage.remains(ends_there.0, ends_there.1), Some(Remains::Earlier(_))));
-    assert_eq!(heir.storage.remains(elsewhere.0, elsewhere.1), None);
+    assert!(matches!(
+        heir.storage.remains(ends_there.0, ends_there.1).await.unwrap(),
+        Some(Remains::Earlier(_))
+    ));
+    assert_eq!(heir.storage.remains(elsewhere.0, elsewhere.1).await.unwrap(), None);
     for place in [only_there, starts_there] {
         put_back(&heir, place).await;
     }
@@ -455,7 +463,7 @@ async fn the_owner_before_a_lost_one_is_gone_back_to_only_if_no_backup_is_newer(
     let heir = world.fail_over(&heir).await;
     let isolated = heir.isolate_losses(&backed_up).await.unwrap();
     put_back(&heir, moved_before).await;
-    assert_eq!(heir.storage.remains(moved_after.0, moved_after.1), None);
+    assert_eq!(heir.storage.remains(moved_after.0, moved_after.1).await.unwrap(), None);
     heir.storage.accept_losses(isolated.shards).await.unwrap();
     assert_eq!(heir.read(moved_before).await, b"backup");
     assert_eq!(heir.read(moved_after).await, b"newer");
@@ -478,9 +486,13 @@ async fn a_backup_improves_on_what_a_lost_pack_leaves_only_if_that_is_from_befor
 
     assert_eq!(node.isolate_losses(&[].into()).await.unwrap().emptied, 0);
     let judge = async |portion: Portion| {
-        let improves =
-            |(shard, key)| portion.improves_on(shard, key, node.storage.remains(shard, key).unwrap());
-        assert_eq!([outdated, newer].map(improves), [true, false]);
+        let improves = async |(shard, key)| {
+            portion
+                .improves_on(shard, key, node.storage.remains(shard, key).await.unwrap().unwrap())
+                .await
+                .unwrap()
+        };
+        assert_eq!(join_all([outdated, newer].map(improves)).await, [true, false]);
         Ok(Vec::new())
     };
     backup.archive().read_confirmed(|_| true, judge).await.unwrap();
@@ -520,11 +532,12 @@ async fn a_pack_that_is_lost_with_its_node_leaves_nothing_older_than_the_backup(
     let heir = world.fail_over(&heir).await;
     assert_eq!(heir.isolate_losses(&backed_up).await.unwrap().whole, 1);
     let judge = async |portion: Portion| {
-        let improves = |(shard, key)| {
-            heir.storage.remains(shard, key).is_some_and(|remains| portion.improves_on(shard, key, remains))
+        let improves = async |(shard, key)| match heir.storage.remains(shard, key).await.unwrap() {
+            Some(remains) => portion.improves_on(shard, key, remains).await.unwrap(),
+            None => false,
         };
-        assert!(improves(outdated), "a state from before the backup would serve");
-        assert_eq!([untouched, newer, returned].map(improves), [false; 3]);
+        assert!(improves(outdated).await, "a state from before the backup would serve");
+        assert_eq!(join_all([untouched, newer, returned].map(improves)).await, [false; 3]);
         Ok(Vec::new())
     };
     backup.archive().read_confirmed(|_| true, judge).await.unwrap();

@@ -14,4 +14,5 @@ mod objects;
 mod on_demand;
 mod retiring;
 mod scribes;
+mod sheets;
 mod world;

@@ -10,7 +10,7 @@ use std::{
 
 use futures::future::join_all;
 use leasehold_model::ShardId;
-use leasehold_storage::{Change, OpenError, OpenObject, Options, PAGE_BYTES};
+use leasehold_storage::{Change, IndexLimits, OpenError, OpenObject, Options, PAGE_BYTES};
 use tokio::time::sleep;
 
 use crate::world::*;
@@ -175,10 +175,11 @@ async fn operator(world: &World, done: &Cell<bool>) {
 }
 
 /// Returns a number that depends on every step of the run.
-async fn run(seed: u64) -> u64 {
+async fn run(seed: u64, index: IndexLimits) -> u64 {
     let mut world = World::seeded(seed);
     let fold_interval = Duration::from_millis(50 + world.roll(1000) as u64);
-    world.options = Options { fold_interval, fold_slots: 4 + world.roll(60) as u64, ..Options::default() };
+    world.options =
+        Options { fold_interval, fold_slots: 4 + world.roll(60) as u64, index, ..Options::default() };
     world.store.stormy.store(true, Relaxed);
     let done = Cell::new(false);
     let clients = join_all((0..OBJECTS).map(|number| client(&world, place(number % SHARDS, number), &done)));
@@ -198,19 +199,23 @@ async fn run(seed: u64) -> u64 {
     world.env.random() ^ world.store.written_bytes.load(Relaxed)
 }
 
-fn run_alone(seed: u64) -> u64 {
+fn run_alone(seed: u64, index: IndexLimits) -> u64 {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    runtime.unwrap().block_on(run(seed))
+    runtime.unwrap().block_on(run(seed, index))
 }
 
 /// Runs seeds eight at a time, and returns those that fail.
-fn failures(seeds: std::ops::Range<u64>, prepare: impl Fn() + Send + Sync + 'static) -> Vec<u64> {
+fn failures(
+    seeds: std::ops::Range<u64>,
+    index: IndexLimits,
+    prepare: impl Fn() + Send + Sync + 'static,
+) -> Vec<u64> {
     let prepare = Arc::new(prepare);
     let start = |seed| {
         let prepare = prepare.clone();
         let run = move || {
             prepare();
-            run_alone(seed);
+            run_alone(seed, index);
         };
         (seed, std::thread::Builder::new().name(format!("seed {seed}")).spawn(run).unwrap())
     };
@@ -222,12 +227,18 @@ fn failures(seeds: std::ops::Range<u64>, prepare: impl Fn() + Send + Sync + 'sta
 #[test]
 fn confirmed_state_survives_crashes_moves_and_sweeps() {
     let count = std::env::var("SEEDS").map_or(200, |count| count.parse().unwrap());
-    assert_eq!(failures(0..count, || {}), [0_u64; 0]);
+    assert_eq!(failures(0..count, IndexLimits::default(), || {}), [0_u64; 0]);
+}
+
+#[test]
+fn confirmed_state_survives_with_no_index_in_memory() {
+    let count = std::env::var("SEEDS").map_or(100, |count| count.parse().unwrap());
+    assert_eq!(failures(0..count, IndexLimits { block_entries: 2, resident_blocks: 0 }, || {}), [0_u64; 0]);
 }
 
 #[test]
 fn a_seed_fixes_its_run() {
-    let runs = || Vec::from_iter((0..8).map(run_alone));
+    let runs = || Vec::from_iter((0..8).map(|seed| run_alone(seed, IndexLimits::default())));
     assert_eq!(runs(), runs());
 }
 
@@ -238,7 +249,7 @@ fn the_model_catches_broken_variants() {
         ["early-reply", "no-lease-check", "commit-after-release", "shared-pack-deleted", "release-forgets"];
     for flaw in flaws {
         assert_ne!(
-            failures(0..48, move || leasehold_model::set_flaw(Some(flaw))),
+            failures(0..48, IndexLimits::default(), move || leasehold_model::set_flaw(Some(flaw))),
             [0_u64; 0],
             "{flaw} went unnoticed"
         );

@@ -15,7 +15,9 @@ use std::{
 
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Progress, Store};
-use leasehold_model::{Env, Epoch, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick};
+use leasehold_model::{
+    Env, Epoch, Format, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick,
+};
 use leasehold_storage::{
     Archive, Assignment, Barred, Change, Deposed, Estate, Finding, Known, OpenError, OpenObject, Options,
     Portion, Roots, Storage, SweepError, Swept, settle, sweep,
@@ -159,6 +161,7 @@ pub struct World {
     pub store: Arc<Weather>,
     pub buckets: Buckets,
     pub options: Options,
+    pub format: Format,
     map: Mutex<Map>,
 }
 
@@ -187,7 +190,14 @@ impl World {
             written_bytes,
         });
         let buckets = Buckets::new(Bucket::new(BucketUrl::memory("world"), store.clone()));
-        Self { env, store, buckets, options: Options::default(), map: Mutex::default() }
+        Self {
+            env,
+            store,
+            buckets,
+            options: Options::default(),
+            format: Format::NEWEST,
+            map: Mutex::default(),
+        }
     }
 
     pub fn roll(&self, sides: usize) -> usize {
@@ -207,6 +217,7 @@ impl World {
         let id = Incarnation::random(&self.env);
         let storage =
             Storage::start(self.env.clone(), self.buckets.clone(), bucket, id, self.options.clone());
+        storage.allow_format(self.format);
         self.map.lock().live.push(TestNode { id, storage: storage.clone() });
         TestNode { id, storage }
     }

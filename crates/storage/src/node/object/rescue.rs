@@ -38,7 +38,7 @@ impl OpenObject {
     pub(in crate::node) async fn unless_mended(hold: Hold, dir: &Path) -> Result<Option<Self>, OpenError> {
         let (node, place, hold) = (hold.node.clone(), hold.grant.place, Arc::new(hold));
         let restored = async {
-            let object = Self::sharing(hold.clone(), &node.chain_to_open(place)?)?;
+            let object = Self::sharing(hold.clone(), &node.chain_to_open(place).await?)?;
             object.restore_into(dir).await.map(|()| object)
         };
         let object = match restored.await {
