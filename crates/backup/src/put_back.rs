@@ -58,7 +58,9 @@ impl Source {
         };
         let visit = async |portion: Portion| {
             let mut questions = Vec::new();
-            for (shard, keys) in portion.keys_by_shard().await? {
+            let (keys, unread) = portion.keys_by_shard().await?;
+            let unread = Mutex::new(unread);
+            for (shard, keys) in keys {
                 // An old schedule would repeat runs that have ended. An empty one starts from the function's settings.
                 let keys = Vec::from_iter(keys.into_iter().filter(|key| key.kind != Kind::CRON));
                 questions.extend(keys.chunks(KEYS_AT_ONCE).map(|keys| (shard, keys.to_vec())));
@@ -66,7 +68,10 @@ impl Source {
             let answers = stream::iter(questions).map(async |(shard, keys)| {
                 let mut hit = Vec::new();
                 for (key, remains) in lost(shard, keys).await? {
-                    hit.extend(portion.improves_on(shard, key, remains).await?.then_some((key, remains)));
+                    match portion.improves_on(shard, key, remains).await {
+                        Ok(improves) => hit.extend(improves.then_some((key, remains))),
+                        Err(fault) => unread.lock().push(fault.of_object(shard, key)?),
+                    }
                 }
                 Ok::<_, Fault>(hit)
             });
@@ -75,7 +80,10 @@ impl Source {
                 let remains = wanted[&object.key];
                 deliver(object, paths, remains).await
             };
-            let problems = portion.rebuild(|key| wanted.contains_key(key), stem, deliver).await?;
+            let mut problems = portion.rebuild(|key| wanted.contains_key(key), stem, deliver).await?;
+            let mut unread = unread.into_inner();
+            unread.retain(|problem| !problems.contains(problem));
+            problems.extend(unread);
             short.lock().extend(problems.iter().map(|(shard, _)| *shard));
             Ok(problems)
         };

@@ -183,9 +183,9 @@ impl Source {
     pub async fn object_ids(&self, wanted: Wanted) -> anyhow::Result<BTreeSet<ObjectId>> {
         let ids = Mutex::new(BTreeSet::new());
         let visit = async |portion: Portion| -> Result<Problems, Fault> {
-            let keys = portion.keys_by_shard().await?.into_values().flatten();
-            ids.lock().extend(keys.filter(|key| wanted.has(key)).map(|key| key.id));
-            portion.rebuild(|_| false, |_| None, async |_, _| Ok(())).await
+            let (keys, unread) = portion.keys_by_shard().await?;
+            ids.lock().extend(keys.into_values().flatten().filter(|key| wanted.has(key)).map(|key| key.id));
+            Ok([unread, portion.rebuild(|_| false, |_| None, async |_, _| Ok(())).await?].concat())
         };
         let findings = self.archive.read_confirmed(|shard| wanted.has_shard(shard), visit).await?;
         findings.first().map_or(Ok(ids.into_inner()), |finding| Err(anyhow::anyhow!("{finding}")))

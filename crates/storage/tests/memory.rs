@@ -3,7 +3,8 @@
 use std::alloc::System;
 
 use cap::Cap;
-use tokio::time::sleep;
+use leasehold_storage::IndexLimits;
+use tokio::{sync::Mutex, time::sleep};
 
 #[allow(dead_code)]
 #[path = "storage/world.rs"]
@@ -13,10 +14,12 @@ use world::*;
 #[global_allocator]
 static ALLOCATOR: Cap<System> = Cap::new(System, usize::MAX);
 
-#[tokio::test(start_paused = true)]
-async fn a_cold_object_with_a_name_and_an_alarm_costs_under_a_kilobyte() {
+/// What each of many objects with a name and an alarm costs its owner.
+async fn bytes_an_object(index: IndexLimits) -> usize {
     const OBJECTS: u32 = 100_000;
-    let world = World::new();
+    static TURN: Mutex<()> = Mutex::const_new(());
+    let (_turn, mut world) = (TURN.lock().await, World::new());
+    world.options.index = index;
     let node = world.owner_of(2048);
     for number in 0..OBJECTS {
         let (object, mut change) = (node.restored(place(number % 2048, number)).await, put(b"cart"));
@@ -34,5 +37,17 @@ async fn a_cold_object_with_a_name_and_an_alarm_costs_under_a_kilobyte() {
     let without = ALLOCATOR.allocated() - world.stored_bytes().await as usize;
     let each = (with_node - without) / OBJECTS as usize;
     println!("{each} bytes an object");
+    each
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_object_in_a_large_pack_costs_little_more_than_its_fingerprint() {
+    let each = bytes_an_object(IndexLimits { resident_blocks: 0, ..IndexLimits::default() }).await;
+    assert!((8..20).contains(&each), "{each} bytes an object");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_object_with_a_name_and_an_alarm_costs_under_a_kilobyte() {
+    let each = bytes_an_object(IndexLimits::default()).await;
     assert!((100..1000).contains(&each), "{each} bytes an object");
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use leasehold_bucket::Store;
 use leasehold_model::Format;
 
 use crate::{Cluster, cluster::UPGRADE_WAIT};
@@ -22,6 +23,11 @@ pub async fn roll(cluster: &Arc<Cluster>) {
     let member = cluster.member(last);
     let is_member = member.nodes().iter().any(|node| node.address == *member.address());
     assert!(member.format() == Format::V0_3 || !is_member, "the format rose beside an older node");
+    for store in &cluster.stores {
+        let files = store.files.list("state/").await.unwrap_or_default();
+        let has_risen = cluster.nodes().into_iter().any(|node| cluster.member(node).format() > Format::V0_3);
+        assert!(has_risen || files.iter().all(|file| !file.key.contains(".sheet-")), "a sheet in format 2");
+    }
     cluster.terminate(last).await;
     cluster.fill_seats();
 }

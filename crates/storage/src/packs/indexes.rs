@@ -18,7 +18,7 @@ use crate::{
 
 pub const BLOCKS_AT_ONCE: usize = 128;
 /// Each is about half a megabyte.
-const SHEETS_AT_ONCE: usize = 64;
+const SHEETS_AT_ONCE: usize = 32;
 
 pub type Entries = Result<Vec<Entry>, Fault>;
 /// The shards that each fault hits.

@@ -135,24 +135,20 @@ impl Portion {
         self.holdings.places(walk)
     }
 
-    /// Every object that has a history, even one that ends in its deletion. It lacks those whose ids only a
-    /// damaged index block has, which [`rebuild`](Self::rebuild) reports.
-    pub async fn keys_by_shard(&self) -> Result<BTreeMap<ShardId, Vec<ObjectKey>>, Fault> {
+    /// Every object that has a history, even one that ends in its deletion. The problems stand for those
+    /// whose ids only a damaged index block has.
+    pub async fn keys_by_shard(&self) -> Result<(BTreeMap<ShardId, Vec<ObjectKey>>, Problems), Fault> {
         let (mut places, mut shards) = (self.places(), BTreeMap::<_, Vec<_>>::new());
         while let batch @ [_, ..] = &places.next_batch().await?[..] {
             batch.iter().for_each(|(shard, key)| shards.entry(*shard).or_default().push(*key));
         }
-        Ok(shards)
+        Ok((shards, lost_entries(places.lost)?))
     }
 
     /// Whether the object is known to have gone further here than what `remains` of it elsewhere. Merges only remove
     /// steps, so a state that is left from before a backup ends one of that backup's steps.
     pub async fn improves_on(&self, shard: ShardId, key: ObjectKey, remains: Remains) -> Result<bool, Fault> {
-        let chain = match self.holdings.trail((shard, key)).follow(&self.files).await {
-            Ok(chain) => chain,
-            // A rebuild reports the block.
-            Err(fault) => return fault.damage().map(|_| false),
-        };
+        let chain = self.holdings.trail((shard, key)).follow(&self.files).await?;
         let (steps, after) = match remains {
             Remains::Nothing => return Ok(true),
             Remains::Earlier(after) => (chain.finished(), after),
