@@ -14,8 +14,8 @@ use axum::{
 };
 use futures::TryStreamExt;
 use http::StatusCode;
-use leasehold_control::Standing;
-use leasehold_model::{Address, NamespaceId, catalog::Namespace};
+use leasehold_control::{Node, Standing};
+use leasehold_model::{Address, Incarnation, NamespaceId, catalog::Namespace};
 use serde::{Deserialize, Serialize};
 use tokio::io::DuplexStream;
 use tokio_util::io::{ReaderStream, StreamReader};
@@ -56,7 +56,7 @@ fn tunnel(incoming: Body, outgoing: DuplexStream) -> Link {
 }
 
 impl Hyperdrive {
-    fn keepers(&self, config: NamespaceId) -> Vec<Address> {
+    fn keepers(&self, config: NamespaceId) -> Vec<Arc<Node>> {
         let (member, catalog) = (&self.node.member, self.node.member.catalog());
         let tenant = catalog.namespace(config).and_then(|it| catalog.tenant(it.tenant));
         let home = tenant.and_then(|it| member.nodes_of(it.group).into_iter().next());
@@ -65,31 +65,44 @@ impl Hyperdrive {
         nodes.retain(|node| node.region == *region && node.standing == Standing::Serving);
         let seed = xxh3_64(&config.0);
         nodes.sort_by_cached_key(|node| Reverse(xxh3_64_with_seed(node.name.as_bytes(), seed)));
-        let addresses = nodes.iter().map(|node| &node.address);
-        addresses.filter(|it| member.is_answering(it)).take(TRIES).cloned().collect()
+        nodes.into_iter().filter(|node| member.is_answering(&node.address)).take(TRIES).collect()
+    }
+
+    /// A frozen node closes no tunnel, and its open transactions would keep their locks.
+    /// Neither sign will do alone: a busy node may be silent, and one that has drained still finishes its requests.
+    async fn until_lost(&self, (address, life): (&Address, Option<Incarnation>)) {
+        while life.is_some_and(|life| !self.node.member.has_departed(life)) {
+            tokio::time::sleep(times::WATCH).await;
+        }
+        self.node.member.until_silent(address).await;
     }
 
     /// Serves a client that has said what it wants, here or through the keeper.
     pub(super) async fn lead_to_keeper(&self, client: &mut Link, config: NamespaceId, wish: Wish) {
         let member = &self.node.member;
-        for keeper in self.keepers(config) {
-            if keeper == *member.address() {
+        for node in self.keepers(config) {
+            let (keeper, caller) = (&node.address, (member.address(), member.incarnation().map(|it| it.0)));
+            if keeper == member.address() {
                 if self.sessions.is_closed() {
                     continue;
                 }
                 break;
             }
             let (writer, body) = outgoing();
-            let session = hex::encode(serde_json::to_vec(&(config, &wish)).expect("it is plain data"));
+            let session =
+                hex::encode(serde_json::to_vec(&(config, &wish, caller)).expect("it is plain data"));
             let request = Request::post(PATH).header(SESSION_HEADER, session).body(body);
             let answer = tokio::select! {
-                answer = self.node.peers.request(&keeper, request.expect("the path is ours")) => answer.ok(),
-                () = member.until_silent(&keeper) => None,
+                answer = self.node.peers.request(keeper, request.expect("the path is ours")) => answer.ok(),
+                () = member.until_silent(keeper) => None,
             };
             // No query is sent before this answer, so none can run twice.
             if let Some(answer) = answer.filter(|it| it.status().is_success()) {
                 let mut keeper = tunnel(answer.into_body(), writer);
-                _ = relay(client, &mut keeper, &mut ()).await;
+                tokio::select! {
+                    _ = async { relay(client, &mut keeper, &mut ()).await } => {}
+                    () = self.until_lost((&node.address, Some(node.incarnation))) => return,
+                }
                 return leasehold_tasks::spawn(async move { keeper.close().await });
             }
         }
@@ -103,13 +116,18 @@ impl Hyperdrive {
 
     fn receive(self, request: Request) -> Response {
         let read = || serde_json::from_slice(&hex::decode(request.headers().get(SESSION_HEADER)?).ok()?).ok();
-        let Some((config, wish)) = read().filter(|_| !self.sessions.is_closed()) else {
+        let Some((config, wish, (address, life))): Option<(_, _, (Address, _))> =
+            read().filter(|_| !self.sessions.is_closed())
+        else {
             return StatusCode::SERVICE_UNAVAILABLE.into_response();
         };
         let (writer, body) = outgoing();
         let (mut client, counted) = (tunnel(request.into_body(), writer), self.sessions.token());
         leasehold_tasks::spawn(async move {
-            self.keep(&mut client, config, wish).await;
+            tokio::select! {
+                () = self.keep(&mut client, config, wish) => {}
+                () = self.until_lost((&address, life)) => return,
+            }
             client.close().await;
             drop(counted);
         });
@@ -154,7 +172,8 @@ impl Hyperdrive {
             let is_in_use = |pool: &Arc<Pool>, is_kept| (Arc::strong_count(pool) > 1) | pool.sweep(is_kept);
             let mut kept = HashSet::<_>::from_iter(self.pools.lock().keys().copied());
             kept.retain(|config| {
-                let is_first = self.keepers(*config).first() == Some(self.node.member.address());
+                let is_first = self.keepers(*config).first().map(|node| &node.address)
+                    == Some(self.node.member.address());
                 is_first && !self.sessions.is_closed() && self.resource(*config).is_ok()
             });
             self.pools.lock().retain(|config, (_, pool)| is_in_use(pool, kept.contains(config)));

@@ -74,7 +74,9 @@ pub struct Origin {
 impl Origin {
     pub fn new(config: Config, tenant: TenantId, secret: &Secret, runtimes: &Runtimes) -> io::Result<Self> {
         let sealed = hex::decode(&config.sealed_password).map_err(io::Error::other)?;
-        let password = secret.open(&config.context(tenant), &sealed).map_err(io::Error::other)?;
+        let password = secret.open(&config.context(tenant), &sealed).map_err(|error| {
+            io::Error::other(format!("{error}; update the password with `wrangler hyperdrive update`"))
+        })?;
         Ok(Self { config, password, line: runtimes.line(tenant) })
     }
 

@@ -8,6 +8,8 @@ pub const BORROW: Duration = Duration::from_secs(15);
 pub const IDLE: Duration = Duration::from_secs(120);
 /// A node that is no longer a pool's keeper frees the database's connections within this.
 pub const SWEEP: Duration = Duration::from_secs(1);
+/// How often a carried session asks whether its other node has left the cluster.
+pub const WATCH: Duration = Duration::from_millis(500);
 /// A reset takes a few round trips. One that takes longer is behind an abandoned query.
 pub const RESET: Duration = Duration::from_secs(5);
 /// A closed connection counts until the database has closed it too, since its query may still run.

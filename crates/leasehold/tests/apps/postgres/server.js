@@ -36,6 +36,13 @@ export default serving({
   sold: async (env) => one(await client(env), "select count(*)::int from sold"),
   connections: async (env) => one(await client(env), "select count(*)::int from pg_stat_activity where datname = 'shop' and client_port > 0"),
 
+  async hold(env, lock) {
+    const db = await client(env);
+    await db.query(`begin; select pg_advisory_xact_lock(${lock})`);
+    for (;;) await db.query("select pg_sleep(0.1)");
+  },
+  locks: async (env) => one(await client(env), "select count(*)::int from pg_locks where locktype = 'advisory'"),
+
   async state(env) {
     const [first, second] = [await client(env), await client(env)];
     const shown = `select json_build_array(pg_backend_pid(), current_setting('search_path'), current_user, to_regclass('mine'),

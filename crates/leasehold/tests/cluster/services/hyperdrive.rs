@@ -88,6 +88,25 @@ async fn a_thousand_buyers_share_the_connections_of_postgres_and_go_on_when_its_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_session_waits_for_a_frozen_keeper_and_no_frozen_caller_keeps_its_locks() {
+    let shop = Shop::open("postgres").await;
+    let hold =
+        |node| tokio::spawn(Reply::try_to(shop.app.via(node).request(Method::GET, &format!("/hold/{node}"))));
+    let [_, _, survivor] = [0, 1, 2].map(hold);
+    let has_locks =
+        async |count: u32| (shop.app.via(2).get_when_served("/locks").await.json() == count).then_some(());
+    eventually("each node holds a lock", async || has_locks(3).await).await;
+    shop.fleet.nodes[..2].iter().for_each(|node| node.pause());
+    let began = Instant::now();
+    // Which of these comes depends on where the pool is.
+    tokio::select! {
+        cut = survivor => assert!(cut.unwrap().unwrap().text().contains("Connection terminated")),
+        () = eventually("the frozen nodes' locks are free", async || has_locks(1).await) => println!("The keeper lives"),
+    }
+    println!("It took {:?}", began.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_postgres_session_meets_what_another_left() {
     let shop = Shop::open("postgres").await;
     shop.run_on_one_connection(&["state", "leaving", "pipelines", "large", "copy", "cancel", "credentials"])
