@@ -46,8 +46,10 @@ async fn saved(minio: &Minio, bucket: &str, probe: &Probe) -> Option<String> {
     let (out, namespace) = (Scratch::with_files(&[]), probe.config().namespace.unwrap_or(probe.name.clone()));
     let folder = out.path().to_str().unwrap();
     let export = ["export", folder, "--bucket", bucket, "--tenant", "owner", "--namespace", &namespace];
-    let said = printed(&offline(minio, &export).await);
-    eprintln!("Exporting {namespace}: {said}");
+    let output = offline(minio, &export).await;
+    eprintln!("Exporting {namespace}: {}", printed(&output));
+    // A slow export also counts its progress, on the other stream.
+    let said = String::from_utf8_lossy(&output.stdout);
     let id = fs::read_dir(folder).unwrap().next()?.unwrap().file_name().into_string().unwrap();
     (objects_in(&said) > 0).then_some(id)
 }
