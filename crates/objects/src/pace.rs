@@ -18,8 +18,9 @@ use crate::Caller;
 /// A call with fewer ahead of it than this goes straight on.
 pub const LEAST_BATCH: usize = 8;
 const MOST_BATCH: usize = 128;
-/// About how long a batch should keep the process's other objects waiting.
-const BATCH_TIME: Duration = Duration::from_millis(100);
+/// About how long a batch should keep the process's other objects waiting. It is in the process's CPU time, since on a
+/// full node a ping is slow whatever went before it.
+const BATCH_TIME: Duration = Duration::from_millis(30);
 /// A burst of calls is served whole while their callers stay. This is in the process's CPU time, since
 /// one that only lacks a core is not overloaded by its calls.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
@@ -65,9 +66,9 @@ impl Pace {
         let mut turn = self.queue.enter(((), caller), MOST_IN_FLIGHT, is_too_late).await?;
         let batch = self.batch.load(Relaxed);
         if self.given.load(Relaxed) >= batch {
-            let sent = Instant::now();
+            let cpu_at_ping = cpu_time();
             ping.await;
-            let scale = BATCH_TIME.div_duration_f64(sent.elapsed()).min(2.0);
+            let scale = BATCH_TIME.div_duration_f64(cpu_time().saturating_sub(cpu_at_ping)).min(2.0);
             self.batch.store(((batch as f64 * scale) as usize).clamp(LEAST_BATCH, MOST_BATCH), Relaxed);
             self.given.store(0, Relaxed);
         }
@@ -89,12 +90,13 @@ mod tests {
     /// Calls of 10 ms arrive `gap` apart. Gives how many were started, and how many of those finished in time.
     async fn served(calls: u32, gap: Duration, patience: Duration) -> (usize, usize) {
         let (pace, clear_at) = (Pace::default(), parking_lot::Mutex::new(Instant::now()));
+        let began = Instant::now();
         let call = async |number| {
             sleep(gap * number).await;
             let deadline = Instant::now() + patience;
             let backlog_end = || *clear_at.lock();
             let ping = async { sleep_until(backlog_end()).await };
-            pace.admit(Caller::Outside, ping, || Instant::now() > deadline, Duration::default).await.map(
+            pace.admit(Caller::Outside, ping, || Instant::now() > deadline, || began.elapsed()).await.map(
                 |_| {
                     let mut clear_at = clear_at.lock();
                     *clear_at = Instant::now().max(*clear_at) + Duration::from_millis(10);
