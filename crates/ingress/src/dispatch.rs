@@ -11,6 +11,7 @@ use leasehold_control::Node;
 
 use crate::{
     Ingress,
+    admission::Lane,
     homes::{Rate, detours},
     listener::Place,
     refusal::Refusal,
@@ -47,10 +48,11 @@ impl Ingress {
     async fn find_process(&self, target: &Target, rate: Rate) -> Result<Option<Arc<Node>>, Refusal> {
         let nodes = self.homes.elsewhere(&self.member, target, rate, &self.runtimes);
         if !nodes.is_empty() {
-            self.admission.before_forwarding(target.function)?;
+            self.admission.before_forwarding(target.function).await?;
         }
         for node in nodes {
             if self.forwarder.offer(&self.member, &node.address, target).await {
+                self.homes.note_home(target.function, &node);
                 return Ok(Some(node));
             }
         }
@@ -77,6 +79,7 @@ impl Ingress {
         &Target { ref tenant, function, version, depth }: &Target,
         request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
+        let lane = Lane::of(function, request.uri().path());
         let run = pin!(async {
             let code = self.runtimes.versions().get(version).await.map_err(|error| {
                 tracing::warn!(%version, %error, "could not load a function's code");
@@ -97,6 +100,6 @@ impl Ingress {
         if let Some(start) = self.runtimes.replacement(function, version).filter(|_| depth == 0) {
             Box::pin(self.admission.wait_for(start)).await;
         }
-        self.admission.admit(tenant, function, run).await
+        self.admission.admit(tenant, lane, run).await
     }
 }

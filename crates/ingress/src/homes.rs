@@ -5,7 +5,8 @@
 //! function, and uses as many of the first as the function's traffic needs. No node tells another what it runs.
 //!
 //! The region's other nodes rank next. Otherwise, when a group's nodes are lost, every node that a
-//! request enters would start its function, just when the heirs need their cores.
+//! request enters would start its function, just when the heirs need their cores. For the same reason, retries stay
+//! with the node that stood in.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -25,8 +26,8 @@ use crate::resolve::Target;
 const WINDOW: Duration = Duration::from_secs(10);
 /// A function's rate is timed over its last requests. At 100 a second on a node, so many take a quarter of a second.
 const TIMED_REQUESTS: usize = 24;
-/// For this long after one of its requests has failed, a function's rate may be mostly retries.
-const RETRIED_WITHIN: Duration = Duration::from_secs(1);
+/// For this long after one of its requests has failed, a function's rate may be mostly retries. Clients that time out fail in waves.
+const RETRIED_WITHIN: Duration = Duration::from_secs(3);
 /// A function gets one more home for each so many requests a second.
 const RATE_PER_HOME: f64 = 200.0;
 /// A function that is this busy on one node earns a process there, which saves the hop.
@@ -52,6 +53,8 @@ struct Known {
     /// When its last requests came, within the window.
     arrivals: VecDeque<Instant>,
     last_failure: Option<Instant>,
+    /// The other node that last took one of its requests.
+    home: Option<Arc<Node>>,
 }
 
 impl Known {
@@ -146,6 +149,10 @@ impl Homes {
         Attempt { homes: self, function, group, rate }
     }
 
+    pub fn note_home(&self, function: FunctionId, home: &Arc<Node>) {
+        self.functions.lock().known.entry(function).and_modify(|known| known.home = Some(home.clone()));
+    }
+
     /// The nodes to try in turn, for a function that is cold here. With none, or none that answers, it starts here.
     pub fn elsewhere(
         &self,
@@ -154,6 +161,20 @@ impl Homes {
         rate: Rate,
         runtimes: &Runtimes,
     ) -> Vec<Arc<Node>> {
+        let mut nodes = self.ranked(member, target, rate, runtimes);
+        if rate.has_retries
+            && rate.everywhere < RATE_PER_HOME
+            && let Some(home) =
+                self.functions.lock().known.get(&target.function).and_then(|it| it.home.clone())
+            && !member.has_departed(home.incarnation)
+        {
+            nodes.retain(|node| node.address != home.address);
+            nodes.insert(0, home);
+        }
+        nodes
+    }
+
+    fn ranked(&self, member: &Member, target: &Target, rate: Rate, runtimes: &Runtimes) -> Vec<Arc<Node>> {
         let mut nodes = member.nodes_of(target.tenant.group);
         let is_here = |node: &Arc<Node>| node.address == *member.address();
         let is_near = nodes.iter().any(|node| node.region == member.config().region);

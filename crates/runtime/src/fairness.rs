@@ -25,7 +25,7 @@ use leasehold_model::TenantId;
 use leasehold_sandbox::Manner;
 use parking_lot::Mutex;
 
-use crate::{life::Life, watchdog::TICK};
+use crate::{Runtimes, life::Life, watchdog::TICK};
 
 /// How long a tenant counts as heavy after it last was. It bridges the gap between a process that
 /// is killed and its successor.
@@ -37,6 +37,8 @@ const BUSY_FOR: Duration = Duration::from_secs(1);
 pub(crate) struct Fairness {
     /// The CPU time in a tick that makes a tenant heavy.
     heavy: Duration,
+    /// What all the cores have in a tick.
+    whole: Duration,
     /// The processes' CPU time in a tick that makes the node busy. The node itself adds about half.
     busy: Duration,
     /// When the node was last busy, for as long as threads are patient.
@@ -51,6 +53,8 @@ struct Record {
     active: Instant,
     heavy: Option<Instant>,
     gives_way: bool,
+    /// In the last tick.
+    weight: f32,
 }
 
 impl Default for Fairness {
@@ -63,6 +67,7 @@ impl Fairness {
     fn of_cores(cores: usize) -> Self {
         Self {
             heavy: TICK * cores.max(2) as u32 / 4,
+            whole: TICK * cores as u32,
             busy: TICK * cores as u32 * 2 / 5,
             last_busy: Mutex::default(),
             is_overloaded: false.into(),
@@ -73,6 +78,10 @@ impl Fairness {
 
     fn gives_way(&self, tenant: TenantId) -> bool {
         self.records.lock().get(&tenant).is_some_and(|record| record.gives_way)
+    }
+
+    fn weight(&self, tenant: TenantId) -> f32 {
+        self.records.lock().get(&tenant).map_or(0.0, |record| record.weight)
     }
 
     /// The manner of the node's own threads, and of processes that don't give way.
@@ -103,12 +112,15 @@ impl Fairness {
 
     fn settle(&self, now: Instant) {
         let mut records = self.records.lock();
-        let used = std::mem::take(&mut *self.used.lock());
-        let is_busy = used.values().sum::<Duration>() > self.busy;
+        let mut used = Vec::from_iter(self.used.lock().drain());
+        used.sort_by_key(|(_, cpu)| *cpu);
+        records.values_mut().for_each(|record| record.weight = 0.0);
+        let mut all_cpu = Duration::ZERO;
         for (tenant, cpu) in used {
-            let record =
-                records.entry(tenant).or_insert(Record { active: now, heavy: None, gives_way: false });
-            record.active = now;
+            let new = Record { active: now, heavy: None, gives_way: false, weight: 0.0 };
+            let record = records.entry(tenant).or_insert(new);
+            all_cpu += cpu;
+            (record.active, record.weight) = (now, all_cpu.div_duration_f32(self.whole));
             record.heavy = (cpu > self.heavy).then_some(now).or(record.heavy);
         }
         records.retain(|_, record| now - record.active < ACTIVE_FOR);
@@ -117,16 +129,39 @@ impl Fairness {
         records.values_mut().for_each(|record| record.gives_way = anyone_to_yield_to && is_heavy(record));
         let mut last_busy = self.last_busy.lock();
         let is_overloaded = self.is_overloaded.load(Relaxed);
-        *last_busy = (is_busy || is_overloaded)
+        *last_busy = (all_cpu > self.busy || is_overloaded)
             .then_some(now)
             .or(*last_busy)
             .filter(|last| now - *last < BUSY_FOR && (is_overloaded || !anyone_to_yield_to));
     }
 }
 
+impl Runtimes {
+    /// The share of the cores that the tenant's processes have just used, with those of all lighter tenants.
+    /// So it is small only if holding back all such tenants would free little.
+    pub fn weight(&self, tenant: TenantId) -> f32 {
+        self.pool.launcher.fairness.weight(tenant)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tenant_weighs_what_it_and_all_lighter_ones_use() {
+        let (fairness, tenants) = (Fairness::of_cores(4), [0, 1, 2].map(|id| TenantId([id; 16])));
+        let weights = |percents: &[u32]| {
+            tenants
+                .iter()
+                .zip(percents)
+                .for_each(|(it, percent)| fairness.charge(*it, TICK * *percent / 100));
+            fairness.settle(Instant::now());
+            tenants.map(|tenant| (100.0 * fairness.weight(tenant)).round())
+        };
+        assert_eq!(weights(&[300, 40, 4]), [86.0, 11.0, 1.0]);
+        assert_eq!(weights(&[100, 120]), [25.0, 55.0, 0.0]);
+    }
 
     #[test]
     fn a_heavy_tenant_gives_way_only_while_a_light_one_is_active() {

@@ -2,7 +2,7 @@
 //!
 //! | Where | A turn is | Parties | Their lanes |
 //! | --- | --- | --- | --- |
-//! | A node's door | A request that runs | Tenants | Functions |
+//! | A node's door | A request that runs | Tenants | Functions, by the first part of the path |
 //! | A caller, for each owner and tenant | A call that is sent and has not started | One | Objects |
 //! | A busy object | A call that is being handed to its process | One | Handlers, and other objects |
 //!
@@ -19,17 +19,20 @@ use parking_lot::Mutex;
 pub use rules::{MOST_WAITING, Name, SHORT_WAIT};
 use rules::{Rules, Stage};
 use tokio::{
-    sync::oneshot,
-    time::{Instant, timeout, timeout_at},
+    sync::{Notify, oneshot},
+    time::{Instant, sleep, timeout},
 };
-
-/// Work that takes this many times its lane's quickest is waiting for something else.
-const SLOW: u32 = 4;
 
 type State<Party, Lane> = Rules<Party, Lane, oneshot::Sender<()>>;
 
 #[derive(Clone)]
-pub struct Queue<Party, Lane>(Arc<Mutex<State<Party, Lane>>>);
+pub struct Queue<Party, Lane>(Arc<Shared<Party, Lane>>);
+
+struct Shared<Party, Lane> {
+    rules: Mutex<State<Party, Lane>>,
+    /// An overload shows when the oldest callers leave. Those just behind must be refused before they do too.
+    overload_began: Notify,
+}
 
 /// A turn, and a part of its party's limit. Dropping it gives both back. If it has not stepped aside, its work was given up.
 pub struct Turn<Party: Name, Lane: Name> {
@@ -42,7 +45,7 @@ pub struct Turn<Party: Name, Lane: Name> {
 
 impl<Party: Name, Lane: Name> Queue<Party, Lane> {
     pub fn new(turns: usize) -> Self {
-        Self(Arc::new(Mutex::new(Rules::new(turns))))
+        Self(Arc::new(Shared { rules: Rules::new(turns).into(), overload_began: Notify::new() }))
     }
 
     pub fn set_turns(&self, turns: usize) {
@@ -50,11 +53,11 @@ impl<Party: Name, Lane: Name> Queue<Party, Lane> {
     }
 
     pub fn running(&self) -> usize {
-        self.0.lock().running()
+        self.0.rules.lock().running()
     }
 
     pub fn is_idle(&self) -> bool {
-        self.0.lock().is_idle()
+        self.0.rules.lock().is_idle()
     }
 
     /// Waits for a turn, while the party has under `most_open`. `None` is a refusal.
@@ -67,7 +70,7 @@ impl<Party: Name, Lane: Name> Queue<Party, Lane> {
         is_too_late: impl Fn(Duration) -> bool,
     ) -> Option<Turn<Party, Lane>> {
         let (arrived, mut promotion) = (Instant::now(), None);
-        let stage = self.0.lock().arrive(key, most_open, arrived, || {
+        let stage = self.0.rules.lock().arrive(key, most_open, arrived, || {
             let (waiter, promoted) = oneshot::channel();
             promotion = Some(promoted);
             waiter
@@ -75,9 +78,14 @@ impl<Party: Name, Lane: Name> Queue<Party, Lane> {
         let mut turn = Turn { queue: self.clone(), key, stage, arrived, promoted: arrived };
         let Some(mut promotion) = promotion else { return Some(turn) };
         loop {
-            let is_promoted = timeout(SHORT_WAIT, &mut promotion).await.is_ok();
+            let is_promoted = tokio::select! {
+                biased;
+                _ = &mut promotion => true,
+                () = sleep(SHORT_WAIT) => false,
+                () = self.0.overload_began.notified(), if arrived.elapsed() >= SHORT_WAIT => false,
+            };
             let now = Instant::now();
-            let is_shed = !is_promoted && self.0.lock().sheds(key.0, now);
+            let is_shed = !is_promoted && self.0.rules.lock().sheds(key.0, now);
             if is_shed || now - arrived >= SHORT_WAIT && is_too_late(now - arrived) {
                 return None;
             }
@@ -89,7 +97,7 @@ impl<Party: Name, Lane: Name> Queue<Party, Lane> {
     }
 
     fn change(&self, change: impl FnOnce(&mut State<Party, Lane>)) {
-        let (now, mut rules) = (Instant::now(), self.0.lock());
+        let (now, mut rules) = (Instant::now(), self.0.rules.lock());
         change(&mut rules);
         while let Some(waiter) = rules.promote(now) {
             // One that is being dropped gives the turn back.
@@ -106,15 +114,10 @@ impl<Party: Name, Lane: Name> Turn<Party, Lane> {
         }
     }
 
-    /// Steps aside when `work` ends. Work that is stuck must not keep others out, so it does that sooner
-    /// once `work` has taken `hold`, and far longer than its lane's quickest.
+    /// Steps aside when `work` ends, or has taken `hold`. Work that is stuck must not keep others out.
     pub async fn during<T>(&mut self, hold: Duration, work: impl Future<Output = T>) -> T {
-        let (began, mut work) = (Instant::now(), pin!(work));
-        let mut early = timeout_at(began + hold, &mut work).await;
-        if early.is_err() {
-            let quickest = self.queue.0.lock().quickest(self.key);
-            early = timeout_at(began + quickest * SLOW, &mut work).await;
-        }
+        let mut work = pin!(work);
+        let early = timeout(hold, &mut work).await;
         self.step_aside();
         match early {
             Ok(done) => done,
@@ -122,9 +125,14 @@ impl<Party: Name, Lane: Name> Turn<Party, Lane> {
         }
     }
 
+    /// About the least that its lane's work has taken of late.
+    pub fn quickest(&self) -> Duration {
+        self.queue.0.rules.lock().quickest(self.key)
+    }
+
     /// Says how long its work took to succeed.
     pub fn took(&self, time: Duration) {
-        self.queue.0.lock().took(self.key, time);
+        self.queue.0.rules.lock().took(self.key, time);
     }
 }
 
@@ -136,12 +144,16 @@ impl<Party: Name, Lane: Name> Drop for Turn<Party, Lane> {
             Stage::Running => self.promoted - self.arrived,
             Stage::Open => Duration::ZERO,
         };
+        let mut begins_overload = false;
         self.queue.change(|rules| {
             if waited_in_vain >= SHORT_WAIT {
-                rules.lose(self.key.0, self.stage == Stage::Running, Instant::now());
+                begins_overload = rules.lose(self.key.0, self.stage == Stage::Running, Instant::now());
             }
             rules.leave(self.key, self.stage);
         });
+        if begins_overload {
+            self.queue.0.overload_began.notify_waiters();
+        }
     }
 }
 

@@ -169,11 +169,13 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
         party.is_overloaded(now) || party.is_full() && now - party.last_start >= STUCK
     }
 
-    /// Notes that one has waited in vain: it is refused, or whoever wanted it has gone.
-    pub fn lose(&mut self, party: Party, had_turn: bool, now: Instant) {
+    /// Notes that one has waited in vain: it is refused, or whoever wanted it has gone. Says whether that begins an overload.
+    pub fn lose(&mut self, party: Party, had_turn: bool, now: Instant) -> bool {
         let party = self.parties.get_mut(&party).expect("it has not left");
+        let was_overloaded = party.is_overloaded(now);
         let (lost, wasted) = if now - party.last_loss < CALM { (party.lost, party.wasted) } else { (0, 0) };
         (party.lost, party.wasted, party.last_loss) = (lost + 1, wasted + usize::from(had_turn), now);
+        !was_overloaded && party.is_overloaded(now)
     }
 
     /// From [`Stage::Running`] to [`Stage::Open`].

@@ -1,5 +1,4 @@
 use futures::future::join_all;
-use tokio::time::sleep;
 
 use super::*;
 
@@ -97,6 +96,21 @@ async fn a_tenfold_spike_keeps_its_goodput_spares_its_neighbours_and_leaves_noth
     assert!(all_within(&[sibling, other].concat(), 150 * MS));
     assert!(all_within(&afterwards, 5 * MS));
     assert!(server.queue.is_idle() && server.queue.running() == 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_the_first_of_a_spike_have_timed_out_the_rest_are_refused_in_time() {
+    let server = Server::new(usize::MAX);
+    let ask = |number: u32| {
+        let server = server.clone();
+        tokio::spawn(async move {
+            sleep(MS * number / 2).await;
+            // A client's time runs from before its request arrives.
+            timeout(IMPATIENT - MS, server.serve((0, 0))).await
+        })
+    };
+    let timed_out = join_all((0..10_000).map(ask)).await.iter().flatten().filter(|it| it.is_err()).count();
+    assert!(timed_out <= 100, "{timed_out}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,16 +12,20 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use axum::response::Response;
 use leasehold_model::{FunctionId, TenantId, catalog::Tenant};
 use leasehold_runtime::Runtimes;
-use leasehold_turns::{MOST_WAITING, Queue};
+use leasehold_turns::{MOST_WAITING, Queue, SHORT_WAIT, Turn};
 use parking_lot::Mutex;
 use throttle::Throttle;
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{processors::Processors, refusal::Refusal, unsent::Unsent};
 
@@ -32,7 +36,13 @@ const USUAL_TURNS: usize = 96;
 /// How long a slow request keeps its turn. `turns / hold` requests a second get in however slow they are,
 /// so the hold is longer when slowness is likely to be overload.
 const HOLD: Duration = Duration::from_millis(250);
-const HOLD_WHEN_FULL: Duration = Duration::from_secs(1);
+/// While the processors are full it goes by the tenant's [weight](Runtimes::weight), since requests that only wait free no CPU by being kept out.
+const LEAST_HOLD: Duration = Duration::from_millis(50);
+const MOST_HOLD: Duration = Duration::from_secs(1);
+/// About the weight of a tenant that fills a node. The node itself takes the rest.
+const FULL_WEIGHT: f32 = 0.6;
+/// A heavy tenant's requests may compute for longer still. One that takes this many times its lane's quickest is waiting.
+const SLOW: u32 = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
 /// The node that the request came in at decides how long its client should stay away.
@@ -41,14 +51,25 @@ const NOT_FORWARDED: Refusal = Refusal::Overloaded { retry_seconds: 0 };
 
 type Answer = Result<Response, Refusal>;
 
+/// A function's requests whose paths begin alike. Those that wait for an object then keep none of its other kinds out.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Lane(FunctionId, u8);
+
+impl Lane {
+    pub fn of(function: FunctionId, path: &str) -> Self {
+        Self(function, xxh3_64(path.split('/').nth(1).unwrap_or_default().as_bytes()) as u8)
+    }
+}
+
 struct Shared {
-    queue: Queue<TenantId, FunctionId>,
+    queue: Queue<TenantId, Lane>,
     are_processors_full: AtomicBool,
     throttle: Mutex<Throttle>,
     /// Whether the throttle knows of any function.
     is_shedding: AtomicBool,
     /// For requests that wait for a deploy's new process.
     room_to_wait: Semaphore,
+    weight: Box<dyn Fn(TenantId) -> f32 + Send + Sync>,
 }
 
 pub(crate) struct Admission(Arc<Shared>);
@@ -60,17 +81,39 @@ fn next_turns(turns: usize, cores: usize, are_processors_full: bool, running: us
     }
 }
 
-impl Admission {
-    pub fn start(runtimes: Runtimes) -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let mut turns = USUAL_TURNS * cores;
-        let shared = Arc::new(Shared {
+impl Shared {
+    fn new(turns: usize, weight: impl Fn(TenantId) -> f32 + Send + Sync + 'static) -> Arc<Self> {
+        Arc::new(Self {
             queue: Queue::new(turns),
             are_processors_full: false.into(),
             throttle: Mutex::default(),
             is_shedding: false.into(),
             room_to_wait: Semaphore::new(2 * MOST_WAITING),
-        });
+            weight: Box::new(weight),
+        })
+    }
+
+    fn hold(&self, tenant: TenantId, turn: &Turn<TenantId, Lane>) -> Duration {
+        if !self.are_processors_full.load(Relaxed) {
+            return HOLD;
+        }
+        let hold = MOST_HOLD.mul_f32((self.weight)(tenant) / FULL_WEIGHT).clamp(LEAST_HOLD, MOST_HOLD);
+        if hold > MOST_HOLD / 2 { hold.max(turn.quickest() * SLOW) } else { hold }
+    }
+
+    fn adjust(&self, turns: &mut usize, cores: usize, are_processors_full: bool) {
+        self.are_processors_full.store(are_processors_full, Relaxed);
+        *turns = next_turns(*turns, cores, are_processors_full, self.queue.running());
+        self.queue.set_turns(*turns);
+    }
+}
+
+impl Admission {
+    pub fn start(runtimes: Runtimes) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let mut turns = USUAL_TURNS * cores;
+        let measured = runtimes.clone();
+        let shared = Shared::new(turns, move |tenant| measured.weight(tenant));
         let watched = Arc::downgrade(&shared);
         // A thread of its own, so that it keeps time when the tasks are behind.
         std::thread::spawn(move || {
@@ -79,9 +122,7 @@ impl Admission {
                 let Shared { queue, throttle, .. } = &*shared;
                 let are_full =
                     !queue.is_idle() && processors.were_full(Processors::now(), || runtimes.busy_cores());
-                shared.are_processors_full.store(are_full, Relaxed);
-                turns = next_turns(turns, cores, are_full, queue.running());
-                queue.set_turns(turns);
+                shared.adjust(&mut turns, cores, are_full);
                 let mut throttle = throttle.lock();
                 throttle.tick();
                 shared.is_shedding.store(throttle.is_in_use(), Relaxed);
@@ -93,10 +134,15 @@ impl Admission {
         Self(shared)
     }
 
-    /// Refuses to send a request on to another node, if it would probably be refused there.
-    pub fn before_forwarding(&self, function: FunctionId) -> Result<(), Refusal> {
-        let passes = !self.0.is_shedding.load(Relaxed) || self.0.throttle.lock().pass(function);
-        passes.then_some(()).ok_or(NOT_FORWARDED)
+    /// Refuses to send a request on to another node, if it would probably be refused there. As at the door,
+    /// a refusal comes late, or clients that retry at once would take the cores that could serve them.
+    pub async fn before_forwarding(&self, function: FunctionId) -> Result<(), Refusal> {
+        let passes = || !self.0.is_shedding.load(Relaxed) || self.0.throttle.lock().pass(function);
+        if passes() {
+            return Ok(());
+        }
+        sleep(SHORT_WAIT).await;
+        passes().then_some(()).ok_or(NOT_FORWARDED)
     }
 
     /// Learns from the answer to a client's request, wherever that ran, and says when a refused client should return.
@@ -124,14 +170,13 @@ impl Admission {
     pub async fn admit(
         &self,
         tenant: &Tenant,
-        function: FunctionId,
+        lane: Lane,
         work: impl Future<Output = Answer> + Unpin,
     ) -> Answer {
-        let (key, limit) = ((tenant.id, function), tenant.limits.concurrent_requests as usize);
+        let (key, limit) = ((tenant.id, lane), tenant.limits.concurrent_requests as usize);
         let mut turn =
             self.0.queue.enter(key, limit, |waited| waited > LONGEST_WAIT).await.ok_or(OVERLOADED)?;
-        let hold = if self.0.are_processors_full.load(Relaxed) { HOLD_WHEN_FULL } else { HOLD };
-        let start = Instant::now();
+        let (start, hold) = (Instant::now(), self.0.hold(tenant.id, &turn));
         let response = turn.during(hold, work).await?;
         if !response.status().is_server_error() {
             turn.took(start.elapsed());
@@ -142,14 +187,4 @@ impl Admission {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn turns_are_few_only_while_the_processors_are_full() {
-        let after_a_second = |turns, are_full| (0..10).fold(turns, |it, _| next_turns(it, 4, are_full, it));
-        assert_eq!(after_a_second(4 * USUAL_TURNS, true), 4 * LEAST_TURNS);
-        assert!(after_a_second(4 * LEAST_TURNS, false) > 5000);
-        assert_eq!(next_turns(5000, 4, false, 0), 4 * USUAL_TURNS);
-    }
-}
+mod tests;

@@ -1,0 +1,95 @@
+use std::{pin::pin, sync::OnceLock};
+
+use futures::future::join_all;
+use leasehold_model::GroupId;
+
+use super::*;
+
+const CORES: usize = 4;
+const MS: Duration = Duration::from_millis(1);
+const COMPUTING: u8 = 0;
+
+fn door(are_processors_full: bool, weight: fn(TenantId) -> f32) -> Arc<Admission> {
+    let mut turns = USUAL_TURNS * CORES;
+    let shared = Shared::new(turns, weight);
+    let door = Admission(shared.clone());
+    tokio::spawn(async move {
+        loop {
+            shared.adjust(&mut turns, CORES, are_processors_full);
+            sleep(TICK).await;
+        }
+    });
+    door.into()
+}
+
+/// For 4 s. Gives how long each request waited for its turn, unless it was refused.
+async fn offer(
+    door: &Arc<Admission>,
+    rate: u32,
+    function: fn(u32) -> u8,
+    work: Duration,
+) -> Vec<Option<Duration>> {
+    let ask = |number| {
+        let (door, function) = (door.clone(), function(number));
+        tokio::spawn(async move {
+            sleep(1000 * MS * number / rate).await;
+            let (tenant, arrived) =
+                (Tenant::new(TenantId([function % 6; 16]), "a", GroupId(0)), Instant::now());
+            let waited = OnceLock::new();
+            let handler = pin!(async {
+                _ = waited.set(arrived.elapsed());
+                sleep(work).await;
+                Ok(Response::default())
+            });
+            door.admit(&tenant, Lane::of(FunctionId([function; 16]), &format!("/api/{number}")), handler)
+                .await
+                .ok()
+                .map(|_| *waited.wait())
+        })
+    };
+    join_all((0..4 * rate).map(ask)).await.into_iter().map(Result::unwrap).collect()
+}
+
+fn longest(waits: Vec<Option<Duration>>) -> Duration {
+    waits.into_iter().map(|wait| wait.expect("none is refused")).max().unwrap()
+}
+
+#[test]
+fn turns_are_few_only_while_the_processors_are_full() {
+    let after_a_second = |turns, are_full| (0..10).fold(turns, |it, _| next_turns(it, 4, are_full, it));
+    assert_eq!(after_a_second(4 * USUAL_TURNS, true), 4 * LEAST_TURNS);
+    assert!(after_a_second(4 * LEAST_TURNS, false) > 5000);
+    assert_eq!(next_turns(5000, 4, false, 0), 4 * USUAL_TURNS);
+}
+
+/// They are for 100 functions of 6 tenants, and none ends while others are still coming.
+#[tokio::test(start_paused = true)]
+async fn requests_that_only_wait_are_not_refused() {
+    let mut waits = offer(&door(false, |_| 0.1), 2000, |number| (number % 100) as u8, 60_000 * MS).await;
+    assert_eq!(longest(waits.split_off(1000)), Duration::ZERO);
+    assert!(longest(waits) <= TICK);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_that_fills_the_processors_does_not_starve_one_whose_requests_only_wait() {
+    let door = door(true, |tenant| if tenant.0[0] == COMPUTING { 0.8 } else { 0.04 });
+    let (computing, waiting) =
+        tokio::join!(offer(&door, 10_000, |_| COMPUTING, 100 * MS), offer(&door, 500, |_| 1, 2000 * MS));
+    assert_eq!(longest(waiting), Duration::ZERO);
+    assert!(computing.contains(&None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_are_stuck_keep_no_other_path_of_their_function_waiting() {
+    let door = door(true, |_| 0.8);
+    let other = async {
+        sleep(3000 * MS).await;
+        let (tenant, arrived) = (Tenant::new(TenantId([0; 16]), "a", GroupId(0)), Instant::now());
+        let (lane, handler) =
+            (Lane::of(FunctionId([0; 16]), "/health"), std::future::ready(Ok(Response::default())));
+        door.admit(&tenant, lane, handler).await.ok().map(|_| arrived.elapsed())
+    };
+    let (stuck, other) = tokio::join!(offer(&door, 2000, |_| 0, 60_000 * MS), other);
+    assert!(stuck.contains(&None));
+    assert_eq!(other, Some(Duration::ZERO));
+}
