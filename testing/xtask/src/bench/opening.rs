@@ -29,6 +29,8 @@ const CALM_SECONDS: usize = 8;
 /// The opening lasts until this long after the crowd is whole.
 const SETTLING_SECONDS: usize = 10;
 const SETTLED_SECONDS: u64 = 30;
+/// A dead node's own tenants are to be back within this long.
+const FAILOVER_SECONDS: usize = 5;
 const RAMP_STEP: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -85,14 +87,17 @@ impl Openings {
         for ((sale, ramp), seller) in sales.into_iter().zip(&sellers) {
             let title = format!("{nodes} nodes, {sale:?} in {ramp} s").to_lowercase();
             eprintln!("  {:.0?}: {title}", market.others.elapsed());
-            let (rows, seconds) = market.hold(sale, ramp.into(), seller).await?;
+            let (rows, seconds, death) = market.hold(sale, ramp.into(), seller).await?;
             figures.extend(rows.into_iter().map(|(row, value)| (format!("{title}: {row}"), value)));
-            spans.push((title, seconds));
+            spans.push((title, seconds, death));
         }
 
         let others = checked(market.others).await?;
         contender.show(&others);
-        for (title, seconds) in spans {
+        for (title, seconds, death) in spans {
+            let later = death.map(|death| others.during(death + FAILOVER_SECONDS..seconds.end));
+            let later =
+                later.map(|it| ("others' write p99 ms from 5 s after the kill", it.writes.quantile_ms(0.99)));
             let (before, during) =
                 (others.during(seconds.start - CALM_SECONDS..seconds.start), others.during(seconds));
             let rows = [
@@ -100,7 +105,8 @@ impl Openings {
                 ("others' write p99 ms during", during.writes.quantile_ms(0.99)),
                 ("others gave up", during.all().failed as f64),
             ];
-            figures.extend(rows.map(|(row, value)| (format!("{title}: {row}"), value)));
+            figures
+                .extend(rows.into_iter().chain(later).map(|(row, value)| (format!("{title}: {row}"), value)));
         }
         figures.sort_by(|a, b| a.0.split(':').next().cmp(&b.0.split(':').next()));
         Ok(figures)
@@ -108,13 +114,13 @@ impl Openings {
 }
 
 impl Market<'_> {
-    /// Gives the seller's figures, and the seconds of the others' load in which the sale was open.
+    /// Gives the seller's figures, the seconds of the others' load in which the sale was open, and the first after a kill.
     async fn hold(
         &mut self,
         sale: Sale,
         ramp: usize,
         seller: &str,
-    ) -> Result<(Vec<(&'static str, f64)>, Range<usize>)> {
+    ) -> Result<(Vec<(&'static str, f64)>, Range<usize>, Option<usize>)> {
         if sale == Sale::Announced {
             self.announce(seller).await?;
         }
@@ -129,6 +135,8 @@ impl Market<'_> {
         let crowd = arrive(&self.fleet, vec![seller.into()], shop, self.crowd_rate, ramp).await?;
         let victim = if sale == Sale::Killed { self.busiest().await } else { None };
         victim.inspect(|victim| self.fleet.nodes[*victim].kill());
+        let death = victim.map(|_| self.others.elapsed().as_secs_f64().ceil() as usize);
+        victim.inspect(|victim| eprintln!("    node{victim} is killed after {:.1?}", crowd.elapsed()));
         crowd.run_until(Duration::from_secs(closes as u64)).await;
         let summary = checked(crowd).await?;
         self.contender.show(&summary);
@@ -143,7 +151,7 @@ impl Market<'_> {
             self.fleet.nodes[victim].restart();
             self.fleet.ready().await;
         }
-        Ok((rows, opens..opens + closes))
+        Ok((rows, opens..opens + closes, death))
     }
 
     async fn announce(&self, seller: &str) -> Result<()> {
@@ -160,7 +168,7 @@ impl Market<'_> {
         let logs = self.fleet.coordinators.iter().chain(&self.fleet.nodes);
         let logs: String = logs.filter_map(|member| std::fs::read_to_string(&member.log).ok()).collect();
         let moves = logs.lines().filter_map(|line| {
-            let start = ["moving shards", "handed shards over", "expiring a node"]
+            let start = ["moving shards", "handed shards over", "expiring a node", "sealed a node"]
                 .iter()
                 .find_map(|it| line.find(it))?;
             let at: jiff::Timestamp = line.split(' ').next()?.parse().ok()?;
