@@ -31,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Refusal,
     gate::ProcessGate,
+    guests::Crowd,
     handover::{Remaining, Retirement, Step},
     hosts::{Folder, Hosts},
     intake::{Breach, Intake},
@@ -57,8 +58,9 @@ pub struct Host {
     pub calls: Arc<AtomicUsize>,
     /// Each call that it has made on an object holds this for reading, until that call has started.
     pub unstarted_calls: Arc<RwLock<()>>,
-    /// Each object whose files are worth keeping holds it once more, until they are closed.
+    /// Each object whose files are worth keeping holds it once more, until they are closed. So does one with guests to list.
     pub files_to_keep: Arc<()>,
+    pub crowd: Crowd,
     /// The objects that have come here, less those that have left with all their commits saved.
     pub unsettled_objects: AtomicUsize,
     /// Set before it has ended, if its code ended it.
@@ -94,6 +96,7 @@ impl Host {
             calls: Arc::default(),
             unstarted_calls: Arc::default(),
             files_to_keep: Arc::default(),
+            crowd: Crowd::default(),
             unsettled_objects: AtomicUsize::new(0),
             fault: OnceLock::new(),
             process: SetOnce::new(),

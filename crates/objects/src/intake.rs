@@ -393,6 +393,9 @@ impl Residents {
             // Any further edit is followed by its own commit, which takes in those before it.
             _ => holding.bare_removal = None,
         }
+        if matches!(event, Event::Edit(..)) {
+            holding.stir_for_edit(&self.saved)?;
+        }
         let is_commit = matches!(event, Event::Commit);
         holding.apply(event)?;
         if is_commit {

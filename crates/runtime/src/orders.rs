@@ -41,8 +41,10 @@ pub enum Order {
     DismissSockets(ObjectKey),
     /// These have ended.
     ForgetSockets(ObjectKey, Vec<String>),
-    /// Before a revocation: the abort is to let its sockets send what they have queued, and they will then be listed.
+    /// Before a revocation: its sockets are to be remembered until they have been listed.
     KeepSockets(ObjectKey),
+    /// Stops the object's code for good, and lets those sockets send what they have queued.
+    Freeze(ObjectKey),
 }
 
 impl Order {
@@ -66,6 +68,7 @@ impl Order {
             Self::ExpectSockets(key, list) => return about_sockets("expect", key, json!(list)),
             Self::ForgetSockets(key, ids) => return about_sockets("forget", key, json!(ids)),
             Self::DismissSockets(key) => ("dismiss", key, None),
+            Self::Freeze(key) => ("freeze", key, None),
             Self::KeepSockets(key) => ("keep", key, None),
             Self::Confirm(key) => ("confirm", key, None),
             Self::StopAlarms(key) => ("leaving", key, None),
@@ -92,7 +95,7 @@ pub struct SocketList {
 pub struct ListedSocket {
     pub id: String,
     pub about: String,
-    /// Present if an abort found it open, with nothing queued and no handler running.
+    /// Present if a freeze found it open, with nothing queued and no handler running.
     pub stopped: Option<Stopped>,
 }
 

@@ -28,7 +28,7 @@ fn every_broken_hand_over_is_caught() {
     for (flaw, _) in leasehold_sim::HAND_OVER_FLAWS {
         leasehold_model::set_flaw(Some(flaw));
         let caught =
-            (0..SEEDS).find_map(|seed| Some((seed, run_hand_over(seed, flaw == "lists-too-soon").err()?)));
+            (0..SEEDS).find_map(|seed| Some((seed, run_hand_over(seed, flaw == "aborts-unlisted").err()?)));
         let (seed, violation) = caught.unwrap_or_else(|| panic!("{flaw} is not caught"));
         println!("{flaw}: seed {seed}: {}", violation.what);
     }

@@ -43,12 +43,16 @@ pub async fn host(
             if let Answer::Socket(Some(id)) = answer {
                 call.visit.forget_socket(id);
             }
-            let stopping = call.visit.stopping();
-            return tokio::select! {
+            let (stopping, cut, mut relay) =
+                (call.visit.stopping(), call.visit.cut(), Box::pin(call.relay(entry)));
+            tokio::select! {
                 biased;
-                failure = Box::pin(call.relay(entry)) => failure,
-                () = stopping => Failure::RESET,
-            };
+                failure = &mut relay => return failure,
+                () = stopping => entry.hang_up(&Failure::RESET),
+            }
+            // Hanging up on the process any sooner could wake a facet.
+            cut.await;
+            return Failure::RESET;
         }
     };
     let StartedCall { visit, mut object } = call;
@@ -62,13 +66,17 @@ pub async fn host(
     let Some(guest) = node.objects.seat_guest(visit, id, counter.clone()) else { return Failure::RESET };
     object.set_gate(guest.gate());
     let part = async {
-        object.hang_up(&if guest.parted().await { MOVED } else { NOT_KEPT });
+        guest.parted().await;
+        object.hang_up(&NOT_KEPT);
         pending().await
     };
     tokio::select! {
         biased;
         never = part => never,
-        failure = object.forward_to_caller(entry) => failure,
+        failure = object.forward_to_caller(entry) => {
+            // Any other failure is the gate's, which may have kept back the word that a message was taken.
+            if [NOT_KEPT, Failure::LOST].contains(&failure) && guest.has_moved() { MOVED } else { failure }
+        }
         failure = counter.deliver(entry, &object, &guest) => failure,
     }
 }

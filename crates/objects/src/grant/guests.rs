@@ -5,7 +5,7 @@ use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
 use leasehold_runtime::Order;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::{Grant, Phase, Placement, State, life::Stay};
+use super::{Grant, Phase, Placement, Size, State, life::Stay};
 use crate::{guests::GuestList, intake::Occasion};
 
 /// How often an object with guests is looked at. Those that it expects are given up after a whole round in which none came.
@@ -51,7 +51,7 @@ impl Stay<'_> {
             .unwrap_or_else(|error| Err(error.into()))
         {
             Ok(guests) => {
-                self.guests.expect(&guests);
+                self.guests.expect(&guests, self.host().files_to_keep.clone());
                 self.host().orders.change_grant(Order::ExpectSockets(*self.key(), guests.list.into())).await;
             }
             Err(error) => {
@@ -77,6 +77,20 @@ impl Stay<'_> {
         // A message that is let in from here on spoils the draft.
         } else if host.drained().is_ok_and(|mut intake| intake.draft_note(&key)) && self.grant.calls() == 0 {
             self.list_guests(Occasion::Sleeping).await;
+        }
+    }
+
+    /// Before an abort: gives a crowded process the chance to end instead.
+    pub async fn spare_abort(&self) {
+        let host = self.host();
+        if self.guests.let_process_go()
+            && host.crowd.is_large()
+            && self.size() < Size::Large
+            && !self.object.is_only_copy()
+        {
+            // A restore costs less than the abort.
+            self.files_to_keep.lock().take();
+            host.crowd.await_end_of(&host.runner).await;
         }
     }
 

@@ -53,7 +53,7 @@ impl Stay<'_> {
         let (host, progress) = (self.host(), Progress::default());
         let mut hand_over = HandOver::new(Instant::now(), self.grant.calls(), is_optional);
         let (mut task, mut needed) = (pin!(Fuse::terminated()), pin!(self.needed().fuse()));
-        let mut _watching = None;
+        let (mut _watching, _leaving) = (None, host.crowd.count_leaving());
         loop {
             let now = Instant::now();
             let facts = self.facts(needed.is_terminated().then_some(now), &progress);
@@ -135,6 +135,7 @@ impl Stay<'_> {
             cpu,
             answers: answers.all,
             checks: answers.checks,
+            guests: host.crowd.guests() as u32,
         });
         let work = if self.may_finish_work() { *progress.work.lock() } else { Work::None };
         Facts {
@@ -158,6 +159,10 @@ impl Stay<'_> {
 
     async fn perform(&self, task: Task, progress: &Progress) -> bool {
         let (host, key) = (self.host(), *self.key());
+        let order = async |order| {
+            progress.is_order_waiting.store(true, Relaxed);
+            self.order_instance(order, || progress.is_order_waiting.store(false, Relaxed)).await;
+        };
         match task {
             // It has been granted nothing, and may stand behind hundreds of other starts.
             Task::Revoke if host.started().is_none() => true,
@@ -170,6 +175,7 @@ impl Stay<'_> {
                     || host.orders.change_grant(Order::Revoke(key)).await
             }
             Task::ListGuests => {
+                order(Order::Freeze(key)).await;
                 self.list_guests(Occasion::Leaving).await;
                 true
             }
@@ -181,8 +187,8 @@ impl Stay<'_> {
             }
             Task::Abort => {
                 progress.is_order_waiting.store(true, Relaxed);
-                self.order_instance(Order::Abort(key), || progress.is_order_waiting.store(false, Relaxed))
-                    .await;
+                self.spare_abort().await;
+                order(Order::Abort(key)).await;
                 true
             }
             Task::LetGo { keep_files } => {

@@ -20,8 +20,7 @@ pub struct Guest {
     visit: Visit,
     id: String,
     doors: Arc<Doors>,
-    /// A process that is retired stays for an orderly end.
-    _process: Arc<()>,
+    _counted: Arc<()>,
 }
 
 /// Messages on their way into a process. They count as a call in flight.
@@ -83,15 +82,16 @@ impl Objects {
             if state.stage > Stage::Serving || state.joined.contains_key(&id) {
                 return None;
             }
+            state.process = Some(visit.placement().host().files_to_keep.clone());
             state.expected.remove(&id);
             state.joined.insert(id.clone(), wire);
             if is_first {
                 guests.changed.notify_waiters();
             }
         }
-        let _process = visit.placement().host().files_to_keep.clone();
         visit.linger();
-        Some(Guest { visit, id, doors: self.node.doors.clone(), _process })
+        let _counted = visit.placement().host().crowd.guests.clone();
+        Some(Guest { visit, id, doors: self.node.doors.clone(), _counted })
     }
 }
 
@@ -118,18 +118,26 @@ impl Guest {
         Delivery(grant.clone(), inside)
     }
 
-    /// Resolves when the object has left its process, and says whether the next will expect this socket.
-    pub async fn parted(&self) -> bool {
+    /// Resolves when the object has left its process.
+    pub async fn parted(&self) {
         let guests = self.visit.guests();
         guests.until(|| guests.has_reached(Stage::Parted)).await;
-        guests.state.lock().moved.contains(&self.id)
+    }
+
+    /// Whether the object's next process will expect this socket.
+    pub fn has_moved(&self) -> bool {
+        self.visit.guests().state.lock().moved.contains(&self.id)
     }
 }
 
 impl Drop for Guest {
     fn drop(&mut self) {
-        let wire = self.visit.guests().state.lock().joined.remove(&self.id);
-        drop(wire);
+        let mut state = self.visit.guests().state.lock();
+        let wire = state.joined.remove(&self.id);
+        if state.joined.is_empty() && state.expected.is_empty() {
+            state.process = None;
+        }
+        drop((state, wire));
         self.visit.forget_socket(std::mem::take(&mut self.id));
     }
 }

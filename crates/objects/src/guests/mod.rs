@@ -2,7 +2,7 @@
 //! node that it came in at, its *entry*.
 //!
 //! ```text
-//! old process   messages are held ── revoked, flushed, aborted ── listed ─┐
+//! old process   messages are held ── revoked, frozen, flushed ─── listed ─┬─ aborted, or its process ends
 //! entry                                          hears that it has moved ─┼─ joins again, and sends what was held
 //! new process                                                             └─ expects them ── constructor
 //! ```
@@ -11,6 +11,7 @@
 //! Only a socket on that list can be joined again, and only by an entry that has all that was sent on it.
 //! journal/sockets-that-move.md has the reasons.
 
+mod crowd;
 mod guest;
 mod list;
 
@@ -25,6 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub use self::{
+    crowd::Crowd,
     guest::{Delivery, Guest},
     list::GuestList,
 };
@@ -68,6 +70,8 @@ enum Stage {
 struct State {
     stage: Stage,
     are_moving: bool,
+    /// Keeps a process that is retired until they have been listed.
+    process: Option<Arc<()>>,
     joined: BTreeMap<String, Arc<dyn Wire>>,
     /// Those from its last process that have yet to be joined, with how many messages each had been sent.
     expected: BTreeMap<String, u64>,
@@ -105,8 +109,9 @@ impl Guests {
         self.state.lock().stage >= stage
     }
 
-    pub fn expect(&self, GuestList { list, sent }: &GuestList) {
+    pub fn expect(&self, GuestList { list, sent }: &GuestList, process: Arc<()>) {
         let mut state = self.state.lock();
+        state.process = Some(process);
         state.expected = list.sockets.iter().map(|it| it.id.clone()).zip(sent.iter().copied()).collect();
     }
 
@@ -115,6 +120,9 @@ impl Guests {
         let mut state = self.state.lock();
         if std::mem::take(&mut state.are_returning) {
             return Vec::new();
+        }
+        if state.joined.is_empty() {
+            state.process = None;
         }
         std::mem::take(&mut state.expected).into_keys().collect()
     }
@@ -136,7 +144,8 @@ impl Guests {
 
     /// Ends every guest's time in this process.
     pub fn part(&self) {
-        self.state.lock().stage = Stage::Parted;
+        let mut state = self.state.lock();
+        (state.stage, state.process) = (Stage::Parted, None);
         self.changed.notify_waiters();
     }
 
@@ -162,6 +171,11 @@ impl Guests {
             count.is_some()
         });
         GuestList { list, sent }
+    }
+
+    /// Says whether the process was being kept.
+    pub fn let_process_go(&self) -> bool {
+        self.state.lock().process.take().is_some()
     }
 
     pub fn note_moved(&self, list: SocketList) {

@@ -1,9 +1,10 @@
 //! One object's way out of its process. New calls are held from before it begins.
 //!
 //! 1. Calls in flight get a moment to finish, and then so does the object's pending [`Work`].
-//! 2. The grant is revoked in the glue, so that no new instance runs user code. What is left is cut.
+//! 2. The grant is revoked in the glue, so that no new instance runs user code. Its hibernatable sockets are listed, and
+//!    what is left is cut.
 //! 3. The object is aborted until the ring shows that it has no instance, or else the process is killed.
-//! 4. Its hibernatable sockets are listed. Its files are removed or set aside, and its commits are saved.
+//! 4. Its files are removed or set aside, and its commits are saved.
 //!
 //! Commits are accepted up to the end of step 3, so none that user code made is discarded.
 //!
@@ -70,7 +71,7 @@ pub enum Task {
     Look,
     Revoke,
     Abort,
-    /// Commit the list of its hibernatable sockets, and send their entries to its next home.
+    /// Freeze it for good, and commit the list of its hibernatable sockets.
     ListGuests,
     /// Stop accepting commits, and take the files out of the process's folder.
     LetGo {
@@ -192,6 +193,9 @@ impl HandOver {
                     kill => kill,
                 }
             }
+            Stage::Revoked if facts.has_guests && !self.has_listed && !flaw("aborts-unlisted") => {
+                Action::Start(Task::ListGuests)
+            }
             // That drops the sockets of sleeping facets, which the cut would otherwise wake.
             Stage::Revoked
                 if facts.has_facets && !self.is_cut && self.aborts == 0 && !flaw("facets-wake") =>
@@ -199,16 +203,9 @@ impl HandOver {
                 Action::Start(Task::Abort)
             }
             Stage::Revoked if !self.is_cut => self.cut(),
-            // Even if it sleeps: only an abort shows which sockets have sent all that they were given.
-            Stage::Revoked if facts.has_guests && self.aborts == 0 => Action::Start(Task::Abort),
             Stage::Revoked => {
                 self.stage = Stage::Stopping { abort_at: now };
                 self.decide(now, facts)
-            }
-            Stage::Stopping { .. }
-                if facts.has_guests && !self.has_listed && (!facts.is_running || flaw("lists-too-soon")) =>
-            {
-                Action::Start(Task::ListGuests)
             }
             Stage::Stopping { .. } if !facts.is_running => self.after_stop(facts),
             Stage::Stopping { abort_at } if now < abort_at => Action::Wait(Some(abort_at)),
@@ -245,7 +242,7 @@ impl HandOver {
             }
             Task::ListGuests => {
                 self.has_listed = true;
-                Stage::Stopping { abort_at: now }
+                Stage::Revoked
             }
             Task::LetGo { .. } => {
                 self.keep_files &= has_succeeded;
@@ -306,7 +303,11 @@ impl HandOver {
     fn await_process(&mut self, now: Instant, facts: Facts, task: Task) -> Action {
         let Some(deadline) = self.deadline else { return Action::Wait(None) };
         let verdict = facts.signs.and_then(|signs| {
-            self.patience.get_or_insert(Patience::new(now, signs)).verdict(now, signs, task == Task::Abort)
+            self.patience.get_or_insert(Patience::new(now, signs)).verdict(
+                now,
+                signs,
+                matches!(task, Task::Abort | Task::ListGuests),
+            )
         });
         match verdict {
             Some(reason) => self.kill(reason),

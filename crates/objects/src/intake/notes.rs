@@ -16,7 +16,7 @@ pub(super) enum Note {
     /// One is being written, and nothing has happened since that began.
     Drafted,
     Standing,
-    /// The object has been stopped, so any further instance is inert.
+    /// The object has been frozen and revoked, so any further instance is inert.
     Last,
 }
 
@@ -28,6 +28,14 @@ pub enum Occasion {
 }
 
 impl Holding {
+    /// A facet goes on while its parent is frozen.
+    pub(super) fn stir_for_edit(&mut self, saved: &JointGate) -> Result<(), CommitError> {
+        if self.note == Note::Last {
+            self.note = Note::Standing;
+        }
+        self.stir(saved)
+    }
+
     pub(super) fn stir(&mut self, saved: &JointGate) -> Result<(), CommitError> {
         if self.note == Note::Standing && !flaw("guest-list-stays") {
             self.object.commit_note(None)?;

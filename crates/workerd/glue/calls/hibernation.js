@@ -14,7 +14,7 @@ import { promise, timeToAnswer } from "leasehold:work";
  * @property {string[]} tags
  * @property {string | null} [attachment] Missing if it can't be carried.
  * @property {number} size
- * @property {number | null} [answeredAt] When it last got an automatic response, as of an abort.
+ * @property {number | null} [answeredAt] When it last got an automatic response, as of a freeze.
  * @property {"joined" | "expected"} [stopped]
  */
 
@@ -30,9 +30,12 @@ const PAGE_CHARACTERS = 250_000;
 const CHARACTERS_A_GUEST = 60;
 /** Each takes 2 ms or more. */
 const MOST_FLUSH_TURNS = 200;
+const FROZEN_CHECK_MS = 5;
+const THAW_CHECK_MS = 50;
 
 const { Response, WebSocketPair: Pair, WebSocketRequestResponsePair: AutoResponse, crypto: nativeCrypto } = /** @type {any} */ (globalThis);
 const { parse, stringify } = JSON;
+const startTimer = setTimeout.bind(globalThis);
 const newId = nativeCrypto.randomUUID.bind(nativeCrypto);
 const readAttachment = uncurry(WebSocket.prototype.deserializeAttachment);
 const writeAttachment = uncurry(WebSocket.prototype.serializeAttachment);
@@ -56,6 +59,8 @@ const guests = sealed(/** @type {Map<string | undefined, Guest>} */ (new Map()))
 const keys = sealed(/** @type {WeakMap<object, string>} */ (new WeakMap()));
 const otherEnds = sealed(/** @type {WeakMap<WebSocket, WebSocket>} */ (new WeakMap()));
 const runningHandlers = sealed(/** @type {WeakMap<WebSocket, number>} */ (new WeakMap()));
+/** The objects that are to stay frozen, each with whether it has been flushed. */
+const frozen = sealed(/** @type {Map<string, boolean>} */ (new Map()));
 let characters = 0;
 /** @type {Record<"accept" | "all" | "block", ReturnType<typeof uncurry>> & { tags: (socket: unknown) => string[] }} */
 let native;
@@ -234,16 +239,36 @@ export function loseMessage(socket) {
 }
 
 /**
- * If the object's sockets are to be kept, stops its code and lets them send what they have queued. Then aborts it.
+ * Shuts the object's input gate, which stops its timers too, and lets its sockets send what they have queued.
+ * No order gets past that gate, so it looks out for its abort itself.
  * @param {DurableObjectState} ctx
  * @param {string} key
  * @param {() => void} abort
  */
-export function flushAndAbort(ctx, key, abort) {
-  const room = rooms.get(key);
-  if (room?.isKept && room.isNew) room.guests.forEach((guest) => (guest.stopped = "expected"));
-  return room?.isKept && !room.isNew ? native.block(ctx, () => flush(ctx, room).finally(abort)) : abort();
+export function freeze(ctx, key, abort) {
+  const room = roomOf(key);
+  const stayFrozen = async () => {
+    if (room.isNew) room.guests.forEach((guest) => (guest.stopped = "expected"));
+    else await flush(ctx, room);
+    if (frozen.has(key)) frozen.set(key, true);
+    while (frozen.has(key)) await new Promise((resolve) => startTimer(resolve, THAW_CHECK_MS));
+  };
+  return native.block(ctx, () => stayFrozen().finally(abort));
 }
+
+/**
+ * @param {string} key
+ * @param {Promise<unknown>} answer The object's to the order, which comes only if it is reset.
+ */
+export async function untilFrozen(key, answer) {
+  frozen.set(key, false);
+  answer.catch(() => {}).finally(() => thaw(key));
+  // At old compatibility dates, one request can't resolve another's promise.
+  while (frozen.get(key) === false) await new Promise((resolve) => startTimer(resolve, FROZEN_CHECK_MS));
+}
+
+/** @param {string} key */
+export const thaw = (key) => void frozen.delete(key);
 
 /**
  * @param {DurableObjectState} ctx

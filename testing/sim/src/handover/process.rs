@@ -54,6 +54,7 @@ pub struct Resident {
     pub is_half_published: bool,
     /// Whether the node takes its commits, and its file is in the process's folder.
     pub is_held: bool,
+    pub is_frozen: bool,
     pub has_facet_sockets: bool,
     pub blocked_until: Duration,
     pub ignores_aborts: bool,
@@ -115,7 +116,7 @@ impl Process {
 
     pub fn order(&mut self, order: Order) {
         match order.task {
-            Task::Abort => self.aborts.push((order, false)),
+            Task::Abort | Task::ListGuests => self.aborts.push((order, false)),
             _ => self.queue.push_back(order),
         }
     }
@@ -172,7 +173,10 @@ impl Process {
         for (order, has_arrived) in std::mem::take(&mut self.aborts) {
             let resident = &mut self.residents[order.object];
             let arrives = !has_arrived && now >= resident.blocked_until;
-            if arrives && resident.abort()? {
+            if arrives && order.task == Task::ListGuests {
+                resident.wake();
+                resident.is_frozen = true;
+            } else if arrives && resident.abort()? {
                 output.broken_off.push(order.object);
             }
             match (has_arrived || arrives) && dice.per_mille(500) {
@@ -212,7 +216,7 @@ impl Resident {
         if dice.per_mille(self.wakings) || self.calls.iter().any(|call| !call.has_run) {
             self.wake();
         }
-        if self.instance == Some(Instance::Real) && now >= self.blocked_until {
+        if self.instance == Some(Instance::Real) && now >= self.blocked_until && !self.is_frozen {
             let before = runs.len();
             for call in self.calls.iter_mut().filter(|call| !call.has_run) {
                 runs.push(call.id);
@@ -252,7 +256,7 @@ impl Resident {
     /// The library writes the pages that lengthen a file before it publishes anything.
     fn die(&mut self, dice: &Dice) {
         self.calls.clear();
-        if self.instance == Some(Instance::Real) && dice.per_mille(500) {
+        if self.instance == Some(Instance::Real) && !self.is_frozen && dice.per_mille(500) {
             (self.written, self.is_half_published) = (self.written + 1, dice.per_mille(500));
         }
     }

@@ -97,7 +97,9 @@ async fn a_socket_goes_through_deploys_with_its_tags_attachment_and_automatic_re
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deploy_waits_for_running_handlers_and_for_frames_that_are_queued() {
-    let (fleet, app) = start(1).await;
+    let fleet = Fleet::start(1, 1).await;
+    // The oldest with RPC.
+    let app = fleet.deploy(halls(1).set("compatibility_date", json!("2024-04-03"))).await;
     let (mut talker, mut listener) = (app.websocket("/a/seat").await, app.websocket("/b/seat").await);
     assert_eq!(ask(&mut listener, "flood").await[0], 1);
     let talk = async {
@@ -216,6 +218,26 @@ async fn a_draining_node_closes_its_clients_sockets_a_few_at_a_time() {
     assert!(*times.iter().max().unwrap() - *times.iter().min().unwrap() > Duration::from_secs(1));
     let is_empty = async || (app.get("/a/about").await.json()["sockets"] == json!([])).then_some(());
     eventually("the object has let go of them", is_empty).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_goes_through_a_deploy_and_a_drain_that_end_its_process() {
+    let (fleet, app) = start(2).await;
+    let join = async |number| app.websocket(&format!("/{}/seat", number % 60)).await;
+    let mut sockets: Vec<_> = futures::stream::iter(0..3000).map(join).buffered(64).collect().await;
+    fleet.deploy(halls(2)).await;
+    for heard in 0..2 {
+        for answer in join_all(sockets.iter_mut().map(|socket| ask(socket, "hello"))).await {
+            assert_eq!(
+                json!([answer["version"], answer["heard"], answer["atBirth"]]),
+                json!([2, heard, 50]),
+                "{answer}"
+            );
+        }
+        if heard == 0 {
+            fleet.nodes[1].terminate().await;
+        }
+    }
 }
 
 /// Runs a checked chat through the first node, while its function is deployed, and a second node joins and is drained.
