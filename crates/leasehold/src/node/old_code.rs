@@ -1,7 +1,7 @@
 //! Ends what outlasts a change to the catalog: the sockets that are open to replaced code.
 //!
 //! A new call checks its object's version, but a message on an open WebSocket checks nothing. So a
-//! change is confirmed only once the owners have closed those sockets.
+//! change is confirmed only once the owners have taken those sockets from the old code.
 
 use std::{collections::BTreeSet, time::Duration};
 
