@@ -108,6 +108,7 @@ pub enum Stopped {
 
 /// Each has about a quarter of a million characters, and the glue holds 16 million.
 const MOST_PAGES: usize = 128;
+const MOST_LISTED_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Look {
@@ -133,7 +134,7 @@ impl Process {
 
     /// It wakes no object. One that has been revoked is listed only once.
     pub async fn list_sockets(&self, key: ObjectKey) -> Result<SocketList, RunError> {
-        let mut sockets = Vec::new();
+        let (mut sockets, mut bytes) = (Vec::new(), 0);
         for _ in 0..MOST_PAGES {
             let order =
                 json!([{ "do": "list", "namespace": key.namespace, "id": key.id, "sockets": sockets.len() }]);
@@ -141,9 +142,14 @@ impl Process {
             if page.sockets.is_empty() {
                 return Ok(SocketList { sockets, ..page });
             }
+            bytes +=
+                page.sockets.iter().map(|it| size_of_val(it) + it.id.len() + it.about.len()).sum::<usize>();
+            if bytes > MOST_LISTED_BYTES {
+                break;
+            }
             sockets.extend(page.sockets);
         }
-        Err(RunError::failed("the list of sockets has no end"))
+        Err(RunError::failed("the list of sockets is too long"))
     }
 
     /// Carries out orders. Grants and revocations take effect in

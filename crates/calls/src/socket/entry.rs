@@ -17,7 +17,6 @@ use crate::{
     pipe::pipe,
     trunk::ObjectCall,
     wire::{
-        self,
         http::id::REQUEST,
         socket::{self, Answer, Payload},
     },
@@ -107,7 +106,10 @@ impl Entry<'_> {
             let may_be_listed = failure == MOVED || failure.severity == Severity::Retryable;
             let rejoined =
                 match id.as_ref().filter(|_| may_be_listed && !is_in_doubt && !junction.callee.has_closed) {
-                    Some(id) => timeout(REJOIN_PATIENCE, Box::pin(self.rejoin(id, &mut junction))).await,
+                    Some(id) => {
+                        timeout(REJOIN_PATIENCE, Box::pin(self.rejoin(id, &mut junction, &mut from_caller)))
+                            .await
+                    }
                     None => Ok(Err(NOT_KEPT)),
                 };
             let outcome = if matches!(rejoined, Ok(Ok(_))) { "kept" } else { "closed" };
@@ -116,7 +118,7 @@ impl Entry<'_> {
                 Ok(next) => owner = next,
                 Err(failure) => {
                     junction.close(if failure.severity == Severity::Failed { RESET } else { UNREACHABLE });
-                    self.await_close(&mut junction, &mut from_caller).await?;
+                    self.await_close(&mut junction, &mut from_caller).await;
                     break;
                 }
             }
@@ -143,34 +145,30 @@ impl Entry<'_> {
             tokio::select! {
                 biased;
                 batch = callee.receive_as_sent(), if !junction.callee.has_left => junction.hear_callee(&batch?.frames)?,
-                batch = from_caller.next(), if !junction.caller.has_left => match batch {
-                    Some(Ok(batch)) => junction.hear_caller(&batch.frames)?,
-                    _ => junction.caller.has_left = true,
-                },
+                batch = from_caller.next(), if !junction.caller.has_left => hear_caller(junction, batch),
                 Some(()) = patience => return Ok(()),
             }
         }
     }
 
-    async fn await_close(
-        &self,
-        junction: &mut Junction,
-        from_caller: &mut impl Batches,
-    ) -> Result<(), Failure> {
+    async fn await_close(&self, junction: &mut Junction, from_caller: &mut impl Batches) {
         while !(junction.caller.has_left || junction.caller.has_closed && junction.caller.has_taken_all()) {
             self.caller.send(&mut take(&mut junction.caller.out)).await;
             let patience = if junction.caller.has_taken_all() { CLOSE_PATIENCE } else { DELIVERY_PATIENCE };
-            let Ok(Some(Ok(batch))) = timeout(patience, from_caller.next()).await else { break };
-            junction.hear_caller(&batch.frames)?;
+            let Ok(batch) = timeout(patience, from_caller.next()).await else { break };
+            hear_caller(junction, batch);
         }
-        Ok(())
     }
 
-    /// The caller's messages wait unread meanwhile.
-    async fn rejoin(&self, id: &str, junction: &mut Junction) -> Result<Owner, Failure> {
+    async fn rejoin(
+        &self,
+        id: &str,
+        junction: &mut Junction,
+        from_caller: &mut impl Batches,
+    ) -> Result<Owner, Failure> {
         let has_spoken = async {
-            if junction.callee.has_taken_all() {
-                _ = self.caller.peek(|frames| wire::frames(frames).find_map(Payload::of).map(drop)).await;
+            while junction.callee.has_taken_all() && !junction.caller.has_left {
+                hear_caller(junction, from_caller.next().await);
             }
         };
         let _turn = self.node.returns.take_turn(self.call.key(), has_spoken).await;
@@ -193,6 +191,12 @@ impl Entry<'_> {
             Answer::Other => return Err(NOT_KEPT),
         }
         Ok(owner)
+    }
+}
+
+fn hear_caller(junction: &mut Junction, batch: Option<Result<Batch, Failure>>) {
+    if !matches!(batch, Some(Ok(batch)) if junction.hear_caller(&batch.frames).is_ok()) {
+        junction.caller.has_left = true;
     }
 }
 

@@ -113,6 +113,10 @@ impl OpenObject {
     pub fn commit_note(&self, note: Option<Arc<[u8]>>) -> Result<(), CommitError> {
         let mut change = Change::new();
         match &note {
+            // It would be left to arrive on a disk.
+            Some(note) if note.len() as u64 >= crate::ON_DEMAND_BYTES => {
+                return Err(CommitError::Diverged("its note is too long"));
+            }
             Some(note) => change.put_file(NOTE, note),
             None => change.remove_file(NOTE),
         }

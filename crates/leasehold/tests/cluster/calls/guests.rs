@@ -4,7 +4,9 @@ use std::time::Instant;
 
 use futures::{SinkExt, StreamExt};
 use leasehold_check::{Load, Options, Pace, Summary, apps, workload::Chat};
-use leasehold_testbed::{Fleet, Launch, PATIENCE, Signal, WebSocket, exchange, tungstenite::Message};
+use leasehold_testbed::{
+    Fleet, Launch, PATIENCE, Signal, WebSocket, exchange, succeeds, tungstenite::Message,
+};
 use serde_json::Value;
 use tokio::time::timeout;
 
@@ -238,6 +240,22 @@ async fn a_crowd_goes_through_a_deploy_and_a_drain_that_end_its_process() {
             fleet.nodes[1].terminate().await;
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_leaves_the_list_out_and_an_import_closes_the_sockets() {
+    let (fleet, app) = start(1).await;
+    let mut socket = app.websocket("/a/seat").await;
+    until_listed(&fleet, &app, 1).await;
+    let (folder, bucket) = (Scratch::default(), fleet.minio.url());
+    let file = folder.join("a.sqlite").display().to_string();
+    let which = ["--tenant", "dev", "--namespace", "halls/Hall", "--name", "a"];
+    let mut export = tokio::process::Command::new(&fleet.binary);
+    export.args(["export", &file, "--bucket", &bucket]).args(which).envs(fleet.minio.variables());
+    succeeds(export.output().await.unwrap(), "1 object,");
+    assert_eq!(std::fs::read_dir(folder.join("")).unwrap().count(), 1);
+    succeeds(fleet.run(&[&["import", &file, "--replace"], &which[..]].concat()).await, "");
+    assert_eq!(next(&mut socket).await, reset());
 }
 
 /// Runs a checked chat through the first node, while its function is deployed, and a second node joins and is drained.
