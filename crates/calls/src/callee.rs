@@ -89,7 +89,7 @@ pub async fn start(
 ) -> Result<StartedCall, Miss<Failure>> {
     let (key, began) = (call.key(), Instant::now());
     let caller = if call.nested { Caller::Object } else { Caller::Outside };
-    let visit =
+    let mut visit =
         node.objects.enter(call.shard, key, call.name.as_deref(), caller).await.map_err(|refusal| {
             Miss::Failed(match refusal {
                 Refusal::NotHere => return Miss::NotHere { epoch: node.member.epoch(call.shard) },

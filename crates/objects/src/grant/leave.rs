@@ -167,7 +167,10 @@ impl Stay<'_> {
             // It has been granted nothing, and may stand behind hundreds of other starts.
             Task::Revoke if host.started().is_none() => true,
             Task::Revoke => {
-                if self.guests.stop(self.may_finish_work()) {
+                // Work that is cut may have owed a socket a frame, and a call in flight hides work.
+                let has_finished =
+                    !(progress.work.lock().is_pending() || self.cut.is_cancelled() || self.grant.calls() > 0);
+                if self.guests.stop(has_finished && self.may_finish_work()) {
                     drop(host.orders.change_grant(Order::KeepSockets(key)));
                 }
                 let is_idle = self.grant.state.lock().is_idle_for(IDLE_CHECK);

@@ -38,12 +38,15 @@ impl Visit {
     }
 
     /// Whether an entry that has `received` so many of this socket's messages may join it again.
-    pub fn expects(&self, id: &str, received: u64) -> bool {
+    pub fn expects(&mut self, id: &str, received: u64) -> bool {
         let mut state = self.guests().state.lock();
         // Automatic responses may have followed the list.
         let is_expected =
             state.expected.get(id).is_some_and(|sent| received >= *sent || flaw("guests-uncounted"));
         state.are_returning |= is_expected;
+        let returning = is_expected.then(|| state.returning.get_or_insert_default().clone());
+        drop(state);
+        self.returning = returning;
         is_expected
     }
 

@@ -77,6 +77,8 @@ struct State {
     expected: BTreeMap<String, u64>,
     /// Whether one has come back since [`Guests::take_absent`] was last called.
     are_returning: bool,
+    /// Each that waits for the object to answer it holds this once more.
+    returning: Option<Arc<()>>,
     /// Those that its next process will expect.
     moved: BTreeSet<String>,
     /// Those that have ended, and that the glue still remembers.
@@ -118,7 +120,8 @@ impl Guests {
     /// Gives up on those that are expected, unless they are still coming.
     pub fn take_absent(&self) -> Vec<String> {
         let mut state = self.state.lock();
-        if std::mem::take(&mut state.are_returning) {
+        let are_waiting = state.returning.as_ref().is_some_and(|it| Arc::strong_count(it) > 1);
+        if std::mem::replace(&mut state.are_returning, are_waiting) {
             return Vec::new();
         }
         if state.joined.is_empty() {

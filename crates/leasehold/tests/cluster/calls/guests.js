@@ -5,6 +5,7 @@ import { DurableObject } from "cloudflare:workers";
 export class Hall extends DurableObject {
   life = crypto.randomUUID();
   atBirth = this.ctx.getWebSockets().length;
+  born = this.env.BIRTH_MS && this.ctx.blockConcurrencyWhile(() => scheduler.wait(this.env.BIRTH_MS));
 
   count(name) {
     const count = (this.ctx.storage.kv.get(name) ?? 0) + 1;
@@ -26,13 +27,21 @@ export class Hall extends DurableObject {
 
   async webSocketMessage(socket, message) {
     if (message === "hang") return socket.send("null"), scheduler.wait(600_000);
-    if (message === "flood") return void setInterval(() => socket.send(JSON.stringify([this.count("sent"), "x".repeat(20_000)])), 5);
+    if (message === "later") return socket.send("null"), void setTimeout(() => socket.send("null"), 600_000);
+    if (message === "flood") return this.flood(socket);
     const { heard, odd } = socket.deserializeAttachment();
     socket.serializeAttachment({ heard: heard + 1, odd });
     if (message === "slowly") await this.env.HALLS.getByName("neighbour").pause();
     const [[date, [big, bytes]]] = odd;
     const pinged = this.ctx.getWebSocketAutoResponseTimestamp(socket);
     socket.send(JSON.stringify({ ...this.about(), heard, odd: `${date.getTime()} ${big + 1n} ${bytes.at(0)}`, tags: this.ctx.getTags(socket), pinged }));
+  }
+
+  async flood(socket) {
+    for (let frame = 0; frame < 100; frame++) {
+      await scheduler.wait(10);
+      socket.send(JSON.stringify([this.count("sent"), "x".repeat(1000)]));
+    }
   }
 
   webSocketClose(socket, code) {

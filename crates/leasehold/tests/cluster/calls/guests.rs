@@ -133,10 +133,11 @@ async fn a_deploy_waits_for_running_handlers_and_for_frames_that_are_queued() {
 #[tokio::test(flavor = "multi_thread")]
 async fn sockets_that_cannot_follow_their_object_close_with_1012() {
     let (fleet, app) = start(1).await;
-    let paths = ["/a/seat", "/a/plain", "/a/tagged", "/a/facet", "/b/plain"];
+    let paths = ["/hung/seat", "/timer/seat", "/timer/seat", "/a/tagged", "/a/facet", "/b/plain"];
     let mut sockets = join_all(paths.map(|path| app.websocket(path))).await;
     let mut kept = app.websocket("/a/kept").await;
     ask(&mut sockets[0], "hang").await;
+    ask(&mut sockets[1], "later").await;
     fleet.deploy(halls(2)).await;
     for (socket, path) in sockets.iter_mut().zip(paths) {
         assert_eq!(next(socket).await, reset(), "{path}");
@@ -145,6 +146,16 @@ async fn sockets_that_cannot_follow_their_object_close_with_1012() {
 
     fleet.nodes[0].runtimes().into_iter().for_each(|process| process.kill());
     assert_eq!(next(&mut kept).await[0], 1012);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_socket_that_waits_for_a_slow_constructor_is_not_given_up() {
+    let (fleet, app) = start(1).await;
+    let mut socket = app.websocket("/a/seat").await;
+    for (version, birth_ms) in [(2, 9000), (3, 0)] {
+        fleet.deploy(halls(version).var("BIRTH_MS", birth_ms)).await;
+        assert_eq!(ask(&mut socket, "hello").await["version"], version);
+    }
 }
 
 /// For each of 24 halls that `stirs` or sleeps, whether its socket outlived the loss of one node in two.
