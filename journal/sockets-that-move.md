@@ -35,3 +35,37 @@ each frame would make every broadcast a write. Saving their absence is the list.
 | | The new instance broadcasts before an entry is back | Its sockets exist from its start, and queue what they are sent |
 | No old code after a deploy | A held message is let in late | The grant never serves again. The deploy waits for it as before |
 | Rolling from 0.3.0 | It meets a list, a new record or the glue's header | All three wait for format 3 |
+
+## What we didn't build
+
+| Option | Why not |
+| --- | --- |
+| The entry keeps each socket's tags and attachment | The constructor would run before the last entry is back, and an attachment could be older than the state beside it |
+| A hidden SQL table, written at each change | Every accept and every attachment would be a write, and it still says nothing of frames |
+| Sockets imitated in the glue | We would have to copy workerd's hibernation, automatic responses and closing handshake |
+
+## What changed as we built it
+
+**The list is made before the abort.** The first form (75fb9a0) listed the sockets afterwards. But workerd spends about 0.2 ms of CPU on each socket that it aborts. A deploy with 20,000 kept the process busy
+until its node took it for stuck, and 12,200 closed. Now the node shuts the object's input gate, takes the list, and only then aborts. A process with a crowd is ended instead.
+
+**A socket whose client has spoken returns first,** since that client is waiting for an answer.
+
+**A move that cuts work closes all of that object's sockets.** The table above missed [a frame that was owed and not yet sent](bugs/cut-work-keeps-sockets.md).
+
+**The placement rules that spared sockets are gone** (72e537b). A crowd's move now closes nothing, but it isn't free: its messages [wait for seconds](../docs/websockets.md#what-a-move-costs).
+
+## What tried it
+
+- A model of the rule holds in all 101,279 states, and catches each of 4 broken forms of it.
+- The chat checker follows each socket's frames across moves. It catches the flaws `socket-drops-message` and `socket-repeats-message`.
+- PartyServer and the agents SDK keep their connections through a deploy and a drain.
+- A chat kept its promises with an entry of 0.3.0 and a new owner, and the other way round.
+- A model tester sent 23,383 messages through 33 deploys and 7 faults, and none was lost or repeated. In other trials it found the cut work, and that a slow constructor closed its object's sockets. Both are fixed.
+
+## What is left
+
+- We aimed at a pause of 2 s with 20,000 sockets, and missed that on a busy machine. We have no figure from a quiet one, or from a release build.
+- A Worker that accepts a socket itself and relays it stays on its old code for the socket's life.
+- An object gets no `webSocketClose` for a socket that couldn't follow it.
+- workerd counts a socket's queue in bytes. So an empty message that waits for an entry to return may be lost unseen, if the object moves again in those seconds. We found that by reading, and haven't seen it happen.

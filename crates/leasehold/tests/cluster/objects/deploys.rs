@@ -144,6 +144,8 @@ async fn no_message_after_a_deploy_reaches_old_code() {
             () = long_poll => {}
             _ = cluster.deploy(things(version).again()) => {}
         }
-        assert_eq!(exchange(&mut socket).await.unwrap()["version"], version, "old code answered a message");
+        // The socket closes if that call came in time to be cut.
+        let answer = exchange(&mut socket).await;
+        assert!(answer.is_none_or(|answer| answer["version"] == version), "old code answered a message");
     }
 }
