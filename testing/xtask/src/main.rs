@@ -2,6 +2,7 @@
 
 mod audit;
 mod bench;
+mod ceph;
 mod checks;
 mod fuzz;
 mod lane;
@@ -38,6 +39,8 @@ enum Task {
     Soak(soak::Soak),
     /// Record a cluster under overlapping faults, and check the record against each promise
     Audit(audit::Arguments),
+    /// Run a checked on-sale on Ceph, while its servers and the cluster's nodes fail
+    Ceph(ceph::Arguments),
     /// Feed the parsers with inputs that their own coverage guides
     Fuzz(fuzz::Fuzz),
     /// Simulate a cluster under faults, from a seed
@@ -63,6 +66,7 @@ fn main() -> anyhow::Result<()> {
         Task::Bench(bench) => bench.run(),
         Task::Soak(soak) => soak.run(),
         Task::Audit(audit) => audit.run(),
+        Task::Ceph(ceph) => ceph.run(),
         Task::Fuzz(fuzz) => fuzz.run(),
         Task::Sim { arguments } => checks::simulate(&arguments),
     }
