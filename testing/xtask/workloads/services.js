@@ -1,7 +1,16 @@
 // `GET /OPERATION?id=&bytes=&count=&tag=&together=` does an operation, `together` times at once,
 // and answers `true` if every result was right.
 
-import { DurableObject } from "cloudflare:workers";
+import { DurableObject, WorkerEntrypoint } from "cloudflare:workers";
+
+export class Echo extends WorkerEntrypoint {
+  echo(value) {
+    return value;
+  }
+  fetch(request) {
+    return new Response(request.url);
+  }
+}
 
 /** Saves the id of each message that a consumer has seen. It may be moved or evicted at any time. */
 export class Tally extends DurableObject {
@@ -16,6 +25,12 @@ export class Tally extends DurableObject {
   add(ids, retried) {
     this.sql.exec("INSERT INTO batches VALUES (?, ?)", JSON.stringify(ids), retried);
     for (const id of ids) this.ids.add(id);
+  }
+  echo(value) {
+    return value;
+  }
+  fetch(request) {
+    return new Response(request.url);
   }
   size() {
     return this.ids.size;
@@ -47,9 +62,16 @@ const ascending = (names, count) => names.length === count && names.every((name,
 const text = ({ id, bytes }) => `${id}`.padEnd(bytes, "x");
 const messageIds = ({ id, count }) => Array.from({ length: count }, (_, at) => id * count + at);
 const url = (item) => `https://bench.example/${key(item)}`;
+const fetches = async (stub, item) => (await (await stub.fetch(url(item))).text()) === url(item);
+const echoes = async (stub, item) => (await stub.echo(key(item))) === key(item);
 
 const operations = {
   health: () => true,
+  objectFetch: (env, item) => fetches(env.TALLIES.getByName("hot"), item),
+  objectRpc: (env, item) => echoes(env.TALLIES.getByName("hot"), item),
+  bindingFetch: (env, item) => fetches(env.ECHO, item),
+  bindingRpc: (env, item) => echoes(env.ECHO, item),
+
   kvPut: (env, item) => env.KV.put(key(item), value(item)).then(() => true),
   kvGet: async (env, item) => same(await env.KV.get(key(item), "arrayBuffer"), item),
   kvList: async (env, { tag, count }) => ascending((await env.KV.list({ prefix: `${tag}/`, limit: count })).keys.map((it) => it.name), count),

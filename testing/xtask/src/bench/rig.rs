@@ -104,6 +104,38 @@ impl Contender {
         self.start_with(script, Map::new(), store_delay).await
     }
 
+    /// With the binding `ECHO` to the entrypoint `Echo` in a copy of the script. The peer's cluster mode has no service
+    /// bindings, so it runs both copies in one plain workerd on each node's cores.
+    pub async fn start_bound(&self, script: Script) -> Result<Rig> {
+        let code = script.modules[0].1.clone();
+        if let System::Leasehold(_) = self.system {
+            let mut rig = self.start(Script::new("echo", &code), None).await?;
+            let binding = json!({"type": "service", "name": "ECHO", "service": "echo", "entrypoint": "Echo"});
+            rig.host = rig.fleet.deploy(script.binding(binding)).await.host;
+            return Ok(rig);
+        }
+        let (fleet, workerd) =
+            (self.empty_fleet().await, Tools::new(Tools::default_cache()).workerd().await?);
+        fleet.scratch.write("index.js", code);
+        fleet.scratch.write("config.capnp", include_str!("../../workloads/bound.capnp"));
+        let (mut peers, mut addresses) = (Vec::new(), Vec::new());
+        for cores in self.cores.nodes.chunks(2) {
+            let (address, mut command) = (free_address(), Self::launch(cores).command(&workerd));
+            command.args([
+                "serve",
+                "--experimental",
+                "--multithreaded=on",
+                &format!("--socket-addr=http={address}"),
+            ]);
+            let log = fleet.scratch.join(format!("peer{}.log", peers.len()));
+            peers.push(Child::spawn(command.arg(fleet.scratch.join("config.capnp")), &log));
+            App::new("localhost", vec![address]).get_when_served("/health").await;
+            addresses.push(address);
+        }
+        let (nodes, host) = (peers.iter().map(|peer| peer.process).collect(), fleet.app(&script.name).host);
+        Ok(Rig { peers, addresses, nodes, host, _slow_store: Box::new(()), fleet })
+    }
+
     /// `resources` are further fields of a Wrangler config, such as `kv_namespaces`.
     pub async fn start_with(
         &self,

@@ -1,4 +1,4 @@
-//! KV, R2, Queues, D1 and the cache, flat out.
+//! KV, R2, Queues, D1, the cache, one object and a service binding, flat out.
 //!
 //! The function checks each answer that it gets. Every confirmed write is then read back, every
 //! delete is seen to have happened, and a queue's clock stops when its last message has arrived.
@@ -20,7 +20,8 @@ use tokio::task::JoinSet;
 use super::rig::{Contender, Rig};
 use super::table::{Figure, median};
 
-pub const NAMES: [&str; 7] = ["kv", "r2", "queue", "d1", "cache", "large-kv", "large-queue"];
+pub const NAMES: [&str; 9] =
+    ["kv", "r2", "queue", "d1", "cache", "object", "binding", "large-kv", "large-queue"];
 const MIB: usize = 1 << 20;
 const HOT_KEYS: usize = 100;
 const ARRIVAL_TIME: Duration = Duration::from_secs(180);
@@ -268,6 +269,15 @@ impl Session {
         self.write_and_read(["d1 insert", "d1 select"], ["d1Insert", "d1Select"], large).await.map(drop)
     }
 
+    async fn calls(&mut self, callee: &str, [fetch, rpc]: [&'static str; 2]) -> Result<()> {
+        let items = Items::new("call", 0, 1, 256);
+        for (row, operation) in [("fetch", fetch), ("rpc", rpc)] {
+            self.warm(operation, "warm").await?;
+            self.time(&format!("{callee} {row}"), operation, items, Ids::New).await?;
+        }
+        Ok(())
+    }
+
     async fn cache(&mut self) -> Result<()> {
         for (tag, bytes, clients) in [("1KiB", 1024, 256), ("1MiB", MIB, 24)] {
             let items = Items::new(tag, bytes, 1, clients);
@@ -304,7 +314,10 @@ pub async fn each_operation(contender: &Contender, only: Option<&str>) -> Result
     {
         let script =
             Script::new("services", include_str!("../../workloads/services.js")).object("TALLIES", "Tally");
-        let rig = contender.start_with(script, resources.clone(), None).await?;
+        let rig = match service {
+            "binding" => contender.start_bound(script).await?,
+            _ => contender.start_with(script, resources.clone(), None).await?,
+        };
         let apps = rig.addresses.iter().map(|address| App::new("services.dev.localhost", vec![*address]));
         let length =
             Duration::from_secs(contender.window(0, if service == "queue" { 8 } else { 3 }).len() as u64);
@@ -314,6 +327,8 @@ pub async fn each_operation(contender: &Contender, only: Option<&str>) -> Result
             "r2" => session.r2().await?,
             "queue" => session.queue().await?,
             "d1" => session.d1().await?,
+            "object" => session.calls(service, ["objectFetch", "objectRpc"]).await?,
+            "binding" => session.calls(service, ["bindingFetch", "bindingRpc"]).await?,
             "large-kv" => session.large_kv().await?,
             "large-queue" => session.large_queue().await?,
             _ => session.cache().await?,
