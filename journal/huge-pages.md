@@ -42,3 +42,24 @@ One node of 4 cores, 100 shops, 500 requests a second, 15 s after 30 s; three si
 | The floor: stock workerd, in small pages | 1,112; 1,193; 1,190 | | |
 
 Write p99 in those runs was 93, 64 and 49 ms against 96, 46 and 190. The store shared its core with builds, so we draw nothing from that.
+
+## Nodes that start together
+
+A later `smaps` showed 26 of the code's 74 MB in huge pages, on a machine where many nodes had first started at once. They had all loaded the same file.
+We dropped a copy from the cache, loaded it as a node does, and counted which of its 74 huge pages could be mapped:
+
+| Processes that load it at once | As it was | With `MADV_RANDOM` (a62d117) |
+| --- | --- | --- |
+| 1 | 74 | 74 |
+| 3 | 46; 74 | 74 |
+| 16 | 30 | 74 |
+
+We take it that read-ahead which meets another's pages goes on in small ones. The advice turns it off. Pages that are already cached stay as they are, so a machine keeps the loss until the file
+leaves its cache. Earlier figures from several nodes on one machine may have had it. Its cost was not measured on a quiet machine.
+
+## Heaps
+
+[Huge heaps were taken out](a-spikes-first-seconds.md#huge-heaps-were-taken-out) because they made sparse buffers resident. But a quiet process's allocator had 10.7 of its 14 MB resident, and V8 4.2 of 4.6.
+So since d9490fd the library moves a 2 MiB part with `MADV_COLLAPSE` once seven eighths of it are there. It looks at one part every 32 sleeps, moves each once, and follows only the first 32, so a process gains 8 MiB at most.
+
+That saves 3.5% of workerd's CPU for 1% more memory. Huge pages from the start would save about 5% for 50% more: see [the figures](workerds-share.md#each-change-by-itself).
