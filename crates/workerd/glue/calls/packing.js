@@ -79,6 +79,8 @@ export function pack([input, init]) {
     const { url, cf, redirect } = request;
     const [method, headers, body] = [PLAIN_METHODS.indexOf(request.method), [...request.headers], init?.body];
     if (method < 0 || !PLAIN_URL.test(url) || request.headers.has("upgrade") || isResting(url)) return undefined;
+    // A native `fetch` adds to a `cf` that has this.
+    if (cf?.cacheTtl !== undefined) return undefined;
     // This is how workerd tells an empty body from none.
     if (body === "" && !request.headers.has("content-length") && !request.headers.has("transfer-encoding")) headers.push(["content-length", "0"]);
     const head = writeHead({ method, url, headers, cf: writeHead(cf), follows: redirect === "follow" });

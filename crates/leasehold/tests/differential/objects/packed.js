@@ -36,6 +36,7 @@ const cases = {
       { method: "PUT", body: "\ud800" },
       { method: "DELETE", body: "x".repeat(65_536), redirect: "manual" },
       { method: "PROPFIND", cf: { colo: "AMS" } },
+      { cf: { cacheTtl: 5 } },
       { method: "OPTIONS", cf: { nested: [1] }, headers: { "content-type": "a/b" }, body: "seat" },
     ];
     return Promise.all(inits.map(async (init) => (await fetch(init)).json()));
