@@ -53,6 +53,7 @@ async function harm(env, { body, attempts }) {
 const actions = {
   call: (env, binding, method, ...rest) => env[binding][method](...rest),
   sql: (env, sql) => env.DB.prepare(sql).raw(),
+  sqlWith: (env, sql, value) => env.DB.prepare(sql).bind(value).raw(),
 
   // Each service has a write that takes an id, and an audit that lists the ids it holds.
   // A write may return a ticket, which no other write may be given.

@@ -63,6 +63,27 @@ async fn reads_that_share_a_turn_get_their_own_rows_and_errors_and_see_earlier_w
     join_all((0..12).map(buyer)).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_was_quick_and_runs_away_with_another_parameter_fails_none_ahead_of_it() {
+    let shop = Shop::start(1).await;
+    let app = shop.app(0);
+    let count = format!("SELECT count(*) FROM ({ENDLESS} SELECT i FROM n LIMIT ?)");
+    let ask = async |sql: &str, value: u64, after_ms| {
+        sleep(Duration::from_millis(after_ms)).await;
+        attempt(&app, "sqlWith", json!([sql, value])).await
+    };
+    for sql in [&count, "SELECT ?"].repeat(3) {
+        assert_eq!(ask(sql, 3, 0).await, Ok(json!([[3]])));
+    }
+    // The others line up behind this one, which takes about 2 s.
+    let slow = format!("{count} AS slow");
+    let ahead = join_all([ask(&slow, 10_000_000, 0), ask("SELECT ?", 1, 100), ask("SELECT ?", 2, 150)]);
+    tokio::select! {
+        answers = ahead => assert_eq!(answers, [10_000_000, 1, 2].map(|it| Ok(json!([[it]])))),
+        runaway = ask(&count, 1 << 50, 1200) => panic!("the reads waited for the runaway: {runaway:?}"),
+    }
+}
+
 /// Keeps a process from ending once it is killed, as a busy machine can, until the result is dropped.
 /// A traced thread is not gone until its tracer has waited for it, or has ended.
 #[allow(unsafe_code)]

@@ -25,6 +25,8 @@ const NO_SEQUENCES = /^no such table: sqlite_sequence/;
 const SLOW_IMPORT_MS = 10_000;
 /** A `SELECT` that has read no more rows than this, and taken no longer, may follow another in its turn. */
 const [QUICK_ROWS, QUICK_MS] = [1000, 5];
+/** With other parameters it may be slow. So it must have no subquery, join or table function, and can then do no worse than read one table. */
+const ON_ONE_TABLE = /^select\b(?!.*\bselect\b)(?!.*\bfrom\b(?!\s*[\w"`.]+(\s+(as\s+)?[\w"`]+)?\s*($|\b(where|group|order|limit)\b)))/is;
 const [MOST_QUICK_READS, LONGEST_QUICK_READ] = [1000, 4096];
 /** Reads are added to a turn until it has taken this long, or while their answers fit in this many characters. */
 const [TURN_MS, TURN_CHARACTERS] = [10, 1 << 20];
@@ -265,7 +267,7 @@ export class Database {
    */
   #noteSpeed(text, wasQuick) {
     if (this.#quickReads.size >= MOST_QUICK_READS) this.#quickReads.clear();
-    if (wasQuick && !this.#hasWritten && text.length <= LONGEST_QUICK_READ) this.#quickReads.add(text);
+    if (wasQuick && !this.#hasWritten && text.length <= LONGEST_QUICK_READ && ON_ONE_TABLE.test(text)) this.#quickReads.add(text);
     else this.#quickReads.delete(text);
   }
 
