@@ -122,6 +122,7 @@ impl Leader {
         assert!(self.state.map.runs_of(node).next().is_none(), "a settling covers all that the node held");
         self.record(Change::Depart(node));
         self.silenced.remove(&node);
+        handover.0.iter().for_each(|(span, ..)| self.usages.note_failover(now, span.group()));
         // Moves would compete with the heirs' restores.
         self.schedule.settling.extend(now, 2 * SETTLE);
         self.assign_vacant(now);

@@ -115,7 +115,7 @@ impl Fleet<'_> {
     fn lighten(&mut self, donor: Incarnation, level: f32) {
         let tally = &self.tallies[&donor];
         let mut groups = Vec::from_iter(tally.groups.iter().map(|(group, share)| (*group, share.cpu)));
-        groups.retain(|(_, cpu)| *cpu > IN_USE);
+        groups.retain(|(group, cpu)| *cpu > IN_USE && (tally.busy() > FULL || !self.is_in_mid_sale(*group)));
         groups.sort_by(|a, b| b.1.total_cmp(&a.1));
         let Some(&(largest, cpu)) = groups.first() else { return };
         let (busy, cores) = (tally.busy(), tally.cores);

@@ -17,12 +17,15 @@ const SLIGHT_RISE: f32 = 0.1;
 const MEASURING: Duration = Duration::from_millis(500);
 /// How long the smoothed figures take to catch up with a surge.
 const CATCHING_UP: Duration = Duration::from_secs(10);
+/// How long a sale is taken to go on after its crowd has last grown, or its announcement has ended.
+const SALE_LASTS: Duration = Duration::from_secs(300);
 /// The CPU seconds that an announced request is taken to cost its objects' owners, on cold code.
 const ANNOUNCED_REQUEST_SECONDS: f32 = 0.002;
 
 #[derive(Default)]
 pub(super) struct Needs {
     surges: BTreeMap<GroupId, Surge>,
+    sales_until: BTreeMap<GroupId, Tick>,
     /// The cores for the announced requests that have yet to come.
     announced: BTreeMap<GroupId, f32>,
 }
@@ -49,6 +52,7 @@ impl Needs {
             let new = Surge { first_seen_by: node, believed_from, until: now };
             let surge = self.surges.entry(group).or_insert(new);
             (surge.believed_from, surge.until) = (surge.believed_from.min(believed_from), now + CATCHING_UP);
+            self.sales_until.extend((growth > 1.0).then_some((group, now + SALE_LASTS)));
         } else if self.surges.get(&group).is_some_and(|it| it.first_seen_by == node && now < it.believed_from)
         {
             self.surges.remove(&group);
@@ -64,6 +68,7 @@ impl Needs {
                 *if sale.opens_ms <= wall_ms { &mut open } else { &mut coming } += sale.rate as f32;
             }
             let awaited = coming + f32::max(open - demand.asked(tenant.group), 0.0);
+            self.sales_until.extend((open > 0.0).then_some((tenant.group, now + SALE_LASTS)));
             if open + coming > 0.0 {
                 let rate = awaited.min(tenant.limits.sale_rate as f32);
                 *self.announced.entry(tenant.group).or_default() += rate * ANNOUNCED_REQUEST_SECONDS;
@@ -77,6 +82,10 @@ impl Needs {
 
     pub fn is_surging(&self, now: Tick, group: GroupId) -> bool {
         self.surges.get(&group).is_some_and(|surge| (surge.believed_from..surge.until).contains(&now))
+    }
+
+    pub fn has_sale(&self, now: Tick, group: GroupId) -> bool {
+        self.sales_until.get(&group).is_some_and(|until| now < *until)
     }
 
     pub fn announced(&self, group: GroupId) -> Option<f32> {

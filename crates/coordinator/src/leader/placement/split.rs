@@ -58,7 +58,9 @@ impl Fleet<'_> {
             let level = nodes.iter().map(|it| it.floor + it.has).sum::<f32>()
                 / nodes.iter().map(|it| it.cores).sum::<f32>().max(1.0);
             let cause = if self.holders(group).len() == 1 { HOT_GROUP } else { CAUSE };
+            let is_full = |it: &Sharer| it.busy() > FULL || self.usages.is_full(it.node);
             let holders = self.holders(group).iter().map(|node| self.sharer(*node, group));
+            let holders = holders.filter(|it| is_full(it) || !self.is_in_mid_sale(group));
             let crowded =
                 holders.filter(|it| it.busy() > HOT.max(UNEVEN * level) && it.has / it.cores > cause);
             let donors = Vec::from_iter(crowded.map(|it| it.node));
@@ -70,6 +72,11 @@ impl Fleet<'_> {
         }
     }
 
+    /// Once a sale is spread, a move costs its buyers more than a busy node does. So its shards leave only a full one.
+    pub(super) fn is_in_mid_sale(&self, group: GroupId) -> bool {
+        self.holders(group).len() > 1 && self.weights.needs.has_sale(self.now, group)
+    }
+
     /// Evens the donors' parts of a group out with those of the takers that have some, and with as many more
     /// as it needs. It does nothing for a donor that it would not lighten.
     pub(super) fn spread(
@@ -79,6 +86,10 @@ impl Fleet<'_> {
         mut takers: Vec<Incarnation>,
         region_level: f32,
     ) -> bool {
+        // A backlog passes, and a move would stall callers who have already waited for seconds.
+        if self.usages.is_catching_up(self.now, group, || self.pool(group)) {
+            return false;
+        }
         takers.retain(|node| !donors.contains(node));
         let mut sharers = self.sharers(group, donors.iter().copied().chain(takers), region_level);
         let gain = if self.holders(group).len() == 1 { FIRST_GAIN } else { GAIN };

@@ -5,12 +5,14 @@ use std::{collections::BTreeMap, time::Duration};
 use leasehold_control::{Measured, wire::Load};
 use leasehold_model::{GroupId, Incarnation, Tick};
 
-use super::{BUSY, FULL};
+use super::{BUSY, FULL, HOT};
 
 /// How long a move takes to show in the CPU that its nodes report, and its own work to end.
 const REST: Duration = Duration::from_secs(4);
 /// The same for one group's figures, which need only a whole report from each heir after its backlog.
 const GROUP_REST: Duration = Duration::from_secs(2);
+/// How long the requests that a failover held up may go on coming back.
+const BACKLOG_LASTS: Duration = Duration::from_secs(15);
 /// How long a node's reports must show it full, before that is taken for more than a blip.
 const FULL_FOR: Duration = Duration::from_millis(900);
 /// A node that was busy has few groups for a reason, and its load may only have paused.
@@ -31,6 +33,7 @@ const NEARLY_FULL: f32 = 0.75;
 pub(crate) struct Usages {
     nodes: BTreeMap<Incarnation, Reported>,
     groups_rest_until: BTreeMap<GroupId, Tick>,
+    backlogs_until: BTreeMap<GroupId, Tick>,
 }
 
 #[derive(Default)]
@@ -39,6 +42,7 @@ struct Reported {
     measured: Option<Measured>,
     full_since: Option<Tick>,
     was_busy_until: Tick,
+    was_hot_until: Tick,
     rests_until: Tick,
     memory: f32,
     short_since: Option<Tick>,
@@ -55,6 +59,9 @@ impl Usages {
         reported.full_since = is_full.then(|| reported.full_since.unwrap_or(now));
         if load.busy().is_some_and(|busy| busy > BUSY) {
             reported.was_busy_until = now + BUSY_REMEMBERED;
+        }
+        if load.busy().is_some_and(|busy| busy > HOT) {
+            reported.was_hot_until = now + GROUP_REST;
         }
         (reported.at, reported.memory) = (now, usage.memory);
         reported.short_since = (usage.memory > 1.0).then(|| reported.short_since.unwrap_or(now));
@@ -83,6 +90,24 @@ impl Usages {
 
     pub(super) fn is_group_resting(&self, now: Tick, group: GroupId) -> bool {
         self.groups_rest_until.get(&group).is_some_and(|until| now < *until)
+    }
+
+    pub fn note_failover(&mut self, now: Tick, group: GroupId) {
+        self.backlogs_until.insert(group, now + BACKLOG_LASTS);
+    }
+
+    /// Whether the group has just failed over, and at least two of these nodes, and half, have all that they can do.
+    pub(super) fn is_catching_up(
+        &self,
+        now: Tick,
+        group: GroupId,
+        nodes: impl FnOnce() -> Vec<Incarnation>,
+    ) -> bool {
+        let is_hot = |node: &&Incarnation| self.nodes.get(node).is_some_and(|it| now < it.was_hot_until);
+        self.backlogs_until.get(&group).is_some_and(|until| now < *until) && {
+            let nodes = nodes();
+            2 * nodes.iter().filter(is_hot).count() >= nodes.len().max(3)
+        }
     }
 
     pub(super) fn was_busy(&self, node: Incarnation) -> bool {

@@ -179,6 +179,32 @@ fn an_on_sale_spreads_within_seconds_over_the_nodes_that_it_needs() {
 }
 
 #[test]
+fn a_failovers_backlog_is_spread_only_once_most_nodes_are_at_ease() {
+    for (others_rate, is_spread_at_once) in [(100.0, true), (1050.0, false)] {
+        let mut world = World::with_tenants(9, 9);
+        let rates = BTreeMap::from_iter((1..=5).map(|group| (GroupId(group), vec![others_rate / 2.0; 2])));
+        world.traffic = Some(Traffic {
+            cores: 4.0,
+            rates: BTreeMap::new(),
+            relative_cost: 1.0,
+            dice: 1,
+            roughness: None,
+        });
+        world.run(3.0);
+        world.actor(0).is_heard = false;
+        world.run(3.5);
+        let traffic = world.traffic.as_mut().unwrap();
+        traffic.rates = rates;
+        traffic.rates.insert(GroupId(0), vec![900.0; 3]);
+        world.run(8.0);
+        assert_eq!(world.owners(GroupId(0)).len() > 1, is_spread_at_once);
+        world.traffic.as_mut().unwrap().rates.retain(|group, _| *group == GroupId(0));
+        world.run(12.0);
+        assert!(world.owners(GroupId(0)).len() > 1);
+    }
+}
+
+#[test]
 fn a_swamped_owner_is_hurried_only_once_every_process_can_read_that() {
     for format in [Format::V0_3, Format::V0_4] {
         let mut world = World::with_tenants(5, 1);
