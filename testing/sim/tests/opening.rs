@@ -118,18 +118,14 @@ fn a_crowd_that_comes_in_a_second_has_its_nodes_within_two() {
     for (seed, crowd, widths) in [(0, CROWD, 8..=80), (1, CROWD / 4.0, 2..=20), (2, 4.0 * CROWD, 80..=100)] {
         play(seed, async move |mut scene| {
             let course = scene.open(crowd, 1.0).await;
-            assert!(widths.contains(&course.width), "{course:?}");
-            // The next test times the largest.
-            assert!(course.short_until <= 2.0 || crowd > CROWD, "{course:?}");
+            assert!(course.short_until <= 2.0 && widths.contains(&course.width), "{course:?}");
             assert_eq!(scene.clients.failures(), 0);
         });
     }
 }
 
-/// An open bug, which about one seed in three shows.
 #[test]
-#[should_panic(expected = "the spread is slow")]
-fn expected_failure_a_crowd_that_needs_every_node_has_them_within_two_seconds() {
+fn a_crowd_that_needs_every_node_has_them_within_two_seconds() {
     for seed in 0..9 {
         play(seed, async |mut scene| {
             let course = scene.open(4.0 * CROWD, 1.0).await;

@@ -1,5 +1,7 @@
 //! Shares a group out among several nodes, in one step and over as few as it needs.
 
+use std::ops::Range;
+
 use leasehold_control::Span;
 use leasehold_model::{GroupId, Incarnation, ShardId};
 
@@ -96,7 +98,7 @@ impl Fleet<'_> {
         let (level, moves) = (level_of(&sharers, sharers.iter().map(|it| it.has).sum()), self.moves.len());
         for giver in 0..donors.len() {
             let mut after = sharers.clone();
-            let gifts = self.deal(group, &mut after, giver, level);
+            let gifts = self.deal(group, &mut after, giver..donors.len(), level);
             if after[giver].busy() < sharers[giver].busy() - gain {
                 for (taker, shards) in after.iter().zip(gifts) {
                     self.give(Reason::Split, donors[giver], taker.node, shards);
@@ -145,8 +147,15 @@ impl Fleet<'_> {
         }
     }
 
-    /// Picks the shards that bring one sharer down to the level, and gives those for each of the others.
-    fn deal(&self, group: GroupId, sharers: &mut [Sharer], giver: usize, level: f32) -> Vec<Vec<ShardId>> {
+    /// Picks the shards that bring the first of the givers down to the level, and gives those for each of the others.
+    fn deal(
+        &self,
+        group: GroupId,
+        sharers: &mut [Sharer],
+        givers: Range<usize>,
+        mut level: f32,
+    ) -> Vec<Vec<ShardId>> {
+        let giver = givers.start;
         let (donor, cpu) = (sharers[giver].node, |shard: &ShardId| self.need(*shard));
         let mut hot = self.movable(donor, group);
         hot.sort_by(|a, b| cpu(b).total_cmp(&cpu(a)));
@@ -165,8 +174,8 @@ impl Fleet<'_> {
             }
             let after = sharers[taker].busy() + cpu / sharers[taker].cores;
             let fits = sharers[taker].room(level) >= cpu / 2.0;
-            // Two hot shards on one node must part even if neither fits, when that clearly helps.
-            let parts = cpu > HOT_SHARD && after < sharers[giver].busy() - 2.0 * GAIN;
+            // Shards that fit nowhere must not all stay, so one goes if that clearly helps.
+            let parts = after < sharers[giver].busy() - 2.0 * GAIN;
             let used = sharers[taker].used + self.weights.cpu(shard);
             let has_room = used <= FULL * sharers[taker].cores;
             if taker != giver && sharers[giver].room(level) < 0.0 && (fits || parts) && has_room {
@@ -174,6 +183,13 @@ impl Fleet<'_> {
                 sharers[giver].has -= cpu;
                 sharers[taker].has += cpu;
                 gifts[taker].push(shard);
+                // That leaves less for the others, and the first would otherwise take it all.
+                if cpu > HOT_SHARD && sharers[taker].room(level) < 0.0 {
+                    let rest = (0..sharers.len())
+                        .filter(|it| givers.contains(it) || sharers[*it].room(level) >= 0.0);
+                    let rest = Vec::from_iter(rest.map(|it| sharers[it].clone()));
+                    level = level.min(level_of(&rest, rest.iter().map(|it| it.has).sum()));
+                }
             }
         }
         // Scraps are not worth the processes that a new node would start for them.
