@@ -134,7 +134,8 @@ impl Switch {
             let start = out.len();
             let edited = edit(table, bridge, out);
             bridge.intercept(table, out, start);
-            waits_long_up_to.set(match (take(&mut table.only_acknowledges), take(&mut table.is_awaited)) {
+            let is_awaited = take(&mut table.is_awaited) || table.has_calling_objects;
+            waits_long_up_to.set(match (take(&mut table.only_acknowledges), is_awaited) {
                 (true, _) => Urgency::Now,
                 (false, false) => Urgency::CanWait,
                 (false, true) => Urgency::Nothing,
@@ -190,7 +191,7 @@ impl Switch {
         mut arrive: impl FnMut(Line, Arrival),
     ) {
         // Not every write counts, or a loop that awaits calls would never be stopped.
-        self.state.lock().0.events = events;
+        self.edit(|table, _| (table.events, table.has_calling_objects) = (events, gate.is_some()));
         let mut reception = Reception::default();
         self.serve(stream, EventCount::default(), unread, |frames| {
             let taken =

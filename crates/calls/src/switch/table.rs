@@ -68,6 +68,8 @@ pub struct Table {
     pub events_may_end_late: bool,
     /// Set when something is queued for a call that is not both plain and answered.
     pub is_awaited: bool,
+    /// Whether the callers are objects. Until one's call has ended it seems to have pending work, which a move waits for.
+    pub has_calling_objects: bool,
     /// Set when all that is queued is the word that a whole response was taken.
     pub only_acknowledges: bool,
     pub sessions: Sessions,

@@ -44,6 +44,10 @@ export class Shop extends DurableObject {
     this.ctx.waitUntil(this.env.SHOPS.getByName("bank").wait(ms).then(() => this.kv.put("payments", this.payments() + 1)));
   }
 
+  ask() {
+    return this.env.SHOPS.getByName("bank").payments();
+  }
+
   async authorize(ms, laterMs) {
     await fetch(`${this.env.BANK}/${ms}`);
     void scheduler.wait(laterMs).then(() => this.kv.put("payments", this.payments() + 1));

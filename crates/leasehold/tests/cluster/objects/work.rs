@@ -184,6 +184,22 @@ async fn a_drain_waits_for_work() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
+#[tokio::test]
+async fn an_objects_own_call_that_has_its_answer_is_no_work() {
+    let shops = Shops::on(vec![Launch::default(); 2]).await;
+    let app = shops.deploy_for("dev").await;
+    let ask = async |shop| loop {
+        app.get_when_served(&format!("/{shop}/ask")).await;
+        sleep(Duration::from_millis(20)).await;
+    };
+    join_all((0..8).map(async |shop| app.get_when_served(&format!("/{shop}/ask")).await)).await;
+    tokio::select! {
+        _ = join_all((0..8).map(ask)) => {}
+        _ = shops.fleet.nodes[0].terminate() => {}
+    }
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
+}
+
 /// Orders keep coming, so only a hold on them lets the payments end. Those are calls to an object that moves too.
 #[tokio::test]
 async fn a_move_of_busy_objects_loses_no_payment() {
