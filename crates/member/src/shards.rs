@@ -1,12 +1,13 @@
 //! Keeps an incarnation's storage in step with the map: adopts what it is assigned, releases what
 //! is recalled, and forgets a released shard only once the map shows that the leader has heard.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::atomic::Ordering, time::Duration};
 
 use futures::StreamExt;
 use leasehold_control::{
     Span, Standing,
     state::{Map, RangeMap},
+    timing::RENEW_EVERY,
     watch::{until, update},
     wire::{Defect, Handover, Intent, Request},
 };
@@ -128,6 +129,7 @@ pub(super) async fn release_recalled(
         runs.flat_map(|(span, holding)| span.shards().map(move |shard| (shard, holding.epoch))).collect()
     };
     let has_bad_disk = |defects: &BTreeSet<Defect>| defects.contains(&Defect::BadDisk);
+    let is_urgent = |view: &View| view.map.runs_of(node).any(|(_, holding)| holding.is_urgent);
     loop {
         until(&shared.view, |view| !recalled(view).is_empty()).await;
         let began = shared.env.now();
@@ -135,6 +137,7 @@ pub(super) async fn release_recalled(
         tokio::select! {
             biased;
             () = until(&shared.view, |view| view.map.standing(node) == Some(Standing::Sidelined)) => {}
+            () = until(&shared.view, |view| is_urgent(view)) => {}
             () = until(&shared.defects, has_bad_disk) => {}
             // A node that stops has waited already.
             () = until(&shared.wish, |wish| *wish == Intent::Drain) => {}
@@ -146,21 +149,26 @@ pub(super) async fn release_recalled(
             continue;
         }
         let shards: Vec<_> = held.iter().map(|(shard, _)| *shard).collect();
+        let mut early_hold = None;
         if view.map.standing(node) != Some(Standing::Sidelined) {
             let can_serve =
                 !shared.is_hurried.load(Ordering::Relaxed) && !has_bad_disk(&shared.defects.borrow());
             let heirs = heirs_of(&view.map, node);
             if !can_serve || heirs.is_empty() {
                 shared.env.sleep(WARM_UP).await;
-            } else if view.map.runs_of(node).any(|(_, holding)| holding.is_urgent) {
-                workload.on_urgent_recall(shards.clone()).await;
+            } else if is_urgent(&view) {
+                early_hold = Some(workload.on_urgent_recall(shards.clone()).await);
             } else {
                 let lightened = workload.on_recall(shards.clone(), heirs);
                 futures::join!(shared.env.sleep(warm_up(shared, &shards)), lightened);
             }
         }
         // Released shards have no owner until the leader hears, so don't start without one.
-        shared.link.tell(&Request::Ping).await;
+        let mut has_leader = pin!(shared.link.tell(&Request::Ping));
+        if early_hold.is_none() || shared.env.timeout(RENEW_EVERY, &mut has_leader).await.is_err() {
+            early_hold.take();
+            has_leader.await;
+        }
         let served_for = shared.env.now() - began;
         let mut parts = workload.before_release(shards);
         while let Some((shards, prepared)) = parts.next().await {

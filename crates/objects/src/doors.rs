@@ -66,11 +66,18 @@ impl Doors {
         }
     }
 
+    /// Holds outside calls, and waits for nothing. A [`Self::hold`] of the same shards may follow.
+    pub fn shut(self: &Arc<Self>, shards: &[ShardId]) -> Shut {
+        let were_held = shards.iter().filter(|shard| self.of(**shard).fetch_or(HELD, SeqCst) >= HELD).count();
+        if were_held == 0 {
+            *self.shut_at.lock() = now();
+        }
+        Shut(self.clone(), shards.iter().copied().collect())
+    }
+
     /// `probe` must take about as long as a call to those shards that has nothing to do.
     pub async fn hold<F: Future>(self: Arc<Self>, shards: Vec<ShardId>, probe: impl Fn() -> F) -> Shut {
-        let shut = Shut(self.clone(), shards.into_iter().collect());
-        *self.shut_at.lock() = now();
-        shut.1.iter().for_each(|shard| _ = self.of(*shard).fetch_or(HELD, SeqCst));
+        let shut = self.shut(&shards);
         let in_flight = || shut.1.iter().map(|shard| self.of(*shard).load(SeqCst) & !HELD).sum::<u32>();
         let finished = async || {
             while in_flight() > 0 {
@@ -145,6 +152,15 @@ mod tests {
         assert_eq!(hold_with([], 0).await, (0, 0));
         assert_eq!(hold_with((0..100).map(|call| call * 20 + 1), 0).await, (1982, 0));
         assert_eq!(hold_with((1..=100).map(|call| call * 300), 0).await, (420, 99));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_deadline_runs_from_when_calls_were_first_held() {
+        let (doors, shard, start) = (Doors::new(), ShardId(7), now());
+        let _early = doors.shut(&[shard]);
+        sleep(Duration::from_secs(1)).await;
+        let _shut = doors.clone().hold(vec![shard], async || ()).await;
+        assert_eq!(doors.held_since(shard), Some(start));
     }
 
     #[tokio::test(start_paused = true)]

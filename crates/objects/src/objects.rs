@@ -4,13 +4,14 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     io,
     path::PathBuf,
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use futures::{
     FutureExt, Stream, StreamExt,
-    future::{OptionFuture, join_all},
+    future::{OptionFuture, join, join_all},
     stream::{self, FuturesUnordered},
 };
 use leasehold_member::Member;
@@ -44,6 +45,8 @@ const CATALOG_LAG: Duration = Duration::from_secs(1);
 const OLD_CODE_CHECK: Duration = Duration::from_millis(20);
 /// Groups that are ready to move wait this long for others, since a further release takes about as long.
 const PART_PATIENCE: Duration = Duration::from_millis(100);
+/// A swamped process clears its backlog in this long. Work that lasts longer is real, so calls go on meanwhile.
+const CLEARING: Duration = Duration::from_millis(1500);
 /// Cloudflare doesn't give an object a longer name either.
 const MAX_NAME_BYTES: usize = 1024;
 
@@ -123,8 +126,22 @@ impl Objects {
     }
 
     /// Gives the objects of these shards the time for their work that any move allows.
-    pub async fn finish_work_soon_in(&self, shards: &[ShardId]) {
+    async fn finish_work_soon_in(&self, shards: &[ShardId]) {
         _ = timeout(WORK_BEFORE_MOVE, self.node.until_work_is_done(shards, Work::Background)).await;
+    }
+
+    /// The same on a swamped node, where each question about work would wait behind a crowd's calls. So those are held,
+    /// and stay held for as long as the result is kept.
+    pub async fn finish_work_at_once_in(&self, shards: &[ShardId]) -> impl Send + use<> {
+        let (node, mut shut) = (&self.node, Some(self.node.doors.shut(shards)));
+        let of_idle = node.until_some_work_is_done(shards, |it| it.idle_since().is_some(), Work::Background);
+        let work = join(of_idle, node.until_work_is_done(shards, Work::Promised));
+        let mut work = pin!(timeout(WORK_BEFORE_MOVE, work));
+        if timeout(CLEARING, &mut work).await.is_err() {
+            shut = None;
+            _ = work.await;
+        }
+        shut
     }
 
     /// Waits for the work that the objects of these shards have now, before a move that is in no hurry.
@@ -309,9 +326,13 @@ impl ObjectsNode {
     }
 
     async fn until_work_is_done(&self, shards: &[ShardId], least: Work) {
+        self.until_some_work_is_done(shards, |_| true, least).await;
+    }
+
+    async fn until_some_work_is_done(&self, shards: &[ShardId], is_chosen: fn(&Grant) -> bool, least: Work) {
         let hosts = self.hosts_of(&BTreeSet::from_iter(shards.iter().map(|shard| shard.group())));
         let shards = BTreeSet::from_iter(shards);
-        let is_moving = |grant: &Grant| shards.contains(&grant.shard);
+        let is_moving = |grant: &Grant| shards.contains(&grant.shard) && is_chosen(grant);
         join_all(hosts.iter().map(|host| host.until_work_is_done(is_moving, least))).await;
     }
 
