@@ -17,6 +17,14 @@ const OLDER_MODELS: &str = "@hf/ @cf/meta @cf/mistral @cf/qwen/qwen1 @cf/qwen/qw
     @cf/google/gemma-3 @cf/google/gemma-7b @cf/deepseek-ai/deepseek-math @cf/deepseek-ai/deepseek-r1 @cf/defog/ @cf/fblgit/ \
     @cf/ibm-granite/granite-4.0 @cf/microsoft/phi-2 @cf/openchat/ @cf/thebloke/ @cf/tiiuae/ @cf/tinyllama/";
 
+/// A server shares its cache of prompts among tenants. Its count of cached tokens would let one spell out another's prompt.
+fn totals(mut usage: Value) -> Value {
+    if let Value::Object(counts) = &mut usage {
+        counts.retain(|field, _| ["prompt_tokens", "completion_tokens", "total_tokens"].contains(&&**field));
+    }
+    usage
+}
+
 pub fn embeddings(body: &[u8]) -> serde_json::Result<Value> {
     #[derive(Deserialize)]
     struct List {
@@ -33,7 +41,9 @@ pub fn embeddings(body: &[u8]) -> serde_json::Result<Value> {
     let List { mut data, usage } = serde_json::from_slice(body)?;
     data.sort_by_key(|item| item.index);
     let data = Vec::from_iter(data.into_iter().map(|item| item.embedding));
-    Ok(json!({ "shape": [data.len(), data.first().map_or(0, Vec::len)], "data": data, "usage": usage }))
+    Ok(
+        json!({ "shape": [data.len(), data.first().map_or(0, Vec::len)], "data": data, "usage": totals(usage) }),
+    )
 }
 
 /// OpenAI's fields of a completion or of one of its chunks. The rest tell of the operator's server.
@@ -45,6 +55,7 @@ fn standard(name: &str, body: &[u8]) -> serde_json::Result<Value> {
     fields.retain(|field, value| {
         ["id", "object", "created", "choices", "usage"].contains(&&**field) && !value.is_null()
     });
+    fields.entry("usage").and_modify(|usage| *usage = totals(usage.take()));
     fields.insert("model".into(), name.into());
     Ok(fields.into())
 }

@@ -27,7 +27,10 @@ async fn model(Path(path): Path<String>, headers: HeaderMap, Json(body): Json<Va
     }
     let call = json!({ "id": "1", "function": { "name": "hold", "arguments": r#"{"seat":7}"# } });
     let message = json!({ "content": json!([path, key, body]).to_string(), "tool_calls": [call] });
-    let chunk = |text| format!("data: {}\r\n\r\n", json!({ "choices": [{ "delta": { "content": text } }] }));
+    let usage = json!({ "prompt_tokens": 9, "prompt_tokens_details": { "cached_tokens": 8 } });
+    let chunk = |text| {
+        format!("data: {}\r\n\r\n", json!({ "choices": [{ "delta": { "content": text } }], "usage": usage }))
+    };
     let answer = match (body["stream"] == true, path.ends_with("embeddings")) {
         (true, _) => [
             ": ping\n\n",
@@ -40,7 +43,8 @@ async fn model(Path(path): Path<String>, headers: HeaderMap, Json(body): Json<Va
             json!({ "data": [{ "index": 1, "embedding": [2.5] }, { "index": 0, "embedding": [1.5] }] })
                 .to_string()
         }
-        _ => json!({ "model": "/srv/private.gguf", "choices": [{ "message": message }] }).to_string(),
+        _ => json!({ "model": "/srv/private.gguf", "choices": [{ "message": message }], "usage": usage })
+            .to_string(),
     };
     (StatusCode::OK, answer)
 }
@@ -83,6 +87,7 @@ async fn a_tenant_runs_the_models_that_are_mapped_and_granted() {
         "response_format": { "type": "json_schema", "json_schema": { "name": "response", "schema": schema } } });
     let answer = run(OLDER, inputs).await;
     assert_eq!(answer["response"], json!(["v1/chat/completions", "Bearer sesame", sent]));
+    assert_eq!(answer["usage"], json!({ "prompt_tokens": 9 }));
     assert_eq!(
         (&answer["model"], &answer["tool_calls"][0]["arguments"]),
         (&json!(OLDER), &json!({ "seat": 7 }))
@@ -101,6 +106,7 @@ async fn a_tenant_runs_the_models_that_are_mapped_and_granted() {
             "{events}"
         );
         assert_eq!(events.matches("Sold ").count(), 1);
+        assert!(events.contains(r#""usage":{"prompt_tokens":9}"#), "{events}");
     }
     let image = json!({ "type": "image_url", "image_url": { "url": format!("{url}/private.png") } });
     for (inputs, why) in [
