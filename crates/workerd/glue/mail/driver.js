@@ -17,6 +17,8 @@ async function deliver(ask, handle, ctx) {
     unfinished.push(work);
     waitUntil(work);
   };
+  /** @type {Set<Promise<unknown>>} A forward may be the message's only copy, so one that is under way decides its outcome too. */
+  const forwarding = new Set();
   let offset = 0;
   /** @type {object | string} */
   let outcome = "accepted";
@@ -49,7 +51,9 @@ async function deliver(ask, handle, ctx) {
      * @param {HeadersInit} [headers]
      */
     async forward(to, headers) {
-      return receipt(await ask({ forward: { to: String(to), headers: [...new Headers(headers)] } }));
+      const sent = ask({ forward: { to: String(to), headers: [...new Headers(headers)] } }).then(receipt);
+      forwarding.add(sent);
+      return sent.finally(() => forwarding.delete(sent));
     }
 
     /** @param {unknown} message */
@@ -62,6 +66,7 @@ async function deliver(ask, handle, ctx) {
 
   try {
     await handle(new ForwardableEmailMessage());
+    if (outcome === "accepted") await Promise.all(forwarding);
   } catch (error) {
     console.error(`The email handler failed for a message to ${to}:`, error);
     outcome = "failed";

@@ -174,6 +174,8 @@ async fn a_handler_takes_the_mail_of_its_addresses_and_none_is_accepted_before_i
     for (subject, body, answer) in [
         ("forward", &*"x".repeat(25 << 20), "552"),
         ("throw", "", "451"),
+        ("misforward", "", "451"),
+        ("forgive", "", "250"),
         ("misreply", "", "550 5.7.1 a reply must go to the original's sender"),
         ("forward", "Hello", "250"),
         ("reply", "Hello", "250"),
