@@ -44,8 +44,13 @@ export class Hall extends DurableObject {
     }
   }
 
-  webSocketClose(socket, code) {
-    this.ctx.storage.kv.put("closes", [...this.about().closes, [this.ctx.getTags(socket)[1], code]]);
+  async webSocketClose(socket, code) {
+    const kind = this.ctx.getTags(socket)[1];
+    if (kind === "lingering") {
+      for (const other of this.ctx.getWebSockets("seat")) other.send('"leaving"');
+      await scheduler.wait(7000);
+    }
+    this.ctx.storage.kv.put("closes", [...this.about().closes, [kind, code]]);
   }
 
   pause() {

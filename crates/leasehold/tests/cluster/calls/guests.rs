@@ -5,7 +5,7 @@ use std::time::Instant;
 use futures::{SinkExt, StreamExt};
 use leasehold_check::{Load, Options, Pace, Summary, apps, workload::Chat};
 use leasehold_testbed::{
-    Fleet, Launch, PATIENCE, Signal, WebSocket, exchange, succeeds, tungstenite::Message,
+    Fleet, Launch, PATIENCE, Signal, WebSocket, exchange, expected_failure, succeeds, tungstenite::Message,
 };
 use serde_json::Value;
 use tokio::time::timeout;
@@ -146,6 +146,20 @@ async fn sockets_that_cannot_follow_their_object_close_with_1012() {
 
     fleet.nodes[0].runtimes().into_iter().for_each(|process| process.kill());
     assert_eq!(next(&mut kept).await[0], 1012);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_waits_for_a_running_close_handler() {
+    let (fleet, app) = start(1).await;
+    let mut other = app.websocket("/a/seat").await;
+    let mut leaver = app.websocket("/a/lingering").await;
+    leaver.close(None).await.unwrap();
+    assert_eq!(next(&mut other).await, "leaving");
+    fleet.deploy(halls(2)).await;
+    let about = app.get_when_served("/a/about").await.json();
+    let ended = about["closes"].as_array().unwrap().iter().any(|close| close[0] == "lingering");
+    assert!(ended || next(&mut other).await == reset(), "nobody learned that it was cut");
+    expected_failure("was cut", async { assert!(ended, "the handler was cut") }).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
