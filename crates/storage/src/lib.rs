@@ -20,6 +20,7 @@ mod node;
 mod packs;
 mod recovery;
 mod restore;
+mod times;
 
 pub use change::{Change, Sighting};
 pub use error::{CommitError, Damage, Deposed, Fault, OpenError};

@@ -13,13 +13,10 @@ use leasehold_model::{Env, Kind, ObjectKey, ShardId, Tick};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::format::{Commit, Place, Record};
-
-/// Each pause is an eighth longer than the last, so an alarm outwaits a fault by about an eighth of its length.
-const FIRST_RETRY: Duration = Duration::from_secs(2);
-const LONGEST_RETRY: Duration = Duration::from_secs(60);
-/// The wall clock may jump, so it is read at least this often.
-const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+use crate::{
+    format::{Commit, Place, Record},
+    times::{FIRST_ALARM_RETRY, LONGEST_ALARM_RETRY, LONGEST_SLEEP},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DueAlarm {
@@ -70,7 +67,8 @@ impl Index {
         };
         let place = place.ok_or(first.into_iter().chain(again).fold(LONGEST_SLEEP, Duration::min))?;
         let alarm = self.alarms.get_mut(&place).expect("the queues hold only indexed alarms");
-        let pause = alarm.retry.map_or(FIRST_RETRY, |(_, pause)| (pause * 9 / 8).min(LONGEST_RETRY));
+        let pause =
+            alarm.retry.map_or(FIRST_ALARM_RETRY, |(_, pause)| (pause * 9 / 8).min(LONGEST_ALARM_RETRY));
         alarm.retry = Some((now + pause, pause));
         self.offered.insert((now + pause, place));
         Ok(DueAlarm { shard: place.0, key: place.1, at_ms: alarm.at_ms })

@@ -1,18 +1,18 @@
 //! Follows the saved batches: opens the gates, and then applies the records.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use leasehold_model::{Slot, Task, Tick};
 use tokio::sync::mpsc;
 
 use super::{Storage, StorageNode};
-use crate::{Deposed, format::Record};
+use crate::{
+    Deposed,
+    format::Record,
+    times::{CHECK_AHEAD_EVERY, LEAST_PATIENCE},
+};
 
-/// Scribes get at least this long to answer for a batch, before the node's own log takes it.
-const LEAST_PATIENCE: Duration = Duration::from_millis(50);
-/// While a batch is slow to be saved, checks for the seal go ahead of it this often, so that it need not wait for one too.
-const CHECK_AHEAD_EVERY: Duration = Duration::from_millis(500);
 const MOST_CHECKS_AHEAD: usize = 8;
 
 /// A batch on its way. Holders' back-pressure bounds how many bytes of these there are.

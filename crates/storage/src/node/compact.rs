@@ -26,11 +26,10 @@ use crate::{
     Fault,
     format::{FileId, Layer, Place},
     packs::{Chain, Files, Walk},
+    times::QUARANTINE,
 };
 
 pub const SMALL_MERGE_BYTES: u64 = 64 << 20;
-/// How long a damaged pack is left alone before a merge tries it again.
-const QUARANTINE: Duration = Duration::from_secs(600);
 /// Looking for overwritten and deleted data reads index blocks, so it is done once in so many folds.
 const SURVEY_FOLDS: u32 = 8;
 /// Packs are rewritten just to erase a deleted namespace, or to let a borrowed one go, at no more than this rate, on average.

@@ -7,7 +7,7 @@
 //! So is a second segment. A log whose last segment vanishes looks as if that had never been
 //! written, and on an idle node that segment would be the only way to all its shards, for days.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use leasehold_model::flaw;
 use tokio::sync::oneshot;
@@ -16,6 +16,7 @@ use super::{Backlog, StorageNode};
 use crate::{
     format::{Checkpoint, Framed, Manifest},
     holdings::Frozen,
+    times::CACHE_GENERATION,
 };
 
 /// Segments without records, as a lapsed lease makes, are trimmed once there are this many.
@@ -23,7 +24,6 @@ const IDLE_SLOTS: u64 = 16;
 /// With scribes the log grows by a slot a second, and a fold's eight puts would be most of the node's.
 /// So it folds only once in this many intervals, unless its tail is large.
 const INTERVALS_WITH_SCRIBES: u32 = 3;
-const CACHE_GENERATION: Duration = Duration::from_secs(15);
 
 impl StorageNode {
     pub(super) fn tail_is_long(&self) -> bool {

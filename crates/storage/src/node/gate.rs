@@ -8,17 +8,12 @@
 //! A slot sent *earlier* proves nothing. It may have landed just before the seal, with its answer
 //! delayed while an heir took newer writes.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering};
 
 use leasehold_model::{Slot, flaw};
 
 use super::{Standing, StorageNode, grants::Grant};
-use crate::{Deposed, OpenError};
-
-const SLOW_READ: Duration = Duration::from_millis(500);
+use crate::{Deposed, OpenError, times::SLOW_READ};
 
 /// The gate of one object, or of the whole node.
 #[derive(Clone)]

@@ -12,7 +12,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use futures::future::join_all;
@@ -27,10 +26,8 @@ use crate::{
     Assignment, Estate, EstateId, Fault,
     format::{Epochs, Framed, Layer, Loss, Manifest, Record},
     recovery::inherit_or_mend,
+    times::{FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY},
 };
-
-const FIRST_RETRY: Duration = Duration::from_millis(250);
-const LONGEST_RETRY: Duration = Duration::from_secs(10);
 
 impl StorageNode {
     pub(super) fn adopt(self: &Arc<Self>, assignments: Vec<Assignment>) {
@@ -54,7 +51,7 @@ impl StorageNode {
 
     /// Keeps trying shards whose state can't be read, in case the store or the file comes back.
     async fn adopt_from(self: Arc<Self>, source: Option<EstateId>, mut shards: Epochs) {
-        let mut backoff = Backoff::new(FIRST_RETRY, LONGEST_RETRY);
+        let mut backoff = Backoff::new(FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY);
         while !shards.is_empty() {
             let pause = backoff.next_pause();
             let causes = self.grants.read(|grants| {
@@ -69,7 +66,7 @@ impl StorageNode {
                 causes.iter().filter_map(|(shard, (_, epoch))| Some((*shard, (*epoch)?))).collect();
             let inheriting = inherit_or_mend(&self.files, source.as_ref(), &shards, &forgiven, &backed_up);
             let (parts, faults) = self.testing_the_log(inheriting).await;
-            if let (Some(cause), FIRST_RETRY) = (faults.values().next(), pause) {
+            if let (Some(cause), FIRST_ADOPTION_RETRY) = (faults.values().next(), pause) {
                 tracing::error!(%cause, shards = faults.len(), "could not adopt some shards; still trying");
             }
             let pending = self.grants.update(|grants| {

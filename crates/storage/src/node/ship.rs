@@ -26,23 +26,15 @@ use super::{
         format::{Bundle, Parcel, Roster},
     },
 };
-use crate::format::{Framed, Record, Segment, Touched};
+use crate::{
+    format::{Framed, Record, Segment, Touched},
+    times::{EMPTY_GAP, FALLBACK_GAP, MESSAGE_COST, UNLOGGED_FOR, UNWANTED_FOR},
+};
 
 /// A larger batch is encoded away from other tasks.
 const INLINE_BYTES: u64 = 128 << 10;
 /// A larger one goes to no scribe, where it would delay other nodes' batches.
 const SHARED_BYTES: usize = 256 << 10;
-/// The least time from one batch to an empty one, whose only use is to prove that the log is open.
-const EMPTY_GAP: Duration = Duration::from_millis(20);
-/// How long commits that nothing waits for are kept back, so that those which follow from them share their put.
-const UNWANTED_FOR: Duration = Duration::from_millis(5);
-/// How long a batch that scribes have may stay out of the node's own log.
-const UNLOGGED_FOR: Duration = Duration::from_secs(1);
-/// The least time between segments that stand in for scribes who don't answer.
-const FALLBACK_GAP: Duration = Duration::from_millis(100);
-
-/// A batch that goes only to scribes costs two messages and no put, so there may be 1,000 a second.
-const MESSAGE_COST: Duration = Duration::from_millis(1);
 
 /// A token bucket, kept as the time at which it is full again.
 struct Budget {

@@ -27,10 +27,8 @@ use crate::{
     format::{Head, Place},
     packs::{Chain, Files, IndexLimits},
     recovery::Home,
+    times::LONGEST_CRAWL,
 };
-
-/// It leaves a failover enough of the 15 s for which objects may stall.
-const LONGEST_CRAWL: Duration = Duration::from_secs(9);
 
 #[derive(Clone, Debug)]
 pub struct Options {

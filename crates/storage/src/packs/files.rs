@@ -1,7 +1,7 @@
 //! Reads and writes the files under `state/`. Writes wait out an outage; reads give up, because
 //! somebody is waiting for an answer.
 
-use std::{fmt::Display, ops::Range, sync::Arc, time::Duration};
+use std::{fmt::Display, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -19,10 +19,10 @@ use super::{
 use crate::{
     Fault,
     format::{FileId, Framed, Malformed, PART_BYTES, Pack},
+    times::READ_PATIENCE,
 };
 
 const READS_IN_FLIGHT: usize = 128;
-const READ_PATIENCE: Duration = Duration::from_secs(10);
 /// A manifest is small and speaks for many objects, so one bad file must not lose it.
 pub const MANIFEST_COPIES: u64 = 2;
 

@@ -1,16 +1,15 @@
 //! "Not found" is only a hint, so a file that a saved record names is asked for again before a caller
 //! is told of damage.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use leasehold_model::{Env, Tick};
 use parking_lot::Mutex;
 
+use crate::times::{BETWEEN_READS, REMEMBERED_FOR};
+
 /// A count and not a deadline, so that a slow store or a paused process gets as many tries.
 const READS: u32 = 20;
-const BETWEEN_READS: Duration = Duration::from_millis(100);
-/// Waiters for a block read it in turn. Without this, each would add its own 2 s to the queue.
-const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
 /// The keys that have lately been missing at every read, each with the time of that verdict.
 #[derive(Default)]

@@ -1,6 +1,6 @@
 //! Tells a bucket that is down from one that is slow, for commands, which can't wait out an outage as a node does.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, identity::SECRET_CHECK, persist_for};
 use leasehold_log::first_answer;
@@ -8,7 +8,7 @@ use leasehold_model::Env;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-const LONGEST_OUTAGE: Duration = Duration::from_secs(30);
+use crate::times::LONGEST_OUTAGE;
 
 /// Why the bucket gives no answer, if it keeps giving none.
 pub async fn outage_of(env: &Env, bucket: &Bucket) -> Option<String> {

@@ -9,7 +9,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     pin::pin,
     sync::Arc,
-    time::Duration,
 };
 
 use futures::{
@@ -30,12 +29,12 @@ use crate::{
     format::{Checkpoint, Epochs, FileId, Framed, Manifest, ShardSet},
     holdings::Holdings,
     packs::{Files, MANIFEST_COPIES, outage_of},
+    times::OUTAGE_LOOK_EVERY,
 };
 
 /// Each holds one node's index and the tail of its log in memory.
 const PORTIONS_AT_ONCE: usize = 8;
 const MOST_READS: usize = 20;
-const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 /// Shards, each with its owner.
 type Owned = Vec<(Option<Incarnation>, Assignment)>;
@@ -318,7 +317,7 @@ fn gathered(files: &Files, problems: Problems) -> Vec<Finding> {
 pub async fn unless_down<T>(env: &Env, bucket: &Bucket, work: impl Future<Output = T>) -> Result<T, Fault> {
     let outage = async {
         loop {
-            env.sleep(LOOK_EVERY).await;
+            env.sleep(OUTAGE_LOOK_EVERY).await;
             if let Some(cause) = outage_of(env, bucket).await {
                 return Err(Fault::Unavailable(cause));
             }

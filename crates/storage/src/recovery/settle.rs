@@ -1,7 +1,7 @@
 //! Ends an incarnation and turns what it leaves into an estate. The tail is folded once, here, so
 //! that each heir reads only its own ranges of packs and none reads the log.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use leasehold_bucket::{Backoff, Bucket, Buckets, persist};
 use leasehold_log::SealedLog;
@@ -12,6 +12,7 @@ use crate::{
     format::{EarlierSources, Epochs, FileId, Framed, LogEnd, Loss, Manifest},
     holdings::Holdings,
     packs::{Files, PackWriter},
+    times::{BETWEEN_LOOKS, BETWEEN_READINGS},
 };
 
 /// Settlers take random numbers from here up, so that they can't collide with the incarnation or
@@ -22,8 +23,6 @@ pub(super) const SETTLER_NUMBERS: u64 = 1 << 63;
 const READINGS: u32 = 2;
 /// The same where every shard is lost, so that waiting costs nothing.
 const READINGS_OF_ALL_LOST: u32 = 60;
-const BETWEEN_READINGS: Duration = Duration::from_millis(500);
-const BETWEEN_LOOKS: Duration = Duration::from_secs(30);
 
 /// What the leader knows that helps when some of a dead node's files are lost.
 #[derive(Default)]

@@ -7,26 +7,22 @@
 //! 2. A commit moves it to eleven.
 //! 3. The pack's is put in its place, and the object wakes an hour late.
 
-use std::{
-    sync::{Arc, Weak, atomic::Ordering::SeqCst},
-    time::Duration,
-};
+use std::sync::{Arc, Weak, atomic::Ordering::SeqCst};
 
 use futures::{StreamExt, stream};
 use leasehold_model::flaw;
 
-use super::LONGEST_SLEEP;
 use crate::{
     Fault,
     format::{Alarm, Cover, Entry, Pack, alarms_of},
     node::{StorageNode, grants::Phase},
+    packs::Trail,
+    times::{DAMAGED_ALARMS_RETRY, LONGEST_SLEEP},
 };
 
 const SHEETS_AT_ONCE: usize = 16;
 /// The node's locks are held for this many alarms at a time, which is well under a millisecond.
 const ALARMS_A_TURN: usize = 128;
-/// Each try reads all of a sheet's index blocks.
-const AFTER_DAMAGE: Duration = Duration::from_secs(10);
 
 impl StorageNode {
     /// Every pack that comes into the holdings must be shown to this, once it is there.
@@ -75,7 +71,7 @@ impl StorageNode {
                         Err(Fault::Unavailable(_)) => due,
                         Err(Fault::Damaged(cause)) => {
                             tracing::error!(%cause, "could not read some alarms; still trying");
-                            Some((from_ms, node.env.now() + AFTER_DAMAGE))
+                            Some((from_ms, node.env.now() + DAMAGED_ALARMS_RETRY))
                         }
                     };
                 });
@@ -118,6 +114,9 @@ impl StorageNode {
 
     /// The other locks keep an alarm from coming after its shard's or its namespace's have been removed.
     fn admit(&self, pack: &Arc<Pack>, alarms: &[Alarm]) {
+        // After a sale most have been cleared by later packs. Those are dropped first, with no lock held.
+        let (layers, mut alarms) = (self.holdings.read().manifest.layers.clone(), alarms.to_vec());
+        alarms.retain(|(_, place)| Trail::through(&layers, *place).ends_in(pack));
         for alarms in alarms.chunks(ALARMS_A_TURN) {
             self.grants.read(|grants| {
                 let (holdings, forgotten) = (self.holdings.read(), self.compaction.forgotten.lock());

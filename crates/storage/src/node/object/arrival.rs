@@ -16,7 +16,6 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use futures::future::try_join_all;
@@ -35,14 +34,11 @@ use crate::{
     },
     packs::PageReader,
     restore::{AwaitedFile, OPENING_READS, UNIT_PAGES, mismatch, unwritable},
+    times::{ARRIVAL_RETRY, LEAVING_PATIENCE},
 };
 
 /// How many units a node reads at once for files that stream in.
 const LANES: usize = 8;
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// How long a holder that is wanted back may wait for a unit. The pack's store may be down while the node's own is
-/// not, and a release waits for every holder in its shards.
-const LEAVING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a node's restores of large objects share.
 pub struct LargeRestores {
@@ -221,7 +217,7 @@ impl Arrival {
         let mut patch = loop {
             match self.reader.read(&[(self.suffix.clone(), pages.clone())]).await {
                 Ok(patch) => break patch,
-                Err(Fault::Unavailable(_)) => self.node.env.sleep(RETRY_PAUSE).await,
+                Err(Fault::Unavailable(_)) => self.node.env.sleep(ARRIVAL_RETRY).await,
                 Err(damage) => return Err(self.fail(damage)),
             }
         };

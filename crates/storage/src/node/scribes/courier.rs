@@ -6,7 +6,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -14,10 +13,7 @@ use leasehold_model::{Address, Slot, flaw};
 use tokio::sync::mpsc;
 
 use super::format::{Delivery, Message, Parcel, Receipt, SharedLogId};
-use crate::node::StorageNode;
-
-/// A scribe that takes this much longer than a few puts is replaced.
-const SILENCE: Duration = Duration::from_millis(500);
+use crate::{node::StorageNode, times::SILENCE};
 
 /// Which batches are in the bucket, in places where a sealer will look.
 #[derive(Default)]

@@ -7,7 +7,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
 };
 
 use futures::future::join_all;
@@ -19,15 +18,13 @@ use super::{
     courier::{Errand, ScribeLog},
     format::SharedLogId,
 };
-use crate::node::{Storage, StorageNode};
+use crate::{
+    node::{Storage, StorageNode},
+    times::{LINGER, ROSTER_LOOK_EVERY, SHUNNED_FOR},
+};
 
 /// The first answer of two hides a slow put, and a scribe's death.
 const SCRIBES_IN_USE: usize = 2;
-const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// How long a scribe that failed is passed over.
-const SHUNNED_FOR: Duration = Duration::from_secs(5);
-/// How long an owner keeps its scribes once it is no longer busy.
-const LINGER: Duration = Duration::from_secs(5);
 
 /// What the map says about scribes.
 pub struct Advice {
@@ -97,7 +94,7 @@ struct Meter {
 impl Meter {
     fn is_busy(&mut self, node: &StorageNode) -> bool {
         let ((then, before), now, batch) = (self.since, node.env.now(), node.outbox.next_batch());
-        if now - then >= 2 * LOOK_EVERY {
+        if now - then >= 2 * ROSTER_LOOK_EVERY {
             if (batch.0 - before.0) as f64
                 >= (now - then).as_secs_f64() * f64::from(node.options.scribes_from_rate)
             {
@@ -126,9 +123,9 @@ pub async fn keep(node: Arc<StorageNode>, errands: mpsc::UnboundedSender<Errand>
         keeper.look(meter.is_busy(&node)).await;
         if node.env.now() >= next_note {
             keeper.send_notes(&errands);
-            next_note = node.env.now() + LOOK_EVERY;
+            next_note = node.env.now() + ROSTER_LOOK_EVERY;
         }
-        drop(node.env.timeout(LOOK_EVERY, node.scribes.changed.notified()).await);
+        drop(node.env.timeout(ROSTER_LOOK_EVERY, node.scribes.changed.notified()).await);
     }
 }
 

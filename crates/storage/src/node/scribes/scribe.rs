@@ -27,21 +27,17 @@ use super::{
 use crate::{
     format::Framed,
     node::{Storage, StorageNode},
+    times::{HIDDEN_DELAY, TIDY_AFTER, TRIM_EVERY},
 };
 
 const WINDOW: usize = 32;
 /// A scribe puts once in each such period of the wall clock, which sets its cost at 100 puts a second.
 /// A pair's periods are half a period apart, which halves a batch's wait as far as their clocks agree.
 const PERIOD_MS: u64 = 10;
-/// The other scribe hides a put that takes no longer than this, so a copy of it would gain nothing.
-const HIDDEN_DELAY: Duration = Duration::from_millis(30);
 /// More than this is refused, and its owners go on without this scribe.
 const QUEUE_BYTES: usize = 8 << 20;
 /// A larger slot is encoded away from other tasks.
 const INLINE_BYTES: usize = 128 << 10;
-/// After this long with no batches, a slot is written to say what is no longer needed.
-const TIDY_AFTER: Duration = Duration::from_secs(1);
-const TRIM_EVERY: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 struct Inbox {
