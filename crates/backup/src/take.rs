@@ -3,16 +3,23 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::{Bucket, Store};
 use leasehold_model::Env;
 use leasehold_peer::Secret;
+use leasehold_storage::STATE_PREFIX;
 
 use crate::{
-    Backup, Progress, Repository, SECRET_CHECK, Source, backup_files::BackupFiles, repository::Run,
-    source::read_file, walk::Walk,
+    Backup, Problem, Progress, Repository, SECRET_CHECK, Source,
+    backup_files::BackupFiles,
+    repository::{Index, Run},
+    source::read_file,
+    walk::Walk,
 };
 
 const NOTE_EVERY: Duration = Duration::from_secs(30);
+/// Each is up to 8 MiB, and must arrive in time on a slow link.
+const PACK_FILES_AT_ONCE: usize = 4;
 
 pub struct Options {
     /// Lets code be checked before it is copied.
@@ -27,6 +34,8 @@ pub struct Taken {
     pub backup: Backup,
     /// The backup whose checks it relied on, for the objects that have not changed since.
     pub since: Option<u64>,
+    /// The files of earlier backups that have gone bad. This one does not use them.
+    pub spoiled: Vec<Problem>,
     /// How many older backups were deleted.
     pub pruned: usize,
 }
@@ -48,6 +57,7 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
     shareable.extend(earlier.iter().flat_map(|it| it.files.clone()));
     let sizes = repository.sizes().await?;
     shareable.retain(|key, file| !options.full && sizes.get(&file.key(key)) == Some(&file.size));
+    let spoiled = drop_spoiled_packs(&repository, &mut shareable, progress).await?;
     // A file that is copied again may have been damaged since it was checked.
     let earlier = earlier.filter(|it| it.files.keys().all(|key| shareable.contains_key(key)));
     let since = earlier.as_ref().map(|it| it.number);
@@ -90,5 +100,26 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
             .with_context(|| format!("backup {number} is complete, but older ones could not be pruned"))?,
         None => 0,
     };
-    Ok(Taken { backup, since, pruned })
+    Ok(Taken { backup, since, spoiled, pruned })
+}
+
+/// Unchanged objects are not rebuilt, so only this keeps a pack that has gone bad from passing to every later backup.
+async fn drop_spoiled_packs(
+    repository: &Repository,
+    shareable: &mut Index,
+    progress: &Progress,
+) -> Result<Vec<Problem>> {
+    let (files, mut spoiled) = (BackupFiles::to_read(repository, shareable.clone()), Vec::new());
+    let keys = Vec::from_iter(shareable.keys().filter(|key| key.starts_with(STATE_PREFIX)).cloned());
+    let reads = stream::iter(keys).map(async |key| files.read(&key).await.map(|read| (key, read)));
+    let mut reads = reads.buffered(PACK_FILES_AT_ONCE);
+    let cannot_read = || format!("cannot read {}", repository.bucket.url());
+    while let Some((key, (content, problem))) = reads.try_next().await.with_context(cannot_read)? {
+        progress.update(|tally| tally.reread_bytes += content.map_or(0, |content| content.len() as u64));
+        if let Some(problem) = problem {
+            shareable.remove(&key);
+            spoiled.push(problem);
+        }
+    }
+    Ok(spoiled)
 }

@@ -9,7 +9,8 @@ use std::{
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketUrl, Buckets, Listed, Store};
 use leasehold_coordinator::{Seed, read_saved};
-use leasehold_model::GroupId;
+use leasehold_model::{GroupId, Kind, NamespaceId, ObjectId, ObjectKey};
+use leasehold_storage::{Change, Storage};
 
 use crate::*;
 
@@ -135,4 +136,34 @@ async fn a_restore_that_goes_on_after_its_repeat_leaves_the_cluster_its_identity
         let stalled = into(Failing::with(Some(Duration::from_millis(500)), requests, &target));
         assert_eq!(tokio::join!(stalled, repeat).1, Source::fingerprint_of(&target).await.unwrap());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_rebuilds_no_unchanged_object_and_shares_no_pack_that_has_gone_bad() {
+    let (env, control, place) = (Env::system(), Bucket::in_memory(), Bucket::in_memory());
+    let storage = Storage::standalone(env.clone(), Buckets::new(control.clone())).await;
+    let key = ObjectKey { kind: Kind::Durable, namespace: NamespaceId([1; 16]), id: ObjectId([2; 32]) };
+    let (shard, mut change) = (key.shard(GroupId(0)), Change::new());
+    change.put_file(".sqlite", b"precious");
+    storage.open(shard, key).await.unwrap().commit(change).unwrap();
+    let mut seed = Seed { homes: [(GroupId(0), String::new())].into(), ..Seed::default() };
+    seed.set_sources([(shard, storage.release(&[shard]).await.unwrap().id)].into());
+    drop(storage);
+    seed.plant(&env, &Buckets::new(control.clone())).await.unwrap();
+    control.put(SECRET_CHECK, "sealed".into()).await.unwrap();
+
+    let rebuilt_and_spoiled = async || {
+        let (options, progress) = (Options { secret: None, full: false, keep: Some(1) }, Progress::default());
+        let taken = take(control.clone(), place.clone(), options, &progress).await.unwrap();
+        (progress.tally().objects, taken.spoiled.len())
+    };
+    assert_eq!([rebuilt_and_spoiled().await, rebuilt_and_spoiled().await], [(1, 0), (0, 0)]);
+    for file in place.list("files/").await.unwrap() {
+        let mut content = place.get(&file.key).await.unwrap().to_vec();
+        if content.starts_with(b"LHP") {
+            content[20] ^= 1;
+            place.put(&file.key, content.into()).await.unwrap();
+        }
+    }
+    assert_eq!([rebuilt_and_spoiled().await, rebuilt_and_spoiled().await], [(1, 1), (0, 0)]);
 }

@@ -35,6 +35,8 @@ pub struct Tally {
     pub shards: usize,
     pub total_shards: usize,
     pub copied_bytes: u64,
+    /// Of the packs that a backup may share with the one before.
+    pub reread_bytes: u64,
 }
 
 /// A tally that its caller can read while the work goes on.

@@ -24,7 +24,7 @@ mod times;
 
 pub use change::{Change, Sighting};
 pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
-pub use format::{MAX_FILE_BYTES, PAGE_BYTES};
+pub use format::{MAX_FILE_BYTES, PAGE_BYTES, STATE_PREFIX};
 pub use holdings::Remains;
 pub use node::{
     Barred, DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage, Unsaved,

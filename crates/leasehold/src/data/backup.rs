@@ -30,15 +30,19 @@ pub async fn take(Take { to, bucket, keep, full, secret }: Take) -> anyhow::Resu
     let (options, progress) = (Options { secret: secret.parse()?, full, keep }, Progress::default());
     let copied = || megabytes(progress.tally().copied_bytes);
     let work = leasehold_backup::take(bucket.open()?, to.create()?, options, &progress);
-    let Taken { backup, since, pruned } =
-        shown(work, || format!("{}; {} copied", walked(progress.tally()), copied())).await?;
+    let reread = || megabytes(progress.tally().reread_bytes);
+    let line = || {
+        format!("{}; {} copied, {} of earlier copies checked", walked(progress.tally()), copied(), reread())
+    };
+    let Taken { backup, since, spoiled, pruned } = shown(work, line).await?;
+    spoiled.iter().for_each(|problem| println!("In an earlier backup, but not in this one: {problem}"));
     backup.problems.iter().for_each(|problem| println!("{problem}"));
-    let rest = since.map(|number| format!(", beside the objects that are unchanged since backup {number}"));
+    let rest = since.map(|number| format!("every object that is unchanged since backup {number}, plus "));
     println!(
         "Backup {}: {}{}. Copied {} of {}.",
         backup.number,
-        checked(progress.tally()),
         rest.unwrap_or_default(),
+        checked(progress.tally()),
         copied(),
         megabytes(backup.size())
     );
