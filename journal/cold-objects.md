@@ -69,6 +69,7 @@ succeeded, stayed damaged, and pruned the last sound one ([the bug](bugs/backups
 
 - An heir reads all its sheets before it serves. Loading each on first use would shorten a planned move, but merges and alarms would have to wait for it.
 - The first failover of a large pack from 0.3.0 is as slow as it was, until that pack has been rewritten.
+- An heir that has a pack's sheets adopts its shards though parts are lost. A model tester showed that `accept-loss` then misses a group that is moving, and exits with 0. Each node should report the shards that it examined, and the command repeat for the rest.
 - Placement and the memory budget don't count stored objects.
 - A backup rebuilds every KV and R2 partition, since only those say which bodies it needs.
 - A first backup and `verify` give each object to another thread, one at a time. Batches should be several times faster.
