@@ -74,9 +74,24 @@ Development builds of c7d81e5 and its parent took turns on an otherwise idle vir
 So with few callers goodput is as it was. The price of waiting for evidence is the first 2 s of a real overload, in which some clients time out, and a held connection for each refusal.
 We take the extra processes to come from refused requests, which the old door turned away before they were counted. Since 4797fa5 a function that is failing earns none.
 
+## What the one queue broke, and the mends (0a8d431)
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| 2,400 timeouts in a tenfold spike | We took them for the price of evidence, and began to design a rule for queues that grow. But they were half a second's arrivals: a waiter looked only that often, so its next look came as its client left | The first sign of overload wakes the waiters. One run on a busy machine had 152 |
+| A tenant that computes starved one that waits | A turn was held for 1 s, or four times the quickest answer, whatever it used | The hold goes by the CPU of the tenant and all lighter ones. A threshold was built first, and dropped on paper: nodes that share cores lie right at it |
+| With the store down, a stateless request took over 1 s | It stood in one lane with its function's stuck requests | Lanes go by the path's first part. Whole paths would serve reads and writes out of proportion |
+| A restore storm had 53,000 refusals | An entry node refused at once what it would not forward | It waits 0.5 s, as the door does. That left 26,000, in one run each |
+| Heirs started functions that a stand-in already ran | A function's home changed with its group's | Retries stay where they last went |
+
+With a load average of 60 to 190, the slowest stateless request of `store::down_for_a_minute` took 6.0 s before, and 1.2 to 1.5 s after. What is left comes in the 3 s after the store returns, and is spent past the door.
+
+A busy object's batches were sized by the ping's wall time, which on a full node is long whatever the batch. They now go by the process's CPU time, and aim at 30 ms (a0803bf). Neither has a figure of its own.
+Sizing them by the mean cost of a call was built and dropped, since 24 seat maps in one process would then queue 0.7 s.
+
 ## What is left
 
 - Nothing here has run with 100 real nodes.
 - Calls to KV, R2, queues and D1 take no credit. Their objects keep their own limits.
-- A hot object's neighbours in its process wait for one batch, about 85 ms at the median. Only a process of its own would end that.
-- The door can't tell which object a request will call. So on a node whose processors are full, the other requests of a hot object's function wait with its crowd.
+- A hot object's neighbours in its process wait for one batch: 30 ms, or 8 calls. Only a process of its own would end that.
+- The door can't tell which object a request will call. So on a node whose processors are full, the other requests of a hot object's function wait with its crowd, if their paths begin alike.
