@@ -24,31 +24,7 @@ use std::{process::ExitCode, time::Duration};
 use clap::Subcommand;
 
 #[global_allocator]
-static ALLOCATOR: either::Either = either::Either;
-
-#[allow(unsafe_code)]
-mod either {
-    use std::{alloc::*, sync::LazyLock};
-    unsafe extern "C" {
-        fn getenv(name: *const std::ffi::c_char) -> *const u8;
-    }
-    static LIBC: LazyLock<bool> = LazyLock::new(|| unsafe { !getenv(c"LIBC_MALLOC".as_ptr()).is_null() });
-    pub struct Either;
-    macro_rules! either {
-        ($f:ident($($a:ident: $t:ty),*) -> $r:ty) => {
-            #[inline]
-            unsafe fn $f(&self, $($a: $t),*) -> $r {
-                unsafe { if *LIBC { System.$f($($a),*) } else { mimalloc::MiMalloc.$f($($a),*) } }
-            }
-        };
-    }
-    unsafe impl GlobalAlloc for Either {
-        either!(alloc(l: Layout) -> *mut u8);
-        either!(alloc_zeroed(l: Layout) -> *mut u8);
-        either!(dealloc(p: *mut u8, l: Layout) -> ());
-        either!(realloc(p: *mut u8, l: Layout, n: usize) -> *mut u8);
-    }
-}
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// How long a thread for blocking work waits for more. Tokio gives such threads work in turn, so a
 /// longer wait lets a trickle keep a burst's threads alive for good, each with megabytes of heap.
@@ -156,7 +132,6 @@ async fn start_over_when_told() -> anyhow::Error {
 }
 
 fn main() -> ExitCode {
-    _ = rustix::thread::disable_transparent_huge_pages(false);
     let outcome = config_file::parse::<Cli>().and_then(|cli| {
         if matches!(cli.command, Command::Node(_) | Command::Coordinator(_)) {
             process::make_room_for_descriptors()?;

@@ -126,7 +126,7 @@ impl Fairness {
         records.retain(|_, record| now - record.active < ACTIVE_FOR);
         let is_heavy = |record: &Record| record.heavy.is_some_and(|heavy| now - heavy < HEAVY_FOR);
         let anyone_to_yield_to = !records.values().all(is_heavy);
-        records.values_mut().for_each(|record| record.gives_way = leasehold_model::knob(0) == 0 && anyone_to_yield_to && is_heavy(record));
+        records.values_mut().for_each(|record| record.gives_way = anyone_to_yield_to && is_heavy(record));
         let mut last_busy = self.last_busy.lock();
         let is_overloaded = self.is_overloaded.load(Relaxed);
         *last_busy = (all_cpu > self.busy || is_overloaded)

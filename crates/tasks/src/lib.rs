@@ -83,7 +83,7 @@ impl Queue {
 
     fn add_runner_if_needed(&'static self, mut state: MutexGuard<State>, now: impl Fn() -> Instant) {
         let (is_first, Some((_, since))) = (state.runners == 0, state.ready.front()) else { return };
-        if is_first || state.runners < self.most_runners && now() - *since >= self.longest_wait.max(Duration::from_micros(leasehold_model::knob(1))) {
+        if is_first || state.runners < self.most_runners && now() - *since >= self.longest_wait {
             state.runners += 1;
             drop(state);
             self.runtime.spawn(self.run());
@@ -108,10 +108,6 @@ impl Queue {
                 task.run();
                 // This lets timers, sockets and tokio's own tasks have their turns.
                 consume_budget().await;
-                let nap = leasehold_model::knob(2);
-                if nap > 0 && { let state = self.state.lock(); state.runners == 1 && state.ready.is_empty() } {
-                    std::thread::sleep(Duration::from_micros(nap));
-                }
             }
         })
     }

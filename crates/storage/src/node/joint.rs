@@ -118,7 +118,6 @@ impl StorageNode {
     fn is_about_to_save(&self, batch: Slot) -> bool {
         let (now, applied_bytes) = (*self.standing.borrow(), self.backlog.borrow().applied_bytes);
         !now.saved(Some(batch))
-            && leasehold_model::knob(4) == 0
             && !now.deposed
             && self.is_leased(&now)
             && self.outbox.total_bytes() - applied_bytes <= BATCH_BYTES

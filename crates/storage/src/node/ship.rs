@@ -50,7 +50,6 @@ impl Budget {
 
     fn spend(&mut self, batch: &Sent) {
         let cost = if batch.slot.is_some() { self.cost } else { self.cost.min(MESSAGE_COST) };
-        let cost = Some(Duration::from_micros(leasehold_model::knob(3))).filter(|it| !it.is_zero()).unwrap_or(cost);
         self.full_at = self.full_at.max(batch.at) + cost;
     }
 }
