@@ -1,12 +1,14 @@
 //! The shape that users have: for each node of 4 cores, 6 tenants and 100 functions, most of them quiet.
 
+mod climb;
+
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_check::population::{App, Population};
 use leasehold_check::workload::{Chat, Counters, OnSale, Workload};
-use leasehold_check::{Load, Options, Pace, apps};
+use leasehold_check::{Load, Options, Pace, Summary, apps};
 use leasehold_runtime::Tools;
 use leasehold_testbed::{Child, Fleet, Process, Scratch};
 
@@ -23,6 +25,8 @@ const NODE_RATE: f64 = 500.0;
 /// What a node of 16 GB gives its runtimes.
 const NODE_BUDGET_MB: u64 = 11_000;
 const SKEW: f64 = 0.99;
+
+type Rows = Vec<(&'static str, f64)>;
 
 pub struct Shape {
     pub app: App,
@@ -94,6 +98,23 @@ impl Servers {
         }
     }
 
+    fn size(&self, contender: &Contender) -> Rows {
+        let (processes, nodes) = (self.processes(), (contender.cores.nodes.len() / NODE_CORES) as f64);
+        let memory = processes.iter().map(|process| process.memory_bytes()).sum::<u64>() as f64;
+        let runtimes = processes.iter().map(|process| process.runtimes().len()).sum::<usize>() as f64;
+        vec![("MB a node", memory / nodes / 1e6), ("workerds a node", runtimes / nodes)]
+    }
+
+    async fn watch(&self, load: &Load<impl Workload>, window: Range<usize>) -> Spell {
+        let usage_at = async |second: usize| {
+            load.run_until(Duration::from_secs(second as u64)).await;
+            self.usage().await
+        };
+        let (before, after) = (usage_at(window.start).await, usage_at(window.end).await);
+        let answers = window.clone().map(|second| load.answers_in(second)).sum::<u64>() as f64;
+        Spell { window, before, after, answers }
+    }
+
     async fn usage(&self) -> Usage {
         let Self::Cluster(fleet) = self else {
             let runtime_seconds = self.processes().into_iter().map(Process::own_cpu_seconds).sum();
@@ -107,6 +128,10 @@ impl Servers {
             puts: puts(fleet).await,
         }
     }
+}
+
+fn designed_rate(contender: &Contender) -> f64 {
+    NODE_RATE * (contender.cores.nodes.len() / NODE_CORES) as f64
 }
 
 /// By the processes' own counts.
@@ -128,11 +153,16 @@ impl Shape {
         if let Some(rate) = fixed_rate {
             return Ok(self.attempt(contender, rate).await?.0);
         }
-        let designed = NODE_RATE * (contender.cores.nodes.len() / NODE_CORES) as f64;
-        let guess = contender.peak_rate.map_or((designed, 8), |rate| (rate, 1));
+        let guess = contender.peak_rate.map_or((designed_rate(contender), 8), |rate| (rate, 1));
         let found = peak::search(guess, async |rate| self.attempt(contender, rate).await).await?;
         contender.peak_rate = found.as_ref().map(|(rate, _)| *rate);
         Ok(found.map_or(vec![(self.row("saved writes/s"), 0.0)], |(_, figures)| figures))
+    }
+
+    fn on_sale(&self) -> OnSale {
+        let mut on_sale = OnSale::default();
+        (on_sale.events, on_sale.host_skew) = (self.events, SKEW);
+        on_sale
     }
 
     fn row(&self, figure: &str) -> String {
@@ -156,11 +186,7 @@ impl Shape {
         let (figures, p99) = match self.app {
             App::Chat => run.measure(Chat::new(SKEW)).await?,
             App::Orders => run.measure(Counters::zipf(functions, SKEW, 1.0 / 6.0)).await?,
-            _ => {
-                let mut on_sale = OnSale::default();
-                (on_sale.events, on_sale.host_skew) = (self.events, SKEW);
-                run.measure(on_sale).await?
-            }
+            _ => run.measure(self.on_sale()).await?,
         };
         Ok((figures.into_iter().map(|(row, value)| (self.row(row), value)).collect(), p99 <= LIMIT_MS))
     }
@@ -176,34 +202,51 @@ struct Run<'a> {
 
 impl Run<'_> {
     /// Gives the figures, and among them the write p99.
-    async fn measure(self, workload: impl Workload) -> Result<(Vec<(&'static str, f64)>, f64)> {
+    async fn measure(self, workload: impl Workload) -> Result<(Rows, f64)> {
         let Self { contender, servers, options, rate, window } = self;
-        // Every function is cold, so the rate climbs through the first third of the warm-up.
-        let ramp = window.start.div_ceil(3);
-        let load = Load::start(Options { pace: Pace::Rate(rate / ramp as f64), ..options }, workload).await?;
-        let at = |second: usize| load.run_until(Duration::from_secs(second as u64));
-        for second in 1..ramp {
-            at(second).await;
-            load.set_rate(rate * (second + 1) as f64 / ramp as f64);
-        }
-        at(window.start).await;
-        let before = servers.usage().await;
-        at(window.end).await;
-        let after = servers.usage().await;
-        let answers = window.clone().map(|second| load.answers_in(second)).sum::<u64>() as f64;
+        let load = ramp_up(options, workload, rate, &window).await?;
+        let spell = servers.watch(&load, window).await;
         load.stop().await;
-
-        let processes = servers.processes();
-        let (nodes, seconds) = ((contender.cores.nodes.len() / NODE_CORES) as f64, window.len() as f64);
-        let memory = processes.iter().map(|process| process.memory_bytes()).sum::<u64>() as f64;
-        let runtimes = processes.iter().map(|process| process.runtimes().len()).sum::<usize>() as f64;
+        let size = servers.size(contender);
         let summary = checked(load).await?;
         contender.show(&summary);
+        let (figures, p99) = spell.figures(&summary, rate);
+        Ok(([figures, size].concat(), p99))
+    }
+}
 
-        let tallies = summary.during(window);
+/// Every function is cold, so the rate climbs through the first third of the warm-up.
+async fn ramp_up<W: Workload>(
+    options: Options,
+    workload: W,
+    rate: f64,
+    window: &Range<usize>,
+) -> Result<Load<W>> {
+    let ramp = window.start.div_ceil(3);
+    let load = Load::start(Options { pace: Pace::Rate(rate / ramp as f64), ..options }, workload).await?;
+    for second in 1..ramp {
+        load.run_until(Duration::from_secs(second as u64)).await;
+        load.set_rate(rate * (second + 1) as f64 / ramp as f64);
+    }
+    Ok(load)
+}
+
+/// Some seconds of a load, and what the servers used in them.
+struct Spell {
+    window: Range<usize>,
+    before: Usage,
+    after: Usage,
+    answers: f64,
+}
+
+impl Spell {
+    /// Gives the figures, and among them the write p99.
+    fn figures(&self, summary: &Summary, rate: f64) -> (Rows, f64) {
+        let Self { window, before, after, answers } = self;
+        let (tallies, seconds) = (summary.during(window.clone()), window.len() as f64);
         let (saved, p99) = (tallies.writes.accepted as f64 / seconds, tallies.writes.quantile_ms(0.99));
         eprintln!("    at {rate:.0} requests/s: {saved:.0} saved writes/s, write p99 {p99:.1} ms");
-        let micros = |part: fn(&Usage) -> f64| (part(&after) - part(&before)) * 1e6 / answers;
+        let micros = |part: fn(&Usage) -> f64| (part(after) - part(before)) * 1e6 / answers;
         let figures = vec![
             ("requests/s", answers / seconds),
             ("saved writes/s", saved),
@@ -216,11 +259,9 @@ impl Run<'_> {
             ("CPU us in the node", micros(|it| it.node_seconds)),
             ("CPU us in workerd", micros(|it| it.runtime_seconds)),
             ("CPU us in coordinators", micros(|it| it.coordinator_seconds)),
-            ("MB a node", memory / nodes / 1e6),
-            ("workerds a node", runtimes / nodes),
             ("puts/s", (after.puts - before.puts) / seconds),
             ("% sent late by the clients", tallies.client.late_percent()),
         ];
-        Ok((figures, p99))
+        (figures, p99)
     }
 }

@@ -60,6 +60,8 @@ enum Measure {
     RestoreOnTwo,
     /// Sales open beside other tenants, in 1 and 10 s, on 5 and 20 nodes (only when named)
     Opening,
+    /// Many tenants at rising rates on one cluster, and then a node dies (only when named)
+    Climb,
     /// Many tenants, with a chat on WebSockets (only when named)
     ManyChats,
     /// Many tenants, with a function that uses KV and D1 (only when named)
@@ -84,7 +86,7 @@ impl Measure {
     /// The function that it runs in the many-tenants shape, if it has that shape.
     fn app(self) -> Option<App> {
         match self {
-            Self::ManyTenants => Some(App::Tickets),
+            Self::ManyTenants | Self::Climb => Some(App::Tickets),
             Self::ManyChats => Some(App::Chat),
             Self::ManyOrders => Some(App::Orders),
             Self::ManyBundles => Some(App::HeavyTickets),
@@ -96,7 +98,7 @@ impl Measure {
         match system {
             System::Leasehold(_) => true,
             System::Peer => self.app().is_none() && self != Self::Opening,
-            System::Floor => self.app().is_some_and(|app| app != App::Orders),
+            System::Floor => self.app().is_some_and(|app| app != App::Orders) && self != Self::Climb,
         }
     }
 }
@@ -253,6 +255,9 @@ impl Bench {
             Measure::ManyTenants | Measure::ManyChats | Measure::ManyOrders | Measure::ManyBundles => {
                 let shape = many_tenants::Shape { app: measure.app().expect("an app"), events: self.events };
                 shape.peak(contender, rate).await
+            }
+            Measure::Climb => {
+                many_tenants::Shape { app: App::Tickets, events: self.events }.climb(contender, rate).await
             }
             Measure::OnSale => on_sale::peak(contender, rate).await,
             Measure::Opening => {

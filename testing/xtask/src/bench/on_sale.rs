@@ -8,7 +8,7 @@ use leasehold_check::workload::OnSale;
 use leasehold_check::{Load, Options, Pace, Summary, apps};
 
 use super::peak::{self, LIMIT_MS, SECONDS, WARM_UP_SECONDS};
-use super::rig::{Contender, Cost, Rig, checked};
+use super::rig::{Contender, Cost, Rig, checked, longest_stall_seconds};
 use super::table::Figure;
 
 /// The tail is measured at this share of the peak.
@@ -125,8 +125,7 @@ pub async fn failover(contender: &Contender, rate: Option<f64>) -> Result<Vec<Fi
     load.run_until(Duration::from_secs(14)).await;
     let summary = checked(load).await?;
     contender.show(&summary);
-    let (failed, after) = (summary.during(..).all().failed, summary.during(8..).writes);
-    let stall = if failed > 0 { f64::INFINITY } else { summary.stalls[0].length.as_secs_f64() };
+    let (stall, after) = (longest_stall_seconds(&summary, 0), summary.during(8..).writes);
     Ok(vec![
         ("failover requests/s".into(), rate),
         ("failover longest stall s".into(), stall),

@@ -296,3 +296,9 @@ pub async fn checked<W: Workload>(load: Load<W>) -> Result<Summary> {
     summary.errors.iter().for_each(|(error, count)| eprintln!("    {count} x {error}"));
     Ok(summary)
 }
+
+/// It is endless if a request from that second on was given up.
+pub fn longest_stall_seconds(summary: &Summary, from_second: usize) -> f64 {
+    let has_failed = summary.during(from_second..).all().failed > 0;
+    if has_failed { f64::INFINITY } else { summary.stalls[0].length.as_secs_f64() }
+}
