@@ -67,6 +67,14 @@ pub fn capnp() -> PathBuf {
     conda_forge("capnproto", "capnp")
 }
 
+/// LLVM's merger of profiles. Their format changes with LLVM's version, so it is the one of rustc's.
+pub fn llvm_profdata() -> PathBuf {
+    let about = Command::new("rustc").arg("-vV").output().expect("running rustc").stdout;
+    let about = String::from_utf8_lossy(&about);
+    let major = about.lines().find_map(|line| line.strip_prefix("LLVM version: ")?.split('.').next());
+    conda_forge(&format!("llvm-tools={}", major.expect("rustc names its LLVM")), "llvm-profdata")
+}
+
 /// `CHROMIUM`, or else the browser on PATH.
 pub fn chromium() -> Option<PathBuf> {
     let on_path = || ["chromium", "chromium-browser", "google-chrome"].into_iter().find_map(on_path);
