@@ -82,7 +82,7 @@ impl Leadership {
                 if let Some((node, have)) = node.zip(have) {
                     self.core.lock().leader.applied(node, have);
                 }
-                let news = until(&self.feed, |feed| Some(feed.version) > have);
+                let news = until(&self.feed, |feed| feed.has_news(have));
                 let news = news.map(|()| self.anchors(&self.core.lock()));
                 self.long_poll(news.map(|anchors| self.feed.borrow().since(have, anchors))).await
             }

@@ -18,19 +18,19 @@ use leasehold_control::{
     wire::{Reply, Request},
 };
 use leasehold_log::{Deposed, SealedLog};
-use leasehold_model::{Format, Slot, Transport, record::Record};
+use leasehold_model::{Format, Transport, record::Record};
 use leasehold_storage::sweep;
 use tokio::sync::Semaphore;
 
 use super::{
     Shared,
-    leadership::{Leadership, save_snapshot},
+    leadership::Leadership,
     pinger::{Pinger, Reading},
     reached,
     recover::roots,
     settling::settle_node,
+    snapshots::{Opening, compact},
     stamp,
-    stored::{Base, SNAPSHOTS, snapshot_keys},
     vouching,
 };
 use crate::leader::{Effect, LONGEST_KNOCK, STEADY};
@@ -50,7 +50,7 @@ const KNOCK_EVERY: Duration = Duration::from_secs(2);
 const SWEEP_TIME_PER_NODE: Duration = Duration::from_millis(300);
 
 /// Returns when the leader should resign.
-pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: Vec<SealedLog>) {
+pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, opening: Opening, sealed: Vec<SealedLog>) {
     let config = &shared.config;
     let _announcer = leadership.env.task(announce(leadership.clone(), shared.transport.clone()));
     let _hand_over_watcher =
@@ -60,7 +60,7 @@ pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, sealed: V
     let _marker = leadership.env.task(mark_progress(leadership.clone()));
     let _anchorer = leadership.env.task(keep_anchored(leadership.clone()));
     let _voucher = leadership.env.task(vouching::run(leadership.clone()));
-    let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, sealed));
+    let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, opening, sealed));
     let _sweeper =
         leadership.env.task(sweep_forever(leadership.clone(), shared.transport.clone(), config.sweep_every));
     let _stamper = leadership.env.task(stamp_format(leadership.clone(), config.reads));
@@ -202,7 +202,7 @@ async fn stamp_format(leadership: Arc<Leadership>, highest: Format) -> Result<()
 }
 
 /// A node that starts finds the leader only by its claim.
-async fn mend_claim(leadership: &Leadership) -> Result<(), BucketError> {
+pub(super) async fn mend_claim(leadership: &Leadership) -> Result<(), BucketError> {
     let (bucket, key, bytes) =
         (leadership.buckets.control(), leadership.claim.term.claim_key(), leadership.claim.encode());
     match bucket.get(&key).await {
@@ -241,57 +241,6 @@ async fn probe(leadership: Arc<Leadership>, transport: Arc<dyn Transport>, url: 
     };
     let took_the_write = env.timeout(LONG_POLL, write).await.unwrap_or(false);
     leadership.decide(|leader, now| leader.probed(now, &url, took_the_write));
-}
-
-/// Moves the base up, and deletes what lies below it once two entries that say so are saved, so that
-/// either may be lost.
-async fn compact(
-    leadership: Arc<Leadership>,
-    every_slots: u64,
-    mut earlier_terms: Vec<SealedLog>,
-) -> Result<(), Deposed> {
-    let (mut base, mut announced) = {
-        let core = leadership.core.lock();
-        (core.base, core.base.slot)
-    };
-    loop {
-        leadership.saved(announced.next()).await?;
-        let deleting =
-            leadership.env.timeout(4 * LONG_POLL, delete_below(&leadership, base, &mut earlier_terms));
-        if let Ok(Err(cause)) = deleting.await {
-            tracing::warn!(%cause, "can't trim the coordinator's log yet");
-        }
-        leadership.saved(Slot(base.slot.0 + every_slots)).await?;
-        let (state, slot) = leadership.core.lock().logged.clone();
-        if state.version != base.version {
-            let snapshot =
-                save_snapshot(&leadership.env, &leadership.buckets, leadership.claim.term, &state).await;
-            leadership.saved(slot).await?;
-            leadership.publish_below(slot);
-            leadership.feed.send_if_modified(|feed| (feed.set_snapshot(state.version, snapshot), false).1);
-        }
-        base = Base { version: state.version, slot };
-        let mut core = leadership.core.lock();
-        (core.base, announced) = (base, leadership.writer.next_slot());
-    }
-}
-
-async fn delete_below(
-    leadership: &Leadership,
-    base: Base,
-    earlier_terms: &mut Vec<SealedLog>,
-) -> Result<(), BucketError> {
-    let (bucket, [current, _]) =
-        (leadership.buckets.control(), snapshot_keys(leadership.claim.term, base.version));
-    mend_claim(leadership).await?;
-    leadership.writer.trim(base.slot).await?;
-    let snapshots = bucket.list(SNAPSHOTS).await?.into_iter().map(|file| file.key);
-    bucket.delete(snapshots.filter(|key| *key < current).collect()).await?;
-    while let Some(log) = earlier_terms.last() {
-        log.discard().await?;
-        earlier_terms.pop();
-    }
-    Ok(())
 }
 
 /// Puts anchors in the control bucket, and in each that a node logs to.

@@ -12,7 +12,8 @@ const HISTORY_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub(super) struct Feed {
     pub version: StateVersion,
-    snapshot: (StateVersion, Bytes),
+    /// A new leader has none until it has encoded its state.
+    snapshot: Option<(StateVersion, Bytes)>,
     /// Each with the version that it follows. They have no gaps, and reach back to the snapshot.
     batches: VecDeque<(StateVersion, Bytes)>,
     bytes: usize,
@@ -27,7 +28,7 @@ impl Feed {
 
     /// `version` is saved.
     pub fn set_snapshot(&mut self, version: StateVersion, snapshot: Bytes) {
-        self.snapshot = (version, snapshot);
+        self.snapshot = Some((version, snapshot));
         self.version = self.version.max(version);
         while let Some((_, batch)) =
             self.batches.pop_front_if(|old| old.0 < version && self.bytes > HISTORY_BYTES)
@@ -36,12 +37,20 @@ impl Feed {
         }
     }
 
-    /// What brings a node from `have` up to date.
+    fn position(&self, version: StateVersion) -> Option<usize> {
+        self.batches.binary_search_by_key(&version, |(after, _)| *after).ok()
+    }
+
+    pub fn has_news(&self, have: Option<StateVersion>) -> bool {
+        Some(self.version) > have && (self.snapshot.is_some() || have.and_then(|it| self.position(it)).is_some())
+    }
+
+    /// What brings a node from `have` up to date, once there [is news](Self::has_news) for it.
     pub fn since(&self, have: Option<StateVersion>, anchors: Option<Anchors>) -> Reply {
-        let position = |version| self.batches.binary_search_by_key(&version, |(after, _)| *after);
-        let (snapshot, first) = match have.map(position) {
-            Some(Ok(first)) => (None, first),
-            _ => (Some(self.snapshot.1.clone()), position(self.snapshot.0).unwrap_or(self.batches.len())),
+        let (snapshot, first) = match (have.and_then(|have| self.position(have)), &self.snapshot) {
+            (Some(first), _) => (None, first),
+            (None, Some((version, bytes))) => (Some(bytes.clone()), self.position(*version).unwrap_or(self.batches.len())),
+            (None, None) => return Reply::NotYet,
         };
         Reply::Changes {
             anchors,

@@ -57,7 +57,7 @@ fn state() -> State {
 }
 
 fn entry() -> Entry {
-    let base = Base { version: StateVersion(8), slot: Slot(3) };
+    let base = Base { version: StateVersion(8), slot: Slot(3), earlier_term: None };
     Entry {
         base: Some(base),
         batch: Some("a batch".into()),

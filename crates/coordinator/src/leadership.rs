@@ -3,7 +3,6 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::join_all;
 use leasehold_bucket::{Anchors, Buckets, persist};
 use leasehold_control::{
     state::{State, StateVersion},
@@ -11,8 +10,8 @@ use leasehold_control::{
     timing::{HEARTBEAT, QUICK_HEARTBEAT},
     watch::{until, update},
 };
-use leasehold_log::{Deposed, LogWriter, hedged};
-use leasehold_model::{Env, Slot, Tick, flaw, record::Record};
+use leasehold_log::{Deposed, LogWriter};
+use leasehold_model::{Env, Format, Slot, Tick, flaw, record::Record};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -23,8 +22,9 @@ use super::{
     lengths::Lengths,
     reached,
     recover::{self, Recovered},
+    snapshots::{self, Opening},
     standbys::Standbys,
-    stored::{Base, Entry, log_of, snapshot_keys},
+    stored::{Base, Entry, log_of},
     uploads::Uploads,
     vouching::Vouching,
 };
@@ -72,7 +72,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
     // With this flaw, a standby that lost the claim leads too, from a log of its own.
     let log_term = if flaw("two-leaders") && !is_winner(shared, claim).await { Term(claim.id) } else { term };
     let writer = log_of(env, bucket, log_term).writer(WINDOW);
-    let Recovered { state, resignations, silences, quorum, rivals, lengths, feed, sealed, anchors } = tokio::select! {
+    let Recovered { state, resignations, silences, quorum, rivals, lengths, feed, sealed, anchors, inheritance } = tokio::select! {
         biased;
         Deposed = show_life(env, &writer) => return,
         () = until(&shared.stopping, |stopping| *stopping) => return,
@@ -83,7 +83,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
     };
     shared.buckets.read_of(anchors);
     tracing::info!(term = term.0, version = state.version.0, nodes = state.map.nodes.len(), "leading");
-    let base = Base { version: state.version, slot: writer.next_slot() };
+    let opening = Opening::log(&writer, state.clone(), inheritance);
     // A term that doesn't count may not have sealed the one before it, whose leader could then go on granting.
     let last_entry = sighting.filter(|seen| matches!(&sealed[..], [log] if log.end() <= seen.slot.next()));
     let mut leader = Leader::new(env.now(), term, state.clone(), resignations, &silences)
@@ -100,12 +100,12 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
         writer,
         core: Mutex::new(Core {
             leader,
-            base,
+            base: opening.base,
             lengths,
             standbys: Standbys::default(),
             wants_successor: false,
             unsaved: VecDeque::new(),
-            logged: (state, base.slot),
+            logged: (state, opening.slot),
         }),
         feed: watch::Sender::new(feed),
         everywhere: watch::Sender::default(),
@@ -123,7 +123,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
         () = until(&leadership.missed, Option::is_some) => false,
         Deposed = leadership.write_slots() => false,
         () = leadership.wind_down(shared) => true,
-        () = duties::run(&leadership, shared, sealed) => true,
+        () = duties::run(&leadership, shared, opening, sealed) => true,
     };
     shared.leadership.send_replace(None);
     metrics::gauge!("leasehold_coordinator_leading").set(0);
@@ -144,10 +144,16 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
 async fn prepare(shared: &Shared, term: Term, seen: Option<Slot>) -> Option<Recovered> {
     let Shared { env, buckets, .. } = shared;
     for attempt in 0..120 {
-        match recover::take_over(env, buckets.control(), term, seen).await {
+        let warm = shared.warm.lock().clone();
+        match recover::take_over(env, buckets.control(), term, seen, warm.as_ref()).await {
             Ok(mut recovered) => {
-                let snapshot = save_snapshot(env, buckets, term, &recovered.state).await;
-                recovered.feed.set_snapshot(recovered.state.version, snapshot);
+                // A coordinator of 0.3.0 looks only for the last term's own snapshot.
+                recovered.inheritance.take_if(|_| recovered.state.format() < Format::V0_4);
+                if recovered.inheritance.is_none() {
+                    let snapshot = snapshots::save(env, buckets, term, &recovered.state).await;
+                    recovered.feed.set_snapshot(recovered.state.version, snapshot);
+                }
+                shared.warm.lock().take();
                 return Some(recovered);
             }
             Err(error) if attempt % 10 == 0 => tracing::error!(term = term.0, %error, "can't lead"),
@@ -166,20 +172,10 @@ async fn is_winner(shared: &Shared, claim: &Claim) -> bool {
 /// Keeps standbys from taking over while the state is being recovered.
 async fn show_life(env: &Env, writer: &LogWriter) -> Deposed {
     while writer.room().await.is_ok() {
-        writer.append(Entry { version: Some(StateVersion::default()), ..Entry::default() }.encode());
+        writer.append(Entry::before_base().encode());
         env.sleep(HEARTBEAT).await;
     }
     Deposed
-}
-
-pub(super) async fn save_snapshot(env: &Env, buckets: &Buckets, term: Term, state: &State) -> Bytes {
-    let (keys, state) = (snapshot_keys(term, state.version), state.clone());
-    let bytes = env.offload(move || state.encode()).await;
-    join_all(
-        keys.iter().map(|key| hedged(env, bytes.len() as u64, || buckets.control().put(key, bytes.clone()))),
-    )
-    .await;
-    bytes
 }
 
 impl Leadership {

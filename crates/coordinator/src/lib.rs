@@ -23,11 +23,13 @@ mod reached;
 mod recover;
 mod seed;
 mod settling;
+mod snapshots;
 mod stamp;
 mod standbys;
 mod stored;
 mod uploads;
 mod vouching;
+mod warm;
 
 use std::{sync::Arc, time::Duration};
 
@@ -91,6 +93,7 @@ struct Shared {
     leadership: watch::Sender<Option<Arc<Leadership>>>,
     /// The last term that it has seen, and where that term's leader is, if it is another.
     latest: Mutex<(Term, Option<Address>)>,
+    warm: Mutex<Option<warm::Warm>>,
     stopping: watch::Sender<bool>,
     stopped: watch::Sender<bool>,
 }
@@ -117,6 +120,7 @@ impl Coordinator {
             config,
             leadership,
             latest,
+            warm: Mutex::default(),
             stopping,
             stopped,
         });
@@ -151,12 +155,14 @@ impl Coordinator {
 async fn run(shared: Arc<Shared>) {
     let mut standby = Standby::new(&shared);
     loop {
+        let warming = shared.env.task(warm::keep(shared.clone()));
         let (claim, sighting) = tokio::select! {
             biased;
             () = until(&shared.stopping, |stopping| *stopping) => break,
             won = standby.win() => won,
             never = standbys::report(&shared) => never,
         };
+        drop(warming);
         leadership::lead(&shared, &claim, sighting).await;
     }
     shared.stopped.send_replace(true);

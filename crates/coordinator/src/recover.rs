@@ -30,7 +30,9 @@ use super::{
     feed::Feed,
     lengths::Lengths,
     reached::{self, REACHED},
+    snapshots::Inheritance,
     stored::{Entry, SNAPSHOTS, has_begun, log_of, snapshot_keys},
+    warm::Warm,
 };
 use crate::leader::{Quorum, Rival};
 
@@ -64,6 +66,8 @@ pub(super) struct Recovered {
     /// The last batches, for nodes that the last leader had yet to send them to.
     pub feed: Feed,
     pub sealed: Vec<SealedLog>,
+    /// `None` if no term has counted yet.
+    pub inheritance: Option<Inheritance>,
 }
 
 /// `seen` is a recent slot of the term before.
@@ -72,8 +76,9 @@ pub(super) async fn take_over(
     bucket: &Bucket,
     term: Term,
     seen: Option<Slot>,
+    warm: Option<&Warm>,
 ) -> Result<Recovered, Unrecoverable> {
-    let recovering = ahead_of_looks(|| seal_and_replay(env, bucket, term, seen));
+    let recovering = ahead_of_looks(|| seal_and_replay(env, bucket, term, seen, warm));
     let (reached, recovered) = futures::join!(reached::read(env, bucket), recovering);
     let recovered = recovered?;
     require_reached(recovered.state.version, reached).map(|()| recovered)
@@ -93,13 +98,14 @@ async fn seal_and_replay(
     bucket: &Bucket,
     term: Term,
     mut seen: Option<Slot>,
+    warm: Option<&Warm>,
 ) -> Result<Recovered, Unrecoverable> {
     let mut sealed = Vec::new();
     for earlier in (1..term.0).rev().map(Term) {
         let log = log_of(env, bucket, earlier).seen_at(seen.take());
         let end = if flaw("unsealed-term") { log.current_end().await } else { log.seal().await.end() };
         sealed.push(log.sealed_at(end));
-        if let Some(recovered) = replay(env, bucket, earlier, &log, end).await? {
+        if let Some(recovered) = replay(env, bucket, earlier, &log, end, warm).await? {
             return Ok(Recovered { sealed, ..recovered });
         }
     }
@@ -128,6 +134,7 @@ async fn replay(
     term: Term,
     log: &Log,
     end: Slot,
+    warm: Option<&Warm>,
 ) -> Result<Option<Recovered>, Unrecoverable> {
     let (beyond, last) = futures::join!(end_beyond(log, end), last_entry(log, end));
     let last = match beyond {
@@ -144,16 +151,22 @@ async fn replay(
         };
     };
     let entries = stream::iter(base.slot.0..last_slot).map(|slot| read_entry(log.clone(), slot));
-    let (state, mut entries) = futures::join!(
-        read_snapshot(env, bucket, snapshot_keys(term, base.version)),
-        entries.buffered(READS_AT_ONCE).collect::<Vec<_>>()
-    );
+    let snapshot_term = base.earlier_term.unwrap_or(term);
+    let fits = |warm: &&Warm| [term, snapshot_term].contains(&warm.term) && warm.state.version >= base.version;
+    let state = async {
+        match warm.filter(fits) {
+            Some(warm) => Ok(warm.state.clone()),
+            None => read_snapshot(env, bucket, snapshot_keys(snapshot_term, base.version)).await,
+        }
+    };
+    let (state, mut entries) = futures::join!(state, entries.buffered(READS_AT_ONCE).collect::<Vec<_>>());
     let (mut state, Entry { version, resignations, silences, quorum, rivals, anchors, .. }, name) =
         (state?, last.clone(), log.key(Slot(last_slot)));
     entries.push(Ok(Ok(last)));
     env.offload(move || {
         let (mut feed, mut damage) = (Feed::default(), Vec::new());
         let (mut follows_damage, mut lengths) = (false, Lengths::default());
+        let (mut changes, mut reached) = (Vec::new(), base.version);
         for entry in entries {
             let entry = entry?;
             entry
@@ -168,15 +181,17 @@ async fn replay(
             };
             let Some(bytes) = bytes else { continue };
             let batch = Batch::decode(&bytes).map_err(|cause| Unrecoverable::at(&name, cause))?;
-            if let Err(mismatch) = state.follow(&batch) {
-                damage.push(mismatch.to_string());
+            if batch.after != reached {
+                damage.push(format!("the changes from version {} to {} are missing", reached.0, batch.after.0));
                 return Err(Unrecoverable(damage.join("; ")));
             }
-            feed.push(batch.after, state.version, bytes);
+            reached.0 += batch.changes.len() as u64;
+            feed.push(batch.after, reached, bytes);
+            changes.extend(batch.changes);
         }
         if !damage.is_empty() {
             let (damaged, damage) = (damage.len(), damage.join("; "));
-            if version != Some(state.version) {
+            if version != Some(reached) {
                 return Err(Unrecoverable(damage));
             }
             // A leader that dies with puts in flight may leave the one gap.
@@ -184,7 +199,17 @@ async fn replay(
                 tracing::error!(damage, "control files can't be read; the others hold all that they did");
             }
         }
+        let Some(unapplied) = changes.get((state.version.0 - base.version.0) as usize..) else {
+            return Err(Unrecoverable(format!(
+                "control/logs/ ends at version {}, though this coordinator was sent {}",
+                reached.0, state.version.0
+            )));
+        };
+        let unapplied = Batch { after: state.version, changes: unapplied.to_vec() };
+        state.follow(&unapplied).map_err(|cause| Unrecoverable::at(&name, cause))?;
+        feed.version = reached;
         Ok(Some(Recovered {
+            inheritance: Some(Inheritance { term: snapshot_term, changes: Batch { after: base.version, changes } }),
             state,
             resignations,
             silences,
@@ -303,7 +328,7 @@ async fn read_once(env: &Env, bucket: &Bucket) -> Result<Option<Saved>, Unrecove
     for term in (1..=newest.0).rev().map(Term) {
         let log = log_of(env, bucket, term);
         let end = log.current_end().await;
-        if let Some(Recovered { state, lengths, .. }) = replay(env, bucket, term, &log, end).await? {
+        if let Some(Recovered { state, lengths, .. }) = replay(env, bucket, term, &log, end, None).await? {
             require_reached(state.version, reached)?;
             let homes = state.map.homes.clone().into_iter().collect();
             return Ok(Some(Saved {

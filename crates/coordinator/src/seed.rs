@@ -17,7 +17,7 @@ use leasehold_storage::EstateId;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    leadership::save_snapshot,
+    snapshots,
     stored::{Base, Entry, log_of},
 };
 
@@ -52,9 +52,9 @@ impl Seed {
     /// if something else has written the first term's log.
     pub async fn plant(&self, env: &Env, buckets: &Buckets) -> Result<(), Deposed> {
         let (bucket, term, state) = (buckets.control(), Term(1), self.state());
-        save_snapshot(env, buckets, term, &state).await;
+        snapshots::save(env, buckets, term, &state).await;
 
-        let base = Some(Base { version: state.version, slot: Slot(0) });
+        let base = Some(Base { version: state.version, slot: Slot(0), earlier_term: None });
         let entry = Entry { base, version: Some(state.version), resigned: true, ..Entry::default() };
         let writer = log_of(env, bucket, term).writer(1);
         // Twice, so that either may be lost.

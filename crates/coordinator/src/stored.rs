@@ -18,7 +18,7 @@ use bytes::Bytes;
 use leasehold_bucket::{Anchors, Bucket};
 use leasehold_control::{settlement::SharedLengths, state::StateVersion, term::Term};
 use leasehold_log::{Log, ReadError};
-use leasehold_model::{Env, Incarnation, Slot, record::Record};
+use leasehold_model::{Env, Format, Incarnation, Slot, record::Record};
 use serde::{Deserialize, Serialize};
 
 use crate::leader::{Quorum, Rival};
@@ -64,15 +64,29 @@ pub(crate) struct Entry {
     pub anchors: Option<Anchors>,
 }
 
-/// The state is this term's snapshot of `version`, and then the batches from `slot` on.
+/// The state is the snapshot of `version`, and then the batches from `slot` on.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Base {
     pub version: StateVersion,
     pub slot: Slot,
+    /// The term that wrote the snapshot, unless that is this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_term: Option<Term>,
+}
+
+impl Entry {
+    /// One that doesn't make its term count.
+    pub fn before_base() -> Self {
+        Self { version: Some(StateVersion::default()), ..Self::default() }
+    }
 }
 
 impl Record for Entry {
     const MAGIC: [u8; 4] = *b"LHce";
+
+    fn format(&self) -> Format {
+        self.base.and_then(|base| base.earlier_term).map_or(Format::FIRST, |_| Format::V0_4)
+    }
 }
 
 pub(super) fn log_of(env: &Env, bucket: &Bucket, term: Term) -> Log {

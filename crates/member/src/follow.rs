@@ -8,7 +8,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use futures::{FutureExt, future::select_ok};
 use leasehold_bucket::Backoff;
 use leasehold_control::{
@@ -52,8 +51,8 @@ pub(super) async fn run(shared: Arc<Shared>) {
                 (failures, backoff) = (0, BACKOFF);
                 let before = state.take();
                 let next = match snapshot {
-                    Some(_) => shared.env.offload(move || advance(before, snapshot, &batches)).await,
-                    None => advance(before, None, &batches),
+                    Some(_) => shared.env.offload(move || State::advance(before, snapshot, &batches)).await,
+                    None => State::advance(before, None, &batches),
                 };
                 let cause = next.as_ref().err().and_then(|cause| cause.downcast_ref());
                 shared.is_too_old.store(matches!(cause, Some(Unreadable::TooNew(_))), Ordering::Relaxed);
@@ -101,21 +100,6 @@ fn random_peer(shared: &Shared) -> Option<Address> {
     let peers: Vec<_> = view.map.live_nodes().filter(|node| node.address != shared.config.address).collect();
     let index = (shared.env.random() as usize).checked_rem(peers.len())?;
     Some(peers[index].address.clone())
-}
-
-fn advance(
-    state: Option<State>,
-    snapshot: Option<Bytes>,
-    batches: &[Bytes],
-) -> Result<State, Box<dyn std::error::Error + Send + Sync>> {
-    let mut state = match snapshot {
-        Some(snapshot) => State::decode(&snapshot)?,
-        None => state.ok_or("changes came without a snapshot")?,
-    };
-    for batch in batches {
-        state.follow(&Batch::decode(batch)?)?;
-    }
-    Ok(state)
 }
 
 fn publish(shared: &Shared, state: &State) {

@@ -7,6 +7,7 @@
 mod map;
 mod ranges;
 
+use bytes::Bytes;
 use imbl::OrdMap;
 use leasehold_model::{
     Epoch, Format, GroupId, Incarnation, TenantId,
@@ -129,6 +130,22 @@ impl State {
         }
         self.version = version;
         Ok(())
+    }
+
+    /// Takes what a leader has sent to a process that follows it.
+    pub fn advance(
+        state: Option<Self>,
+        snapshot: Option<Bytes>,
+        batches: &[Bytes],
+    ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+        let mut state = match snapshot {
+            Some(snapshot) => Self::decode(&snapshot)?,
+            None => state.ok_or("changes came without a snapshot")?,
+        };
+        for batch in batches {
+            state.follow(&Batch::decode(batch)?)?;
+        }
+        Ok(state)
     }
 
     /// After an error, the state is of no use.
