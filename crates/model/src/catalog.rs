@@ -12,7 +12,7 @@ mod tests;
 
 use std::{borrow::Cow, sync::Arc};
 
-use imbl::OrdMap;
+use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -228,6 +228,13 @@ impl Catalog {
     /// Every tenant that there has ever been, deleted ones included.
     pub fn tenant_ids(&self) -> impl Iterator<Item = TenantId> {
         self.revisions.keys().copied()
+    }
+
+    /// The tenants that have had a transaction since `earlier`. If this catalog grew from that one, the others cost nothing.
+    pub fn tenants_changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = TenantId> {
+        earlier.revisions.diff(&self.revisions).map(|difference| match difference {
+            DiffItem::Add(id, _) | DiffItem::Update { new: (id, _), .. } | DiffItem::Remove(id, _) => *id,
+        })
     }
 
     /// Applies all of a transaction or none of it.

@@ -14,7 +14,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use leasehold_member::Owner;
-use leasehold_model::catalog::Catalog;
+use leasehold_model::{TenantId, catalog::Catalog};
 
 use crate::{Native, Object, Place, WAKING};
 
@@ -42,27 +42,31 @@ impl<T> PartialEq for ByIdentity<T> {
 }
 
 impl<O: Object> Native<O> {
-    /// `configured` lists objects, each with the [`ByIdentity`]s that matter to it.
-    pub fn follow_catalog<S>(&self, configured: fn(&Catalog) -> Vec<(Place, S)>)
+    /// `configured` lists a tenant's objects, each with the [`ByIdentity`]s that matter to it.
+    pub fn follow_catalog<S>(&self, configured: fn(&Catalog, TenantId) -> Vec<(Place, S)>)
     where
         S: PartialEq + Clone + Send + 'static,
     {
         self.node().env.spawn(self.clone().follow(configured));
     }
 
-    async fn follow<S: PartialEq + Clone>(self, configured: fn(&Catalog) -> Vec<(Place, S)>) {
+    async fn follow<S: PartialEq + Clone>(self, configured: fn(&Catalog, TenantId) -> Vec<(Place, S)>) {
         let node = self.node();
-        let (mut catalog, mut objects) = (Arc::default(), Vec::new());
+        let (mut catalog, mut objects) = (Arc::<Catalog>::default(), HashMap::new());
         let mut woken = HashMap::new();
         loop {
             node.env.sleep(LOOK_EVERY).await;
             let latest = node.member.catalog();
-            if !Arc::ptr_eq(&latest, &catalog) {
-                (objects, catalog) = (configured(&latest), latest);
+            for tenant in latest.tenants_changed_since(&catalog) {
+                match configured(&latest, tenant) {
+                    none if none.is_empty() => objects.remove(&tenant),
+                    some => objects.insert(tenant, some),
+                };
             }
+            catalog = latest;
             let mut before = std::mem::take(&mut woken);
             let mut wakes = Vec::new();
-            for (place, settings) in &objects {
+            for (place, settings) in objects.values().flatten() {
                 let Some(Owner::Local(storage)) = node.member.owner(place.shard) else { continue };
                 let (place, state) =
                     (*place, (node.member.epoch(place.shard), storage.wind_backs(), settings.clone()));

@@ -76,8 +76,7 @@ async fn deploys(node: &ObjectsNode) {
 
 /// A namespace that is merely absent may be too new for this catalog, so it must be seen to go.
 fn forget_deleted(storage: &Storage, before: &Catalog, after: &Catalog) {
-    let changed = before.tenants().filter(|tenant| before.revision(tenant.id) != after.revision(tenant.id));
-    (changed.flat_map(|tenant| before.namespaces_of(tenant.id)))
+    (after.tenants_changed_since(before).flat_map(|tenant| before.namespaces_of(tenant)))
         .filter(|namespace| after.namespace(namespace.id).is_none())
         .for_each(|namespace| storage.forget(namespace.id));
 }

@@ -203,3 +203,20 @@ fn objects_of_every_kind_but_two_go_with_their_namespace() {
     let lasts = |kind: &Kind| !Catalog::default().has_deleted(*kind, NamespaceId([1; 16]));
     assert!((0..=u8::MAX).map(Kind::numbered).filter(lasts).eq([Kind::CRON, Kind::JANITOR]));
 }
+
+proptest::proptest! {
+    #[test]
+    fn exactly_the_tenants_with_a_transaction_have_changed(
+        earlier in proptest::collection::vec(0..4000u16, 0..3000),
+        later in proptest::collection::btree_set(0..4000u16, 0..60),
+    ) {
+        let id = |number: &u16| TenantId(u128::from(*number).to_be_bytes());
+        let touch = |mut catalog: Catalog, tenant| {
+            catalog.commit(&Transaction { tenant, revision: catalog.revision(tenant), edits: Vec::new() }).unwrap();
+            catalog
+        };
+        let before = earlier.iter().map(id).fold(Catalog::default(), touch);
+        let after = later.iter().map(id).fold(before.clone(), touch);
+        assert!(after.tenants_changed_since(&before).eq(later.iter().map(id)));
+    }
+}

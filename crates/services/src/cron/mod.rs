@@ -19,7 +19,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use axum::Router;
 use leasehold_api::service::{self as api, Routes};
-use leasehold_model::{
+use leasehold_model::{TenantId, 
     Format, FunctionId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog,
 };
 use leasehold_native::{ByIdentity, Call, Native, Place};
@@ -101,8 +101,8 @@ impl Service for Crons {
 
 impl Crons {
     /// A schedule that has dropped out of this list finds that out at its next occurrence.
-    fn configured(catalog: &Catalog) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
-        let functions = catalog.functions().filter(|function| !function.crons.is_empty());
+    fn configured(catalog: &Catalog, tenant: TenantId) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
+        let functions = catalog.functions_of(tenant).filter(|function| !function.crons.is_empty());
         let schedules = functions.filter_map(|function| {
             let (tenant, _) = crate::runnable(catalog, function.id)?;
             let key =

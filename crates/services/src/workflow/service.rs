@@ -10,7 +10,7 @@ use http::request::Parts;
 use leasehold_api::service::{
     BindingType, Defined, Draft, Naming, Offer, ResourceType, Routes, Runs, Wanted,
 };
-use leasehold_model::{
+use leasehold_model::{TenantId, 
     Format,
     catalog::{Catalog, Detail, Namespace},
     service::{ResourceDetail, Settings},
@@ -134,8 +134,8 @@ impl Service for Workflows {
 }
 
 /// The first partition of each workflow that has schedules. One that drops out finds that out at its next occurrence.
-fn scheduled(catalog: &Catalog) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
-    let all = catalog.namespaces().filter(|it| it.detail.kind() == KIND);
+fn scheduled(catalog: &Catalog, tenant: TenantId) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
+    let all = catalog.namespaces_of(tenant).filter(|it| it.detail.kind() == KIND);
     let first = all.filter(|it| !WorkflowSettings::of(it).schedules.is_empty()).filter_map(|it| {
         let (workflow, _) = runnable(catalog, it.id)?;
         Some((super::places(&workflow).next()?, (ByIdentity::of(it), ByIdentity::of(&workflow.tenant))))
