@@ -42,23 +42,23 @@ impl Walk<'_> {
     /// Returns what is damaged.
     async fn function(&self, function: &Function) -> Result<Vec<String>, Fault> {
         let Some(key) = history_key(function) else { return Ok(Vec::new()) };
-        let history = match self.read(&key, |content| History::decode(content)).await {
+        let history = match self.read(&self.source.control, &key, |content| History::decode(content)).await {
             Ok(history) => history,
             Err(fault) => return Ok(vec![fault.damage()?.to_string()]),
         };
         let (mut outcomes, mut packs) = (Vec::new(), BTreeMap::<_, PackContents>::new());
         for id in history.versions.iter().map(|version| version.id) {
             outcomes
-                .push(self.file(&Versions::key(id), |file| Versions::is_sound(id, file, self.secret)).await);
+                .push(self.file(&self.source.control, &Versions::key(id), |file| Versions::is_sound(id, file, self.secret)).await);
         }
         for manifest in BTreeSet::from_iter(history.versions.iter().filter_map(|it| it.assets.as_ref())) {
-            let needed = self.read(manifest, |content| PackContents::of_manifest(content)).await;
+            let needed = self.read(&self.source.control, manifest, |content| PackContents::of_manifest(content)).await;
             outcomes.push(needed.map(|needed| {
                 needed.into_iter().for_each(|(pack, more)| packs.entry(pack).or_default().extend(more));
             }));
         }
         for (pack, contents) in packs {
-            outcomes.push(self.file(&pack, |content| contents.are_in(content)).await);
+            outcomes.push(self.file(&self.source.control, &pack, |content| contents.are_in(content)).await);
         }
         outcomes.into_iter().filter_map(Result::err).map(|fault| Ok(fault.damage()?.to_string())).collect()
     }

@@ -101,13 +101,14 @@ impl Source {
         let bodies = StoredPartition::open(partition, namespace).and_then(|partition| partition.body_files());
         let copies = stream::iter(bodies.map_err(|error| damaged("its keys", error))?).map(async |body| {
             let outage = |error| Fault::Unavailable(format!("{}: {error}", body.key));
-            match patiently(|| cluster.control.get_range(&body.key, 0..1)).await {
+            let bucket = cluster.bucket_of(&body);
+            match patiently(|| bucket.get_range(&body.key, 0..1)).await {
                 Err(BucketError::NotFound) => {}
                 found => return found.map(drop).map_err(outage),
             }
             let content = read_file(&self.control, &body.key).await?;
             body.decode(content.clone()).ok_or_else(|| damaged(&body.key, "it is damaged"))?;
-            patiently(|| cluster.control.put(&body.key, content.clone())).await.map_err(outage)
+            patiently(|| bucket.put(&body.key, content.clone())).await.map_err(outage)
         });
         copies.buffer_unordered(FILES_AT_ONCE).try_collect().await
     }

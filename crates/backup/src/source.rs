@@ -10,12 +10,12 @@ use std::{
 use anyhow::Context;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use leasehold_bucket::{Bucket, BucketError, Buckets, identity::enter};
+use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, identity::enter};
 use leasehold_coordinator::{Saved, Seed, Unread, read_saved};
 use leasehold_model::{
     Env, Epoch, GroupId, Jurisdiction, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, catalog::Catalog,
 };
-use leasehold_services::{Layout, StoredKey, partition_ids};
+use leasehold_services::{BodyFile, Layout, StoredKey, partition_ids};
 use leasehold_storage::{
     Archive, Assignment, Fault, Finding, ObjectInfo, Portion, Problems, Roots, unless_down,
 };
@@ -26,6 +26,7 @@ use crate::{Backup, Repository, backup_files::BackupFiles, patiently};
 pub struct Source {
     pub(crate) archive: Archive,
     pub(crate) control: Bucket,
+    buckets: Buckets,
     pub(crate) newest: Arc<Mutex<Newest>>,
     /// Only if this is a backup.
     pub(crate) backup_files: Option<Arc<BackupFiles>>,
@@ -65,6 +66,7 @@ impl Wanted {
 #[derive(Default)]
 pub(crate) struct Newest {
     pub seed: Seed,
+    log_buckets: Vec<BucketUrl>,
     began: Option<Instant>,
 }
 
@@ -75,7 +77,7 @@ async fn reread(control: Bucket, newest: Arc<Mutex<Newest>>) -> Result<Roots, Fa
         Ok(Some(Saved { catalog, homes, roots, .. })) => {
             let mut newest = newest.lock();
             if newest.began <= began {
-                *newest = Newest { seed: Seed { catalog, homes, ..Seed::default() }, began };
+                *newest = Newest { seed: Seed { catalog, homes, ..Seed::default() }, log_buckets: roots.buckets.iter().cloned().collect(), began };
             }
             Ok(roots)
         }
@@ -112,13 +114,14 @@ impl Source {
         let Saved { catalog, homes, roots, .. } =
             saved.with_context(|| format!("no cluster has used {url}"))?;
         let newest =
-            Arc::new(Mutex::new(Newest { seed: Seed { catalog, homes, ..Seed::default() }, began: None }));
+            Arc::new(Mutex::new(Newest { seed: Seed { catalog, homes, ..Seed::default() }, log_buckets: roots.buckets.iter().cloned().collect(), began: None }));
         let latest = {
             let (control, newest) = (control.clone(), newest.clone());
             move || reread(control.clone(), newest.clone())
         };
-        let archive = Archive::new(env, Buckets::new(control.clone()), roots).following(latest);
-        Ok(Self { archive, control, newest, backup_files: None })
+        let buckets = Buckets::new(control.clone());
+        let archive = Archive::new(env, buckets.clone(), roots).following(latest);
+        Ok(Self { archive, control, buckets, newest, backup_files: None })
     }
 
     pub fn backup(repository: &Repository, Backup { seed, files, .. }: Backup) -> Self {
@@ -132,7 +135,8 @@ impl Source {
         Self {
             archive,
             control: backup_files.bucket(),
-            newest: Arc::new(Mutex::new(Newest { seed, began: None })),
+            buckets: Buckets::new(backup_files.bucket()),
+            newest: Arc::new(Mutex::new(Newest { seed, ..Newest::default() })),
             backup_files: Some(backup_files),
         }
     }
@@ -191,13 +195,17 @@ impl Source {
         findings.first().map_or(Ok(ids.into_inner()), |finding| Err(anyhow::anyhow!("{finding}")))
     }
 
+    /// A backup has every body among its own files.
+    pub(crate) fn bucket_of(&self, body: &BodyFile) -> Bucket {
+        self.buckets.tagged(body.bucket(), &self.newest.lock().log_buckets)
+    }
+
     /// A KV value or an R2 body, checked as it is read.
     pub fn value(&self, key: StoredKey) -> impl Stream<Item = Result<Bytes, Fault>> + Send + use<> {
-        let control = self.control.clone();
-        let files = stream::iter(key.files).map(move |file| {
-            let control = control.clone();
+        let files = Vec::from_iter(key.files.into_iter().map(|file| (self.bucket_of(&file), file)));
+        let files = stream::iter(files).map(|(bucket, file)| {
             async move {
-                let pieces = file.decode(read_file(&control, &file.key).await?);
+                let pieces = file.decode(read_file(&bucket, &file.key).await?);
                 let pieces = pieces.ok_or_else(|| damaged(&file.key, "it is damaged"))?;
                 Ok::<_, Fault>(stream::iter(pieces).map(Ok))
             }

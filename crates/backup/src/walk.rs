@@ -12,11 +12,11 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use leasehold_bucket::Store;
-use leasehold_model::{Kind, ObjectKey, ShardId, catalog::Catalog};
+use leasehold_bucket::{Bucket, Store};
+use leasehold_model::{Env, Kind, ObjectKey, ShardId, catalog::Catalog};
 use leasehold_peer::Secret;
-use leasehold_services::{Layout, StoredPartition};
-use leasehold_storage::{Checked, EstateId, Fault, Finding, ObjectInfo, Portion};
+use leasehold_services::{BodyFile, Layout, StoredPartition};
+use leasehold_storage::{Checked, EstateId, Fault, Finding, ObjectInfo, Portion, Unreachable};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -72,6 +72,7 @@ pub(crate) struct Walk<'a> {
     turns: Semaphore,
     /// The files that were found sound, so that a second look costs only what has changed.
     sound: Mutex<HashSet<String>>,
+    unreachable: Unreachable,
     /// Each shard's objects and their bytes, as last seen.
     counts: Mutex<BTreeMap<ShardId, (u64, u64)>>,
     /// Where each shard's state is in the target.
@@ -117,7 +118,7 @@ impl<'a> Walk<'a> {
         target: Option<&'a Arc<BackupFiles>>,
         progress: &'a Progress,
     ) -> Self {
-        let (sound, counts, sources, checked) = Default::default();
+        let (sound, unreachable, counts, sources, checked) = Default::default();
         Self {
             source,
             secret,
@@ -125,6 +126,7 @@ impl<'a> Walk<'a> {
             progress,
             turns: Semaphore::new(FILES_AT_ONCE),
             sound,
+            unreachable,
             counts,
             sources,
             checked,
@@ -220,7 +222,7 @@ impl<'a> Walk<'a> {
                 continue;
             }
             let checks = stream::iter(&bodies)
-                .map(|body| self.file(&body.key, |content| body.decode(content.clone()).is_some()));
+                .map(|body| self.body(body));
             // Every file is tried, so that one bad body doesn't keep the others out of a backup.
             let outcomes =
                 checks.buffered(FILES_AT_ONCE).map(|outcome| outcome.err().map(Fault::damage).transpose());
@@ -238,23 +240,35 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
-    /// Checks a file of the control bucket, unless an earlier look or an earlier backup has.
-    pub async fn file(&self, key: &str, is_sound: impl FnOnce(&Bytes) -> bool) -> Result<(), Fault> {
+    async fn body(&self, body: &BodyFile) -> Result<(), Fault> {
+        self.file(&self.source.bucket_of(body), &body.key, |content| body.decode(content.clone()).is_some()).await
+    }
+
+    /// Checks a file, unless an earlier look or an earlier backup has.
+    pub async fn file(&self, bucket: &Bucket, key: &str, is_sound: impl FnOnce(&Bytes) -> bool) -> Result<(), Fault> {
         if self.sound.lock().contains(key) || self.target.is_some_and(|backup_files| backup_files.has(key)) {
             self.note_sound(key);
             return Ok(());
         }
-        self.read(key, |content| is_sound(content).then_some(()).ok_or("it is damaged")).await
+        self.read(bucket, key, |content| is_sound(content).then_some(()).ok_or("it is damaged")).await
     }
 
-    /// Decodes a file of the control bucket, and copies it if it is sound.
+    /// Decodes a file, and copies it if it is sound.
     pub async fn read<T, E: fmt::Display>(
         &self,
+        bucket: &Bucket,
         key: &str,
         decode: impl FnOnce(&Bytes) -> Result<T, E>,
     ) -> Result<T, Fault> {
         let _turn = self.turns.acquire().await;
-        let content = read_file(&self.source.control, key).await?;
+        // A backup does without a log bucket that is down.
+        if self.target.is_some()
+            && bucket.url() != self.source.control.url()
+            && let Some(cause) = self.unreachable.cause(&Env::system(), bucket).await
+        {
+            return Err(damaged(key, cause));
+        }
+        let content = read_file(bucket, key).await?;
         let value = decode(&content).map_err(|cause| damaged(key, cause))?;
         if let Some(backup_files) = self.target.filter(|backup_files| !backup_files.has(key)) {
             backup_files.put(key, content).await.map_err(|error| Fault::Unavailable(error.to_string()))?;

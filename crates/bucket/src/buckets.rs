@@ -3,11 +3,17 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Bucket, BucketUrl, OpenError,
     identity::{Guarded, Mark},
 };
+
+/// A short name for a log bucket, for rows that each say where a file is. It is stored, so it never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BucketTag(pub i64);
 
 #[derive(Clone)]
 pub struct Buckets {
@@ -43,10 +49,26 @@ impl Buckets {
 
     /// Every request fails as unavailable unless the bucket is this cluster's.
     pub fn open(&self, url: &BucketUrl) -> Result<Bucket, OpenError> {
+        Ok(self.at(url))
+    }
+
+    fn at(&self, url: &BucketUrl) -> Bucket {
         if url == self.control.url() {
-            return Ok(self.control.clone());
+            return self.control.clone();
         }
-        Ok(self.opened.lock().entry(url.clone()).or_insert_with(|| self.guarded(url, false)).clone())
+        self.opened.lock().entry(url.clone()).or_insert_with(|| self.guarded(url, false)).clone()
+    }
+
+    /// A restored cluster has other tags than its original, even for the same addresses.
+    pub fn tag(&self, url: &BucketUrl) -> BucketTag {
+        let generation = self.control.entrance().map(|entrance| entrance.generation).unwrap_or_default();
+        BucketTag(xxh3_64(format!("{generation}{url}").as_bytes()).cast_signed())
+    }
+
+    /// Where a file is, given all the log buckets that the cluster has had. A tag that none of them has is an earlier
+    /// cluster's, whose files the restore put in the control bucket.
+    pub fn tagged(&self, tag: Option<BucketTag>, log_buckets: &[BucketUrl]) -> Bucket {
+        self.at(log_buckets.iter().find(|url| Some(self.tag(url)) == tag).unwrap_or(self.control.url()))
     }
 
     /// Says that this process will keep its own log in a log bucket, before it opens that. It then waits for that very

@@ -15,7 +15,7 @@ mod retry;
 mod s3;
 mod store;
 
-pub use buckets::Buckets;
+pub use buckets::{BucketTag, Buckets};
 pub use hedge::{BYTES_PER_SECOND, first_answer, hedged, read_named};
 pub use identity::{Anchors, Hint, ahead_of_looks, on_answer, with_proof};
 pub use location::{BucketUrl, OpenError};

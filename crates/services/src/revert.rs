@@ -50,12 +50,8 @@ impl Services {
     }
 
     fn table_of(&self, id: NamespaceId) -> Result<Table> {
-        let catalog = self.node.native.member.catalog();
-        let found = catalog.namespace(id).and_then(|it| {
-            let table =
-                Resource { tenant: catalog.tenant(it.tenant)?.clone(), namespace: it.clone() }.table();
-            (table.kind == it.detail.kind()).then_some(table)
-        });
+        let found = Resource::find(&self.node.native.member.catalog(), id);
+        let found = found.filter(|it| it.table().kind == it.namespace.detail.kind()).map(|it| it.table());
         found.ok_or_else(|| ApiError::unavailable("there is no such KV namespace or R2 bucket"))
     }
 

@@ -9,8 +9,8 @@ use leasehold_api::{
     service::{ApiError, Call, Offer, ResourceType, Routes, refuse_jurisdiction},
 };
 use leasehold_model::{
-    Kind,
-    catalog::{Namespace, Tenant},
+    Kind, NamespaceId,
+    catalog::{Catalog, Namespace, Tenant},
     service::Settings,
     version::Version,
 };
@@ -140,6 +140,11 @@ pub(crate) struct Resource {
 }
 
 impl Resource {
+    pub fn find(catalog: &Catalog, id: NamespaceId) -> Option<Self> {
+        let namespace = catalog.namespace(id)?.clone();
+        Some(Self { tenant: catalog.tenant(namespace.tenant)?.clone(), namespace })
+    }
+
     /// Every resource has one. Where its own objects are something else, this is one of KV's beside them.
     pub fn table(&self) -> Table {
         let own = Some(self.namespace.detail.kind()).filter(|kind| Layout::is_table(*kind));

@@ -29,7 +29,7 @@ pub use holdings::Remains;
 pub use node::{
     Barred, DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Storage, Unsaved,
 };
-pub use packs::IndexLimits;
+pub use packs::{IndexLimits, Unreachable};
 pub use recovery::{
     Archive, Assignment, Checked, Estate, EstateId, Finding, Known, Portion, Problems, Roots, SweepError,
     Swept, erase_log, settle, sweep, unless_down,

@@ -17,7 +17,7 @@ use crate::{Bucket, BucketError, BucketUrl, Buckets, read_named};
 #[derive(Clone)]
 pub(crate) struct Entrance {
     pub(super) env: Env,
-    pub(super) generation: Generation,
+    pub(crate) generation: Generation,
     pub(super) knowledge: Arc<Knowledge>,
     control: BucketId,
 }

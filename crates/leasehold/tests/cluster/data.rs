@@ -1,6 +1,7 @@
 //! An operator can check the data, take it out as SQLite files, and bring such files in.
 
 pub mod backups;
+mod bodies;
 mod damaged;
 mod files;
 mod golden;

@@ -13,6 +13,7 @@
 use std::ops::Range;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use leasehold_bucket::BucketTag;
 use leasehold_model::{Env, NamespaceId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -44,6 +45,9 @@ impl BodyId {
 pub(crate) struct Files {
     pub id: BodyId,
     pub size: u64,
+    /// `None` is the control bucket.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bucket: Option<BucketTag>,
 }
 
 pub(super) fn folder(namespace: NamespaceId) -> String {
@@ -137,7 +141,7 @@ mod tests {
     use super::*;
 
     fn files(size: u64) -> Files {
-        Files { id: BodyId(1, 2), size }
+        Files { id: BodyId(1, 2), size, bucket: None }
     }
 
     #[test]

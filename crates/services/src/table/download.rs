@@ -78,7 +78,8 @@ impl Tables {
             tracing::error!(file = name, %error, "could not read a body");
             io::Error::other(error.to_string())
         };
-        let (range, get) = (read.stored(), || self.bucket.get_range(&name, read.stored()));
+        let bucket = self.bucket(read.files.bucket);
+        let (range, get) = (read.stored(), || bucket.get_range(&name, read.stored()));
         let fetched = self.with_store(|| read_named(&self.node.env, range.end - range.start, get)).await;
         let fetched = fetched.map_err(|error| fail(&error))?;
         let weight = fetched.len();

@@ -11,6 +11,8 @@
 //! was paused past its reservation is therefore refused, and never confirms a body that is gone.
 //! It may still write files after the sweep, which is what the second deletion is for.
 
+use std::collections::BTreeSet;
+
 use leasehold_native::{Call, Cbor, Place, Result, Turn};
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,8 @@ use super::{Files, Partition, Tables, chunk::BodyId};
 /// How long files are kept after they were last reserved, pointed at or held.
 pub(super) const KEEP_MS: u64 = 60_000;
 const SECOND_SWEEP_MS: u64 = 24 * 3_600_000;
+/// How long the files in a log bucket that is down make way for others.
+const POSTPONED_MS: u64 = 10 * KEEP_MS;
 const SWEEP_AT_ONCE: u32 = 64;
 
 impl Partition {
@@ -78,15 +82,43 @@ pub(super) struct Sweeping {
 pub(crate) struct Sweep(pub(super) Vec<Vec<Files>>);
 
 pub(super) async fn sweep(tables: Tables, place: Place, Sweep(rows): Sweep) {
-    let names: Vec<_> = rows.iter().flatten().flat_map(|files| files.names(place.key.namespace)).collect();
-    let count = names.len() as u64;
-    if let Err(error) = tables.bucket.delete(names).await {
-        return tracing::warn!(object = %place.key, %error, "could not delete unused bodies; will try again");
+    let (files, mut down) = (rows.concat(), BTreeSet::new());
+    for bucket in BTreeSet::from_iter(files.iter().map(|files| files.bucket)) {
+        if let Err(error) = tables.delete_files(place, &files, bucket).await {
+            tracing::warn!(object = %place.key, %error, "could not delete unused bodies; will try again");
+            down.insert(bucket);
+        }
     }
-    metrics::counter!("leasehold_body_files_deleted_total").increment(count);
-    let ids = rows.iter().filter_map(|parts| parts.first()).map(|files| files.id).collect();
-    // If this is lost, the files are deleted once more.
-    let _ = tables.partitions.call(place, Swept(ids)).await;
+    // Those two will be back, but another may be gone for good.
+    if down.contains(&None) || down.contains(&tables.bucket_for_new(place)) {
+        return;
+    }
+    let (stuck, swept): (Vec<_>, Vec<_>) =
+        rows.iter().partition(|parts| parts.iter().any(|files| down.contains(&files.bucket)));
+    let [stuck, swept] = [stuck, swept].map(|rows| Vec::from_iter(rows.iter().filter_map(|parts| Some(parts.first()?.id))));
+    // If either is lost, the files are deleted once more.
+    if !stuck.is_empty() {
+        let _ = tables.partitions.call(place, Postpone(stuck)).await;
+    }
+    let _ = tables.partitions.call(place, Swept(swept)).await;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Postpone(pub Vec<BodyId>);
+
+impl Call for Postpone {
+    type Object = Partition;
+    type Reply = ();
+    const NAME: &'static str = "table.postpone";
+
+    fn run(self, _: &mut Partition, turn: &Turn) -> Result<()> {
+        self.0.into_iter().try_for_each(|id| keep_for(turn, id, POSTPONED_MS))
+    }
+}
+
+fn keep_for(turn: &Turn, id: BodyId, time_ms: u64) -> Result<()> {
+    let sql = "UPDATE loose SET due_ms = max(due_ms, ?) WHERE id = ?";
+    turn.execute(sql, params![turn.latest_ms() + time_ms, id.bytes()]).map(drop)
 }
 
 /// Announces an upload. `size` is the most that it may write.
@@ -114,8 +146,7 @@ impl Call for Hold {
     const REPEATABLE: bool = true;
 
     fn run(self, _: &mut Partition, turn: &Turn) -> Result<()> {
-        let sql = "UPDATE loose SET due_ms = max(due_ms, ?) WHERE id = ?";
-        turn.execute(sql, params![turn.latest_ms() + KEEP_MS, self.0.bytes()]).map(drop)
+        keep_for(turn, self.0, KEEP_MS)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A table is [`PARTITIONS`] objects. A key's hash picks one, so a table's size and traffic spread
 //! over nodes, and each key is linearizable. A small body lies in its row and is saved by the same
-//! log write as the key. A large one lies in the bucket, and its row points at it.
+//! log write as the key. A large one lies in [a bucket nearby](rehoming), and its row points at it.
 
 mod budgets;
 mod calls;
@@ -13,6 +13,7 @@ mod janitor;
 mod ledger;
 mod listing;
 mod partition;
+mod rehoming;
 mod reverting;
 mod spares;
 pub(crate) mod stored;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use bytes::Bytes;
-use leasehold_bucket::Bucket;
+use leasehold_bucket::Buckets;
 use leasehold_model::{GroupId, Kind, Lru, NamespaceId, ObjectId, ObjectKey, TenantId};
 use leasehold_native::{Call, Failure, Native, NativeNode, Place};
 use serde::{Deserialize, Serialize};
@@ -124,30 +125,34 @@ impl Content {
 #[derive(Clone)]
 pub(crate) struct Tables {
     node: NativeNode,
-    bucket: Bucket,
+    buckets: Buckets,
     pub partitions: Native<Partition>,
     janitor: janitor::Janitor,
     /// Files never change, so these need no invalidation.
     chunks: Arc<Lru<String, Vec<Bytes>>>,
     budgets: Arc<Budgets>,
     spares: Arc<spares::Spares>,
+    /// A node moves one body at a time.
+    moving: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Tables {
-    pub fn start(node: &NativeNode, bucket: Bucket) -> Self {
+    pub fn start(node: &NativeNode, buckets: Buckets) -> Self {
         let (partitions, jobs) = Native::start(node);
-        let janitor = janitor::Janitor::start(node, bucket.clone());
+        let (janitor, passes) = janitor::Janitor::start(node);
         let chunks = Arc::new(Lru::new(CHUNK_CACHE_BYTES));
         let tables = Self {
             node: node.clone(),
-            bucket,
+            buckets,
             partitions,
             janitor,
             chunks,
             budgets: Arc::default(),
             spares: Arc::default(),
+            moving: Arc::default(),
         };
         jobs.run_with(tables.clone(), ledger::sweep);
+        passes.run_with(tables.clone(), janitor::pass);
         tables
     }
 
@@ -163,6 +168,7 @@ impl Tables {
             .merge(partitions.route::<ledger::Hold>())
             .merge(partitions.route::<ledger::Abandon>())
             .merge(partitions.route::<ledger::Swept>())
+.merge(partitions.route::<ledger::Postpone>()).merge(partitions.route::<rehoming::Strays>()).merge(partitions.route::<rehoming::Replace>())
     }
 
     pub fn now_ms(&self) -> u64 {

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use bytes::Bytes;
+use leasehold_bucket::BucketTag;
 use leasehold_model::NamespaceId;
 use leasehold_native::Cbor;
 use rusqlite::{Connection, OpenFlags, Result};
@@ -12,7 +13,7 @@ use super::{
     chunk::{CHUNK_BYTES, Read},
 };
 
-/// One file of a large KV value or R2 body, in the control bucket.
+/// One file of a large KV value or R2 body.
 pub struct BodyFile {
     pub key: String,
     read: Read,
@@ -22,6 +23,10 @@ impl BodyFile {
     fn all(namespace: NamespaceId, parts: Vec<Files>) -> Vec<Self> {
         let reads = parts.into_iter().flat_map(|files| files.reads(0..files.size, CHUNK_BYTES));
         reads.map(|read| Self { key: read.files.name(namespace, read.wanted.start), read }).collect()
+    }
+
+    pub fn bucket(&self) -> Option<BucketTag> {
+        self.read.files.bucket
     }
 
     /// The data in the file, unless it is damaged.

@@ -6,7 +6,8 @@ use proptest::prelude::*;
 use super::{
     Content, Entry, Files, Get, PARTITIONS, Partition, Query, Refusal, Write, after,
     chunk::BodyId,
-    ledger::{Abandon, Hold, KEEP_MS, Reserve, Swept},
+    ledger::{Abandon, Hold, KEEP_MS, Postpone, Reserve, Swept},
+    rehoming::{Replace, Strays},
     listing::{Scan, merge},
     partition_of,
     reverting::{Begin, Revert},
@@ -17,7 +18,7 @@ const DAY_MS: u64 = 86_400_000;
 
 impl Driven<Partition> {
     pub fn reserve(&mut self, size: u64) -> Files {
-        let files = Files { id: BodyId::random(&leasehold_model::Env::system()), size };
+        let files = Files { id: BodyId::random(&leasehold_model::Env::system()), size, bucket: None };
         self.call(Reserve(files));
         files
     }
@@ -178,4 +179,44 @@ fn a_countdown_ends_its_own_write_alone_and_only_in_its_own_process() {
     partition.turn(|_, _| Ok(()));
     let keys = "SELECT group_concat(key, ' ' ORDER BY key) FROM entries";
     assert_eq!(partition.turn(|_, turn| turn.value::<String>(keys, [])).unwrap(), "long moved rewritten");
+}
+
+#[test]
+fn a_moved_body_takes_the_place_only_of_the_one_that_it_is_a_copy_of() {
+    let (mut partition, bucket) = (Driven::<Partition>::new(), leasehold_bucket::BucketTag(7));
+    let [moved, overwritten] = ["moved", "overwritten"].map(|key| {
+        let files = Files { bucket: Some(bucket), ..partition.reserve(9) };
+        partition.write(key, Some(files), None).unwrap();
+        (key.to_owned(), vec![files])
+    });
+    partition.write("small", None, None).unwrap();
+    let (strays, next) = partition.call(Strays { bucket, start: Vec::new() });
+    assert_eq!(strays, [moved.clone(), overwritten.clone()]);
+    assert_eq!(partition.call(Strays { bucket, start: next.unwrap() }), (Vec::new(), None));
+
+    let [copy, late_copy, newer] = [(); 3].map(|()| partition.reserve(9));
+    partition.write("overwritten", Some(newer), None).unwrap();
+    assert!(partition.call(Replace { key: moved.0, old: moved.1.clone(), new: copy }));
+    assert!(!partition.call(Replace { key: overwritten.0, old: overwritten.1.clone(), new: late_copy }));
+    for (key, files) in [("moved", copy), ("overwritten", newer)] {
+        let entry = partition.call(Get { key: key.into(), content: true }).unwrap();
+        assert_eq!(entry.content, Content::Stored(vec![files]));
+    }
+    partition.pass(KEEP_MS);
+    let swept = partition.swept();
+    assert!(swept.len() == 3 && [moved.1[0], overwritten.1[0], late_copy].iter().all(|it| swept.contains(it)));
+}
+
+#[test]
+fn files_in_a_bucket_that_is_down_hold_up_no_others_and_are_not_forgotten() {
+    let mut partition = Driven::<Partition>::new();
+    let stuck = partition.reserve(9);
+    partition.pass(KEEP_MS);
+    assert_eq!(partition.jobs().len(), 1);
+    partition.call(Postpone(vec![stuck.id]));
+    let other = partition.reserve(9);
+    partition.pass(KEEP_MS);
+    assert_eq!(partition.swept(), [other]);
+    partition.pass(9 * KEEP_MS);
+    assert_eq!(partition.swept(), [stuck]);
 }

@@ -140,8 +140,8 @@ impl Tables {
     }
 
     pub(super) async fn reserve_now(&self, table: &Table, place: Place, size: u64) -> Result<Files, Failure> {
-        let files = Files { id: BodyId::random(&self.node.env), size };
-        futures::try_join!(self.janitor.register(table), self.partitions.call(place, Reserve(files)))?;
+        let files = Files { id: BodyId::random(&self.node.env), size, bucket: self.bucket_for_new(place) };
+        futures::try_join!(self.janitor.register(table, files.bucket), self.partitions.call(place, Reserve(files)))?;
         Ok(files)
     }
 
@@ -162,7 +162,8 @@ impl Tables {
         let name = written.name(table.namespace, written.size);
         let file = written.encode(written.size, &data);
         drop(data);
-        self.with_store(|| self.bucket.put(&name, file.clone())).await.map_err(|_| UploadError::Store)
+        let bucket = self.bucket(written.bucket);
+        self.with_store(|| bucket.put(&name, file.clone())).await.map_err(|_| UploadError::Store)
     }
 
     pub(super) async fn with_store<T, F>(&self, request: impl FnMut() -> F) -> Result<T, BucketError>

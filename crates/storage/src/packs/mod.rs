@@ -22,6 +22,6 @@ pub use indexes::{BLOCKS_AT_ONCE, IndexLimits};
 pub use merge::Merge;
 pub use pages::PageReader;
 pub use trail::Trail;
-pub use unreachable::outage_of;
+pub use unreachable::{Unreachable, outage_of};
 pub use walk::{LostBlock, Places, Walk};
 pub use writer::{PackWriter, give_way, read_ahead};

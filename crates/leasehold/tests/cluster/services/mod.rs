@@ -61,6 +61,10 @@ impl Shop {
         api_result(self.account.request(&client(), method, path).json(&body)).await.unwrap()
     }
 
+    pub async fn delete_kv(&self) {
+        self.api(Method::DELETE, &format!("/storage/kv/namespaces/{}", self.kv), json!({})).await;
+    }
+
     pub async fn add_consumer(&self, settings: Value) {
         let consumer = json!({"type": "worker", "script_name": "shop", "settings": settings});
         self.api(Method::POST, &format!("/queues/{}/consumers", self.queue), consumer).await;
