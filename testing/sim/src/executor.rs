@@ -10,13 +10,13 @@ use std::{
     pin::Pin,
     sync::{Arc, Once},
     task::{Context, Poll, Wake, Waker},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 
-use crate::dice::Dice;
+use crate::{dice::Dice, effort::Effort};
 
 /// More steps than this at one instant means that something spins.
 const MAX_STEPS_AT_ONCE: u64 = 2_000_000;
@@ -50,6 +50,7 @@ struct Process {
     paused_until: Duration,
     /// It is paused for this long after so many more steps.
     fuse: Option<(u64, Duration)>,
+    effort: Option<Effort>,
 }
 
 struct Task {
@@ -191,6 +192,11 @@ impl Sim {
         self.state.lock().processes[process.0].fuse = Some((after_steps, time));
     }
 
+    /// What a process has cost since the last call, before which nothing is measured.
+    pub fn take_effort(&self, process: ProcessId) -> Effort {
+        self.state.lock().processes[process.0].effort.replace(Effort::default()).unwrap_or_default()
+    }
+
     /// Polls one task, or moves the clock. Returns false if there is neither to do.
     fn step(&self) -> bool {
         self.reap();
@@ -224,6 +230,7 @@ impl Sim {
             state.timers.insert((process.paused_until, id), task.waker.clone());
             return true;
         }
+        let watched = process.effort.is_some().then(|| (task.process, state.now, Instant::now()));
         state.steps += 1;
         STEP.set(Some((state.now, task.process)));
         let (mut future, waker) = (task.future.take().expect("one task runs at a time"), task.waker.clone());
@@ -233,6 +240,9 @@ impl Sim {
                 self.state.lock().tasks.entry(id).and_modify(|task| task.future = Some(future));
             }
             _ => drop(self.state.lock().tasks.remove(&id)),
+        }
+        if let Some((process, now, began)) = watched {
+            self.state.lock().processes[process.0].effort.get_or_insert_default().add(now, began.elapsed());
         }
         true
     }

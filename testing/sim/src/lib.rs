@@ -16,6 +16,7 @@
 mod clients;
 mod cluster;
 mod dice;
+mod effort;
 mod executor;
 mod faults;
 mod handover;

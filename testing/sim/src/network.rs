@@ -16,6 +16,8 @@ use crate::{ProcessId, Sim, executor::WORLD};
 pub enum Side {
     One(ProcessId),
     Nodes,
+    /// Those of a region.
+    NodesOf(usize),
     Coordinators,
     Stores,
     /// Its nodes, its coordinators and its store.
@@ -79,6 +81,7 @@ impl Network {
         let is_on = |process, side| {
             let (kind, region) = places[&process];
             [Side::One(process), kind, Side::Region(region), Side::Everything].contains(&side)
+                || (kind, side) == (Side::Nodes, Side::NodesOf(region))
                 || matches!(side, Side::Beyond(other) if other != region)
         };
         cuts.retain(|cut| cut.until > now);
