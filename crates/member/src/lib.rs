@@ -96,12 +96,12 @@ impl NodeConfig {
 struct View {
     map: Map,
     local: Option<(Incarnation, Storage)>,
-    group_nodes: [OnceLock<Vec<Arc<Node>>>; GroupId::COUNT as usize],
+    group_nodes: Vec<OnceLock<Vec<Arc<Node>>>>,
 }
 
 impl View {
     fn new(map: Map, local: Option<(Incarnation, Storage)>) -> Arc<Self> {
-        let group_nodes = std::array::from_fn(|_| OnceLock::new());
+        let group_nodes = vec![OnceLock::new(); map.homes.get_max().map_or(0, |(last, _)| usize::from(last.0) + 1)];
         Arc::new(Self { map, local, group_nodes })
     }
 }

@@ -21,8 +21,9 @@ use leasehold_control::{
     wire::{Reply, Request},
 };
 use leasehold_model::{Address, Incarnation, Tick, record::Record};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Member, Shared};
 
@@ -40,9 +41,17 @@ const FRESH: Duration = RENEW_EVERY.saturating_add(HEARTBEAT);
 #[derive(Default)]
 pub(super) struct Peers {
     watched: Mutex<BTreeMap<Address, Watched>>,
+    directory: Mutex<Directory>,
     pub silent: watch::Sender<BTreeSet<Address>>,
     /// As of the last round.
     pub had_lost_a_cut: AtomicBool,
+}
+
+/// The live incarnations at each address, and the nodes that this was worked out from.
+#[derive(Default)]
+struct Directory {
+    lives: BTreeMap<Address, Vec<Incarnation>>,
+    of: Map,
 }
 
 #[derive(Default)]
@@ -94,12 +103,21 @@ impl Peers {
         watched.values().filter(|peer| peer.is_unreachable).flat_map(|peer| peer.lives.clone()).collect()
     }
 
+    fn directory(&self, map: &Map) -> MutexGuard<'_, Directory> {
+        let mut directory = self.directory.lock();
+        if !directory.of.nodes.ptr_eq(&map.nodes) {
+            *directory = Directory { lives: BTreeMap::new(), of: map.clone() };
+            map.live_nodes().for_each(|node| directory.lives.entry(node.address.clone()).or_default().push(node.incarnation));
+        }
+        directory
+    }
+
     /// Returns the addresses that don't answer, and at which another incarnation has joined.
     fn note_lives(&self, map: &Map) -> Vec<Address> {
         let mut reborn = Vec::new();
+        let directory = self.directory(map);
         for (address, peer) in self.watched.lock().iter_mut() {
-            let lives = map.live_nodes().filter(|node| node.address == *address);
-            let lives = Vec::from_iter(lives.map(|node| node.incarnation));
+            let lives = directory.lives.get(address).cloned().unwrap_or_default();
             if lives.iter().any(|life| !peer.lives.contains(life)) {
                 peer.well_until = Tick::default();
                 // The first is the ping of this round.
@@ -115,11 +133,11 @@ impl Peers {
 
     /// Judges the last rounds, and returns the peers to ping in this one.
     fn next_round(&self, map: &Map, me: &Address, neighbours: &[&Address]) -> Vec<Address> {
-        let mut watched = self.watched.lock();
+        let (directory, mut watched) = (self.directory(map), self.watched.lock());
         neighbours.iter().for_each(|address| _ = watched.entry((*address).clone()).or_default());
         watched.retain(|address, peer| {
             peer.is_neighbour = neighbours.contains(&address);
-            let is_in_doubt = || !peer.has_answered && map.live_nodes().any(|node| node.address == *address);
+            let is_in_doubt = || !peer.has_answered && directory.lives.contains_key(address);
             address != me && (peer.is_neighbour || Arc::strong_count(&peer.waiters) > 1 || is_in_doubt())
         });
         // Where every answer is slow, a peer that has only just been pinged is not silent.
@@ -169,9 +187,12 @@ impl Member {
 }
 
 impl Shared {
+    /// In a large fleet it tries a sample, which is its own and stays the same.
     pub(super) fn try_every_peer(&self) {
-        let map = self.view.borrow().map.clone();
-        map.live_nodes().for_each(|node| drop(self.peers.watch(&node.address)));
+        let (map, seed) = (self.view.borrow().map.clone(), xxh3_64(self.config.address.0.as_bytes()));
+        let one_in = if map.is_large() { map.nodes.len() / Map::SAMPLE } else { 1 };
+        let tried = map.live_nodes().filter(|node| xxh3_64_with_seed(&node.incarnation.0, seed).is_multiple_of(one_in as u64));
+        tried.for_each(|node| drop(self.peers.watch(&node.address)));
     }
 }
 

@@ -26,14 +26,16 @@ pub(super) struct Holder {
     incarnation: Incarnation,
     storage: Storage,
     adopted: RangeMap<Option<Epoch>>,
+    /// The groups in which the last map named it.
+    groups: BTreeSet<GroupId>,
     from_moves: BTreeSet<GroupId>,
     pub from_suspects: Vec<GroupId>,
 }
 
 impl Holder {
     pub fn new(incarnation: Incarnation, storage: Storage) -> Self {
-        let (adopted, from_moves, from_suspects) = Default::default();
-        Self { incarnation, storage, adopted, from_moves, from_suspects }
+        let (adopted, groups, from_moves, from_suspects) = Default::default();
+        Self { incarnation, storage, adopted, groups, from_moves, from_suspects }
     }
 
     pub fn inheriting(&self) -> BTreeSet<GroupId> {
@@ -48,7 +50,8 @@ impl Holder {
     fn catch_up(&mut self, map: &Map) {
         let (mut gone, mut new) = (Vec::new(), Vec::new());
         self.from_moves.clear();
-        for (span, holding) in map.runs() {
+        let before = std::mem::replace(&mut self.groups, map.holdings.groups_of(self.incarnation).collect());
+        for (span, holding) in before.union(&self.groups).flat_map(|group| map.holdings.runs(Span::of_group(*group))) {
             if holding.heir == Some(self.incarnation) {
                 self.from_moves.insert(span.group());
             }

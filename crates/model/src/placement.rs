@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Kind, NamespaceId, ObjectId};
+use crate::{Format, Kind, NamespaceId, ObjectId};
 
 /// The shards of one tenant or a few, which keeps a quiet tenant on one node. A node that owns
 /// any of a group's shards may have to run all of its functions, so groups are small.
@@ -13,10 +13,15 @@ use crate::{Kind, NamespaceId, ObjectId};
 pub struct GroupId(pub u16);
 
 impl GroupId {
-    pub const COUNT: u16 = 4096;
+    pub const COUNT: u16 = 8192;
     /// Control format 1 has only this many, and the jurisdictions' are the last of them.
     pub const FIRST: u16 = 512;
     pub const SHARDS: u32 = 256;
+
+    /// How many a cluster may open. Release 0.3.0 takes a higher number for damage.
+    pub fn count_in(format: Format) -> u16 {
+        if format >= Format::V0_4 { Self::COUNT } else { 4096 }
+    }
 
     pub fn all() -> impl Iterator<Item = Self> {
         (0..Self::COUNT).map(Self)

@@ -14,7 +14,7 @@ use leasehold_model::{Address, Epoch, Format, GroupId, Incarnation, Jurisdiction
 use leasehold_storage::EstateId;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, RangeMap, Span, StateVersion};
+use super::{Change, RangeMap, Span, StateVersion, holdings::Holdings};
 
 /// One incarnation of a node, as the cluster knows it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,7 +86,7 @@ pub struct Map {
     pub log_buckets: OrdSet<BucketUrl>,
     /// The open groups, each with its home region. Other groups have no owners.
     pub homes: OrdMap<GroupId, String>,
-    pub holdings: RangeMap<Holding>,
+    pub holdings: Holdings,
     /// Where each shard's state was when its epoch began. `None` means that it was empty.
     pub sources: RangeMap<Option<EstateId>>,
     /// These two hold the [format](Self::format).
@@ -97,6 +97,9 @@ pub struct Map {
 }
 
 impl Map {
+    /// So many nodes at random are all but sure to include some of any third of the fleet.
+    pub const SAMPLE: usize = 32;
+
     /// What the cluster's processes may write and send.
     pub fn format(&self) -> Format {
         self.raised_to.unwrap_or(if self.allows_scribes { Format::V0_3 } else { Format::FIRST })
@@ -116,7 +119,7 @@ impl Map {
             Change::Depart(node) => drop(self.nodes.remove(&node)),
             Change::Open(group, ref home) => drop(self.homes.insert(group, home.clone())),
             Change::Assign(span, owner, epoch) => {
-                self.holdings.set(span, Holding { owner: Some(owner), epoch, ..Holding::default() });
+                self.holdings.update(span, |_| Holding { owner: Some(owner), epoch, ..Holding::default() });
             }
             Change::Recall(span, heir) | Change::RecallAtOnce(span, heir) => {
                 let is_urgent = matches!(change, Change::RecallAtOnce(..));
@@ -144,7 +147,18 @@ impl Map {
     }
 
     pub fn runs_of(&self, node: Incarnation) -> impl Iterator<Item = (Span, Holding)> {
-        self.runs().filter(move |(_, holding)| holding.owner == Some(node))
+        let runs = self.holdings.groups_of(node).flat_map(|group| self.holdings.runs(Span::of_group(group)));
+        runs.filter(move |(_, holding)| holding.owner == Some(node))
+    }
+
+    /// How many shards of the open groups have no owner.
+    pub fn vacant_shards(&self) -> u32 {
+        self.homes.len() as u32 * GroupId::SHARDS - self.holdings.owned_shards()
+    }
+
+    /// Whether there are too many nodes to weigh each against every other. Decisions then go by samples.
+    pub fn is_large(&self) -> bool {
+        self.nodes.len() > 4 * Self::SAMPLE
     }
 
     /// Whether changes to a group's tenants wait for a node until it has applied them or its log is sealed.

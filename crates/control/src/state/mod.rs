@@ -4,6 +4,7 @@
 //! state from the same changes. Only saved changes are ever sent to a node, so a version number
 //! means the same thing in every term.
 
+mod holdings;
 mod map;
 mod ranges;
 
@@ -65,6 +66,7 @@ impl Change {
             Self::AllowScribes => Format::V0_3,
             Self::Raise(format) => format,
             Self::Vouch(_) | Self::RecallAtOnce(..) => Format::V0_4,
+            Self::Open(group, _) if group.0 >= GroupId::count_in(Format::V0_3) => Format::V0_4,
             _ => Format::FIRST,
         }
     }

@@ -111,6 +111,12 @@ impl<T: Clone + Default + PartialEq> RangeMap<T> {
         })
     }
 
+    /// The groups as far as the last that may have another value than the default.
+    pub(super) fn groups_set(&self) -> impl Iterator<Item = GroupId> + use<T> {
+        let end = self.starts.get_max().map_or(0, |(start, value)| if *value == T::default() { *start } else { u32::MAX });
+        GroupId::all().take(end.div_ceil(GroupId::SHARDS) as usize)
+    }
+
     pub fn update(&mut self, span: Span, mut change: impl FnMut(T) -> T) {
         let runs: Vec<_> = self.runs(span).map(|(run, value)| (run.start, change(value))).collect();
         let after = (span.end, self.get(ShardId(span.end)));

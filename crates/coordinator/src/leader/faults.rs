@@ -84,10 +84,8 @@ impl Leader {
 
     pub(super) fn has_restarted(&self, now: Tick, node: Incarnation) -> bool {
         let name = &self.state.map.nodes[&node].name;
-        self.state
-            .map
-            .live_nodes()
-            .filter(|other| other.name == *name && other.incarnation != node)
-            .any(|other| self.leases[&other.incarnation].is_responsive(now))
+        let [first, last] = [0, 255].map(|byte| (name.clone(), Incarnation([byte; 8])));
+        let mut others = self.named.range(first..=last).filter(|(_, other)| *other != node);
+        others.any(|(_, other)| self.leases.get(other).is_some_and(|lease| lease.is_responsive(now)))
     }
 }

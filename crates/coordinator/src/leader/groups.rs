@@ -31,9 +31,11 @@ impl Leader {
         };
         let homes = &self.state.map.homes;
         let all_nodes = nodes.values().sum::<usize>();
-        let groups = Self::tenant_groups();
-        let at_home: Vec<_> = groups.clone().filter(|group| homes.get(group) == Some(&home)).collect();
-        let unopened: Vec<_> = groups.clone().filter(|group| !homes.contains_key(group)).collect();
+        let groups = self.tenant_groups();
+        let opened = || homes.iter().filter(|(group, _)| group.jurisdiction().is_none());
+        let at_home = Vec::from_iter(opened().filter(|(_, region)| **region == home).map(|(group, _)| *group));
+        let mut opened = opened().map(|(group, _)| *group).peekable();
+        let unopened = Vec::from_iter(groups.clone().filter(|group| opened.next_if_eq(group).is_none()));
         let first = usize::from(GroupId::FIRST) - Jurisdiction::ALL.len() - SPARE_GROUPS;
         let in_use = (GROUPS_A_NODE * all_nodes).clamp(first, groups.count() - SPARE_GROUPS);
         let share = in_use * nodes[&home] / all_nodes;
@@ -52,7 +54,7 @@ impl Leader {
 
     /// Puts a group into use, if it isn't yet.
     pub fn open(&mut self, now: Tick, group: GroupId) {
-        if group.0 < GroupId::COUNT && !self.state.map.homes.contains_key(&group) {
+        if group.0 < GroupId::count_in(self.state.map.format()) && !self.state.map.homes.contains_key(&group) {
             let home = if group.jurisdiction().is_some() { None } else { self.roomiest_region() };
             self.open_in(now, group, home.unwrap_or_default());
         }
@@ -64,8 +66,8 @@ impl Leader {
         self.schedule.opened(now);
     }
 
-    fn tenant_groups() -> impl Iterator<Item = GroupId> + Clone {
-        (0..GroupId::COUNT).map(GroupId).filter(|group| group.jurisdiction().is_none())
+    fn tenant_groups(&self) -> impl Iterator<Item = GroupId> + Clone + use<> {
+        (0..GroupId::count_in(self.state.map.format())).map(GroupId).filter(|group| group.jurisdiction().is_none())
     }
 
     pub(super) fn tenants_by_group(&self) -> BTreeMap<GroupId, usize> {
@@ -80,7 +82,7 @@ impl Leader {
     fn roomiest_region(&self) -> Option<String> {
         let homes = &self.state.map.homes;
         let tenants = count(self.state.catalog.tenants().filter_map(|tenant| homes.get(&tenant.group)));
-        let any_unopened = Self::tenant_groups().any(|group| !homes.contains_key(&group));
+        let any_unopened = self.tenant_groups().any(|group| !homes.contains_key(&group));
         let crowding = |region: &String, nodes| (tenants.get(region).unwrap_or(&0) + 1) * 1_000_000 / nodes;
         let regions = self.nodes_by_region().into_iter();
         let usable = regions.filter(|(region, _)| any_unopened || homes.values().any(|home| home == region));

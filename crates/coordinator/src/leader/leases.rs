@@ -127,7 +127,7 @@ impl Leader {
         let grant = Grant {
             inheriting: lease.inheriting.clone(),
             catalog: self.state.catalog_version,
-            try_every_peer: self.cuts.must_try_every_peer(node),
+            try_every_peer: self.cuts.must_try_every_peer(node, &self.state.map),
             anchors: None,
         };
         if let Some(load) = load {

@@ -78,6 +78,8 @@ pub(crate) struct Leader {
     rivals: Vec<Rival>,
     /// One for each node that is not expired.
     leases: BTreeMap<Incarnation, Lease>,
+    /// The incarnations in the map under each name.
+    named: BTreeSet<(String, Incarnation)>,
     /// Who was expired in this term.
     expired: BTreeSet<Incarnation>,
     /// The expired nodes that have been given notice, and so no longer serve their regions' tenants.
@@ -122,6 +124,7 @@ impl Leader {
         let mut leader = Self {
             term,
             leases: state.map.live_nodes().map(|node| (node.incarnation, lease(node))).collect(),
+            named: state.map.nodes.values().map(|node| (node.name.clone(), node.incarnation)).collect(),
             state,
             unlogged: Vec::new(),
             effects: Vec::new(),
@@ -268,6 +271,14 @@ impl Leader {
     fn record(&mut self, change: Change) {
         if matches!(change, Change::Recall(..) | Change::RecallAtOnce(..) | Change::Vacate(..)) {
             self.moving_until = self.last_tick + LONGEST_MOVE;
+        }
+        if let Change::Join(Node { incarnation, .. }) | Change::Depart(incarnation) = change
+            && let Some(old) = self.state.map.nodes.get(&incarnation)
+        {
+            self.named.remove(&(old.name.clone(), incarnation));
+        }
+        if let Change::Join(node) = &change {
+            self.named.insert((node.name.clone(), node.incarnation));
         }
         self.state.apply(&change).expect("only a transaction can conflict");
         self.unlogged.push(change);

@@ -11,8 +11,9 @@ impl Leader {
     /// The shards with no owner, or with one whose lease has run out.
     pub(super) fn unserved_shards(&self, now: Tick) -> u32 {
         let serves = |node| self.leases.get(&node).is_some_and(|lease| now - lease.heard < EXPIRY);
-        let unserved = self.state.map.runs().filter(|(_, holding)| !holding.owner.is_some_and(serves));
-        unserved.map(|(span, _)| span.count()).sum()
+        let map = &self.state.map;
+        let unserved = map.nodes.keys().filter(|node| !serves(**node)).flat_map(|node| map.runs_of(*node));
+        map.vacant_shards() + unserved.map(|(span, _)| span.count()).sum::<u32>()
     }
 
     pub fn status(&self, now: Tick, address: Address) -> Status {

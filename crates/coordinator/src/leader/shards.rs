@@ -36,6 +36,9 @@ pub(super) struct Schedule {
     loads_known: Tick,
     pub is_stopping: bool,
     wall_ms: u64,
+    /// The last tick since which vacant shards have been placed, and whether more wait for the next.
+    assigned_in: Option<Tick>,
+    owes_heirs: bool,
     /// When a slot of this term was last saved, if the leader is told.
     pub last_saved: Option<Tick>,
 }
@@ -66,6 +69,8 @@ impl Schedule {
             loads_known: now + EXPIRY,
             is_stopping: false,
             wall_ms: 0,
+            assigned_in: None,
+            owes_heirs: false,
             last_saved: None,
         }
     }
@@ -188,7 +193,12 @@ impl Leader {
     }
 
     pub(super) fn assign_vacant(&mut self, now: Tick) {
-        if self.state.map.runs().all(|(_, holding)| holding.owner.is_some()) {
+        if self.state.map.vacant_shards() == 0 {
+            return;
+        }
+        // Each plan tallies the whole fleet, so the nodes of a lost region share a few.
+        if self.state.map.is_large() && self.schedule.assigned_in.replace(self.last_tick) == Some(self.last_tick) {
+            self.schedule.owes_heirs = true;
             return;
         }
         if self.is_gathering(now) {
@@ -202,6 +212,9 @@ impl Leader {
     }
 
     pub(super) fn place(&mut self, now: Tick) {
+        if std::mem::take(&mut self.schedule.owes_heirs) {
+            self.assign_vacant(now);
+        }
         if now < self.schedule.next_round {
             return;
         }

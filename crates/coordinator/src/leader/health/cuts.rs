@@ -7,12 +7,13 @@
 //! A node that has never been reached is no rival to those that serve, so it loses whatever the numbers.
 //!
 //! Nodes watch only a few peers, so the first reports show only a part of a cut. The nodes at their ends
-//! are asked to try every peer, and the verdict waits for that.
+//! are asked to try every peer, and the verdict waits for that. In a large fleet, every node tries a sample instead.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::{BTreeSet, BinaryHeap}, time::Duration};
 
 use leasehold_control::{
     EXPIRY, Standing,
+    state::Map,
     timing::{HEARTBEAT, RENEW_EVERY},
 };
 use leasehold_model::{Incarnation, Tick};
@@ -43,8 +44,8 @@ impl Cuts {
         self.drained.contains(&node)
     }
 
-    pub fn must_try_every_peer(&self, node: Incarnation) -> bool {
-        self.ends.contains(&node)
+    pub fn must_try_every_peer(&self, node: Incarnation, map: &Map) -> bool {
+        self.ends.contains(&node) || (map.is_large() && !self.ends.is_empty())
     }
 }
 
@@ -138,12 +139,18 @@ fn losers(links: &[Vec<usize>], is_drained: &[bool], lost: &[usize]) -> Vec<usiz
     };
     lost.iter().for_each(|node| take(&mut counts, *node));
     let mut losers = Vec::new();
-    while let Some(worst) = (0..links.len())
-        .filter(|node| counts[*node] > 0)
-        .max_by_key(|node| (counts[*node], is_drained[*node]))
-    {
-        take(&mut counts, worst);
-        losers.push(worst);
+    // Counts only fall, so an entry that is out of date is put back.
+    let mut queue = BinaryHeap::from_iter((0..links.len()).map(|node| (counts[node], is_drained[node], node)));
+    while let Some((count @ 1.., was_drained, worst)) = queue.pop() {
+        if count == counts[worst] {
+            take(&mut counts, worst);
+            losers.push(worst);
+        } else {
+            queue.push((counts[worst], was_drained, worst));
+        }
     }
+    // Among samples, some of the larger side have many links down by chance. They are spared once all those peers have lost.
+    let mut out = BTreeSet::from_iter(losers.iter().chain(lost).copied());
+    losers.retain(|node| !(links[*node].iter().all(|peer| out.contains(peer)) && out.remove(node)));
     losers
 }

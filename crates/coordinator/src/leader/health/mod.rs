@@ -18,7 +18,7 @@ mod hold_off;
 mod patience;
 mod signs;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use leasehold_control::{
     EXPIRY, Standing,
@@ -80,6 +80,8 @@ pub(super) struct Health {
     pub cannot_reach: BTreeMap<Incarnation, Tick>,
     /// The peers that it says are well.
     reached: Vec<Incarnation>,
+    /// Those that say so of it.
+    reached_by: BTreeSet<Incarnation>,
     /// Whether its machine takes connections for it, if that has been tried since it was last heard.
     is_listening: Option<bool>,
     /// By how much its recent silences exceed the time between them.

@@ -34,15 +34,12 @@ impl Leader {
     /// to the catalog from its clients, so that is not borne for ever.
     pub(in crate::leader) fn is_vouched_for(&self, now: Tick, node: Incarnation) -> bool {
         let (lease, map) = (&self.leases[&node], &self.state.map);
-        let reports = || {
-            let is_news = |peer: &&Lease| peer.heard > lease.heard + SUSPICION && now - peer.heard < EXPIRY;
-            self.leases.values().filter(is_news).map(|peer| &peer.health)
-        };
+        let is_news = |peer: &Lease| peer.heard > lease.heard + SUSPICION && now - peer.heard < EXPIRY;
         (SUSPICION..LONGEST_IN_OVERLOAD).contains(&(now - lease.heard))
             && !lease.dismissed
             && map.standing(node) == Some(Standing::Serving)
-            && reports().any(|peer| peer.reached.contains(&node))
-            && !reports().any(|peer| peer.cannot_reach.contains_key(&node))
+            && lease.health.reached_by.iter().filter_map(|peer| self.leases.get(peer)).any(is_news)
+            && !self.leases.values().any(|peer| is_news(peer) && peer.health.cannot_reach.contains_key(&node))
             && !map.runs_of(node).any(|(_, holding)| holding.leaving)
     }
 
@@ -85,6 +82,15 @@ impl Leader {
             for peer in &peers {
                 self.leases.entry(*peer).and_modify(|lease| lease.is_unreached = false);
             }
+        }
+        if self.leases[&node].health.reached == peers {
+            return;
+        }
+        for peer in self.leases[&node].health.reached.clone() {
+            self.leases.entry(peer).and_modify(|lease| _ = lease.health.reached_by.remove(&node));
+        }
+        for peer in &peers {
+            self.leases.entry(*peer).and_modify(|lease| _ = lease.health.reached_by.insert(node));
         }
         self.leases.entry(node).and_modify(|lease| lease.health.reached = peers);
     }
