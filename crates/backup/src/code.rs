@@ -48,11 +48,16 @@ impl Walk<'_> {
         };
         let (mut outcomes, mut packs) = (Vec::new(), BTreeMap::<_, PackContents>::new());
         for id in history.versions.iter().map(|version| version.id) {
-            outcomes
-                .push(self.file(&self.source.control, &Versions::key(id), |file| Versions::is_sound(id, file, self.secret)).await);
+            outcomes.push(
+                self.file(&self.source.control, &Versions::key(id), |file| {
+                    Versions::is_sound(id, file, self.secret)
+                })
+                .await,
+            );
         }
         for manifest in BTreeSet::from_iter(history.versions.iter().filter_map(|it| it.assets.as_ref())) {
-            let needed = self.read(&self.source.control, manifest, |content| PackContents::of_manifest(content)).await;
+            let needed =
+                self.read(&self.source.control, manifest, |content| PackContents::of_manifest(content)).await;
             outcomes.push(needed.map(|needed| {
                 needed.into_iter().for_each(|(pack, more)| packs.entry(pack).or_default().extend(more));
             }));

@@ -77,7 +77,11 @@ async fn reread(control: Bucket, newest: Arc<Mutex<Newest>>) -> Result<Roots, Fa
         Ok(Some(Saved { catalog, homes, roots, .. })) => {
             let mut newest = newest.lock();
             if newest.began <= began {
-                *newest = Newest { seed: Seed { catalog, homes, ..Seed::default() }, log_buckets: roots.buckets.iter().cloned().collect(), began };
+                *newest = Newest {
+                    seed: Seed { catalog, homes, ..Seed::default() },
+                    log_buckets: roots.buckets.clone(),
+                    began,
+                };
             }
             Ok(roots)
         }
@@ -113,8 +117,11 @@ impl Source {
         let saved = unless_down(&env, &control, read_saved(&env, &control)).await??;
         let Saved { catalog, homes, roots, .. } =
             saved.with_context(|| format!("no cluster has used {url}"))?;
-        let newest =
-            Arc::new(Mutex::new(Newest { seed: Seed { catalog, homes, ..Seed::default() }, log_buckets: roots.buckets.iter().cloned().collect(), began: None }));
+        let newest = Arc::new(Mutex::new(Newest {
+            seed: Seed { catalog, homes, ..Seed::default() },
+            log_buckets: roots.buckets.clone(),
+            began: None,
+        }));
         let latest = {
             let (control, newest) = (control.clone(), newest.clone());
             move || reread(control.clone(), newest.clone())
@@ -203,12 +210,10 @@ impl Source {
     /// A KV value or an R2 body, checked as it is read.
     pub fn value(&self, key: StoredKey) -> impl Stream<Item = Result<Bytes, Fault>> + Send + use<> {
         let files = Vec::from_iter(key.files.into_iter().map(|file| (self.bucket_of(&file), file)));
-        let files = stream::iter(files).map(|(bucket, file)| {
-            async move {
-                let pieces = file.decode(read_file(&bucket, &file.key).await?);
-                let pieces = pieces.ok_or_else(|| damaged(&file.key, "it is damaged"))?;
-                Ok::<_, Fault>(stream::iter(pieces).map(Ok))
-            }
+        let files = stream::iter(files).map(|(bucket, file)| async move {
+            let pieces = file.decode(read_file(&bucket, &file.key).await?);
+            let pieces = pieces.ok_or_else(|| damaged(&file.key, "it is damaged"))?;
+            Ok::<_, Fault>(stream::iter(pieces).map(Ok))
         });
         stream::iter([Ok(key.inline)]).chain(files.buffered(2).try_flatten())
     }

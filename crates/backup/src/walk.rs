@@ -221,8 +221,7 @@ impl<'a> Walk<'a> {
             if self.source.catalog().has_deleted(object.key.kind, namespace) {
                 continue;
             }
-            let checks = stream::iter(&bodies)
-                .map(|body| self.body(body));
+            let checks = stream::iter(&bodies).map(|body| self.body(body));
             // Every file is tried, so that one bad body doesn't keep the others out of a backup.
             let outcomes =
                 checks.buffered(FILES_AT_ONCE).map(|outcome| outcome.err().map(Fault::damage).transpose());
@@ -241,11 +240,17 @@ impl<'a> Walk<'a> {
     }
 
     async fn body(&self, body: &BodyFile) -> Result<(), Fault> {
-        self.file(&self.source.bucket_of(body), &body.key, |content| body.decode(content.clone()).is_some()).await
+        self.file(&self.source.bucket_of(body), &body.key, |content| body.decode(content.clone()).is_some())
+            .await
     }
 
     /// Checks a file, unless an earlier look or an earlier backup has.
-    pub async fn file(&self, bucket: &Bucket, key: &str, is_sound: impl FnOnce(&Bytes) -> bool) -> Result<(), Fault> {
+    pub async fn file(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        is_sound: impl FnOnce(&Bytes) -> bool,
+    ) -> Result<(), Fault> {
         if self.sound.lock().contains(key) || self.target.is_some_and(|backup_files| backup_files.has(key)) {
             self.note_sound(key);
             return Ok(());

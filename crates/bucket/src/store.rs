@@ -78,7 +78,7 @@ impl Bucket {
         Self { url, store, entrance: None, pacer: None }
     }
 
-    /// The same bucket, in which each put and deletion first waits for `pacer`.
+    /// The same bucket, in which each request but a read first waits for `pacer`.
     #[must_use]
     pub fn paced_by(self, pacer: impl Fn(u64) -> BoxFuture<'static, ()> + Send + Sync + 'static) -> Self {
         Self { pacer: Some(Arc::new(pacer)), ..self }
@@ -149,6 +149,7 @@ impl Bucket {
 
     /// Every file below `prefix`, which is empty or ends in `/`, in key order.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
+        self.pace(0).await;
         measured("list", self.store.list(prefix)).await
     }
 

@@ -30,8 +30,7 @@ use super::{
     recover::roots,
     settling::settle_node,
     snapshots::{Opening, compact},
-    stamp,
-    vouching,
+    stamp, vouching,
 };
 use crate::leader::{Effect, LONGEST_KNOCK, STEADY};
 
@@ -50,7 +49,12 @@ const KNOCK_EVERY: Duration = Duration::from_secs(2);
 const SWEEP_TIME_PER_NODE: Duration = Duration::from_millis(300);
 
 /// Returns when the leader should resign.
-pub(super) async fn run(leadership: &Arc<Leadership>, shared: &Shared, opening: Opening, sealed: Vec<SealedLog>) {
+pub(super) async fn run(
+    leadership: &Arc<Leadership>,
+    shared: &Shared,
+    opening: Opening,
+    sealed: Vec<SealedLog>,
+) {
     let config = &shared.config;
     let _announcer = leadership.env.task(announce(leadership.clone(), shared.transport.clone()));
     let _hand_over_watcher =

@@ -42,14 +42,17 @@ impl Feed {
     }
 
     pub fn has_news(&self, have: Option<StateVersion>) -> bool {
-        Some(self.version) > have && (self.snapshot.is_some() || have.and_then(|it| self.position(it)).is_some())
+        Some(self.version) > have
+            && (self.snapshot.is_some() || have.and_then(|it| self.position(it)).is_some())
     }
 
     /// What brings a node from `have` up to date, once there [is news](Self::has_news) for it.
     pub fn since(&self, have: Option<StateVersion>, anchors: Option<Anchors>) -> Reply {
         let (snapshot, first) = match (have.and_then(|have| self.position(have)), &self.snapshot) {
             (Some(first), _) => (None, first),
-            (None, Some((version, bytes))) => (Some(bytes.clone()), self.position(*version).unwrap_or(self.batches.len())),
+            (None, Some((version, bytes))) => {
+                (Some(bytes.clone()), self.position(*version).unwrap_or(self.batches.len()))
+            }
             (None, None) => return Reply::NotYet,
         };
         Reply::Changes {

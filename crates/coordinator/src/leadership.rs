@@ -72,7 +72,18 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
     // With this flaw, a standby that lost the claim leads too, from a log of its own.
     let log_term = if flaw("two-leaders") && !is_winner(shared, claim).await { Term(claim.id) } else { term };
     let writer = log_of(env, bucket, log_term).writer(WINDOW);
-    let Recovered { state, resignations, silences, quorum, rivals, lengths, feed, sealed, anchors, inheritance } = tokio::select! {
+    let Recovered {
+        state,
+        resignations,
+        silences,
+        quorum,
+        rivals,
+        lengths,
+        feed,
+        sealed,
+        anchors,
+        inheritance,
+    } = tokio::select! {
         biased;
         Deposed = show_life(env, &writer) => return,
         () = until(&shared.stopping, |stopping| *stopping) => return,

@@ -152,7 +152,8 @@ async fn replay(
     };
     let entries = stream::iter(base.slot.0..last_slot).map(|slot| read_entry(log.clone(), slot));
     let snapshot_term = base.earlier_term.unwrap_or(term);
-    let fits = |warm: &&Warm| [term, snapshot_term].contains(&warm.term) && warm.state.version >= base.version;
+    let fits =
+        |warm: &&Warm| [term, snapshot_term].contains(&warm.term) && warm.state.version >= base.version;
     let state = async {
         match warm.filter(fits) {
             Some(warm) => Ok(warm.state.clone()),
@@ -182,7 +183,8 @@ async fn replay(
             let Some(bytes) = bytes else { continue };
             let batch = Batch::decode(&bytes).map_err(|cause| Unrecoverable::at(&name, cause))?;
             if batch.after != reached {
-                damage.push(format!("the changes from version {} to {} are missing", reached.0, batch.after.0));
+                damage
+                    .push(format!("the changes from version {} to {} are missing", reached.0, batch.after.0));
                 return Err(Unrecoverable(damage.join("; ")));
             }
             reached.0 += batch.changes.len() as u64;
@@ -209,7 +211,10 @@ async fn replay(
         state.follow(&unapplied).map_err(|cause| Unrecoverable::at(&name, cause))?;
         feed.version = reached;
         Ok(Some(Recovered {
-            inheritance: Some(Inheritance { term: snapshot_term, changes: Batch { after: base.version, changes } }),
+            inheritance: Some(Inheritance {
+                term: snapshot_term,
+                changes: Batch { after: base.version, changes },
+            }),
             state,
             resignations,
             silences,

@@ -50,9 +50,9 @@ impl Opening {
         if let Some(Inheritance { term, changes }) = inheritance {
             (base.version, base.earlier_term) = (changes.after, Some(term));
             if !changes.changes.is_empty() {
-            let (bytes, blank) = (Some(changes.encode()), Entry::before_base());
-            writer.append(Entry { batch: bytes.clone(), ..blank.clone() }.encode());
-            writer.append(Entry { echo: bytes, ..blank }.encode());
+                let (bytes, blank) = (Some(changes.encode()), Entry::before_base());
+                writer.append(Entry { batch: bytes.clone(), ..blank.clone() }.encode());
+                writer.append(Entry { echo: bytes, ..blank }.encode());
             }
         }
         Self { base, slot: writer.next_slot(), state }

@@ -52,7 +52,9 @@ async fn follow(shared: &Shared, term: Term, leader: &Address) -> ! {
         match env.timeout(limit, transport.call(leader, request.encode())).await {
             Ok(Ok(answer)) => {
                 let advance = move || match Reply::decode(&answer) {
-                    Ok(Reply::Changes { snapshot, batches, .. }) => State::advance(state, snapshot, &batches).ok(),
+                    Ok(Reply::Changes { snapshot, batches, .. }) => {
+                        State::advance(state, snapshot, &batches).ok()
+                    }
                     _ => state,
                 };
                 state = env.offload(advance).await;

@@ -11,7 +11,7 @@ use std::{
 use futures::{FutureExt, future::select_ok};
 use leasehold_bucket::Backoff;
 use leasehold_control::{
-    state::{Batch, State},
+    state::State,
     timing::LONG_POLL,
     wire::{Reply, Request},
 };

@@ -101,7 +101,8 @@ struct View {
 
 impl View {
     fn new(map: Map, local: Option<(Incarnation, Storage)>) -> Arc<Self> {
-        let group_nodes = vec![OnceLock::new(); map.homes.get_max().map_or(0, |(last, _)| usize::from(last.0) + 1)];
+        let group_nodes =
+            vec![OnceLock::new(); map.homes.get_max().map_or(0, |(last, _)| usize::from(last.0) + 1)];
         Arc::new(Self { map, local, group_nodes })
     }
 }

@@ -107,7 +107,9 @@ impl Peers {
         let mut directory = self.directory.lock();
         if !directory.of.nodes.ptr_eq(&map.nodes) {
             *directory = Directory { lives: BTreeMap::new(), of: map.clone() };
-            map.live_nodes().for_each(|node| directory.lives.entry(node.address.clone()).or_default().push(node.incarnation));
+            map.live_nodes().for_each(|node| {
+                directory.lives.entry(node.address.clone()).or_default().push(node.incarnation)
+            });
         }
         directory
     }
@@ -191,7 +193,9 @@ impl Shared {
     pub(super) fn try_every_peer(&self) {
         let (map, seed) = (self.view.borrow().map.clone(), xxh3_64(self.config.address.0.as_bytes()));
         let one_in = if map.is_large() { map.nodes.len() / Map::SAMPLE } else { 1 };
-        let tried = map.live_nodes().filter(|node| xxh3_64_with_seed(&node.incarnation.0, seed).is_multiple_of(one_in as u64));
+        let tried = map
+            .live_nodes()
+            .filter(|node| xxh3_64_with_seed(&node.incarnation.0, seed).is_multiple_of(one_in as u64));
         tried.for_each(|node| drop(self.peers.watch(&node.address)));
     }
 }

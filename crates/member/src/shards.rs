@@ -51,7 +51,9 @@ impl Holder {
         let (mut gone, mut new) = (Vec::new(), Vec::new());
         self.from_moves.clear();
         let before = std::mem::replace(&mut self.groups, map.holdings.groups_of(self.incarnation).collect());
-        for (span, holding) in before.union(&self.groups).flat_map(|group| map.holdings.runs(Span::of_group(*group))) {
+        for (span, holding) in
+            before.union(&self.groups).flat_map(|group| map.holdings.runs(Span::of_group(*group)))
+        {
             if holding.heir == Some(self.incarnation) {
                 self.from_moves.insert(span.group());
             }

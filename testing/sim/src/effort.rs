@@ -1,6 +1,12 @@
-//! The real time that a process's steps take. It is only reported: simulated time doesn't depend on it.
+//! The real CPU time that a process's steps take. It is only reported: simulated time doesn't depend on it.
 
 use std::{collections::BTreeMap, fmt, time::Duration};
+
+use rustix::time::{ClockId, clock_gettime};
+
+pub(crate) fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is positive")
+}
 
 #[derive(Default)]
 pub struct Effort {

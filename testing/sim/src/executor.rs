@@ -10,13 +10,16 @@ use std::{
     pin::Pin,
     sync::{Arc, Once},
     task::{Context, Poll, Wake, Waker},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 
-use crate::{dice::Dice, effort::Effort};
+use crate::{
+    dice::Dice,
+    effort::{Effort, cpu_time},
+};
 
 /// More steps than this at one instant means that something spins.
 const MAX_STEPS_AT_ONCE: u64 = 2_000_000;
@@ -230,7 +233,7 @@ impl Sim {
             state.timers.insert((process.paused_until, id), task.waker.clone());
             return true;
         }
-        let watched = process.effort.is_some().then(|| (task.process, state.now, Instant::now()));
+        let watched = process.effort.is_some().then(|| (task.process, state.now, cpu_time()));
         state.steps += 1;
         STEP.set(Some((state.now, task.process)));
         let (mut future, waker) = (task.future.take().expect("one task runs at a time"), task.waker.clone());
@@ -242,7 +245,10 @@ impl Sim {
             _ => drop(self.state.lock().tasks.remove(&id)),
         }
         if let Some((process, now, began)) = watched {
-            self.state.lock().processes[process.0].effort.get_or_insert_default().add(now, began.elapsed());
+            self.state.lock().processes[process.0]
+                .effort
+                .get_or_insert_default()
+                .add(now, cpu_time() - began);
         }
         true
     }

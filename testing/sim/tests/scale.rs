@@ -1,6 +1,6 @@
 //! A fleet of 1,000 nodes in three regions, with eight groups for each node.
 //!
-//! `NODES` sets another size. With `--no-capture`, each test prints what its fault cost the leader and one node, in real time.
+//! `NODES` sets another size. With `--no-capture`, each test prints what its fault cost the leader and one node, in real CPU time.
 
 use std::{sync::Arc, time::Duration};
 
@@ -27,7 +27,9 @@ impl Scene {
         let all = cluster.nodes();
         for _ in 0..GROUPS_A_NODE {
             let open = |node: &ProcessId| {
-                cluster.on(*node, async |member| member.choose_group(Some(&member.config().region)).await.unwrap())
+                cluster.on(*node, async |member| {
+                    member.choose_group(Some(&member.config().region)).await.unwrap()
+                })
             };
             join_all(all.iter().map(open)).await;
         }
@@ -86,7 +88,12 @@ fn a_region_of_a_thousand_nodes_is_cut_from_the_other_nodes() {
     let run = async |sim: Sim| {
         let scene = Scene::start(sim).await;
         for other in [1, 2].map(|step| Side::NodesOf((scene.home + step) % 3)) {
-            scene.cluster.cut_both_ways(Side::NodesOf(scene.home), other, CutKind::Refuse, Duration::from_secs(60));
+            scene.cluster.cut_both_ways(
+                Side::NodesOf(scene.home),
+                other,
+                CutKind::Refuse,
+                Duration::from_secs(60),
+            );
         }
         scene.assert_has_left_home(&scene.run("a region is cut", 12).await, scene.at_home().len());
     };

@@ -113,7 +113,10 @@ impl<T: Clone + Default + PartialEq> RangeMap<T> {
 
     /// The groups as far as the last that may have another value than the default.
     pub(super) fn groups_set(&self) -> impl Iterator<Item = GroupId> + use<T> {
-        let end = self.starts.get_max().map_or(0, |(start, value)| if *value == T::default() { *start } else { u32::MAX });
+        let end = self
+            .starts
+            .get_max()
+            .map_or(0, |(start, value)| if *value == T::default() { *start } else { u32::MAX });
         GroupId::all().take(end.div_ceil(GroupId::SHARDS) as usize)
     }
 

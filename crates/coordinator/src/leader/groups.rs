@@ -33,7 +33,8 @@ impl Leader {
         let all_nodes = nodes.values().sum::<usize>();
         let groups = self.tenant_groups();
         let opened = || homes.iter().filter(|(group, _)| group.jurisdiction().is_none());
-        let at_home = Vec::from_iter(opened().filter(|(_, region)| **region == home).map(|(group, _)| *group));
+        let at_home =
+            Vec::from_iter(opened().filter(|(_, region)| **region == home).map(|(group, _)| *group));
         let mut opened = opened().map(|(group, _)| *group).peekable();
         let unopened = Vec::from_iter(groups.clone().filter(|group| opened.next_if_eq(group).is_none()));
         let first = usize::from(GroupId::FIRST) - Jurisdiction::ALL.len() - SPARE_GROUPS;
@@ -54,7 +55,8 @@ impl Leader {
 
     /// Puts a group into use, if it isn't yet.
     pub fn open(&mut self, now: Tick, group: GroupId) {
-        if group.0 < GroupId::count_in(self.state.map.format()) && !self.state.map.homes.contains_key(&group) {
+        if group.0 < GroupId::count_in(self.state.map.format()) && !self.state.map.homes.contains_key(&group)
+        {
             let home = if group.jurisdiction().is_some() { None } else { self.roomiest_region() };
             self.open_in(now, group, home.unwrap_or_default());
         }
@@ -67,7 +69,9 @@ impl Leader {
     }
 
     fn tenant_groups(&self) -> impl Iterator<Item = GroupId> + Clone + use<> {
-        (0..GroupId::count_in(self.state.map.format())).map(GroupId).filter(|group| group.jurisdiction().is_none())
+        (0..GroupId::count_in(self.state.map.format()))
+            .map(GroupId)
+            .filter(|group| group.jurisdiction().is_none())
     }
 
     pub(super) fn tenants_by_group(&self) -> BTreeMap<GroupId, usize> {

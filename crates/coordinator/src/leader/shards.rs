@@ -11,7 +11,7 @@ use leasehold_model::{Epoch, Format, Incarnation, Tick};
 use super::{
     Effect, Leader,
     health::Verdict,
-    placement::{Facts, Fleet, Move, Reason},
+    placement::{Facts, Fleet, Move, Reason, Warm},
 };
 
 const ROUND: Duration = Duration::from_millis(500);
@@ -186,6 +186,14 @@ impl Leader {
         )
     }
 
+    fn warm(&self) -> Warm {
+        let mut warm = Warm::new();
+        for (node, lease) in &self.leases {
+            lease.inheriting.iter().for_each(|group| warm.entry(*group).or_default().push(*node));
+        }
+        warm
+    }
+
     /// Whether some nodes are likely to turn up in a moment.
     fn is_gathering(&self, now: Tick) -> bool {
         now < self.schedule.gathering.until
@@ -197,7 +205,9 @@ impl Leader {
             return;
         }
         // Each plan tallies the whole fleet, so the nodes of a lost region share a few.
-        if self.state.map.is_large() && self.schedule.assigned_in.replace(self.last_tick) == Some(self.last_tick) {
+        if self.state.map.is_large()
+            && self.schedule.assigned_in.replace(self.last_tick) == Some(self.last_tick)
+        {
             self.schedule.owes_heirs = true;
             return;
         }
@@ -205,8 +215,7 @@ impl Leader {
             return self.schedule.hurry();
         }
         self.end_shared_hold_offs(now);
-        let is_warm = |node: Incarnation, group| self.leases[&node].inheriting.contains(&group);
-        for (span, heir) in self.fleet(now).place_vacant(is_warm) {
+        for (span, heir) in self.fleet(now).place_vacant(&self.warm()) {
             self.assign(now, span, heir);
         }
     }
@@ -279,8 +288,7 @@ impl Leader {
         if !lost.is_empty() {
             self.end_shared_hold_offs(now);
         }
-        let is_warm = |node: Incarnation, group| self.leases[&node].inheriting.contains(&group);
-        let heirs = if lost.is_empty() { Vec::new() } else { self.fleet(now).heirs_of(&lost, is_warm) };
+        let heirs = if lost.is_empty() { Vec::new() } else { self.fleet(now).heirs_of(&lost, &self.warm()) };
         self.leases.values_mut().for_each(|lease| lease.inheriting.clear());
         for (span, heir) in heirs {
             let groups = &mut self.leases.get_mut(&heir).expect("an heir is live").inheriting;

@@ -19,8 +19,8 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use axum::Router;
 use leasehold_api::service::{self as api, Routes};
-use leasehold_model::{TenantId, 
-    Format, FunctionId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, catalog::Catalog,
+use leasehold_model::{
+    Format, FunctionId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, TenantId, catalog::Catalog,
 };
 use leasehold_native::{ByIdentity, Call, Native, Place};
 use leasehold_runtime::{RunError, Runtimes};
@@ -101,7 +101,10 @@ impl Service for Crons {
 
 impl Crons {
     /// A schedule that has dropped out of this list finds that out at its next occurrence.
-    fn configured(catalog: &Catalog, tenant: TenantId) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
+    fn configured(
+        catalog: &Catalog,
+        tenant: TenantId,
+    ) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
         let functions = catalog.functions_of(tenant).filter(|function| !function.crons.is_empty());
         let schedules = functions.filter_map(|function| {
             let (tenant, _) = crate::runnable(catalog, function.id)?;

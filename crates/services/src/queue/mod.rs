@@ -15,8 +15,8 @@ mod tests;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_model::{TenantId, 
-    Kind, Lru, NamespaceId, ObjectId, ObjectKey, VersionId,
+use leasehold_model::{
+    Kind, Lru, NamespaceId, ObjectId, ObjectKey, TenantId, VersionId,
     catalog::{Catalog, Tenant},
 };
 use leasehold_native::{ByIdentity, Native, Place};
@@ -73,12 +73,19 @@ fn place(queue: NamespaceId, tenant: &Tenant) -> Place {
 
 impl Queues {
     /// Every queue, with all that its object's decisions depend on.
-    fn configured(catalog: &Catalog, tenant: TenantId) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
-        let queues = catalog.namespaces_of(tenant).filter(|it| it.detail.kind() == KIND).filter_map(|queue| {
-            let runs = queue.detail.function().and_then(|consumer| crate::runnable(catalog, consumer));
-            let tenant = catalog.tenant(queue.tenant)?;
-            Some((place(queue.id, tenant), (ByIdentity::of(queue), ByIdentity::of(tenant), runs.is_some())))
-        });
+    fn configured(
+        catalog: &Catalog,
+        tenant: TenantId,
+    ) -> Vec<(Place, impl PartialEq + Clone + Send + use<>)> {
+        let queues =
+            catalog.namespaces_of(tenant).filter(|it| it.detail.kind() == KIND).filter_map(|queue| {
+                let runs = queue.detail.function().and_then(|consumer| crate::runnable(catalog, consumer));
+                let tenant = catalog.tenant(queue.tenant)?;
+                Some((
+                    place(queue.id, tenant),
+                    (ByIdentity::of(queue), ByIdentity::of(tenant), runs.is_some()),
+                ))
+            });
         queues.collect()
     }
 }

@@ -44,7 +44,11 @@ impl Janitor {
         registers.route::<Enter>().merge(registers.route::<Unregister>()).merge(registers.route::<Left>())
     }
 
-    pub async fn register(&self, table: &Table, bucket: Option<BucketTag>) -> std::result::Result<(), Failure> {
+    pub async fn register(
+        &self,
+        table: &Table,
+        bucket: Option<BucketTag>,
+    ) -> std::result::Result<(), Failure> {
         let (folder, now) = ((table.namespace, bucket), self.node.env.now());
         if self.entered_at.get(&folder).is_none_or(|at| bucket.is_some() && now - at > ENTER_EVERY) {
             let id = ObjectId(std::array::from_fn(|index| table.group.0.to_le_bytes()[index % 2]));
@@ -95,7 +99,9 @@ impl Tables {
     }
 
     async fn rehome(&self, register: Place, namespace: NamespaceId, buckets: &[BucketTag]) {
-        let Some(table) = Resource::find(&self.node.member.catalog(), namespace).map(|it| it.table()) else { return };
+        let Some(table) = Resource::find(&self.node.member.catalog(), namespace).map(|it| it.table()) else {
+            return;
+        };
         for &bucket in buckets {
             if !self.is_away(&table, Some(bucket)) {
                 continue;
@@ -112,12 +118,20 @@ impl Tables {
         }
     }
 
-    async fn folder(&self, namespace: NamespaceId, bucket: Option<BucketTag>) -> std::result::Result<Vec<String>, BucketError> {
+    async fn folder(
+        &self,
+        namespace: NamespaceId,
+        bucket: Option<BucketTag>,
+    ) -> std::result::Result<Vec<String>, BucketError> {
         let listed = self.bucket(bucket).list(&chunk::folder(namespace)).await?;
         Ok(listed.into_iter().map(|file| file.key).collect())
     }
 
-    async fn delete_folder(&self, namespace: NamespaceId, bucket: Option<BucketTag>) -> std::result::Result<usize, BucketError> {
+    async fn delete_folder(
+        &self,
+        namespace: NamespaceId,
+        bucket: Option<BucketTag>,
+    ) -> std::result::Result<usize, BucketError> {
         let names = self.folder(namespace, bucket).await?;
         let count = names.len();
         self.bucket(bucket).delete(names).await.map(|()| count)
@@ -160,15 +174,19 @@ impl Object for Register {
             })?;
             let (mut lists, has_log_buckets) = ([Vec::new(), Vec::new()], has_log_buckets(turn)?);
             for (id, tenant, revision) in entries {
-                let is_deleted = turn.catalog.namespace(id).is_none() && turn.catalog.revision(tenant) >= revision;
+                let is_deleted =
+                    turn.catalog.namespace(id).is_none() && turn.catalog.revision(tenant) >= revision;
                 let sql = "SELECT bucket FROM log_buckets WHERE namespace = ?";
-                let buckets = has_log_buckets.then(|| turn.rows(sql, [id.0], |row| row.get(0).map(BucketTag)));
+                let buckets =
+                    has_log_buckets.then(|| turn.rows(sql, [id.0], |row| row.get(0).map(BucketTag)));
                 let buckets = buckets.transpose()?.unwrap_or_default();
                 if is_deleted || !buckets.is_empty() {
                     lists[usize::from(is_deleted)].push((id, buckets));
                 }
             }
-            for ((namespaces, last), are_deleted) in lists.into_iter().zip(&mut self.passes).zip([false, true]) {
+            for ((namespaces, last), are_deleted) in
+                lists.into_iter().zip(&mut self.passes).zip([false, true])
+            {
                 if !namespaces.is_empty() && last.strong_count() == 0 {
                     let running = Arc::default();
                     *last = Arc::downgrade(&running);
@@ -202,7 +220,10 @@ impl Call for Enter {
                 "CREATE TABLE IF NOT EXISTS log_buckets (namespace, bucket, entered_ms, PRIMARY KEY (namespace, bucket))
                  WITHOUT ROWID",
             )?;
-            turn.execute("REPLACE INTO log_buckets VALUES (?, ?, ?)", params![self.namespace.0, bucket, turn.latest_ms()])?;
+            turn.execute(
+                "REPLACE INTO log_buckets VALUES (?, ?, ?)",
+                params![self.namespace.0, bucket, turn.latest_ms()],
+            )?;
         }
         let row = params![self.namespace.0, self.tenant.0, self.revision];
         turn.execute("INSERT OR IGNORE INTO namespaces VALUES (?, ?, ?)", row).map(drop)

@@ -95,7 +95,8 @@ pub(super) async fn sweep(tables: Tables, place: Place, Sweep(rows): Sweep) {
     }
     let (stuck, swept): (Vec<_>, Vec<_>) =
         rows.iter().partition(|parts| parts.iter().any(|files| down.contains(&files.bucket)));
-    let [stuck, swept] = [stuck, swept].map(|rows| Vec::from_iter(rows.iter().filter_map(|parts| Some(parts.first()?.id))));
+    let [stuck, swept] =
+        [stuck, swept].map(|rows| Vec::from_iter(rows.iter().filter_map(|parts| Some(parts.first()?.id))));
     // If either is lost, the files are deleted once more.
     if !stuck.is_empty() {
         let _ = tables.partitions.call(place, Postpone(stuck)).await;

@@ -168,7 +168,9 @@ impl Tables {
             .merge(partitions.route::<ledger::Hold>())
             .merge(partitions.route::<ledger::Abandon>())
             .merge(partitions.route::<ledger::Swept>())
-.merge(partitions.route::<ledger::Postpone>()).merge(partitions.route::<rehoming::Strays>()).merge(partitions.route::<rehoming::Replace>())
+            .merge(partitions.route::<ledger::Postpone>())
+            .merge(partitions.route::<rehoming::Strays>())
+            .merge(partitions.route::<rehoming::Replace>())
     }
 
     pub fn now_ms(&self) -> u64 {

@@ -9,7 +9,9 @@ use leasehold_native::{Call, Cbor, Failure, Place, Result, Turn};
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
-use super::{Content, Files, Keep, PARTITIONS, Partition, Sink, Table, Tables, UploadError, after, listing::PAST_TEXT};
+use super::{
+    Content, Files, Keep, PARTITIONS, Partition, Sink, Table, Tables, UploadError, after, listing::PAST_TEXT,
+};
 
 /// How many rows one turn looks at.
 const ROWS_AT_ONCE: u32 = 1000;
@@ -32,7 +34,12 @@ impl Tables {
         homes.iter().all(|url| url.as_ref().map(|url| self.buckets.tag(url)) != tag)
     }
 
-    pub(super) async fn delete_files(&self, place: Place, files: &[Files], from: Option<BucketTag>) -> std::result::Result<(), BucketError> {
+    pub(super) async fn delete_files(
+        &self,
+        place: Place,
+        files: &[Files],
+        from: Option<BucketTag>,
+    ) -> std::result::Result<(), BucketError> {
         let there = files.iter().filter(|files| files.bucket == from);
         let names = Vec::from_iter(there.flat_map(|files| files.names(place.key.namespace)));
         let count = names.len() as u64;
@@ -42,17 +49,24 @@ impl Tables {
     }
 
     /// Says whether there was nothing to move.
-    pub(super) async fn move_out_of(&self, table: &Table, from: BucketTag) -> std::result::Result<bool, Failure> {
+    pub(super) async fn move_out_of(
+        &self,
+        table: &Table,
+        from: BucketTag,
+    ) -> std::result::Result<bool, Failure> {
         let mut is_clear = true;
         for place in (0..PARTITIONS).map(|index| table.partition(index)) {
-            let is_worth_it = || self.is_away(table, Some(from)) && !self.is_away(table, self.bucket_for_new(place));
+            let is_worth_it =
+                || self.is_away(table, Some(from)) && !self.is_away(table, self.bucket_for_new(place));
             let mut next = Some(Vec::new());
             while let Some(start) = next.take_if(|_| is_worth_it()) {
                 let strays;
                 (strays, next) = self.partitions.call(place, Strays { bucket: from, start }).await?;
                 is_clear &= strays.is_empty();
                 for (key, parts) in strays {
-                    if is_worth_it() && let Err(error) = self.move_body(table, key, parts).await {
+                    if is_worth_it()
+                        && let Err(error) = self.move_body(table, key, parts).await
+                    {
                         tracing::warn!(object = %place.key, %error, "could not move a body; will try again");
                     }
                 }
@@ -62,7 +76,12 @@ impl Tables {
         Ok(is_clear)
     }
 
-    async fn move_body(&self, table: &Table, key: String, old: Vec<Files>) -> std::result::Result<(), UploadError> {
+    async fn move_body(
+        &self,
+        table: &Table,
+        key: String,
+        old: Vec<Files>,
+    ) -> std::result::Result<(), UploadError> {
         let _turn = self.moving.lock().await;
         let content = Content::Stored(old.clone());
         let mut body = self.download(table, &key, &content, 0..content.size(), Keep::Nothing);
@@ -91,10 +110,12 @@ impl Call for Strays {
     const REPEATABLE: bool = true;
 
     fn run(self, _: &mut Partition, turn: &Turn) -> Result<Self::Reply> {
-        let sql = "SELECT CAST(key AS TEXT), files FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?";
-        let mut rows: Vec<(String, Vec<Files>)> = turn.rows(sql, params![self.start, [PAST_TEXT], ROWS_AT_ONCE], |row| {
-            Ok((row.get(0)?, row.get::<_, Option<_>>(1)?.map_or(Vec::new(), |Cbor(parts)| parts)))
-        })?;
+        let sql =
+            "SELECT CAST(key AS TEXT), files FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?";
+        let mut rows: Vec<(String, Vec<Files>)> =
+            turn.rows(sql, params![self.start, [PAST_TEXT], ROWS_AT_ONCE], |row| {
+                Ok((row.get(0)?, row.get::<_, Option<_>>(1)?.map_or(Vec::new(), |Cbor(parts)| parts)))
+            })?;
         let next = rows.last().map(|(key, _)| after(key).to_vec());
         rows.retain(|(_, parts)| parts.iter().any(|files| files.bucket == Some(self.bucket)));
         Ok((rows, next))

@@ -73,7 +73,8 @@ mod tests {
     #[test]
     fn only_a_busy_partition_has_spares_and_none_is_used_twice_or_late() {
         let at = |seconds| Tick(Duration::from_secs(seconds));
-        let [first, second] = [(); 2].map(|()| Files { id: BodyId::random(&Env::system()), size: 1, bucket: None });
+        let [first, second] =
+            [(); 2].map(|()| Files { id: BodyId::random(&Env::system()), size: 1, bucket: None });
         let mut reservations = Reservations::default();
         assert_eq!(
             [0, 10, 11].map(|time| reservations.take(at(time))),

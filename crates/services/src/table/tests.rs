@@ -7,9 +7,9 @@ use super::{
     Content, Entry, Files, Get, PARTITIONS, Partition, Query, Refusal, Write, after,
     chunk::BodyId,
     ledger::{Abandon, Hold, KEEP_MS, Postpone, Reserve, Swept},
-    rehoming::{Replace, Strays},
     listing::{Scan, merge},
     partition_of,
+    rehoming::{Replace, Strays},
     reverting::{Begin, Revert},
 };
 use crate::testing::Driven;
@@ -204,7 +204,9 @@ fn a_moved_body_takes_the_place_only_of_the_one_that_it_is_a_copy_of() {
     }
     partition.pass(KEEP_MS);
     let swept = partition.swept();
-    assert!(swept.len() == 3 && [moved.1[0], overwritten.1[0], late_copy].iter().all(|it| swept.contains(it)));
+    assert!(
+        swept.len() == 3 && [moved.1[0], overwritten.1[0], late_copy].iter().all(|it| swept.contains(it))
+    );
 }
 
 #[test]

@@ -141,7 +141,10 @@ impl Tables {
 
     pub(super) async fn reserve_now(&self, table: &Table, place: Place, size: u64) -> Result<Files, Failure> {
         let files = Files { id: BodyId::random(&self.node.env), size, bucket: self.bucket_for_new(place) };
-        futures::try_join!(self.janitor.register(table, files.bucket), self.partitions.call(place, Reserve(files)))?;
+        futures::try_join!(
+            self.janitor.register(table, files.bucket),
+            self.partitions.call(place, Reserve(files))
+        )?;
         Ok(files)
     }
 

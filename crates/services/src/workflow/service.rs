@@ -10,8 +10,8 @@ use http::request::Parts;
 use leasehold_api::service::{
     BindingType, Defined, Draft, Naming, Offer, ResourceType, Routes, Runs, Wanted,
 };
-use leasehold_model::{TenantId, 
-    Format,
+use leasehold_model::{
+    Format, TenantId,
     catalog::{Catalog, Detail, Namespace},
     service::{ResourceDetail, Settings},
 };

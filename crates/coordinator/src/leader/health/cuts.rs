@@ -9,7 +9,10 @@
 //! Nodes watch only a few peers, so the first reports show only a part of a cut. The nodes at their ends
 //! are asked to try every peer, and the verdict waits for that. In a large fleet, every node tries a sample instead.
 
-use std::{collections::{BTreeSet, BinaryHeap}, time::Duration};
+use std::{
+    collections::{BTreeSet, BinaryHeap},
+    time::Duration,
+};
 
 use leasehold_control::{
     EXPIRY, Standing,
@@ -140,7 +143,8 @@ fn losers(links: &[Vec<usize>], is_drained: &[bool], lost: &[usize]) -> Vec<usiz
     lost.iter().for_each(|node| take(&mut counts, *node));
     let mut losers = Vec::new();
     // Counts only fall, so an entry that is out of date is put back.
-    let mut queue = BinaryHeap::from_iter((0..links.len()).map(|node| (counts[node], is_drained[node], node)));
+    let mut queue =
+        BinaryHeap::from_iter((0..links.len()).map(|node| (counts[node], is_drained[node], node)));
     while let Some((count @ 1.., was_drained, worst)) = queue.pop() {
         if count == counts[worst] {
             take(&mut counts, worst);

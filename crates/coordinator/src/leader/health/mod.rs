@@ -18,7 +18,10 @@ mod hold_off;
 mod patience;
 mod signs;
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use leasehold_control::{
     EXPIRY, Standing,

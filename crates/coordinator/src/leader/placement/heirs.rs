@@ -6,7 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use leasehold_control::{Span, Standing};
 use leasehold_model::{GroupId, Incarnation, ShardId};
 
-use super::{Fleet, HOT, HOT_GROUP, Move, RESTORE_SECONDS, Reason, START_SECONDS, shards_of};
+use super::{
+    Fleet, HOT, HOT_GROUP, Move, RESTORE_SECONDS, Reason, START_SECONDS,
+    candidates::{Candidates, whereabouts},
+    shards_of,
+};
 
 /// A dead node's open objects go to as many as this many others, which restore them side by side.
 const HEIRS: usize = 8;
@@ -23,39 +27,41 @@ const SMALLEST_BATCH: f32 = 0.1;
 const PIECE: f32 = 0.25;
 
 type Plan = Vec<(Span, Incarnation)>;
+/// The nodes that have been told to expect each group.
+pub(crate) type Warm = BTreeMap<GroupId, Vec<Incarnation>>;
 
 impl Fleet<'_> {
-    /// `is_warm` says whether a node has been told to expect a group.
-    pub fn place_vacant(&mut self, is_warm: impl Fn(Incarnation, GroupId) -> bool) -> Plan {
+    pub fn place_vacant(&mut self, warm: &Warm) -> Plan {
         let vacant = self.map.runs().filter(|(_, holding)| holding.owner.is_none());
-        self.inherit(vacant.map(|run| run.0).collect(), is_warm)
+        self.inherit(vacant.map(|run| run.0).collect(), warm)
     }
 
     /// What [`Self::place_vacant`] would say if these nodes' shards were vacant.
-    pub fn heirs_of(&mut self, lost: &[Incarnation], is_warm: impl Fn(Incarnation, GroupId) -> bool) -> Plan {
+    pub fn heirs_of(&mut self, lost: &[Incarnation], warm: &Warm) -> Plan {
         let lost: BTreeSet<_> = lost.iter().collect();
         self.holders.values_mut().for_each(|holders| holders.retain(|node| !lost.contains(node)));
         let theirs =
             self.map.runs().filter(|(_, holding)| holding.owner.is_some_and(|node| lost.contains(&node)));
-        self.inherit(theirs.map(|run| run.0).collect(), is_warm)
+        self.inherit(theirs.map(|run| run.0).collect(), warm)
     }
 
     /// Calls are waiting for these shards, so a group is scattered if that has it answer sooner.
-    fn inherit(&mut self, spans: Vec<Span>, is_warm: impl Fn(Incarnation, GroupId) -> bool) -> Plan {
+    fn inherit(&mut self, spans: Vec<Span>, warm: &Warm) -> Plan {
         let weights = self.weights;
         let open = |spans: &[Span]| spans.iter().map(|span| weights.open_in(*span)).sum::<f32>();
         let cpu = |spans: &[Span]| spans.iter().map(|span| weights.cpu_of(*span)).sum::<f32>();
         let all_open = open(&spans);
         let mut groups = BTreeMap::<GroupId, Vec<Span>>::new();
         spans.into_iter().for_each(|span| groups.entry(span.group()).or_default().push(span));
-        let mut groups = Vec::from_iter(groups);
-        groups.sort_by(|a, b| cpu(&b.1).total_cmp(&cpu(&a.1)));
-        let mut plan = Vec::new();
-        for (group, spans) in groups {
-            let pool = self.pool(group);
+        let mut groups = Vec::from_iter(groups.into_iter().map(|(group, spans)| (cpu(&spans), group, spans)));
+        groups.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let (mut plan, mut candidates) = (Vec::new(), Candidates::default());
+        for (_, group, spans) in groups {
+            let warm = warm.get(&group).map_or(&[][..], Vec::as_slice);
+            let pool = candidates.next(self, group, warm);
             let each = OBJECTS_AT_ONCE.max(all_open / pool.len().clamp(1, HEIRS) as f32);
             let parts = (open(&spans) / each).round() as usize;
-            plan.extend(self.choose_heirs(group, &spans, pool, parts, |node| is_warm(node, group)));
+            plan.extend(self.choose_heirs(group, &spans, pool, parts, |node| warm.contains(&node)));
         }
         plan
     }
@@ -63,6 +69,7 @@ impl Fleet<'_> {
     /// The next batch from each node that is draining, is sidelined, or holds a group outside its
     /// home region. A shard with no heir is released all the same, if its owner is about to stop.
     pub fn evacuate(&mut self) {
+        let (mut candidates, mut places) = (Candidates::default(), BTreeMap::new());
         for node in self.map.live_nodes() {
             let (donor, is_sidelined) = (node.incarnation, node.standing == Standing::Sidelined);
             let tally = &self.tallies[&donor];
@@ -70,9 +77,12 @@ impl Fleet<'_> {
                 continue;
             }
             let must_go = |group: &GroupId| {
-                let belongs = self.belongs(*group);
-                node.standing != Standing::Serving
-                    || (!belongs(node) && self.fit.iter().any(|other| belongs(other)))
+                let (belongs, has_place) = places.entry(whereabouts(self.map, *group)).or_insert_with(|| {
+                    let belongs = self.belongs(*group);
+                    let has_place = self.fit.iter().any(|other| belongs(other));
+                    (belongs, has_place)
+                });
+                node.standing != Standing::Serving || (*has_place && !belongs(node))
             };
             let mut groups = Vec::from_iter(tally.groups.keys().copied().filter(must_go));
             groups.sort_by(|a, b| tally.groups[b].cpu.total_cmp(&tally.groups[a].cpu));
@@ -81,7 +91,7 @@ impl Fleet<'_> {
             for group in groups {
                 let (spans, cpu) = (self.share(donor, group).movable.clone(), self.share(donor, group).cpu);
                 let mut moves = BTreeMap::<_, Vec<Span>>::new();
-                let pool = self.pool(group);
+                let pool = candidates.next(self, group, &[]);
                 if spans.is_empty() || (pool.is_empty() && node.standing != Standing::Draining) {
                     continue;
                 }

@@ -7,6 +7,7 @@
 //! Nodes are evened out slowly, by the CPU that they *use*. A group is spread at once, by what it *needs*.
 
 mod balance;
+mod candidates;
 mod demand;
 mod fill;
 mod gather;
@@ -22,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use leasehold_control::{Node, Span, Standing, state::Map};
 use leasehold_model::{GroupId, Incarnation, ShardId, Tick};
 
-pub(super) use self::{balance::Balancer, usage::Usages, weights::Weights};
+pub(super) use self::{balance::Balancer, heirs::Warm, usage::Usages, weights::Weights};
 
 // Shares of the cores that the kernel and other programs leave a node.
 /// Under this a node is at ease, however little its neighbours do. A move resets objects and

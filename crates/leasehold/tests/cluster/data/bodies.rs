@@ -13,7 +13,8 @@ use crate::services::Shop;
 
 /// MinIO keeps each file as a folder.
 fn bodies_in(fleet: &Fleet, bucket: &str) -> Vec<PathBuf> {
-    let within = |folder: &Path| Vec::from_iter(folder.read_dir().into_iter().flatten().flatten().map(|it| it.path()));
+    let within =
+        |folder: &Path| Vec::from_iter(folder.read_dir().into_iter().flatten().flatten().map(|it| it.path()));
     let namespaces = within(&fleet.minio.folder().join(format!("../{bucket}/cluster/bodies")));
     namespaces.iter().flat_map(|namespace| within(namespace)).collect()
 }
@@ -40,7 +41,8 @@ async fn bodies_lie_at_home_wherever_they_enter_and_are_backed_up_restored_and_e
     succeeds(offline(minio, &["restore", text(&place), "--bucket", &copy]).await, "");
 
     shop.delete_kv().await;
-    eventually("only R2's are left", async || (bodies_in(&shop.fleet, "logs").len() == 2).then_some(())).await;
+    eventually("only R2's are left", async || (bodies_in(&shop.fleet, "logs").len() == 2).then_some(()))
+        .await;
     succeeds(offline(minio, &["verify"]).await, "Sound");
     bodies_in(&shop.fleet, "logs").iter().for_each(|file| std::fs::remove_dir_all(file).unwrap());
     fails(offline(minio, &["verify"]).await, "bodies/");
@@ -57,7 +59,8 @@ async fn bodies_leave_a_log_bucket_that_is_retired() {
     add_node(&mut shop.fleet, "default", "newer").await;
     shop.fleet.nodes[0].process.terminate().await;
     eventually("all are copied", async || (bodies_in(&shop.fleet, "newer").len() == 4).then_some(())).await;
-    eventually("the old ones are gone", async || bodies_in(&shop.fleet, "logs").is_empty().then_some(())).await;
+    eventually("the old ones are gone", async || bodies_in(&shop.fleet, "logs").is_empty().then_some(()))
+        .await;
     assert_eq!(stocked(&shop.app(0)).await, all(0..6));
     succeeds(offline(&shop.fleet.minio, &["verify"]).await, "Sound");
 }
