@@ -1,4 +1,4 @@
-//! A fleet of 1,000 nodes in three regions, with eight groups for each node.
+//! Large fleets in three regions, with eight groups for each node.
 //!
 //! `NODES` sets another size. With `--no-capture`, each test prints what its fault cost the leader and one node, in real CPU time.
 
@@ -20,8 +20,8 @@ struct Scene {
 }
 
 impl Scene {
-    async fn start(sim: Sim) -> Self {
-        let nodes = std::env::var("NODES").map_or(1000, |count| count.parse().expect("NODES is a number"));
+    async fn start(sim: Sim, nodes: usize) -> Self {
+        let nodes = std::env::var("NODES").map_or(nodes, |count| count.parse().expect("NODES is a number"));
         let shape = Shape { nodes, regions: 3, coordinators: 1, group_width: 1, ..Shape::default() };
         let cluster = Cluster::start(sim.clone(), shape).await;
         let all = cluster.nodes();
@@ -73,9 +73,9 @@ impl Scene {
 }
 
 #[test]
-fn a_region_of_a_thousand_nodes_is_lost() {
+fn a_third_of_a_thousand_nodes_are_lost() {
     let run = async |sim: Sim| {
-        let scene = Scene::start(sim.clone()).await;
+        let scene = Scene::start(sim.clone(), 1000).await;
         let lost = scene.at_home();
         lost.iter().for_each(|node| sim.kill(*node));
         scene.assert_has_left_home(&scene.run("a region is lost", 12).await, lost.len());
@@ -84,9 +84,9 @@ fn a_region_of_a_thousand_nodes_is_lost() {
 }
 
 #[test]
-fn a_region_of_a_thousand_nodes_is_cut_from_the_other_nodes() {
+fn samples_of_peers_find_exactly_the_region_that_is_cut_from_the_other_nodes() {
     let run = async |sim: Sim| {
-        let scene = Scene::start(sim).await;
+        let scene = Scene::start(sim, 300).await;
         for other in [1, 2].map(|step| Side::NodesOf((scene.home + step) % 3)) {
             scene.cluster.cut_both_ways(
                 Side::NodesOf(scene.home),

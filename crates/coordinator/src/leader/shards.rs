@@ -36,8 +36,8 @@ pub(super) struct Schedule {
     loads_known: Tick,
     pub is_stopping: bool,
     wall_ms: u64,
-    /// The last tick since which vacant shards have been placed, and whether more wait for the next.
-    assigned_in: Option<Tick>,
+    /// In a large fleet, when vacant shards may next be placed, and whether some wait for that.
+    next_heirs: Tick,
     owes_heirs: bool,
     /// When a slot of this term was last saved, if the leader is told.
     pub last_saved: Option<Tick>,
@@ -69,7 +69,7 @@ impl Schedule {
             loads_known: now + EXPIRY,
             is_stopping: false,
             wall_ms: 0,
-            assigned_in: None,
+            next_heirs: now,
             owes_heirs: false,
             last_saved: None,
         }
@@ -205,15 +205,14 @@ impl Leader {
             return;
         }
         // Each plan tallies the whole fleet, so the nodes of a lost region share a few.
-        if self.state.map.is_large()
-            && self.schedule.assigned_in.replace(self.last_tick) == Some(self.last_tick)
-        {
-            self.schedule.owes_heirs = true;
+        self.schedule.owes_heirs = self.state.map.is_large() && now < self.schedule.next_heirs;
+        if self.schedule.owes_heirs {
             return;
         }
         if self.is_gathering(now) {
             return self.schedule.hurry();
         }
+        self.schedule.next_heirs = now + ROUND / 2;
         self.end_shared_hold_offs(now);
         for (span, heir) in self.fleet(now).place_vacant(&self.warm()) {
             self.assign(now, span, heir);
