@@ -17,7 +17,7 @@ use leasehold_control::{
     watch::until,
     wire::{Reply, Request},
 };
-use leasehold_log::{Deposed, SealedLog};
+use leasehold_log::{Deposed, Progress, SealedLog};
 use leasehold_model::{Format, Transport, record::Record};
 use leasehold_storage::sweep;
 use tokio::sync::Semaphore;
@@ -61,6 +61,7 @@ pub(super) async fn run(
         leadership.env.task(watch_hand_overs(leadership.clone(), shared.transport.clone()));
     let _knocker = leadership.env.task(knock(leadership.clone(), shared.transport.clone()));
     let _restart_finder = leadership.env.task(find_restarted(leadership.clone(), shared.transport.clone()));
+    let _failure_watcher = leadership.env.task(watch_own_puts(leadership.clone()));
     let _marker = leadership.env.task(mark_progress(leadership.clone()));
     let _anchorer = leadership.env.task(keep_anchored(leadership.clone()));
     let _voucher = leadership.env.task(vouching::run(leadership.clone()));
@@ -180,6 +181,16 @@ async fn find_restarted(leadership: Arc<Leadership>, transport: Arc<dyn Transpor
             }
         }
         env.sleep(HEARTBEAT).await;
+    }
+}
+
+async fn watch_own_puts(leadership: Arc<Leadership>) {
+    let (mut progress, mut last_failed) = (leadership.writer.progress(), None);
+    while progress.changed().await.is_ok() {
+        let Progress { saved_through, failing_since, .. } = *progress.borrow_and_update();
+        if failing_since.is_some() && last_failed.replace(saved_through) != Some(saved_through) {
+            leadership.core.lock().leader.slot_failed(leadership.env.now());
+        }
     }
 }
 

@@ -39,6 +39,8 @@ pub(super) struct BucketWatch {
     failing_since: Option<Tick>,
     /// When its last outage ended.
     back_at: Tick,
+    /// When a put of the leader's own log last failed there.
+    slot_failed_at: Option<Tick>,
 }
 
 impl Leader {
@@ -84,6 +86,14 @@ impl Leader {
         }
         watch.up_until = if took_the_write { now + FRESH } else { Tick::default() };
         watch.next_probe = now + HEARTBEAT;
+    }
+
+    /// A store that fails one request in four passes a second of probes by luck. The leader's log has tried it for longer.
+    pub fn slot_failed(&mut self, now: Tick) {
+        let watch = self.buckets.entry(None).or_default();
+        if watch.slot_failed_at.replace(now).is_some_and(|last| now - last < RECONNECTING) {
+            watch.reconnecting_until = now + RECONNECTING;
+        }
     }
 
     pub(super) fn probe_troubled_buckets(&mut self, now: Tick) {
