@@ -7,7 +7,7 @@
 //! takeover can't wait. A short stillness may be the store's, and a short silence the network's.
 //! The two together are the leader's, and so is a stillness during which a standby's own puts land.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{OptionFuture, join_all};
@@ -112,6 +112,7 @@ impl<'a> Standby<'a> {
             } else if self.short_looks > 0 && !self.has_resigned {
                 continue;
             } else if self.is_time(began, env.now() - began)
+                && !self.shared.is_warming.load(Relaxed)
                 && let (sighting, Some(claim)) = futures::join!(self.checked_sighting(), self.claim())
             {
                 return (claim, sighting);

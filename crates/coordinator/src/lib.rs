@@ -31,7 +31,10 @@ mod uploads;
 mod vouching;
 mod warm;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use leasehold_bucket::Buckets;
@@ -94,6 +97,8 @@ struct Shared {
     /// The last term that it has seen, and where that term's leader is, if it is another.
     latest: Mutex<(Term, Option<Address>)>,
     warm: Mutex<Option<warm::Warm>>,
+    /// It is decoding its first copy. A standby that has one should lead, and this one could lead no sooner anyway.
+    is_warming: AtomicBool,
     stopping: watch::Sender<bool>,
     stopped: watch::Sender<bool>,
 }
@@ -121,6 +126,7 @@ impl Coordinator {
             leadership,
             latest,
             warm: Mutex::default(),
+            is_warming: AtomicBool::default(),
             stopping,
             stopped,
         });

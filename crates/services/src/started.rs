@@ -49,7 +49,7 @@ impl Services {
         let env = buckets.control().as_witness_of(&Env::system());
         let native = NativeNode { env, member, peers, dir: dir.into() };
         crate::clock::compare_with_other_nodes(&native);
-        let tables = Tables::start(&native, buckets.clone());
+        let tables = Tables::start(&native, buckets);
         let node = Arc::new(Node { native, tables, runtimes, objects, options });
         Ok(Self { all: SERVICES.iter().map(|listed| (listed.start)(&node)).collect(), node })
     }
