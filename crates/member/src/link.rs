@@ -133,7 +133,10 @@ impl Link {
         let crowd = Duration::from_millis(self.fleet_size.load(Ordering::Relaxed).into());
         let mut pause = crowd.clamp(Duration::from_millis(50), SLOWEST_SEARCH);
         loop {
-            let look = term::newer_than(&self.bucket, self.term());
+            // No leader announces itself to a node that has never joined, so that starts over, in case a claim is lost.
+            let starts_over = pause == SLOWEST_SEARCH && self.first_term.get().is_none();
+            let look =
+                term::newer_than(&self.bucket, if starts_over { Term::default() } else { self.term() });
             // A look may outlast the pause, but one on a dead connection must not stop the next.
             if let Ok(Ok(Some((_, Some(claim))))) = self.env.timeout(LONG_POLL, look).await {
                 self.learn(claim);

@@ -35,7 +35,7 @@ impl Store for Stalled {
 
 /// `c1` leads with four tenants, and has never reached a snapshot. The flag keeps it so.
 async fn after_a_takeover() -> (Cluster, Arc<AtomicBool>) {
-    let (mut cluster, is_stalled) = (Cluster::start(2).await, Arc::new(AtomicBool::new(true)));
+    let (mut cluster, is_stalled) = (Cluster::start(1).await, Arc::new(AtomicBool::new(true)));
     cluster.add_tenant(1).await;
     let control = cluster.buckets.control().clone();
     let stalled = Bucket::new(control.url().clone(), Arc::new(Stalled(control, is_stalled.clone())));
@@ -53,16 +53,16 @@ async fn after_a_takeover() -> (Cluster, Arc<AtomicBool>) {
     (cluster, is_stalled)
 }
 
-async fn tenants_of_a_new_node(cluster: &Cluster) -> usize {
+async fn tenants_of_a_new_node(cluster: &Cluster) -> Option<usize> {
     let node = cluster.add_node("new");
-    tokio::time::timeout(Duration::from_secs(30), node.ready()).await.expect("it joins");
-    node.catalog().tenants().count()
+    tokio::time::timeout(Duration::from_secs(30), node.ready()).await.ok()?;
+    Some(node.catalog().tenants().count())
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_standby_leads_without_a_snapshot_and_then_replaces_the_one_that_it_inherited() {
     let (cluster, is_stalled) = after_a_takeover().await;
-    assert_eq!(tenants_of_a_new_node(&cluster).await, 4);
+    assert_eq!(tenants_of_a_new_node(&cluster).await, Some(4));
     let terms_with_snapshots = async || {
         sleep(Duration::from_secs(5)).await;
         let files = cluster.buckets.control().list("control/snapshots/").await.unwrap();
@@ -87,7 +87,7 @@ async fn any_one_file_may_be_lost_though_a_leader_dies_before_its_first_snapshot
         };
         control.delete(vec![key.clone()]).await.unwrap();
         cluster.add_coordinator("c2");
-        assert_eq!(tenants_of_a_new_node(&cluster).await, 4, "{key}");
+        assert_eq!(tenants_of_a_new_node(&cluster).await, Some(4), "{key}");
     }
 }
 

@@ -38,7 +38,7 @@ async fn bodies_lie_at_home_wherever_they_enter_and_are_backed_up_restored_and_e
     let (minio, place) = (&shop.fleet.minio, scratch.join("backups"));
     succeeds(offline(minio, &["backup", text(&place)]).await, "Backup 1");
     let copy = minio.add_bucket("copy");
-    succeeds(offline(minio, &["restore", text(&place), "--bucket", &copy]).await, "");
+    succeeds(offline(minio, &["restore", text(&place), &copy]).await, "Restored backup 1");
 
     shop.delete_kv().await;
     eventually("only R2's are left", async || (bodies_in(&shop.fleet, "logs").len() == 2).then_some(()))
