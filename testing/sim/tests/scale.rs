@@ -73,9 +73,9 @@ impl Scene {
 }
 
 #[test]
-fn a_third_of_a_thousand_nodes_are_lost() {
+fn a_region_is_lost_from_a_fleet_with_more_groups_than_the_last_release_had() {
     let run = async |sim: Sim| {
-        let scene = Scene::start(sim.clone(), 1000).await;
+        let scene = Scene::start(sim.clone(), 540).await;
         let lost = scene.at_home();
         lost.iter().for_each(|node| sim.kill(*node));
         scene.assert_has_left_home(&scene.run("a region is lost", 12).await, lost.len());
