@@ -1,5 +1,5 @@
-//! Which nodes are weighed as a group's heirs. A lost region's thousands of groups can't each weigh every node, so in
-//! a large fleet only a plan's first groups do. The others get a few nodes each, in rotation.
+//! Which nodes are weighed as a group's heirs. A lost region's thousands of groups can't each weigh every node, so
+//! only a plan's first groups do. The others get a few nodes each, in rotation.
 
 use std::collections::BTreeMap;
 
@@ -8,8 +8,8 @@ use leasehold_model::{GroupId, Incarnation, Jurisdiction};
 
 use super::Fleet;
 
-/// More than the groups of a few nodes.
-const WEIGHED_IN_FULL: usize = 64;
+/// How many pairs of a group and a node a plan weighs before it samples. It covers a lost region of 100 nodes among 300.
+const WEIGHED_IN_FULL: usize = 200_000;
 
 /// Groups with the same home and jurisdiction may go to the same nodes.
 pub(super) type Whereabouts<'a> = (Option<&'a String>, Option<Jurisdiction>);
@@ -30,7 +30,7 @@ impl<'a> Candidates<'a> {
         let pool = self.pools.entry(whereabouts(fleet.map, group)).or_insert_with(|| fleet.pool(group));
         self.groups += 1;
         let size = Map::SAMPLE.max(fleet.group_width);
-        if !fleet.map.is_large() || self.groups <= WEIGHED_IN_FULL || pool.len() <= size {
+        if self.groups * pool.len() <= WEIGHED_IN_FULL || pool.len() <= size {
             return pool.clone();
         }
         let sample = (0..size).map(|index| pool[(self.groups * size + index) % pool.len()]);
