@@ -67,7 +67,7 @@ impl Scene {
         println!("stalled for {stall:.1?}; {} nodes serve {all} groups, and one has {most}", serving.len());
         assert!(serving.iter().all(|it| it.node.region != format!("region{}", self.home)));
         assert_eq!((status.term, serving.len(), all), (1, nodes - lost, status.groups.len()));
-        assert!(all + 3 >= GROUPS_A_NODE * nodes && *most <= 2 * GROUPS_A_NODE);
+        assert!(all + 3 >= GROUPS_A_NODE * nodes && *most < 2 * all / serving.len());
         assert!(stall < Duration::from_secs(15));
     }
 }
