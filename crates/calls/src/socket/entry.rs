@@ -104,14 +104,13 @@ impl Entry<'_> {
             drop(owner);
             let is_in_doubt = failure != MOVED && !junction.callee.has_taken_all();
             let may_be_listed = failure == MOVED || failure.severity == Severity::Retryable;
-            let rejoined =
-                match id.as_ref().filter(|_| may_be_listed && !is_in_doubt && !junction.callee.has_closed) {
-                    Some(id) => {
-                        timeout(REJOIN_PATIENCE, Box::pin(self.rejoin(id, &mut junction, &mut from_caller)))
-                            .await
-                    }
-                    None => Ok(Err(NOT_KEPT)),
-                };
+            let may_go_on = !junction.callee.has_closed && !junction.is_accepted;
+            let rejoined = match id.as_ref().filter(|_| may_be_listed && !is_in_doubt && may_go_on) {
+                Some(id) => {
+                    timeout(REJOIN_PATIENCE, Box::pin(self.rejoin(id, &mut junction, &mut from_caller))).await
+                }
+                None => Ok(Err(NOT_KEPT)),
+            };
             let outcome = if matches!(rejoined, Ok(Ok(_))) { "kept" } else { "closed" };
             counter!("leasehold_sockets_moved_total", "outcome" => outcome).increment(1);
             match rejoined.unwrap_or(Err(Failure::UNAVAILABLE)) {

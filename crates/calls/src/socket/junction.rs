@@ -17,6 +17,9 @@ use crate::{
     },
 };
 
+/// The first message of a caller that has called `accept()`. `glue/calls/stubs.js` sends it.
+const ACCEPTED: &str = "__leasehold accepted";
+
 #[derive(Default)]
 pub struct End {
     /// The frames that are ready for it.
@@ -93,6 +96,8 @@ pub struct Junction {
     pub callee: End,
     /// How many messages have come from the object.
     pub received: u64,
+    /// Whether the caller's code handles the messages. If the socket outlived a deploy, so would that code.
+    pub is_accepted: bool,
     /// The questions of the caller's `fetch`, and of the one that the present callee got.
     requests: (u32, u32),
     /// The callee's question that started the socket, while that is open.
@@ -114,6 +119,7 @@ impl Junction {
             caller,
             callee,
             received: 0,
+            is_accepted: false,
             requests: (request, request),
             start,
             untaken,
@@ -160,6 +166,11 @@ impl Junction {
         for frame in wire::frames(frames) {
             let event = match Event::of(frame, self.requests.0)? {
                 Event::Finished(question, _) if question == self.requests.0 => Event::Ended,
+                Event::Sent(question, payload) if !self.is_accepted && payload.is_text(ACCEPTED) => {
+                    self.is_accepted = true;
+                    build::empty_result(&mut self.caller.out, question);
+                    continue;
+                }
                 event => event,
             };
             self.caller.hear(&event, &mut self.callee);

@@ -68,10 +68,21 @@ export class Hall extends DurableObject {
   }
 }
 
+function relay({ webSocket: far }) {
+  const [client, near] = Object.values(new WebSocketPair());
+  for (const [from, to] of [[near, far], [far, near]]) {
+    from.accept();
+    from.addEventListener("message", ({ data }) => to.send(data));
+  }
+  far.addEventListener("close", ({ code, reason }) => near.close(code, reason));
+  return new Response(null, { status: 101, webSocket: client });
+}
+
 export default {
   async fetch(request, env) {
     const [, name, kind] = new URL(request.url).pathname.split("/");
     const hall = env.HALLS.getByName(name);
+    if (kind === "relayed") return relay(await hall.fetch(request));
     if (kind === "headers") return Response.json([...(await hall.fetch(request.url, { headers: { upgrade: "websocket" } })).headers]);
     return request.headers.has("upgrade") ? hall.fetch(request) : Response.json((await hall[kind]()) ?? null);
   },

@@ -133,11 +133,13 @@ async fn a_deploy_waits_for_running_handlers_and_for_frames_that_are_queued() {
 #[tokio::test(flavor = "multi_thread")]
 async fn sockets_that_cannot_follow_their_object_close_with_1012() {
     let (fleet, app) = start(1).await;
-    let paths = ["/hung/seat", "/timer/seat", "/timer/seat", "/a/tagged", "/a/facet", "/b/plain"];
+    let paths =
+        ["/hung/seat", "/timer/seat", "/timer/seat", "/a/tagged", "/a/facet", "/b/plain", "/c/relayed"];
     let mut sockets = join_all(paths.map(|path| app.websocket(path))).await;
     let mut kept = app.websocket("/a/kept").await;
     ask(&mut sockets[0], "hang").await;
     ask(&mut sockets[1], "later").await;
+    assert_eq!(ask(&mut sockets[6], "ping").await, "pong", "the object heard something else first");
     fleet.deploy(halls(2)).await;
     for (socket, path) in sockets.iter_mut().zip(paths) {
         assert_eq!(next(socket).await, reset(), "{path}");
