@@ -95,3 +95,16 @@ Sizing them by the mean cost of a call was built and dropped, since 24 seat maps
 - Calls to KV, R2, queues and D1 take no credit. Their objects keep their own limits.
 - A hot object's neighbours in its process wait for one batch: 30 ms, or 8 calls. Only a process of its own would end that.
 - The door can't tell which object a request will call. So on a node whose processors are full, the other requests of a hot object's function wait with its crowd, if their paths begin alike.
+
+## A hold that was too short
+
+Holding a turn by its tenant's weight took it that tenants' code is what fills a node. After a whole cluster's restart, with three nodes and their clients on four cores, no tenant weighed much, so retries kept their turns only briefly.
+Both tests of such a restart failed, and in one the objects were back only after 42 and 51 s. These are the seconds from each kill until objects served, with one change at a time switched off, on a less busy machine:
+
+| Switched off | Seconds |
+| --- | --- |
+| Nothing | 13.4; 13.6 |
+| Grants in shared memory | 13.5; 16.6; 14.6; 15.6 |
+| The hold by weight | 11.6; 12.2; 9.3; 12.8 |
+
+The old hold starves a tenant that only waits. So whatever part of a full node the tenants' processes don't explain is now added to every tenant's weight.
