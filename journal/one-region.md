@@ -49,9 +49,9 @@ I guessed that the balancer mistook stolen time for load, and moved shards off i
 With a memory budget of 1,500 MB, on a machine that was busy with builds, a crowd of only 166 a second stalled for 27 s. Its owner had used 93% of the budget, and was ending processes to make room.
 With 4,000 MB the same crowd and kill stalled for 5.2 s, which is the failover. We did not trace it further.
 
-## The second run's questions
+## Questions for the next run
 
 1. The first run killed the busiest node, which turned out to own none of the seller's objects. Does anybody give up when a hundred callers retry against the heirs of the seller's busiest owner?
 2. Hand-overs have since become quicker, and a sale's shards leave only a full node (dd39692, 7bbbbf7, c3ad2ba). The mid-sale moves came from machines that differ and lose cores to their hosts, which one machine doesn't show. Are the spikes gone?
 
-It repeats only the four sales.
+The four sales alone would answer them.
