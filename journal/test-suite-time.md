@@ -90,3 +90,13 @@ A run on a new and slower machine (0de9163) failed seven tests of 1,469. None ha
 | `tail_hears_objects` | workerd gives a line to its object's newest event, so an alarm's line could go to a request | The alarm has an object to itself |
 | `processes_that_start_on_an_empty_bucket…` | The dying leader's last put landed in the empty bucket, and the next coordinator rightly refused to found a cluster there | That put is reset |
 | `a_request_is_not_forwarded_to_a_node_that_has_just_been_cut…` | The known issue didn't show. After a burst the function has several homes, and the test could cut one that was no longer used | It lets the burst pass first |
+
+## Lanes slow each other
+
+6b33838 failed six timed tests, with no wrong answer. Five had lanes of four cores and missed a time: 5.02 s for 5, 8.01 s for 8, two requests of 1.3 and 1.5 s for 1, and a restart that still failed attempts after its allowance.
+Four of those had passed half an hour before. The load average was 50 to 86, and the first second's cold start, before any fault, took up to 2.8 s where it can take 0.5.
+This machine's cores slow each other (scale.md), and eight lanes fill all of them. The door's hold had also changed between the two runs (one-queue.md), and we did not separate the two causes.
+
+Each such test keeps its four cores, its limits and its load, but only four now run at once. That gives up the 15 minutes. The thin margins are the product's, and remain.
+
+The sixth, `a_node_that_is_cut_from_one_peer_serves…`, had one call fail as retryable within 0.15 s of the move that it had waited for. We infer that a node had not yet heard of the move, and the test now waits for that.

@@ -30,7 +30,18 @@ async fn cut_a_pair(fleet: &Fleet) -> usize {
         let is_empty = fleet.shards_of(&fleet.nodes[node]).await.unwrap_or(0) == 0;
         (!ready.status().is_success() && is_empty).then_some(node)
     };
-    eventually("one has lost the cut", async || has_lost(0).await.or(has_lost(1).await)).await
+    let loser = eventually("one has lost the cut", async || has_lost(0).await.or(has_lost(1).await)).await;
+    // Until a node has heard of the move, it still sends calls into the cut.
+    let version = fleet.status().await["version"].as_u64().unwrap();
+    let have_heard = async || {
+        let status = fleet.status().await;
+        status["nodes"]
+            .as_array()?
+            .iter()
+            .all(|node| node["applied"].as_u64() >= Some(version))
+            .then_some(loser)
+    };
+    eventually("every node has heard of the move", have_heard).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
