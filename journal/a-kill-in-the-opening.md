@@ -37,6 +37,24 @@ No invariant rests on these. The early hold counts toward the hand-over's deadli
 An earlier trial had entry nodes hide a group's requests from the leader for 6 s after its owner was lost. In one restore storm it started 410 processes, against 509 without, and groups were still split.
 It would also hide a real sale. Leaving full nodes out of the region's room gave 475.
 
+## Measured
+
+[The benchmarks](../docs/benchmarks.md#a-sale-opens) have the openings of c1ebf81. In three kills one buyer gave up. In the three traced above, 426, 1 and none did, so no gain is shown.
+The first hand-over on one core took 1.3 to 2.4 s without a kill in it.
+
+That machine's writes were slow with no sale open. In the traces, on a third machine, the store's cores were often 80 to 90% busy, so we suspect the store. But there too the other tenants' p99
+before a sale was 39 and 55 ms without the door's changes, and 81 to 311 with them. Nothing in those changes should act on a calm node. It needs a run side by side.
+
+An earlier set, of 2a8327c, lost 2 to 21% of its cores' time to the host. In its four kills 6,731, 2, none and none gave up, and so did 52,103 in an unannounced sale that was already at 8 s before it opened.
+
+The [restore storm](failover-at-peak.md), with the last answer in seconds. Each row is from a machine of its own.
+
+| | Heirs of one core | Processes started | Heirs of four cores |
+| --- | --- | --- | --- |
+| 4ce7c89 | 12.7; 12.8; 11.7 | 517 to 528 | 4.7; 5.0; 5.0 |
+| 2a8327c | 11.2; 8.7; 9.0 | 327; 200; 200 | 5.0; 5.3; 4.8 |
+| c1ebf81 | 8.8; 8.3; 9.0 | 200, the fewest possible | 4.7; 5.1; 4.9 |
+
 ## The simulation
 
 A crowd of 40,000 a second missed 2 s on three seeds of nine. With the rule for sales it met that on all nine, but on as few as 76 nodes, where the test asks for 80.
@@ -51,6 +69,7 @@ a few sampled calls for each shard. The 3.6 s that we had reported was one seed'
 
 ## What is left
 
+- In a failover, a few callers that time out make a busy object or a credit's queue refuse the rest, though it would soon clear. Clients that obey `Retry-After` then lose a second.
 - A report names only 16 hot shards, and a large sale has more seat maps.
 - Credit lets 512 new carts queue in one process, which we take to be the 0.8 s that a swamped owner needs for its calls in progress.
 - Six groups go to four heirs as two, two, one and one. Halving two of them should save about 0.8 s on heirs of one core.
