@@ -107,4 +107,13 @@ Both tests of such a restart failed, and in one the objects were back only after
 | Grants in shared memory | 13.5; 16.6; 14.6; 15.6 |
 | The hold by weight | 11.6; 12.2; 9.3; 12.8 |
 
-The old hold starves a tenant that only waits. So whatever part of a full node the tenants' processes don't explain is now added to every tenant's weight.
+The old hold starves a tenant that only waits. So whatever part of a full node the tenants' processes don't explain was added to every tenant's weight (c1ebf81). That broke other tests, and was taken out again.
+These are the passes, leaving out runs beside builds:
+
+| Hold | The two restarts | `down_for_a_minute` | `shards_leave_each_region…` |
+| --- | --- | --- | --- |
+| By weight, as now | 4 of 7 | 2 of 2 | 2 of 2 |
+| With half of the unexplained part | 2 of 2 | 0 of 1 | 1 of 1 |
+| With all of it | 10 of 11 | 1 of 3 | 0 of 2 |
+
+**None is right.** The short hold risks a slow recovery under retries, which is the worse fault, and the long ones make a stateless request take 1.3 to 1.5 s. We have not traced why they do.

@@ -97,6 +97,6 @@ A run on a new and slower machine (0de9163) failed seven tests of 1,469. None ha
 Four of those had passed half an hour before. The load average was 50 to 86, and the first second's cold start, before any fault, took up to 2.8 s where it can take 0.5.
 This machine's cores slow each other (scale.md), and eight lanes fill all of them. The door's hold had also changed between the two runs (one-queue.md), and we did not separate the two causes.
 
-Each such test keeps its four cores, its limits and its load, but only four now run at once. That gives up the 15 minutes. The thin margins are the product's, and remain.
+Each such test keeps its four cores, its limits and its load, but only four now run at once. That gives up the 15 minutes. The thin margins are the product's, and remain: run that way, 4 of 63 still failed. Two seem to follow the door's hold. `from_everything_but_the_store` and `nothing_that_it_sends_arrives` stalled 6.8 and 5.4 s for 5, and were not traced.
 
 The sixth, `a_node_that_is_cut_from_one_peer_serves…`, had one call fail as retryable within 0.15 s of the move that it had waited for. We infer that a node had not yet heard of the move, and the test now waits for that.

@@ -39,8 +39,6 @@ pub(crate) struct Fairness {
     heavy: Duration,
     /// What all the cores have in a tick.
     whole: Duration,
-    /// The share of that which all processes used in the last one.
-    total_weight: Mutex<f32>,
     /// The processes' CPU time in a tick that makes the node busy. The node itself adds about half.
     busy: Duration,
     /// When the node was last busy, for as long as threads are patient.
@@ -70,7 +68,6 @@ impl Fairness {
         Self {
             heavy: TICK * cores.max(2) as u32 / 4,
             whole: TICK * cores as u32,
-            total_weight: Mutex::default(),
             busy: TICK * cores as u32 * 2 / 5,
             last_busy: Mutex::default(),
             is_overloaded: false.into(),
@@ -126,7 +123,6 @@ impl Fairness {
             (record.active, record.weight) = (now, all_cpu.div_duration_f32(self.whole));
             record.heavy = (cpu > self.heavy).then_some(now).or(record.heavy);
         }
-        *self.total_weight.lock() = all_cpu.div_duration_f32(self.whole);
         records.retain(|_, record| now - record.active < ACTIVE_FOR);
         let is_heavy = |record: &Record| record.heavy.is_some_and(|heavy| now - heavy < HEAVY_FOR);
         let anyone_to_yield_to = !records.values().all(is_heavy);
@@ -145,11 +141,6 @@ impl Runtimes {
     /// So it is small only if holding back all such tenants would free little.
     pub fn weight(&self, tenant: TenantId) -> f32 {
         self.pool.launcher.fairness.weight(tenant)
-    }
-
-    /// The share that all tenants' processes have just used.
-    pub fn total_weight(&self) -> f32 {
-        *self.pool.launcher.fairness.total_weight.lock()
     }
 }
 

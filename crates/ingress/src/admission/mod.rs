@@ -113,9 +113,7 @@ impl Admission {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let mut turns = USUAL_TURNS * cores;
         let measured = runtimes.clone();
-        // If no tenant's code is what fills the processors, it may be the node's own work on requests that only wait.
-        let weight = move |tenant| measured.weight(tenant) + (FULL_WEIGHT - measured.total_weight()).max(0.0);
-        let shared = Shared::new(turns, weight);
+        let shared = Shared::new(turns, move |tenant| measured.weight(tenant));
         let watched = Arc::downgrade(&shared);
         // A thread of its own, so that it keeps time when the tasks are behind.
         std::thread::spawn(move || {
