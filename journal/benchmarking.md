@@ -61,7 +61,7 @@ These were not repeated for 0.3.0, apart from those in docs/benchmarks.md.
 
 ### Method of the other measures
 
-The systems take turns. Each run starts a new cluster and a new MinIO, and [checks every answer](../docs/load-testing.md); a wrong one
+The systems take turns. Each run starts a new cluster and a new MinIO, and [checks every answer](../docs/internals/load-testing.md); a wrong one
 ends the benchmark with no figures. Three nodes have two cores each, and Leasehold's three coordinators share those six. MinIO
 has four cores and a disk, and the clients have eight. Both systems run the same modules.
 
@@ -233,4 +233,4 @@ run beside Leasehold's first ended when it closed an idle connection. A time is 
 
 The widest gaps are first reads, where the peer has the bytes on its disk and Leasehold fetches them from the bucket. The large
 objects of this run had left their nodes early. In a second run, that coincided with the balancer moving shards. On a cluster with no other load, a 20 MiB object
-[stays](../docs/objects.md), and its read took 28 ms (18–46) against 81 (64–121) with 0.1.0: seven objects each, on busy cores.
+[stays](../docs/internals/objects.md), and its read took 28 ms (18–46) against 81 (64–121) with 0.1.0: seven objects each, on busy cores.

@@ -23,7 +23,7 @@ have gone to both, and a read would have rested on a "not found".
 | Promise | The danger | What is done |
 | --- | --- | --- |
 | The roll from 0.3.0 | An old node drops the field, and looks in the control bucket | Tags wait for format 3 |
-| No confirmed write is lost | An operator retires a log bucket that still has bodies | They are moved. This was half of the work, and the issue didn't mention it |
+| No confirmed write is lost | An operator retires a log bucket that still has bodies | They are moved. This was half of the work, and we had not planned for it |
 | | A move overwrites a newer value | The row changes only if it still has the old files. The copy is an ordinary reserved upload, so a crash leaks nothing |
 | Erasure | A deleted namespace's folder is missed in some bucket | The register has each bucket before its first file. It drops one only when both the rows and a listing show nothing, ten minutes after any uploader last entered it |
 | | A bucket that is gone blocks a partition's deletions in others | Its rows are put off for ten minutes at a time, and never dropped |

@@ -1,7 +1,7 @@
 # Figures of the builds that ran requests together
 
 These were the manual's figures until running together was [turned off](running-together.md#turned-off). "This release" in them means builds shortly before 0.3.0, with it on.
-The manual has the [methods](../docs/benchmarks.md).
+The manual has the [methods](../docs/internals/benchmarks.md).
 
 The figures are from virtual machines with 32 AMD EPYC cores, with MinIO on four of them and its data in memory. The systems took turns, unless a table says otherwise.
 No figure is from the release itself. The peak of many tenants and the three other shapes are from an earlier build. The rest of those tables, one hot tenant and
@@ -112,7 +112,7 @@ Nothing here shows how 300 behave. [The journal](scale.md) has larger runs of ea
 | Load | At a fixed rate, rising in 30 s on a cold cluster. A client waits 2 s for an attempt, and gives up after 15 s |
 
 The machines' traffic went through tunnels, which took about half a core of each node. Their speed differs by up to twofold between runs. Each result is one run.
-[Load testing](../docs/load-testing.md#many-tenants-many-machines) has the commands.
+[Load testing](../docs/internals/load-testing.md#many-tenants-many-machines) has the commands.
 
 ### 30 nodes
 
@@ -131,7 +131,7 @@ and shorter runs of nearby builds on other machines had 89 to 283. It is **misse
 No node was expired, and 9.5 million calls on 120,946 of the 1.1 million objects were checked with no violation. Measured from outside in the held load, the median machine used 65% of its cores and
 the busiest 81%. The clients used 30% at most, and began under 1% of requests late.
 
-At Amazon S3's $0.005 for 1,000 puts, 257 a second cost $111 a day. With [scribes](../docs/scribes.md) that number hardly follows the load.
+At Amazon S3's $0.005 for 1,000 puts, 257 a second cost $111 a day. With [scribes](../docs/internals/scribes.md) that number hardly follows the load.
 
 ### 45 nodes in three regions, with faults
 

@@ -44,7 +44,7 @@ and started 10,388 within their callers' 2 s. Another tenant's calls did not wai
 The old door took a queue that grew for 0.8 s for overload. So a deploy or a cold start looked like one, which is why there was a lobby. The new queue asks only whether waiting still pays:
 it is an overload once waiters are lost. A sale that is spread within its buyers' patience is therefore held, and nobody is refused.
 
-In an overload the newest go first, and the rest are refused after 0.5 s. We meant to refuse on arrival. But a model engineer's trace of a failover showed clients that ignore `Retry-After`
+In an overload the newest go first, and the rest are refused after 0.5 s. We meant to refuse on arrival. But a trace of a failover showed clients that ignore `Retry-After`
 being refused twelve times each, for half of the node's CPU. The wait bounds that, and it keeps a refusal from returning credit at once.
 
 **What failed.** The first form counted only those who left while waiting. In a tenfold spike on paused time it served 420 of a possible 1,900. Each caller left just after getting its turn,

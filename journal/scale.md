@@ -164,7 +164,7 @@ one run, of commit `ad332d5`. Each client machine had its region's share of the 
 | Store requests a second | 14,035 puts, 48 gets and 64 deletes |
 
 At Amazon S3's $0.005 for 1,000 puts, that is $6,060 a day. Nearly all of it is each node's budget of 50 puts a second, so the
-cost followed the number of nodes, and not the load. That run had no [scribes](../docs/scribes.md), which make far fewer puts.
+cost followed the number of nodes, and not the load. That run had no [scribes](../docs/internals/scribes.md), which make far fewer puts.
 
 ### Faults among 300 nodes
 

@@ -24,4 +24,4 @@ We first warned of source maps too. Our own test on 4.177 showed that it sends t
 ## Rule files
 
 Public reports show Cloudflare refusing a deploy, with code 100324, both past its limits and for a malformed line. We refuse the first. The second is a warning with its line, since such files deployed on 0.3.0.
-Stored manifests are parsed as before, so a version that was past a limit still serves. `variants` found no silent misreading of either file, or of a SQL dump.
+Stored manifests are parsed as before, so a version that was past a limit still serves. Trying them as other programs would save them found no silent misreading of either file, or of a SQL dump.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A model tester gave 0.3.0 ten times the brief's catalog, a snapshot of 99 MB. A new leader needed 12 s. It fetched and decoded the snapshot, encoded it again and put it
+A model tester gave 0.3.0 ten times the catalog that it is designed for, a snapshot of 99 MB. A new leader needed 12 s. It fetched and decoded the snapshot, encoded it again and put it
 twice before it answered anyone. [leases.md](leases.md) had turned a warm copy down as saving "a few round trips", which was true only of small states.
 
 ## The design

@@ -15,7 +15,7 @@ The path now comes first, and a plain host only breaks a tie. Cloudflare's order
 Miniflare that Wrangler 4.86 ships: it scores `*shop.example` like `shop.example`, and then compares paths. It was not checked
 against Cloudflare's live service.
 
-`route-path-never-matches` was fixed before this round. Its case now stops early because it grants no domain, and
+`route-path-never-matches` was fixed earlier. Its case now stops early because it grants no domain, and
 `a_route_takes_only_its_scheme_and_every_spelling_of_its_path` covers it.
 
 ## Test

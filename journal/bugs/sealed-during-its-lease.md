@@ -1,6 +1,6 @@
 # A node that was sealed during its lease could confirm writes that were lost
 
-**Found by** a model engineer who was working on the fence, in a seed of the simulation. It was in no release.
+**Found by** a seed of the simulation, during work on the fence. It was in no release.
 
 **How it showed.** A live node's connections were refused, on a store that had stopped honouring conditions. Its log was sealed at 3.42 s, and it confirmed writes until 4.39 s.
 

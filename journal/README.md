@@ -1,0 +1,139 @@
+# Journal
+
+One file for each design decision: the problem, the options that were tried, their figures, and what failed. An entry describes the code as it was then, and
+a later one may overturn it. The [internals](../docs/internals/README.md) describe it as it is.
+
+[bugs/](bugs) has one file for each bug that was traced, with its cause and its test. [Known issues](../docs/known-issues.md) lists those that are open.
+
+## Storage
+
+- [One fenced log for each node, and one for each coordinator term](fenced-log.md)
+- [What a segment holds, and when it is sent](batching-and-differences.md)
+- [What a node keeps in the bucket](storage-layout.md)
+- [Absence is never evidence](absence.md)
+- [Fewer puts: a writer that adapts, and scribes](scribes.md)
+- [One put for a write through two objects](one-put.md)
+- [Restoring 6,000 objects at once](restoring-thousands.md)
+- [Serving a large object while its pages arrive](pages-on-demand.md)
+- [A cold object costs eight bytes](cold-objects.md)
+- [What a long queue's memory was](memory-under-heavy-writes.md)
+
+## Stores, backups and upgrades
+
+- [A replicated store](a-replicated-store.md)
+- [Services that the store's client depends on](names-and-keys.md)
+- [Telling a bucket from its copy](cluster-identity.md)
+- [A store that is swapped](swapped-stores.md)
+- [A backup follows saved records, and restores as a cluster with no past](backups.md)
+- [A backup is put back while what was lost is still barred](putting-back.md)
+- [One format number for the cluster](cluster-format.md)
+
+## Leases and failover
+
+- [Leases for reads, seals for writes](leases.md)
+- [Showing a node with no lease that it is current](vouchers.md)
+- [Partial cuts](partial-cuts.md)
+- [Slow is not dead](slow-is-not-dead.md)
+- [Judging a node by its work](judging-by-work.md)
+- [Where a failover's seconds go](failover-time.md)
+- [A failover at peak](failover-at-peak.md)
+- [Warm standbys, and a log that uploads can't starve](warm-standbys.md)
+
+## Placement
+
+- [Balancing by weight, over few groups a node](balancing.md)
+- [Whole groups, balanced by measured CPU](whole-groups.md)
+- [How many groups, and starts in turn](group-size.md)
+- [Placing by demand](placing-by-demand.md)
+
+## Overload and sales
+
+- [Admission by processor use](admission.md)
+- [A spike's first seconds](a-spikes-first-seconds.md)
+- [A slow object with impatient callers](busy-objects.md)
+- [An on-sale that stayed down after a cut had healed](load-after-an-outage.md)
+- [One queue for overload, and credit between nodes](one-queue.md)
+- [A kill in the opening, and what moves cost a sale](a-kill-in-the-opening.md)
+
+## Objects
+
+- [Capturing commits from stock workerd](capturing-commits.md)
+- [Streams that stay inside a process](streams-inside-a-process.md)
+- [Taking an object out of a live process](handing-over-objects.md)
+- [One hand-over, with one deadline](one-hand-over.md)
+- [An object's pending work](pending-work.md)
+- [Posting grants](posting-grants.md)
+- [Alarms that end their process](alarms-that-end-their-process.md)
+
+## Calls and sockets
+
+- [What a stub is, and how the node reaches into an object](stubs-in-javascript.md)
+- [Relaying calls](relaying-calls.md)
+- [Piping one call's body into another](piping-between-calls.md)
+- [Native calls, and steering requests to their objects](native-calls.md)
+- [A plain call as one frame each way](one-frame-each-way.md)
+- [Twenty thousand sockets on a node](holding-sockets.md)
+- [WebSockets that outlive their object's process](sockets-that-move.md)
+
+## Processes
+
+- [Starting and confining workerd](sandbox.md)
+- [Outbound traffic from a process with no network](outbound.md)
+- [Supervising functions](supervising-functions.md)
+- [One pool of processes](one-pool.md)
+- [One memory budget for every kind of process](memory-budget.md)
+- [Which request did that?](loops-and-exceptions.md)
+- [Wiring a node's parts](wiring-a-node.md)
+
+## Services
+
+- [The services are SQLite databases that Rust runs as objects](native-objects.md)
+- [KV and R2 are one table, in 16 partitions, with a ledger of files](kv-and-r2-tables.md)
+- [Large bodies in their tenant's region](bodies-in-regions.md)
+- [A queue is one object, and work is leased to whoever runs it](queues-and-crons.md)
+- [D1 runs in the sandbox, not in the node](d1-in-the-sandbox.md)
+- [Workflows are rows in 32 objects, with an engine of our own](workflows.md)
+- [A database has one pool in the whole cluster](hyperdrive.md)
+- [Models and mail come from the operator's servers](ai-and-email.md)
+- [A service is one folder, and the core carries its records unread](one-way-to-add-a-service.md)
+
+## Deploys, routes and the console
+
+- [Deploys: one transaction, and files that the catalog can prove dead](deploys.md)
+- [Domains, routes and origins](domains-and-origins.md)
+- [Static assets: in the node, and in packs](static-assets.md)
+- [What Cloudflare's edge does, and workerd doesn't](standing-in-for-the-edge.md)
+- [A field that nothing reads is a warning](unread-fields.md)
+- [The console: figures from the nodes themselves](console.md)
+
+## Speed
+
+- [Benchmarking against the peer](benchmarking.md)
+- [The baseline for speed work](baseline.md)
+- [Where the on-sale's time goes](on-sale-profile.md)
+- [Many quiet functions: what a request costs, and what it could](many-tenants.md)
+- [Cold processes: huge pages, or fewer processes](huge-pages.md)
+- [A tenant's quiet functions in one process](sharing-processes.md)
+- [Running a quiet function in one place](running-together.md)
+- [Figures of the builds that ran requests together](figures-with-requests-together.md)
+- [Shortening the path that stays apart](the-path-apart.md)
+- [The busiest functions set the fleet's p99](busy-processes.md)
+- [The node's share of a request](the-nodes-share.md)
+- [workerd's share of a request](workerds-share.md)
+- [Where the services were quick, and where slow](services-speed.md)
+- [One D1 database, service bindings and other calls](sharing-a-d1-turn.md)
+
+## Many machines
+
+- [Three runs on 277 machines](scale.md)
+- [One region of 100 machines](one-region.md)
+- [A thousand nodes, and the way past them](a-thousand-nodes.md)
+
+## Testing
+
+- [A simulation with its own executor](simulation.md)
+- [Checking histories](checking-histories.md)
+- [Auditing the promises](audit.md)
+- [Fuzzing, and rules that cost too much](fuzzing.md)
+- [A second reading of storage, services and objects](second-reading.md)
+- [Running the whole suite in 15 minutes](test-suite-time.md)
