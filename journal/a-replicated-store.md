@@ -1,6 +1,6 @@
 # A replicated store
 
-One MinIO is a single point of failure. A model tester of 0.3.0 tried four stores that replicate, and only Ceph kept the fence's condition and recovered by itself. docs/buckets.md has the verdicts on the others, from that trial.
+One MinIO is a single point of failure. A model tester of 0.3.0 tried four stores that replicate, and only Ceph kept the fence's condition and recovered by itself. docs/internals/buckets.md has the verdicts on the others, from that trial.
 Its OSDs were in memory, so it never restarted one. Since then the write path has gained looks and listings, which no Ceph had met.
 
 ## The command

@@ -1,7 +1,7 @@
 # Auditing the promises
 
 A system's own tests share its blind spots. So `testing/audit/` has a recorder, Worker and checker that were written from the promises
-in the manual, and share no code with the product or its load tool. [Promises](../docs/promises.md#audit) says how to run it.
+in the manual, and share no code with the product or its load tool. [Promises](../docs/internals/fault-tests.md#audit) says how to run it.
 
 ## What is promised, and the rule for it
 
@@ -87,7 +87,7 @@ so the load is the likely cause, and not a proven one.
 
 ## On separate machines
 
-[The manual](../docs/promises.md#result) has the method. No run gave a wrong answer, and each missed on availability. A cell has the recorder's longest stall,
+[The manual](../docs/internals/fault-tests.md#audit) has the method. No run gave a wrong answer, and each missed on availability. A cell has the recorder's longest stall,
 and then the on-sale requests that were given up after 15 s. The first run had 6,000 requests a second, and the others 7,200.
 
 | Fault | `61ba01e` | `aefff37` | `4c7779a` |

@@ -1,6 +1,6 @@
 # Benchmarking against the peer
 
-Current figures are in docs/benchmarks.md, and [older ones](#figures-of-releases-before-030) are below. This is how the method came about.
+Current figures are in docs/internals/benchmarks.md, and [older ones](#figures-of-releases-before-030) are below. This is how the method came about.
 
 **The peak is found by whole runs on new clusters.** A staircase on one cluster takes 20 s, but carts expire and are evicted
 10 s after they are made, so each step is charged for the lighter one before it. It also stops early on a passing hiccup. For
@@ -57,7 +57,7 @@ Take latency only from a cluster that has the machine to itself. [The runs](many
 
 ## Figures of releases before 0.3.0
 
-These were not repeated for 0.3.0, apart from those in docs/benchmarks.md.
+These were not repeated for 0.3.0, apart from those in docs/internals/benchmarks.md.
 
 ### Method of the other measures
 
@@ -198,14 +198,14 @@ The first answer comes at 3.2–3.6 s, most of which is the lease.
 The p99 is the slowest 18 or so requests, so one short stall decides it. Writes stall for 100–300 ms when the heirs begin to read,
 apparently because the log's puts queue behind those reads in the one MinIO.
 
-[Services](../docs/services.md) and [density](../docs/security.md) have their figures on their own pages.
+[Services](services-speed.md) and [density](supervising-functions.md#density-and-neighbours-in-020) have their figures on their own pages.
 
 ### Other features
 
 `cargo xtask bench features`. **These are single runs, not medians of three,** on 12 reserved cores of a machine whose other 20 were
 busy, with two cores for the clients. Leasehold ran twice, at commit `76f7a65`. Release 0.1.0 and the peer have one run each; the peer's
 run beside Leasehold's first ended when it closed an idle connection. A time is the median of its run's requests. D1 is in
-[services.md](../docs/services.md).
+[services-speed.md](services-speed.md).
 
 | Measure | Leasehold | 0.1.0 | Peer |
 | --- | --- | --- | --- |

@@ -31,7 +31,7 @@ Calls on other objects are not counted. Watching an RPC's result means calling i
 
 ## Who waits how long
 
-docs/objects.md has the table. The rule is that waiting is free until a call is held, so all of it comes first.
+docs/internals/objects.md has the table. The rule is that waiting is free until a call is held, so all of it comes first.
 
 Our first version gave every move 3 s, as the leader expects a release in 4. The test of a drain then lost three payments of 14 s, and not to the drain: the leader had just begun to fill the new node, a move that nobody needed soon.
 The node is not told a move's reason, but it knows its own load. It now waits 30 s unless it is over half busy or short of memory, which are the leader's reasons to hurry.

@@ -51,7 +51,7 @@ as an experiment, they rang at 137.9 and 123.2 s, where the limits were 118.8 an
 
 Both have two objects and calls that dawdle, so the stand-in for the object host has a long queue. It drops the calls in that queue when it evicts the object, wake-ups
 among them. Storage offers the alarm again at pauses that double up to 60 s, and after several drops the pause outlasted the limit. The real host asks for another
-grant when one ends, so by reading it would not drop these. It does meet the same pauses when an object can't be opened, which docs/objects.md states.
+grant when one ends, so by reading it would not drop these. It does meet the same pauses when an object can't be opened, which docs/internals/objects.md states.
 
 So the system did have the fault: after a minute's outage an alarm could wait another minute. We left the test alone. A lower cap on the pause would have had an alarm that kills
 its process do so several times as often, for ever. The pause now grows by an eighth, not twofold, which makes it about 10 s after a minute and 60 s after eight. The same 100,000 seeds

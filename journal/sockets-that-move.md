@@ -53,7 +53,7 @@ until its node took it for stuck, and 12,200 closed. Now the node shuts the obje
 
 **A move that cuts work closes all of that object's sockets.** The table above missed [a frame that was owed and not yet sent](bugs/cut-work-keeps-sockets.md).
 
-**The placement rules that spared sockets are gone** (72e537b). A crowd's move now closes nothing, but it isn't free: its messages [wait for seconds](../docs/websockets.md#what-a-move-costs).
+**The placement rules that spared sockets are gone** (72e537b). A crowd's move now closes nothing, but it isn't free: its messages [wait for seconds](../docs/internals/benchmarks.md#moving-websockets).
 
 ## What tried it
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`.ci/run` took 28 minutes on 32 cores, and had refused three submissions for one test each. Each time that a timed test missed its limit beside
+`.ci/run` took 28 minutes on 32 cores, and had failed three times, on one test each. Each time that a timed test missed its limit beside
 others, it had been given more room. In the end a fault test reserved 8 cores, eleven reserved 16, and five ran alone.
 
 ## What the tests really use
@@ -61,7 +61,7 @@ The first run took 905 s, with nothing cached but downloads:
   terminal, and fault tests stalled for 48 s beside builds from another. Within one run it is enough.
 - We first gave the hand-over tests four cores, like the other fault tests. One failed in that busy trial, and they had run alone before, so they have eight.
   We did not try four on a quiet machine.
-- The first version of this change lost the opening lines of `.ci/run`, `set -eu` among them. A model reader of the change found it before any run.
+- The first version of this change lost the opening lines of `.ci/run`, `set -eu` among them. A second reading found it before any run.
 
 ## Failures that the denser run showed
 

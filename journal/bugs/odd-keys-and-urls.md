@@ -12,6 +12,6 @@
 
 **Cause.** workerd sends R2 such a character as three bytes that aren't UTF-8, and the JSON parser refused them.
 
-**Fix.** They are replaced, as in Miniflare, since a name that was cut in mid-emoji is ordinary. So two keys that differ only in such a half are one object here too. The limit on URLs is workerd's, and docs/compatibility.md lists it.
+**Fix.** They are replaced, as in Miniflare, since a name that was cut in mid-emoji is ordinary. So two keys that differ only in such a half are one object here too. The limit on URLs is workerd's, and docs/internals/differences.md lists it.
 
 **Test.** `services::odd_values::r2_replaces_half_of_an_emoji`.
