@@ -50,13 +50,21 @@ enum Witness {
 pub(super) struct Looks {
     /// The last incarnation whose [notice](notice_key) is known to have been made.
     has_notice: Mutex<Option<Incarnation>>,
+    wanted: watch::Sender<Wanted>,
+    /// Thousands of requests may be watching this, so only a witness's answer may wake them. If each arrival
+    /// did, the node would have no time left to regain its lease.
     seen: watch::Sender<Seen>,
+}
+
+#[derive(Default)]
+struct Wanted {
+    /// How many requests have asked for a look. That gives each its turn.
+    asked: u64,
+    store_is_silent: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Seen {
-    /// How many requests have asked for a look. That gives each its turn.
-    asked: u64,
     /// The last turn that each witness has spoken for.
     turns: [u64; 3],
     /// The last turn for which this node's voucher was void.
@@ -64,7 +72,6 @@ struct Seen {
     newest: StateVersion,
     /// When a witness that speaks for all tenants last answered, however late.
     answered_at: Option<Tick>,
-    store_is_silent: bool,
     /// No witness has spoken since a request last gave up waiting for one.
     has_no_witness: bool,
 }
@@ -77,10 +84,12 @@ impl Seen {
     fn answers_for_all(&self, turn: u64) -> bool {
         self.answers(turn, Witness::ControlBucket) || self.answers(turn, Witness::Leader)
     }
+}
 
-    fn needs(&self, witness: Witness) -> bool {
-        !self.answers(self.asked, witness)
-            && !self.answers(self.asked, Witness::ControlBucket)
+impl Wanted {
+    fn needs(&self, witness: Witness, seen: &Seen) -> bool {
+        !seen.answers(self.asked, witness)
+            && !seen.answers(self.asked, Witness::ControlBucket)
             && (witness != Witness::Leader || self.store_is_silent)
     }
 }
@@ -129,7 +138,7 @@ impl Member {
     fn take_turn(&self) -> u64 {
         let Shared { env, looks, config, .. } = &*self.shared;
         let mut turn = 0;
-        looks.seen.send_modify(|seen| (seen.asked, turn) = (seen.asked + 1, seen.asked + 1));
+        looks.wanted.send_modify(|wanted| (wanted.asked, turn) = (wanted.asked + 1, wanted.asked + 1));
         if turn == 1 {
             let own_log = config.log_bucket.is_some().then_some(Witness::OwnLog);
             let witnesses = [Witness::ControlBucket, Witness::Leader].into_iter().chain(own_log);
@@ -179,19 +188,19 @@ impl Member {
 }
 
 async fn look_when_needed(shared: Arc<Shared>, witness: Witness) {
-    let Shared { env, looks: Looks { seen, .. }, .. } = &*shared;
+    let Shared { env, looks: Looks { wanted, seen, .. }, .. } = &*shared;
     let mut slow_looks = VecDeque::new();
     loop {
-        until(seen, |seen| seen.needs(witness)).await;
+        until(wanted, |wanted| wanted.needs(witness, &seen.borrow())).await;
         let start = env.now();
-        let mut look = env.task(look(shared.clone(), witness, seen.borrow().asked));
+        let mut look = env.task(look(shared.clone(), witness, wanted.borrow().asked));
         let outcome = env.timeout(SLOW_LOOK, &mut look).await;
         if outcome.is_err() {
             slow_looks.push_front(look);
             slow_looks.truncate(MOST_LOOKS);
         }
         if witness == Witness::ControlBucket {
-            seen.send_modify(|seen| seen.store_is_silent = !matches!(outcome, Ok(Some(()))));
+            wanted.send_modify(|wanted| wanted.store_is_silent = !matches!(outcome, Ok(Some(()))));
         }
         env.sleep_until(start + LOOK_EVERY).await;
     }
@@ -237,10 +246,10 @@ async fn read_voucher(shared: &Shared, turn: u64) -> Option<StateVersion> {
         Validity::Good => Some(StateVersion::default()),
         // Reaching that version won't do, as the next may be void too.
         Validity::Void(next) => {
-            let note = |seen: &mut Seen| {
-                (seen.void_turn, seen.newest) = (turn.max(seen.void_turn), next.max(seen.newest))
-            };
-            shared.looks.seen.send_modify(note);
+            shared.looks.seen.send_if_modified(|seen| {
+                (seen.void_turn, seen.newest) = (turn.max(seen.void_turn), next.max(seen.newest));
+                false
+            });
             None
         }
     }
