@@ -48,6 +48,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 pub(super) const LONGEST_UNSEEN: Duration = Duration::from_secs(5);
 /// One miss puts the requests that are under way in doubt. It takes this many to stop new ones.
 const MISSES_IN_A_ROW: u32 = 3;
+/// For a look that can stand by itself, at a store that has just answered another.
+const TRIES: u32 = 4;
 /// How much of a file is read to see that it is there. It covers a slot's header, which has the checksum of the rest.
 const SAMPLE_BYTES: usize = 1024;
 
@@ -241,6 +243,24 @@ impl Anchored {
         Err(self.unsure())
     }
 
+    /// Keeps looks from multiplying the failures of a store that drops some requests. It is not for the look after a
+    /// request, whose failure may be the only sign of a swap.
+    async fn past_blips<T, F>(&self, look: impl Fn() -> F) -> Result<T, BucketError>
+    where
+        F: Future<Output = Result<T, BucketError>>,
+    {
+        let mut tries = 1;
+        loop {
+            let answer = look().await;
+            let was_just_seen = self.env.now() - self.state.lock().seen_at < LOOK_EVERY / 2;
+            let may_pass = matches!(answer, Err(BucketError::Unavailable(_))) && !self.is_missing();
+            if !(may_pass && was_just_seen && tries < TRIES) {
+                return answer;
+            }
+            tries += 1;
+        }
+    }
+
     /// For a look that was sent in `stretch`.
     fn note_sight(&self, stretch: u64) -> Result<(), BucketError> {
         let (mut state, now) = (self.state.lock(), self.env.now());
@@ -281,7 +301,7 @@ impl Anchored {
             state.missing.is_some() || state.has_failed || self.env.now() - state.seen_at > LONGEST_UNSEEN
         };
         if is_in_doubt {
-            self.look().await?;
+            self.past_blips(|| self.look()).await?;
         }
         let stretch = self.state.lock().stretch;
         let answer = self.looking_meanwhile(request).await;
@@ -349,7 +369,7 @@ impl Anchored {
         let start = range.as_ref().map_or(0, |range| range.start);
         let range =
             if content.len() > SAMPLE_BYTES { Some(start..start + SAMPLE_BYTES as u64) } else { range };
-        match self.surely(measured("look", self.store.get(key, range))).await {
+        match self.past_blips(|| self.surely(measured("look", self.store.get(key, range.clone())))).await {
             Ok(sample) if sample == content[..content.len().min(SAMPLE_BYTES)] => Ok(()),
             Err(outage @ BucketError::Unavailable(_)) => Err(outage),
             _ => Err(self.unsure()),

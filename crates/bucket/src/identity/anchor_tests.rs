@@ -16,6 +16,8 @@ struct Address {
     route: Mutex<Vec<bool>>,
     requests: Mutex<usize>,
     put_time: Mutex<Duration>,
+    /// Two requests in a row are dropped, out of this many.
+    drops_every: Mutex<Option<usize>>,
 }
 
 impl Address {
@@ -24,6 +26,14 @@ impl Address {
         let mut route = self.route.lock();
         let is_wrong = if route.len() > 1 { route.remove(0) } else { route.first() == Some(&true) };
         if is_wrong { &self.wrong } else { &self.real }
+    }
+
+    fn flaky_store(&self) -> Result<&MemoryStore, BucketError> {
+        let store = self.store();
+        match self.drops_every.lock().is_some_and(|nth| *self.requests.lock() % nth < 2) {
+            true => Err(BucketError::Unavailable("dropped".into())),
+            false => Ok(store),
+        }
     }
 
     async fn entered() -> (Arc<Self>, Bucket) {
@@ -47,7 +57,7 @@ impl Address {
 #[async_trait::async_trait]
 impl Store for Address {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
-        self.store().get(key, range).await
+        self.flaky_store()?.get(key, range).await
     }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
         let (store, time) = (self.store(), *self.put_time.lock());
@@ -55,7 +65,7 @@ impl Store for Address {
         store.put(key, content).await
     }
     async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
-        self.store().create(key, content).await
+        self.flaky_store()?.create(key, content).await
     }
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
         self.store().list(prefix).await
@@ -97,6 +107,18 @@ async fn a_wrong_store_is_an_outage_until_the_right_one_is_back() {
         *address.route.lock() = vec![false];
         assert_eq!(bucket.create("logs/2", "write".into()).await, Ok(()));
         assert_eq!(bucket.get("logs/1").await, Err(BucketError::NotFound));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn looks_add_no_failures_to_those_of_a_flaky_store() {
+    for nth in 6..12 {
+        let (address, bucket) = Address::entered().await;
+        *address.drops_every.lock() = Some(nth);
+        for key in (0..40).map(|slot| format!("logs/{slot}")) {
+            let answer = bucket.create(&key, "write".into()).await;
+            assert_eq!(answer.is_ok(), address.real.get(&key, None).await.is_ok(), "{key}, two in {nth}");
+        }
     }
 }
 
