@@ -1,6 +1,6 @@
 //! `leasehold sale`: tells the cluster of crowds to come.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::http::Method;
 use clap::Subcommand;
 use jiff::{SignedDuration, Timestamp};
@@ -13,7 +13,7 @@ use crate::{cluster_file::Target, table};
 pub struct Arguments {
     #[command(subcommand)]
     action: Action,
-    /// With --cluster, the tenant [default: dev]. A tenant sets Wrangler's three variables in place of both
+    /// With --cluster, the tenant [default: dev]. A tenant sets Wrangler's variables in place of both
     #[arg(long, global = true, value_name = "NAME")]
     tenant: Option<String>,
     #[arg(long, global = true)]
@@ -82,6 +82,11 @@ async fn account(cluster: &Target, tenant: Option<String>) -> Result<(Client, St
         let api = cluster.read()?.client()?;
         let name = tenant.as_deref().unwrap_or(leasehold_api::DEV_TENANT);
         let id = api.get::<TenantInfo>(&["tenants", name]).await?.id;
+        let wranglers = std::env::var("CLOUDFLARE_API_BASE_URL").and(std::env::var("CLOUDFLARE_ACCOUNT_ID"));
+        ensure!(
+            tenant.is_some() || wranglers.ok().is_none_or(|account| account.trim() == id.to_string()),
+            "CLOUDFLARE_ACCOUNT_ID is not the tenant {name}, which a cluster file stands for; give --tenant NAME"
+        );
         return Ok((api, id.to_string()));
     }
     let variable = |name: &str| {

@@ -18,7 +18,7 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 enum Action {
-    /// Create a tenant, and print the three variables that Wrangler needs
+    /// Create a tenant, and print the variables that Wrangler needs
     Create {
         name: String,
         /// The region where its objects live
@@ -105,7 +105,7 @@ enum DomainAction {
 
 #[derive(Subcommand)]
 enum TokenAction {
-    /// Create another token, and print the three variables that Wrangler needs
+    /// Create another token, and print the variables that Wrangler needs
     Create { tenant: String },
     /// List a tenant's tokens by id
     List { tenant: String },

@@ -59,6 +59,10 @@ async fn a_tenant_announces_lists_and_cancels_its_own_sales_within_its_limit() {
     assert_eq!(listed().await, json!([first]));
     succeeds(fleet.run(&["tenant", "create", "other"]).await, "");
     assert_eq!(succeeds(fleet.run(&["sale", "list", "--json", "--tenant=other"]).await, "").trim(), "[]");
+    let mut with_both = tokio::process::Command::new(&binary);
+    with_both.args(["sale", "list"]).env("LEASEHOLD_CLUSTER", fleet.file());
+    with_both.env("CLOUDFLARE_API_BASE_URL", &account.api_url).env("CLOUDFLARE_ACCOUNT_ID", "0".repeat(32));
+    refused(with_both.output().await.unwrap(), "give --tenant NAME");
 
     succeeds(fleet.run(&["tenant", "limits", "dev", "--sale-rate=11000"]).await, "11000");
     succeeds(sale(&overlapping).await, "Announced");
