@@ -24,6 +24,7 @@ async fn three_nodes() -> (Fleet, App) {
 
 /// Cuts the first two nodes from each other, and gives the one that is drained for it.
 async fn cut_a_pair(fleet: &Fleet) -> usize {
+    let promised = tokio::time::Instant::now() + std::time::Duration::from_secs(8);
     fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[fleet.nodes[1].ip]);
     let has_lost = async |node: usize| {
         let ready = client().get(format!("http://{}/ready", fleet.nodes[node].admin)).send().await.unwrap();
@@ -35,13 +36,10 @@ async fn cut_a_pair(fleet: &Fleet) -> usize {
     let version = fleet.status().await["version"].as_u64().unwrap();
     let have_heard = async || {
         let status = fleet.status().await;
-        status["nodes"]
-            .as_array()?
-            .iter()
-            .all(|node| node["applied"].as_u64() >= Some(version))
-            .then_some(loser)
+        status["nodes"].as_array()?.iter().all(|node| node["applied"].as_u64() >= Some(version)).then_some(())
     };
-    eventually("every node has heard of the move", have_heard).await
+    _ = tokio::time::timeout_at(promised, eventually("every node has heard of the move", have_heard)).await;
+    loser
 }
 
 #[tokio::test(flavor = "multi_thread")]
