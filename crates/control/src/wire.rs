@@ -249,6 +249,9 @@ pub struct Measured {
     pub stateless_cpu: f32,
     /// By the group of each process's tenant.
     pub groups: BTreeMap<GroupId, GroupUse>,
+    /// The share of its processors' time that anything used, other programs included.
+    #[serde(default)]
+    pub machine_busy: f32,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -41,9 +41,13 @@ impl Processors {
 
     /// How many of them anyone has kept busy since `before`, the kernel and the machine's host included.
     pub fn busy_since(&self, before: &Self) -> f64 {
+        f64::from(self.count) * self.busy_share_since(before)
+    }
+
+    pub fn busy_share_since(&self, before: &Self) -> f64 {
         let all = self.all_ticks.saturating_sub(before.all_ticks);
         let busy = all.saturating_sub(self.idle_ticks.saturating_sub(before.idle_ticks));
-        f64::from(self.count) * busy as f64 / all.max(1) as f64
+        busy as f64 / all.max(1) as f64
     }
 
     /// Moves on to `now`, and says whether they were full meanwhile. `runtime_cores` gives how many
@@ -51,7 +55,7 @@ impl Processors {
     pub fn were_full(&mut self, now: Self, runtime_cores: impl FnOnce() -> f64) -> bool {
         let before = std::mem::replace(self, now);
         let node_cores = self.node_cpu.saturating_sub(before.node_cpu).div_duration_f64(self.at - before.at);
-        1.0 - self.busy_since(&before) / f64::from(self.count.max(1)) < LEAST_IDLE
+        1.0 - self.busy_share_since(&before) < LEAST_IDLE
             && node_cores + runtime_cores() >= LEAST_OWN * f64::from(self.count.max(1))
     }
 }

@@ -60,8 +60,13 @@ impl Scene {
                 let cpu = asked.min(0.97 * CORES - stateless_cpu);
                 served += if cpu < asked { share * cpu / asked } else { share };
                 let groups = [(GroupId(0), GroupUse { processes: 1, cpu, memory_mb: 0.0 })].into();
-                let measured =
-                    Measured { cores: CORES, memory_budget_mb: 8192.0, own_cpu: 0.0, stateless_cpu, groups };
+                let measured = Measured {
+                    cores: CORES,
+                    memory_budget_mb: 8192.0,
+                    stateless_cpu,
+                    groups,
+                    ..Measured::default()
+                };
                 self.cluster.set_measured(*node, measured);
             }
             let due = [0, 1].map(|it| self.owed[it] + each * STEP.as_secs_f32() * [1.0, served][it]);

@@ -62,6 +62,7 @@ impl Gauge {
         }
         let before = std::mem::replace(&mut self.processors, Processors::now());
         let others = self.processors.busy_since(&before) as f32 - measured.used();
+        measured.machine_busy = self.processors.busy_share_since(&before) as f32;
         self.taken += SMOOTHING * (others.clamp(0.0, MOST_TAKEN * self.cores) - self.taken);
         Measured { cores: self.cores - self.taken, ..measured }
     }

@@ -60,7 +60,9 @@ impl Usages {
         if load.busy().is_some_and(|busy| busy > BUSY) {
             reported.was_busy_until = now + BUSY_REMEMBERED;
         }
-        if load.busy().is_some_and(|busy| busy > HOT) {
+        // Nodes that share a full machine each use only a part of it.
+        let is_machine_full = usage.measured.as_ref().is_some_and(|measured| measured.machine_busy > FULL);
+        if is_machine_full || load.busy().is_some_and(|busy| busy > HOT) {
             reported.was_hot_until = now + GROUP_REST;
         }
         (reported.at, reported.memory) = (now, usage.memory);

@@ -24,6 +24,7 @@ pub(super) struct Traffic {
     relative_cost: f32,
     dice: u64,
     roughness: Option<Roughness>,
+    machine_busy: f32,
 }
 
 /// What real machines add to the reports.
@@ -51,10 +52,14 @@ impl Roughness {
 }
 
 impl Traffic {
+    fn none() -> Self {
+        let rates = BTreeMap::new();
+        Self { cores: 4.0, rates, relative_cost: 1.0, dice: 1, roughness: None, machine_busy: 0.0 }
+    }
+
     /// A hundred functions a node under Zipf 0.99, dealt to the groups at random.
     fn zipf(map: &Map, rate_per_node: f32, seed: u64) -> Self {
-        let mut traffic =
-            Self { cores: 4.0, rates: BTreeMap::new(), relative_cost: 1.0, dice: seed, roughness: None };
+        let mut traffic = Self { dice: seed, ..Self::none() };
         let (groups, functions) = (Vec::from_iter(map.homes.keys().copied()), 100 * map.nodes.len());
         let weight = |rank: usize| (rank as f32).powf(-0.99);
         let scale = rate_per_node * map.nodes.len() as f32 / (1..=functions).map(weight).sum::<f32>();
@@ -98,6 +103,7 @@ impl Traffic {
         let demand = |node: Incarnation| {
             let (mut load, mut measured) = measures.remove(&node).unwrap_or_default();
             (measured.cores, measured.memory_budget_mb) = (self.cores, 8192.0);
+            measured.machine_busy = self.machine_busy;
             (measured.own_cpu, measured.stateless_cpu) =
                 (measured.own_cpu + entry / nodes, stateless / nodes);
             load.usage.measured = Some(measured);
@@ -166,8 +172,7 @@ fn an_on_sale_spreads_within_seconds_over_the_nodes_that_it_needs() {
     {
         let mut world = World::with_tenants(nodes, 1);
         // One hot function's requests are cheap.
-        world.traffic =
-            Some(Traffic { cores, rates: BTreeMap::new(), relative_cost: 0.36, dice: 1, roughness: None });
+        world.traffic = Some(Traffic { cores, relative_cost: 0.36, ..Traffic::none() });
         world.run(10.0);
         world.traffic.as_mut().unwrap().rates.insert(GroupId(0), vec![rate]);
         world.run(seconds);
@@ -180,16 +185,12 @@ fn an_on_sale_spreads_within_seconds_over_the_nodes_that_it_needs() {
 
 #[test]
 fn a_failovers_backlog_is_spread_only_once_most_nodes_are_at_ease() {
-    for (others_rate, is_spread_at_once) in [(100.0, true), (1050.0, false)] {
+    for (others_rate, machine_busy, is_spread_at_once) in
+        [(100.0, 0.0, true), (1050.0, 0.0, false), (100.0, 0.95, false)]
+    {
         let mut world = World::with_tenants(9, 9);
         let rates = BTreeMap::from_iter((1..=5).map(|group| (GroupId(group), vec![others_rate / 2.0; 2])));
-        world.traffic = Some(Traffic {
-            cores: 4.0,
-            rates: BTreeMap::new(),
-            relative_cost: 1.0,
-            dice: 1,
-            roughness: None,
-        });
+        world.traffic = Some(Traffic { machine_busy, ..Traffic::none() });
         world.run(3.0);
         world.actor(0).is_heard = false;
         world.run(3.5);
@@ -210,7 +211,7 @@ fn a_swamped_owner_is_hurried_only_once_every_process_can_read_that() {
         let mut world = World::with_tenants(5, 1);
         world.leader.record(leasehold_control::state::Change::raise(format));
         let rates = [(GroupId(0), vec![2000.0])].into();
-        world.traffic = Some(Traffic { cores: 4.0, rates, relative_cost: 1.0, dice: 1, roughness: None });
+        world.traffic = Some(Traffic { rates, ..Traffic::none() });
         let recalled = (0..100).find_map(|_| {
             world.run(0.05);
             world.map().runs().find(|(_, holding)| holding.leaving)
