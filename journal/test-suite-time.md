@@ -100,3 +100,27 @@ This machine's cores slow each other (scale.md), and eight lanes fill all of the
 Each such test keeps its four cores, its limits and its load, but only four now run at once. That gives up the 15 minutes. The thin margins are the product's, and remain: run that way, 4 of 63 still failed. Two seem to follow the door's hold. `from_everything_but_the_store` and `nothing_that_it_sends_arrives` stalled 6.8 and 5.4 s for 5, and were not traced.
 
 The sixth, `a_node_that_is_cut_from_one_peer_serves…`, had one call fail as retryable within 0.15 s of the move that it had waited for. We infer that a node had not yet heard of the move, and the test now waits for that.
+
+## Four cores were too few
+
+Six more failed on 2668f2a, all in lanes of four cores. We had widened lanes one test at a time, and had never measured a lane. So we sampled one each second,
+during `cuts::from_everything_but_the_store`, and ran release 0.3.0's program in the next lane. Builds kept the other cores busy, as other lanes do.
+
+| On four cores | Idle in the seconds before the cut | Longest stalls in two runs, s (5 are allowed) |
+| --- | --- | --- |
+| 0.3.0 | 7 to 17% | 4.0; 5.5 |
+| 2668f2a | 2 to 14% | 4.7; 22.6 |
+
+The table at the top was a wrong guide. It averages over a test's set-up and its outage, and the same work takes half as much CPU time again when the neighbouring cores are busy.
+So a lane had no room for a backlog, and the released program fails there too. That release's own configuration said so: a fault test "keeps about five busy", and reserved eight.
+
+Every timed test again has at least the four or eight cores that most had then, now as its own. No limit, load or seed changed. It is easier than our lanes were, and no easier than the release's suite.
+The alternative was to keep four cores and cut the product's CPU until they sufficed, which would make each fault test a benchmark. The 15 minutes are not met.
+
+The narrow lanes did find three faults that wide ones hide, and those are fixed:
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| The 22.6 s above | The leader split a group 2 s after its failover, and the hand-over took 9 s. Its rule against that asks whether most nodes are over 70% busy, and nodes that share a full machine each use only a third of it | A node also reports how busy its machine is |
+| A healthy node was expired while the store failed a fifth of its requests | With [looks](swapped-stores.md), one attempt at a put is up to five requests, and any failure failed it. One of two runs on a quiet machine stalled for 4.0 s, where 0.3.0 stalled for 0.7 | A look that can stand by itself is repeated at once. Six runs then stalled for 0.50 to 0.55 s |
+| Objects came back up to minutes after a whole restart | [one-queue.md](one-queue.md) has the trace | |
