@@ -43,7 +43,7 @@ It would also hide a real sale. Leaving full nodes out of the region's room gave
 The first hand-over on one core took 1.3 to 2.4 s without a kill in it.
 
 That machine's writes were slow with no sale open. In the traces, on a third machine, the store's cores were often 80 to 90% busy, so we suspect the store. But there too the other tenants' p99
-before a sale was 39 and 55 ms without the door's changes, and 81 to 311 with them. Nothing in those changes should act on a calm node. It needs a run side by side.
+before a sale was 39 and 55 ms without the door's changes, and 81 to 311 with them. Nothing in those changes should act on a calm node. Run in turns later, a build from before them gave 231 and 223 ms, and 61a36a9 gave 373 and 152. So the door is not the cause.
 
 An earlier set, of 2a8327c, lost 2 to 21% of its cores' time to the host. In its four kills 6,731, 2, none and none gave up, and so did 52,103 in an unannounced sale that was already at 8 s before it opened.
 

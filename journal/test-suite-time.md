@@ -114,7 +114,8 @@ during `cuts::from_everything_but_the_store`, and ran release 0.3.0's program in
 The table at the top was a wrong guide. It averages over a test's set-up and its outage, and the same work takes half as much CPU time again when the neighbouring cores are busy.
 So a lane had no room for a backlog, and the released program fails there too. That release's own configuration said so: a fault test "keeps about five busy", and reserved eight.
 
-Every timed test again has at least the four or eight cores that most had then, now as its own. No limit, load or seed changed. It is easier than our lanes were, and no easier than the release's suite.
+Every timed test again has at least the four or eight cores that most had then, now as its own. No limit, load or seed changed. It is easier than our lanes were.
+A model reader who didn't write the change found it about as strict as the release's suite, and warned that it will hide any slowness that shows only when CPU is short.
 The alternative was to keep four cores and cut the product's CPU until they sufficed, which would make each fault test a benchmark. The 15 minutes are not met.
 
 The narrow lanes did find three faults that wide ones hide, and those are fixed:
