@@ -5,7 +5,7 @@ use std::io::{BufWriter, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -44,6 +44,8 @@ pub struct Options {
     pub connections: usize,
     /// How many objects are audited at once.
     pub auditors: usize,
+    /// How long the audit may take. Objects that it has not read by then are counted, and not checked.
+    pub audit_limit: Duration,
     /// Where to save each object's history, as a line of JSON.
     pub history: Option<PathBuf>,
     /// Who to ask for the shards behind long stalls.
@@ -62,6 +64,7 @@ impl Options {
             patience,
             connections: 8_000,
             auditors: 32,
+            audit_limit: Duration::MAX,
             history: None,
             operator: None,
         }
@@ -212,10 +215,14 @@ impl<W: Workload> Load<W> {
         let (workload, session) = (&*self.workload, &*self.session);
         workload.settle(session).await;
         let mut file = self.options.history.as_ref().map(File::create).transpose()?.map(BufWriter::new);
-        let objects = std::mem::take(&mut *session.calls.lock());
+        let mut objects = Vec::from_iter(std::mem::take(&mut *session.calls.lock()));
+        // The busiest take longest to read, and matter most if time runs out.
+        objects.sort_by_key(|(_, calls)| std::cmp::Reverse(calls.len()));
+        let (began, limit) = (Instant::now(), self.options.audit_limit);
         let audits = futures::stream::iter(objects).map(|(object, mut calls)| async move {
-            let ledger = if workload.audits(object) {
-                Some(workload.ledger(session, object, &mut calls).await)
+            let left = limit.saturating_sub(began.elapsed());
+            let ledger = if workload.audits(object) && !left.is_zero() {
+                tokio::time::timeout(left, workload.ledger(session, object, &mut calls)).await.ok()
             } else {
                 None
             };
@@ -231,6 +238,7 @@ impl<W: Workload> Load<W> {
             }
             stalls.extend(Stall::longest(&object, &calls, self.warm_from));
             match ledger {
+                None if workload.audits(number) => session.summary.lock().objects_unread += 1,
                 None => session.summary.lock().objects_skipped += 1,
                 Some(Err(error)) => {
                     session.report(Breach::Unreachable, object, format!("{error:#}"));

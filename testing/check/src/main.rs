@@ -118,6 +118,11 @@ async fn run(command: Command) -> Result<bool> {
         !summary.is_correct() || summary.calls_checked + summary.during(..).all().accepted > 0,
         "nothing was checked"
     );
+    anyhow::ensure!(
+        !summary.is_correct() || summary.objects_unread == 0,
+        "the audit ran out of time, with {} objects unread",
+        summary.objects_unread
+    );
     Ok(summary.is_correct())
 }
 

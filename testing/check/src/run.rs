@@ -56,6 +56,9 @@ pub struct Run<W: clap::Args> {
     /// How many objects are audited at once
     #[arg(long, default_value = "64")]
     auditors: NonZeroUsize,
+    /// End the audit after this long, and count the objects that it has not read
+    #[arg(long, value_name = "SECONDS")]
+    audit_seconds: Option<u64>,
     /// With the operator's cluster file, look up the shards behind long stalls, for `merge --watched`
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
@@ -111,6 +114,7 @@ impl<W: Workload + clap::Args> Run<W> {
             patience: Duration::from_millis(self.patience_ms),
             connections: self.connections,
             auditors: self.auditors.get(),
+            audit_limit: self.audit_seconds.map_or(Duration::MAX, Duration::from_secs),
             history: self.history,
             operator: self.cluster.as_deref().map(files::first_value).transpose()?,
             ..Options::new(nodes, hosts, pace)

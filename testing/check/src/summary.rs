@@ -31,6 +31,9 @@ pub struct Summary {
     pub errors: BTreeMap<String, u64>,
     pub objects_checked: u64,
     pub objects_skipped: u64,
+    /// Those for which the audit had no time left.
+    #[serde(default)]
+    pub objects_unread: u64,
     pub calls_checked: u64,
     pub breaches: BTreeMap<Breach, u64>,
     /// The first few.
@@ -174,6 +177,7 @@ impl Summary {
         other.errors.into_iter().for_each(|(error, count)| self.add_errors(error, count));
         self.objects_checked += other.objects_checked;
         self.objects_skipped += other.objects_skipped;
+        self.objects_unread += other.objects_unread;
         self.calls_checked += other.calls_checked;
         for (breach, count) in other.breaches {
             *self.breaches.entry(breach).or_default() += count;

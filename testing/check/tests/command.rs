@@ -56,3 +56,18 @@ async fn a_share_or_a_skew_that_is_out_of_range_is_refused() {
         assert_eq!(check(&folder, &format!("{flag} --nodes 127.0.0.1:1")).await.0, Some(2), "{flag}");
     }
 }
+
+#[tokio::test]
+async fn an_audit_that_runs_out_of_time_keeps_its_summary_and_does_not_pass() {
+    let cluster = Cluster::start(1).await;
+    let folder = &cluster.scratch;
+    folder.write("hosts", check(folder, "populate --cluster dev/cluster.json").await.1);
+    let sale = format!("on-sale --nodes {} --hosts @hosts --clients 1 --fill 3", cluster.node(0).address);
+    for (seconds, code, checked) in [(0, 2, "on 0 objects"), (600, 0, "on 4 objects")] {
+        let run = format!("{sale} --audit-seconds {seconds} --summary summary.json");
+        for command in [&run, "merge summary.json"] {
+            let (exit, text) = check(folder, command).await;
+            assert!(exit == Some(code) && text.contains(checked), "{command}: {exit:?} {text}");
+        }
+    }
+}
