@@ -355,6 +355,32 @@ async fn a_jurisdictions_only_node_that_is_cut_off_with_its_log_bucket_refuses_o
 }
 
 #[tokio::test(start_paused = true)]
+async fn requests_that_wait_for_a_witness_do_not_wake_each_other() {
+    let cluster = Cluster::start(1).await;
+    let node = cluster.add_node("n1");
+    node.ready().await;
+    cluster.kill("c0");
+    sleep(Duration::from_secs(10)).await;
+    // The crowd then has to wait for the next look.
+    assert_eq!(node.check_up_to_date(|| None).await, Ok(()));
+    let (polls, mut requests) = (Arc::new(AtomicU32::new(0)), tokio::task::JoinSet::new());
+    for _ in 0..500 {
+        let (node, polls) = (node.clone(), polls.clone());
+        requests.spawn(async move {
+            let mut check = node.check_up_to_date(|| None).boxed();
+            let counted = std::future::poll_fn(|context| {
+                polls.fetch_add(1, Relaxed);
+                check.poll_unpin(context)
+            });
+            counted.await
+        });
+        tokio::task::yield_now().await;
+    }
+    assert!(requests.join_all().await.iter().all(Result::is_ok));
+    assert!((2 * 500..4 * 500).contains(&polls.load(Relaxed)), "{polls:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_settles_for_a_leader_that_cannot_read_a_dead_nodes_log() {
     let mut cluster = Cluster::start(3).await;
     let control = cluster.buckets.control().clone();
