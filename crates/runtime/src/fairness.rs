@@ -47,6 +47,8 @@ pub(crate) struct Fairness {
     records: Mutex<HashMap<TenantId, Record>>,
     /// CPU time since the last review.
     used: Mutex<HashMap<TenantId, Duration>>,
+    /// How long processes have had work and no core meanwhile.
+    waited: Mutex<Duration>,
 }
 
 struct Record {
@@ -73,6 +75,7 @@ impl Fairness {
             is_overloaded: false.into(),
             records: Mutex::default(),
             used: Mutex::default(),
+            waited: Mutex::default(),
         }
     }
 
@@ -92,6 +95,11 @@ impl Fairness {
     /// Counts CPU time toward the next review. A process that has ended counts like any other.
     pub fn charge(&self, tenant: TenantId, cpu: Duration) {
         *self.used.lock().entry(tenant).or_default() += cpu;
+    }
+
+    /// Counts time for which a process had work and no core.
+    pub fn note_wait(&self, time: Duration) {
+        *self.waited.lock() += time;
     }
 
     /// Call it every [`TICK`], after examining the processes.
@@ -115,12 +123,15 @@ impl Fairness {
         let mut used = Vec::from_iter(self.used.lock().drain());
         used.sort_by_key(|(_, cpu)| *cpu);
         records.values_mut().for_each(|record| record.weight = 0.0);
-        let mut all_cpu = Duration::ZERO;
+        let (all_cpu, mut cpu_so_far) = (used.iter().map(|(_, cpu)| *cpu).sum::<Duration>(), Duration::ZERO);
+        let wanted =
+            (all_cpu + std::mem::take(&mut *self.waited.lock())).div_duration_f32(self.whole).min(1.0);
         for (tenant, cpu) in used {
             let new = Record { active: now, heavy: None, gives_way: false, weight: 0.0 };
             let record = records.entry(tenant).or_insert(new);
-            all_cpu += cpu;
-            (record.active, record.weight) = (now, all_cpu.div_duration_f32(self.whole));
+            cpu_so_far += cpu;
+            (record.active, record.weight) =
+                (now, wanted * cpu_so_far.div_duration_f32(all_cpu.max(Duration::from_nanos(1))));
             record.heavy = (cpu > self.heavy).then_some(now).or(record.heavy);
         }
         records.retain(|_, record| now - record.active < ACTIVE_FOR);
@@ -139,6 +150,9 @@ impl Fairness {
 impl Runtimes {
     /// The share of the cores that the tenant's processes have just used, with those of all lighter tenants.
     /// So it is small only if holding back all such tenants would free little.
+    ///
+    /// Processes that are starved use little, and are the last that should be given more. So their waits for a core
+    /// count too, up to the whole node, and are put down to tenants by what each used.
     pub fn weight(&self, tenant: TenantId) -> f32 {
         self.pool.launcher.fairness.weight(tenant)
     }
@@ -161,6 +175,22 @@ mod tests {
         };
         assert_eq!(weights(&[300, 40, 4]), [86.0, 11.0, 1.0]);
         assert_eq!(weights(&[100, 120]), [25.0, 55.0, 0.0]);
+    }
+
+    #[test]
+    fn waiting_for_cores_adds_weight_to_those_who_use_them() {
+        let (fairness, tenants) = (Fairness::of_cores(4), [0, 1, 2].map(|id| TenantId([id; 16])));
+        for (cores_awaited, weights) in
+            [(9, [100.0, 50.0, 4.0]), (1, [50.0, 25.0, 2.0]), (0, [25.0, 12.5, 1.0])]
+        {
+            tenants
+                .iter()
+                .zip([50, 46, 4])
+                .for_each(|(it, percent)| fairness.charge(*it, TICK * percent / 100));
+            fairness.note_wait(TICK * cores_awaited);
+            fairness.settle(Instant::now());
+            assert_eq!(tenants.map(|tenant| (1000.0 * fairness.weight(tenant)).round() / 10.0), weights);
+        }
     }
 
     #[test]

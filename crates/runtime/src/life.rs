@@ -155,6 +155,7 @@ struct Watch {
     watchdog: Watchdog,
     probe: Option<Probe>,
     cpu: Duration,
+    queued: Duration,
     cpu_when_weighed: Duration,
 }
 
@@ -233,6 +234,13 @@ impl Life {
         self.child.cpu_time().saturating_sub(self.watch.lock().cpu)
     }
 
+    /// How long its main thread has been ready and not running. A kernel that doesn't count that gives zero.
+    fn time_without_a_core(&self) -> Duration {
+        let stat =
+            std::fs::read_to_string(format!("/proc/{}/schedstat", self.child.pid())).unwrap_or_default();
+        Duration::from_nanos(stat.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
+    }
+
     /// Puts CPU time down to its tenant.
     pub fn charge(&self, fairness: &Fairness, cpu: Duration) {
         fairness.charge(self.version.tenant, cpu);
@@ -254,6 +262,8 @@ impl Life {
         let load = used.div_duration_f32(TICK);
         if load > IDLE_LOAD {
             self.charge(fairness, used);
+            let queued = self.time_without_a_core();
+            fairness.note_wait(queued.saturating_sub(std::mem::replace(&mut watch.queued, queued)));
         }
         self.load_percent.store((self.load_percent.load(Relaxed) + (load * 100.0) as u32) / 2, Relaxed);
         let idle_ticks = if load > IDLE_LOAD { 0 } else { self.idle_ticks.load(Relaxed).saturating_add(1) };
