@@ -11,6 +11,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use bytes::BytesMut;
@@ -21,7 +22,7 @@ use futures::{
 use leasehold_model::Epoch;
 use leasehold_runtime::{Ahead, Gate, Origin};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::timeout};
 
 use crate::{
     backlog::Backlog,
@@ -34,6 +35,9 @@ use crate::{
 
 /// How many of a line's batches wait at the gate side by side. Later ones merge.
 const GATED_BATCHES: usize = 8;
+/// How long a call that its caller has taken back waits for its callee's last word. With the store down that stays at
+/// the gate, and a whole outage's attempts would otherwise be kept, and answered ahead of those who are still there.
+const LAST_WORD: Duration = Duration::from_secs(1);
 
 pub type LineId = u64;
 
@@ -126,6 +130,7 @@ struct Mail {
     batch: Batch,
     verdict: Option<Verdict>,
     end: Option<Failure>,
+    is_taken_back: bool,
     tap: Option<Arc<dyn Tap>>,
 }
 
@@ -137,7 +142,8 @@ pub trait Tap: Send + Sync {
 
 impl Inbox {
     pub fn new(backlog: &Backlog) -> Arc<Self> {
-        let mail = Mail { batch: Batch::empty(backlog.clone()), verdict: None, end: None, tap: None };
+        let batch = Batch::empty(backlog.clone());
+        let mail = Mail { batch, verdict: None, end: None, is_taken_back: false, tap: None };
         Arc::new(Self { mail: Mutex::new(mail), changed: Notify::new() })
     }
 
@@ -170,6 +176,11 @@ impl Inbox {
         self.wake();
     }
 
+    /// The caller can notice nothing more on this line, which now ends within [`LAST_WORD`].
+    pub fn take_back(&self) {
+        self.mail.lock().is_taken_back = true;
+    }
+
     #[cfg(test)]
     pub fn waiting(&self) -> BytesMut {
         self.mail.lock().batch.frames.clone()
@@ -177,7 +188,7 @@ impl Inbox {
 
     async fn until<T>(&self, mut find: impl FnMut(&mut Mail) -> Option<T>) -> Result<T, Failure> {
         loop {
-            {
+            let is_taken_back = {
                 let mut mail = self.mail.lock();
                 if let Some(found) = find(&mut mail) {
                     return Ok(found);
@@ -185,12 +196,16 @@ impl Inbox {
                 if let Some(failure) = &mail.end {
                     return Err(failure.clone());
                 }
+                mail.is_taken_back
+            };
+            match is_taken_back {
+                true => Box::pin(timeout(LAST_WORD, self.changed.notified())).await.or(Err(Failure::LOST))?,
+                false => self.changed.notified().await,
             }
-            self.changed.notified().await;
         }
     }
 
-    async fn next(&self) -> Result<Batch, Failure> {
+    pub(crate) async fn next(&self) -> Result<Batch, Failure> {
         self.until(|Mail { batch, .. }| {
             (!batch.frames.is_empty()).then(|| std::mem::replace(batch, Batch::empty(batch.backlog.clone())))
         })

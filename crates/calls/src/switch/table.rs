@@ -51,6 +51,12 @@ impl Entry {
             _ => self.ledger.entries() == 0 || self.left.is_some(),
         }
     }
+
+    /// Whether the process has made a plain call, and no longer wants its answer.
+    fn is_taken_back(&self) -> bool {
+        matches!(self.course, Course::Asked { by: End::Process, .. })
+            && self.ledger.has_only_exports_of(End::Process)
+    }
 }
 
 /// Whether dropping this stray message would leave a question unanswered for good. It happens when
@@ -251,6 +257,9 @@ impl Table {
     pub fn flush(&mut self, out: &mut BytesMut) {
         for line in std::mem::take(&mut self.touched) {
             if let Some(entry) = self.lines.get(&line) {
+                if entry.is_taken_back() {
+                    entry.inbox.take_back();
+                }
                 entry.inbox.wake();
             }
             self.close_if_due(line, out);

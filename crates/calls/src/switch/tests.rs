@@ -1,11 +1,11 @@
 //! A callee's table, driven by hand. What real processes say is the differential suite's part.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::BytesMut;
 use leasehold_model::ObjectId;
 use proptest::prelude::*;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{
     sessions::Purpose,
@@ -208,6 +208,30 @@ fn a_plain_call_is_over_before_its_process_hears_so() {
         callee.receive(frame(|out| build::empty_result(out, question(asked))));
     }
     assert!(callee.0.is_empty());
+}
+
+/// Here the process is the caller, and its callee says nothing, as when the store is down.
+#[tokio::test(start_paused = true)]
+async fn only_a_plain_call_that_is_wholly_taken_back_ends_without_its_answer() {
+    for (stub, finished, ends) in
+        [(None, 0..2, true), (None, 0..1, false), (None, 1..2, false), (Some(&b"token"[..]), 0..2, false)]
+    {
+        let (mut table, mut out) = (Table::default(), BytesMut::new());
+        let (line, inbox) = table.open().unwrap();
+        let mut said = values::question("method", stub);
+        parse(said.clone())[finished]
+            .iter()
+            .for_each(|asked| build::finish(&mut said, question(asked), true));
+        let (mut frames, mut is_first) = (Frames(&mut said), true);
+        while let Some(frame) = frames.pop().unwrap() {
+            let message = Message::parse(frame).unwrap();
+            table.receive(Some(line), std::mem::take(&mut is_first), &message, frame, &mut out).unwrap();
+        }
+        table.flush(&mut out);
+        assert_eq!(inbox.next().await.unwrap().frames, said);
+        let next = timeout(Duration::from_secs(5), inbox.next()).await;
+        assert_eq!(next.ok().and_then(Result::err), ends.then_some(Failure::LOST));
+    }
 }
 
 /// What a callee's process is sent for a new event: steps 2 to 5.
