@@ -112,8 +112,8 @@ These are the passes, leaving out runs beside builds:
 
 | Hold | The two restarts | `down_for_a_minute` | `shards_leave_each_region…` |
 | --- | --- | --- | --- |
-| By weight, as now | 4 of 7 | 2 of 2 | 2 of 2 |
+| By weight | 4 of 7 | 2 of 2 | 2 of 2 |
 | With half of the unexplained part | 2 of 2 | 0 of 1 | 1 of 1 |
 | With all of it | 10 of 11 | 1 of 3 | 0 of 2 |
 
-**None is right.** The short hold risks a slow recovery under retries, which is the worse fault, and the long ones make a stateless request take 1.3 to 1.5 s. We have not traced why they do.
+**None is right.** The short hold risks a slow recovery under retries, which is the worse fault, and the long ones make a stateless request take 1.3 to 1.5 s. [A later trace](retries-after-an-outage.md) found three causes, of which the hold was one.
