@@ -53,6 +53,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [A slow object with impatient callers](busy-objects.md)
 - [An on-sale that stayed down after a cut had healed](load-after-an-outage.md)
 - [One queue for overload, and credit between nodes](one-queue.md)
+- [Retries after an outage](retries-after-an-outage.md)
 - [A kill in the opening, and what moves cost a sale](a-kill-in-the-opening.md)
 
 ## Objects
