@@ -135,6 +135,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [A simulation with its own executor](simulation.md)
 - [Checking histories](checking-histories.md)
 - [Auditing the promises](audit.md)
+- [The last check of the promises](final-check.md)
 - [Fuzzing, and rules that cost too much](fuzzing.md)
 - [A second reading of storage, services and objects](second-reading.md)
 - [Running the whole suite in 15 minutes](test-suite-time.md)
