@@ -1,4 +1,4 @@
-//! The `leasehold-check` command, used as docs/load-testing.md describes.
+//! The `leasehold-check` command, used as docs/internals/load-testing.md describes.
 
 use std::process::Output;
 

@@ -1,4 +1,4 @@
-//! A fleet of two regions on loopback addresses, run by the commands of docs/load-testing.md.
+//! A fleet of two regions on loopback addresses, run by the commands of docs/internals/load-testing.md.
 
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};

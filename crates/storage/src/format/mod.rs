@@ -1,4 +1,4 @@
-//! Everything that this crate puts in the bucket. `docs/storage-format.md` lays it out.
+//! Everything that this crate puts in the bucket. `docs/internals/storage-format.md` lays it out.
 
 pub mod frame;
 mod index;

@@ -1,4 +1,5 @@
-//! What the glue assumes about workerd, where no other test would fail if it changed. See docs/workerd.md.
+//! What the glue assumes about workerd, where no other test would fail if it changed.
+//! See docs/internals/workerd.md.
 
 use leasehold_testbed::{App, Cluster, Script};
 use serde_json::json;
