@@ -53,8 +53,8 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [A slow object with impatient callers](busy-objects.md)
 - [An on-sale that stayed down after a cut had healed](load-after-an-outage.md)
 - [One queue for overload, and credit between nodes](one-queue.md)
-- [Retries after an outage](retries-after-an-outage.md)
 - [A kill in the opening, and what moves cost a sale](a-kill-in-the-opening.md)
+- [Retries after an outage](retries-after-an-outage.md)
 
 ## Objects
 
@@ -98,7 +98,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Models and mail come from the operator's servers](ai-and-email.md)
 - [A service is one folder, and the core carries its records unread](one-way-to-add-a-service.md)
 
-## Deploys, routes and the console
+## Deploying and operating
 
 - [Deploys: one transaction, and files that the catalog can prove dead](deploys.md)
 - [Domains, routes and origins](domains-and-origins.md)
@@ -106,6 +106,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [What Cloudflare's edge does, and workerd doesn't](standing-in-for-the-edge.md)
 - [A field that nothing reads is a warning](unread-fields.md)
 - [The console: figures from the nodes themselves](console.md)
+- [A manual for tasks](the-manual.md)
 
 ## Speed
 
@@ -129,13 +130,14 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Three runs on 277 machines](scale.md)
 - [One region of 100 machines](one-region.md)
 - [A thousand nodes, and the way past them](a-thousand-nodes.md)
+- [Three regions of 100 machines](three-regions.md)
 
 ## Testing
 
 - [A simulation with its own executor](simulation.md)
 - [Checking histories](checking-histories.md)
 - [Auditing the promises](audit.md)
-- [The last check of the promises](final-check.md)
 - [Fuzzing, and rules that cost too much](fuzzing.md)
 - [A second reading of storage, services and objects](second-reading.md)
 - [Running the whole suite in 15 minutes](test-suite-time.md)
+- [The last check of the promises](final-check.md)

@@ -3,7 +3,7 @@
 ## The problem
 
 Sockets that move, Workflows, Hyperdrive, pending work, one put for two objects and the spreading of a sale had each been tested alone. A model tester, which wrote none of the code, ran them together under faults,
-and checked what clients saw against the brief and the manual. **It found no lost write and no wrong answer.** It did find stalls.
+and checked what clients saw against the project's aims and the manual. **It found no lost write and no wrong answer.** It did find stalls.
 
 ## Method
 
