@@ -5,7 +5,7 @@ use std::time::Instant;
 use futures::{SinkExt, StreamExt};
 use leasehold_check::{Load, Options, Pace, Summary, apps, workload::Chat};
 use leasehold_testbed::{
-    Fleet, Launch, PATIENCE, Signal, WebSocket, exchange, expected_failure, succeeds, tungstenite::Message,
+    Fleet, Launch, PATIENCE, Signal, WebSocket, exchange, succeeds, tungstenite::Message,
 };
 use serde_json::Value;
 use tokio::time::timeout;
@@ -160,8 +160,8 @@ async fn a_deploy_waits_for_a_running_close_handler() {
     fleet.deploy(halls(2)).await;
     let about = app.get_when_served("/a/about").await.json();
     let ended = about["closes"].as_array().unwrap().iter().any(|close| close[0] == "lingering");
-    assert!(ended || next(&mut other).await == reset(), "nobody learned that it was cut");
-    expected_failure("was cut", async { assert!(ended, "the handler was cut") }).await;
+    assert!(ended, "the handler was cut");
+    assert_eq!(ask(&mut other, "hello").await["version"], 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
