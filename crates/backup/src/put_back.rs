@@ -92,12 +92,15 @@ impl Source {
     }
 
     /// The cluster has deleted the files of the values that were overwritten or removed since the backup.
+    /// Those of a log bucket that it no longer uses go to the control bucket, as in a restore.
     async fn put_back_bodies(
         &self,
         cluster: &Self,
         partition: &Path,
         namespace: NamespaceId,
     ) -> Result<(), Fault> {
+        StoredPartition::leave_buckets(partition, |tag| cluster.has_retired(tag))
+            .map_err(|error| damaged("its keys", error))?;
         let bodies = StoredPartition::open(partition, namespace).and_then(|partition| partition.body_files());
         let copies = stream::iter(bodies.map_err(|error| damaged("its keys", error))?).map(async |body| {
             let outage = |error| Fault::Unavailable(format!("{}: {error}", body.key));

@@ -10,7 +10,7 @@ use std::{
 use anyhow::Context;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, identity::enter};
+use leasehold_bucket::{Bucket, BucketError, BucketTag, BucketUrl, Buckets, identity::enter};
 use leasehold_coordinator::{Saved, Seed, Unread, read_saved};
 use leasehold_model::{
     Env, Epoch, GroupId, Jurisdiction, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, catalog::Catalog,
@@ -67,7 +67,17 @@ impl Wanted {
 pub(crate) struct Newest {
     pub seed: Seed,
     log_buckets: Vec<BucketUrl>,
+    /// Those of them that no node uses.
+    retired: Vec<BucketUrl>,
     began: Option<Instant>,
+}
+
+impl Newest {
+    fn new(seed: Seed, roots: &Roots, began: Option<Instant>) -> Self {
+        let mut retired = roots.buckets.clone();
+        retired.retain(|url| roots.incarnations.iter().all(|(_, used)| used != url));
+        Self { seed, log_buckets: roots.buckets.clone(), retired, began }
+    }
 }
 
 /// Reads the cluster's state again, and keeps its catalog.
@@ -77,11 +87,7 @@ async fn reread(control: Bucket, newest: Arc<Mutex<Newest>>) -> Result<Roots, Fa
         Ok(Some(Saved { catalog, homes, roots, .. })) => {
             let mut newest = newest.lock();
             if newest.began <= began {
-                *newest = Newest {
-                    seed: Seed { catalog, homes, ..Seed::default() },
-                    log_buckets: roots.buckets.clone(),
-                    began,
-                };
+                *newest = Newest::new(Seed { catalog, homes, ..Seed::default() }, &roots, began);
             }
             Ok(roots)
         }
@@ -117,11 +123,8 @@ impl Source {
         let saved = unless_down(&env, &control, read_saved(&env, &control)).await??;
         let Saved { catalog, homes, roots, .. } =
             saved.with_context(|| format!("no cluster has used {url}"))?;
-        let newest = Arc::new(Mutex::new(Newest {
-            seed: Seed { catalog, homes, ..Seed::default() },
-            log_buckets: roots.buckets.clone(),
-            began: None,
-        }));
+        let seed = Seed { catalog, homes, ..Seed::default() };
+        let newest = Arc::new(Mutex::new(Newest::new(seed, &roots, None)));
         let latest = {
             let (control, newest) = (control.clone(), newest.clone());
             move || reread(control.clone(), newest.clone())
@@ -205,6 +208,10 @@ impl Source {
     /// A backup has every body among its own files.
     pub(crate) fn bucket_of(&self, body: &BodyFile) -> Bucket {
         self.buckets.tagged(body.bucket(), &self.newest.lock().log_buckets)
+    }
+
+    pub(crate) fn has_retired(&self, tag: BucketTag) -> bool {
+        self.newest.lock().retired.iter().any(|url| self.buckets.tag(url) == tag)
     }
 
     /// A KV value or an R2 body, checked as it is read.

@@ -278,6 +278,11 @@ impl Member {
         self.shared.view.borrow().map.live_nodes().cloned().collect()
     }
 
+    /// The groups whose shards have owners, or wait for them.
+    pub fn open_groups(&self) -> Vec<GroupId> {
+        self.shared.view.borrow().map.homes.keys().copied().collect()
+    }
+
     /// Whether any shard waits for an heir, as do those of an earlier process at this address.
     pub fn has_orphans(&self) -> bool {
         let View { map, local, .. } = &**self.shared.view.borrow();

@@ -6,6 +6,7 @@
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -51,6 +52,10 @@ pub struct Arguments {
 }
 
 const UNFINISHED: &str = "what was hit stays barred; run this again";
+/// A shard that has no owner may never get one.
+const MOST_PASSES: u32 = 5;
+/// Most shards that are between two owners have arrived by then.
+const BETWEEN_PASSES: Duration = Duration::from_secs(2);
 
 pub async fn run(Arguments { target, backup, number, no_backup, bucket, .. }: Arguments) -> Result<()> {
     let client = target.read()?.client()?;
@@ -71,27 +76,28 @@ pub async fn run(Arguments { target, backup, number, no_backup, bucket, .. }: Ar
         };
         bail!("{lost} serve empty. Name your backups with --backup PLACE, or say --no-backup")
     };
-    let survey = step(Step::Survey).await?;
-    ensure_said(&survey)?;
-    let mut surveyed = BTreeMap::from_iter(each_shard(&survey.shards).map(|(shard, _)| (shard, None)));
-    if let Some(backups) = &backups {
-        backups.note_epochs(&mut surveyed).await.context(UNFINISHED)?;
-    }
-    let isolated = step(Step::Isolate(Span::gather_by(surveyed))).await?;
-    ensure_said(&isolated)?;
+    let isolate = async || {
+        let survey = step(Step::Survey).await?;
+        ensure_said(&survey)?;
+        let mut surveyed = BTreeMap::from_iter(each_shard(&survey.shards).map(|(shard, _)| (shard, None)));
+        if let Some(backups) = &backups {
+            backups.note_epochs(&mut surveyed).await.context(UNFINISHED)?;
+        }
+        let isolated = step(Step::Isolate(Span::gather_by(surveyed))).await?;
+        ensure_said(&isolated).map(|()| isolated)
+    };
+    let Isolated { mut shards, missed } = Isolated::by_passes(isolate).await?;
 
-    let mut shards = Vec::from_iter(each_shard(&isolated.shards));
     let mut short = BTreeSet::new();
     if let Some(backups) = &backups {
-        short = backups
-            .put_back(&client, shards.iter().map(|(shard, _)| *shard).collect())
-            .await
-            .context(UNFINISHED)?;
+        short = backups.put_back(&client, shards.keys().copied().collect()).await.context(UNFINISHED)?;
     }
-    shards.retain(|(shard, _)| !short.contains(shard));
-    let left = step(Step::Accept(Span::gather_by(shards.iter().copied()))).await?;
-    let barred = BTreeSet::from_iter(each_shard(&left.shards).map(|(shard, _)| shard));
-    let served = shards.iter().filter(|(shard, _)| !barred.contains(shard)).count();
+    shards.retain(|shard, _| !short.contains(shard));
+    let left = step(Step::Accept(Span::gather_by(shards.clone()))).await?;
+    let mut barred = BTreeSet::from_iter(each_shard(&left.shards).map(|(shard, _)| shard));
+    let stayed = BTreeMap::from_iter(each_shard(&left.examined));
+    barred.extend(shards.keys().filter(|shard| stayed.get(shard) != shards.get(shard)));
+    let served = shards.keys().filter(|shard| !barred.contains(shard)).count();
     println!("Shards whose objects now serve from their last readable state: {served}.");
 
     ensure!(
@@ -105,10 +111,37 @@ pub async fn run(Arguments { target, backup, number, no_backup, bucket, .. }: Ar
         barred.len()
     );
     ensure!(
-        !isolated.has_orphans && !left.has_orphans,
-        "some shards have no owner yet, and were left out; try again once they have"
+        missed.is_empty(),
+        "{} shards were left out, since they kept moving or have no owner that can read them yet; run this again",
+        missed.len()
     );
     Ok(())
+}
+
+struct Isolated {
+    /// Those that were hit.
+    shards: BTreeMap<ShardId, Epoch>,
+    /// Those that no pass examined.
+    missed: BTreeSet<ShardId>,
+}
+
+impl Isolated {
+    /// A shard that moves during a pass may be examined by neither of its owners, so it needs another.
+    async fn by_passes(isolate: impl AsyncFn() -> Result<Losses>) -> Result<Self> {
+        let missed_by = |pass: &Losses| BTreeSet::from_iter(pass.missed.iter().flat_map(|it| it.shards()));
+        let mut pass = isolate().await?;
+        let mut all = Self { shards: each_shard(&pass.shards).collect(), missed: missed_by(&pass) };
+        for _ in 1..MOST_PASSES {
+            if all.missed.is_empty() {
+                break;
+            }
+            tokio::time::sleep(BETWEEN_PASSES).await;
+            pass = isolate().await?;
+            all.shards.extend(each_shard(&pass.shards));
+            all.missed = &all.missed & &missed_by(&pass);
+        }
+        Ok(all)
+    }
 }
 
 struct Backups {

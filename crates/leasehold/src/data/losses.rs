@@ -1,13 +1,13 @@
 //! The node's side of `accept-loss`. Any node takes a request, and passes it to those that own the shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{Json, body::Bytes, extract::State};
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_api::{ApiError, Reply, ok};
 use leasehold_control::Span;
 use leasehold_member::{Miss, Owner};
-use leasehold_model::{Epoch, ObjectKey, ShardId};
+use leasehold_model::{Epoch, GroupId, ObjectKey, ShardId};
 use leasehold_storage::{Barred, Storage};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -15,6 +15,9 @@ use serde_json::json;
 use super::owner::{Imports, unrouted};
 
 const NODES_AT_ONCE: usize = 16;
+const OLDER_STATE: &str = "A lost shard may have an older state in that bucket. If it is a log bucket \
+    which was retired and removed, make an empty one at its address, delete the file in the control bucket's \
+    `log-buckets/` that holds its URL, and wait a minute";
 
 /// What every node is asked to do. Each answers with its [`Losses`].
 #[derive(Serialize, Deserialize)]
@@ -34,8 +37,10 @@ pub struct Losses {
     pub whole: usize,
     /// After [`Step::Isolate`]: how many objects of the others have nothing left.
     pub emptied: usize,
-    /// Whether some shards have no owner, who could tell.
-    pub has_orphans: bool,
+    /// The shards that one owner served all through the step.
+    pub examined: Vec<(Span, Epoch)>,
+    /// In the whole cluster's answer: the others, such as those that were moving.
+    pub missed: Vec<Span>,
 }
 
 pub fn each_shard<T: Copy>(runs: &[(Span, T)]) -> impl Iterator<Item = (ShardId, T)> {
@@ -43,6 +48,7 @@ pub fn each_shard<T: Copy>(runs: &[(Span, T)]) -> impl Iterator<Item = (ShardId,
 }
 
 pub async fn step_everywhere(State(node): State<Imports>, step: Bytes) -> Reply {
+    let mut missed = BTreeSet::from_iter(node.member.open_groups().into_iter().flat_map(GroupId::shards));
     let addresses = Vec::from_iter(node.member.nodes().iter().map(|peer| peer.address.clone()));
     let asks = stream::iter(addresses).map(|address| {
         let (node, step) = (node.clone(), step.clone());
@@ -50,23 +56,28 @@ pub async fn step_everywhere(State(node): State<Imports>, step: Bytes) -> Reply 
     });
     let mut all = Losses::default();
     for answer in asks.buffer_unordered(NODES_AT_ONCE).try_collect::<Vec<_>>().await? {
-        let Losses { shards, whole, emptied, has_orphans } =
+        let Losses { shards, whole, emptied, examined, .. } =
             Losses::deserialize(&answer["result"]).map_err(ApiError::unavailable)?;
         all.shards.extend(shards);
         all.whole += whole;
         all.emptied += emptied;
-        all.has_orphans |= has_orphans;
+        all.examined.extend(examined);
     }
-    ok(all)
+    each_shard(&all.examined).for_each(|(shard, _)| _ = missed.remove(&shard));
+    ok(Losses { missed: Span::gather(missed), ..all })
 }
 
 pub async fn step_here(State(node): State<Imports>, step: Bytes) -> Reply {
     let step = serde_json::from_slice(&step).map_err(ApiError::invalid)?;
     let Some(storage) = node.member.storage().borrow().clone() else { return ok(Losses::default()) };
-    let has_orphans = node.member.has_orphans();
     let barred = match step {
         Step::Survey => storage.barred().await,
-        Step::Isolate(surveyed) => storage.isolate_losses(each_shard(&surveyed).collect()).await,
+        Step::Isolate(surveyed) => tokio::select! {
+            isolated = storage.isolate_losses(each_shard(&surveyed).collect()) => isolated,
+            outage = storage.outage_in_isolating() => {
+                return Err(ApiError::unavailable(format!("{outage}. {OLDER_STATE}")));
+            }
+        },
         Step::Accept(runs) => {
             let own =
                 each_shard(&runs).filter(|(shard, epoch)| storage.serving_epoch(*shard) == Some(*epoch));
@@ -78,8 +89,9 @@ pub async fn step_here(State(node): State<Imports>, step: Bytes) -> Reply {
             storage.barred().await
         }
     };
-    let Barred { shards, whole, emptied } = barred.map_err(ApiError::unavailable)?;
-    ok(Losses { shards: Span::gather_by(shards), whole, emptied, has_orphans })
+    let Barred { shards, whole, emptied, examined } = barred.map_err(ApiError::unavailable)?;
+    let [shards, examined] = [shards, examined].map(Span::gather_by);
+    ok(Losses { shards, whole, emptied, examined, missed: Vec::new() })
 }
 
 /// Those of a shard's objects that a backup may replace, and that have not been deleted, each with what is left of it.

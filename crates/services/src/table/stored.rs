@@ -6,7 +6,8 @@ use bytes::Bytes;
 use leasehold_bucket::BucketTag;
 use leasehold_model::NamespaceId;
 use leasehold_native::Cbor;
-use rusqlite::{Connection, OpenFlags, Result};
+use rusqlite::{Connection, OpenFlags, Result, types::Value};
+use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     Files,
@@ -64,6 +65,17 @@ impl StoredPartition {
         Ok(Self { database, namespace })
     }
 
+    /// Rewrites a copy of a partition, so that bodies which lay in a bucket that `is_retired` are sought in the control bucket.
+    pub fn leave_buckets(path: &Path, is_retired: impl Fn(BucketTag) -> bool) -> Result<()> {
+        let mut database = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        let change = database.transaction()?;
+        let leave = |files: &Files| Files { bucket: files.bucket.filter(|tag| !is_retired(*tag)), ..*files };
+        rewrite(&change, "entries", "rowid", |parts: &Vec<Files>| parts.iter().map(leave).collect())?;
+        rewrite(&change, "parts", "upload", leave)?;
+        change.commit()?;
+        database.close().map_err(|(_, error)| error)
+    }
+
     /// Every file that a key or an unfinished multipart upload needs.
     pub fn body_files(&self) -> Result<Vec<BodyFile>> {
         let mut entries = self.database.prepare("SELECT files FROM entries WHERE files IS NOT NULL")?;
@@ -93,4 +105,25 @@ impl StoredPartition {
         })?;
         rows.collect()
     }
+}
+
+/// Changes a table's column `files`. A row is found again by its old files and the column `index`.
+fn rewrite<T: PartialEq + Serialize + DeserializeOwned>(
+    database: &Connection,
+    table: &str,
+    index: &str,
+    change: impl Fn(&T) -> T,
+) -> Result<()> {
+    let mut select =
+        database.prepare(&format!("SELECT {index}, files FROM {table} WHERE files IS NOT NULL"))?;
+    let mut update =
+        database.prepare(&format!("UPDATE {table} SET files = ? WHERE {index} = ? AND files = ?"))?;
+    let rows = select.query_map([], |row| Ok((row.get(0)?, row.get(1)?, row.get(1)?)))?;
+    for (found_by, stored, Cbor(old)) in rows.collect::<Result<Vec<(Value, Value, Cbor<T>)>>>()? {
+        let new = change(&old);
+        if new != old {
+            update.execute((Cbor(new), found_by, stored))?;
+        }
+    }
+    Ok(())
 }

@@ -27,7 +27,8 @@ pub enum Phase {
     /// Its state could not be read. Adoption is still being tried.
     Unreadable(Arc<Fault>),
     /// As above, but an operator has allowed adopting it without what is damaged. A backup may have it as of an epoch.
-    Forgiven(Arc<str>, Option<Epoch>),
+    /// Last comes the outage that has stopped that since, if any.
+    Forgiven(Arc<str>, Option<Epoch>, Option<Arc<Fault>>),
     Serving,
     /// Its objects have been asked back.
     Leaving,

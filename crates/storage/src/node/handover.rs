@@ -56,7 +56,7 @@ impl StorageNode {
             let pause = backoff.next_pause();
             let causes = self.grants.read(|grants| {
                 let cause = |shard: &ShardId| match &grants.shards[shard].phase {
-                    Phase::Forgiven(cause, backed_up) => Some((*shard, (cause.clone(), *backed_up))),
+                    Phase::Forgiven(cause, backed_up, _) => Some((*shard, (cause.clone(), *backed_up))),
                     _ => None,
                 };
                 BTreeMap::from_iter(shards.keys().filter_map(cause))
@@ -72,8 +72,9 @@ impl StorageNode {
             let pending = self.grants.update(|grants| {
                 let mark = |(shard, fault): (ShardId, Arc<Fault>)| {
                     let phase = grants.phase(shard, shards[&shard]).filter(|phase| phase.is_pending())?;
-                    if !matches!(phase, Phase::Forgiven(..)) {
-                        *phase = Phase::Unreadable(fault);
+                    match phase {
+                        Phase::Forgiven(.., outage) => *outage = causes.contains_key(&shard).then_some(fault),
+                        _ => *phase = Phase::Unreadable(fault),
                     }
                     Some((shard, shards[&shard]))
                 };

@@ -39,6 +39,8 @@ pub struct Barred {
     pub whole: usize,
     /// How many objects of the other shards have nothing left. Only isolating finds that out.
     pub emptied: usize,
+    /// The shards that were served here all through the step. Any other may have damage that it didn't see.
+    pub examined: BTreeMap<ShardId, Epoch>,
 }
 
 impl Storage {
@@ -57,6 +59,15 @@ impl Storage {
         surveyed: BTreeMap<ShardId, Option<Epoch>>,
     ) -> Result<Barred, Deposed> {
         self.in_turn(|node| async move { node.isolate_losses(surveyed).await }).await
+    }
+
+    /// Resolves while [isolating](Self::isolate_losses) waits for a bucket that may have an older state of a lost shard.
+    pub async fn outage_in_isolating(&self) -> Arc<Fault> {
+        let outage_of = |phase: &Phase| match phase {
+            Phase::Forgiven(.., outage) => outage.clone(),
+            _ => None,
+        };
+        self.node.grants.wait_for(|grants| grants.shards.values().find_map(|it| outage_of(&it.phase))).await
     }
 
     /// What a backup would overwrite. `None` if it must not, since the object isn't barred or may have its latest state.
@@ -95,9 +106,14 @@ fn unless_damaged(chain: Result<Chain, Fault>) -> Result<Option<Chain>, Fault> {
 fn damage_of(phase: &Phase) -> Option<Arc<str>> {
     match phase {
         Phase::Unreadable(fault) => Fault::clone(fault).damage().ok(),
-        Phase::Forgiven(cause, _) => Some(cause.clone()),
+        Phase::Forgiven(cause, ..) => Some(cause.clone()),
         _ => None,
     }
+}
+
+fn served(grants: &GrantTable) -> Epochs {
+    let served = grants.shards.iter().filter(|(_, held)| matches!(held.phase, Phase::Serving));
+    served.map(|(shard, held)| (*shard, held.epoch)).collect()
 }
 
 impl StorageNode {
@@ -118,12 +134,13 @@ impl StorageNode {
             shards.extend(manifest.lost_shards().into_keys().filter_map(held));
             let whole = shards.len();
             shards.extend(manifest.losses.iter().filter_map(|loss| held(loss.shard)));
-            Barred { shards, whole, emptied: 0 }
+            Barred { shards, whole, emptied: 0, examined: served(grants) }
         })
     }
 
     async fn isolate_losses(self: &Arc<Self>, surveyed: BTreeMap<ShardId, Option<Epoch>>) -> Barred {
         self.adopt_without_damage(surveyed).await;
+        let at_first = self.grants.read(served);
         let mut hit = self.replace_lost_packs().await;
         hit.extend(self.outwaiting(|| self.with_gaps()).await);
         hit.retain(|place| !self.is_forgotten(place));
@@ -142,6 +159,7 @@ impl StorageNode {
         }
         let mut barred =
             Barred { emptied: self.outwaiting(|| self.count_emptied()).await, ..self.barred().await };
+        barred.examined.retain(|shard, epoch| at_first.get(shard) == Some(epoch));
         let epochs = &self.holdings.read().manifest.epochs;
         // No backup can be put back into a shard until it is adopted, so its bar must not be lifted if another run does that.
         barred.shards.retain(|shard, epoch| epochs.get(shard) == Some(epoch));
@@ -232,7 +250,7 @@ impl StorageNode {
         self.until_adoptions_are_tried().await;
         let forgiven = self.grants.update(|grants| {
             Vec::from_iter(grants.shards.iter_mut().filter_map(|(shard, held)| {
-                held.phase = Phase::Forgiven(damage_of(&held.phase)?, *surveyed.get(shard)?);
+                held.phase = Phase::Forgiven(damage_of(&held.phase)?, *surveyed.get(shard)?, None);
                 Some(*shard)
             }))
         });

@@ -544,3 +544,32 @@ async fn a_pack_that_is_lost_with_its_node_leaves_nothing_older_than_the_backup(
     assert_eq!(heir.accept_losses().await, Ok(1));
     assert_eq!([heir.read(newer).await, heir.read(returned).await], [b"later", b"first"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_moves_while_losses_are_isolated_counts_as_examined_by_neither_owner() {
+    let world = World::new();
+    let (owner, heir) = (world.owner_of(3), world.join());
+    world.hand_over(&owner, &heir, &shards(2..3)).await;
+    owner.write(place(0, 0), b"lost!").await;
+    heir.write(place(2, 0), b"lost!").await;
+    // Each step waits for the holder of an only copy.
+    let held = (owner.restored(place(0, 0)).await, heir.restored(place(2, 0)).await);
+    sleep(seconds(65)).await;
+    for key in world.keys("state/").await {
+        if world.store.files.get(&key, None).await.unwrap().starts_with(b"LHP") {
+            world.store.files.delete(vec![key]).await.unwrap();
+        }
+    }
+
+    let examine = async |node: &TestNode| {
+        Vec::from_iter(node.isolate_losses(&Default::default()).await.unwrap().examined.into_keys())
+    };
+    let move_one = async {
+        sleep(seconds(5)).await;
+        world.hand_over(&owner, &heir, &shards(1..2)).await;
+        heir.write(place(1, 0), b"moved").await;
+        drop(held);
+    };
+    assert_eq!(tokio::join!(examine(&owner), examine(&heir), move_one), (shards(0..1), shards(2..3), ()));
+    assert_eq!(examine(&heir).await, shards(1..3));
+}

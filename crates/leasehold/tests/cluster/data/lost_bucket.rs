@@ -1,6 +1,8 @@
 //! The manual's way back from the loss of a whole log bucket.
 
-use leasehold_testbed::{Fleet, Launch, Minio, Scratch, eventually, fails, printed, succeeds};
+use leasehold_testbed::{
+    Fleet, Launch, Minio, Scratch, Treatment, eventually, fails, printed, reqwest::StatusCode, succeeds,
+};
 use serde_json::json;
 
 use super::{
@@ -98,4 +100,60 @@ async fn the_objects_of_a_lost_log_bucket_stay_barred_until_a_backup_is_put_back
     assert_eq!(stocked(&shop.app(0)).await, all(0..6));
     assert_eq!(shop.run(0, "call", json!(["QUEUE", "metrics"])).await["backlogCount"], 1);
     succeeds(offline(&shop.fleet.minio, &["verify"]).await, "Sound");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_before_a_log_bucket_was_retired_puts_no_body_there() {
+    let (mut fleet, scratch) = (with_log_bucket().await, Scratch::default());
+    let (earlier, place) = (fleet.minio.add_bucket("earlier"), scratch.join("backups"));
+    fleet.add_node(Launch::default().env("LEASEHOLD_LOG_BUCKET", &earlier)).await.ready().await;
+    fleet.nodes[0].process.terminate().await;
+    let mut shop = Shop::on(fleet).await;
+    stock(&shop, 0..6).await;
+    succeeds(offline(&shop.fleet.minio, &["backup", text(&place)]).await, "Backup 1");
+
+    let fleet = &mut shop.fleet;
+    fleet.nodes[0].restart();
+    fleet.nodes[0].ready().await;
+    fleet.nodes[1].process.terminate().await;
+    let folder = fleet.minio.folder().join("../earlier");
+    // In one step, since the leader still puts anchors there.
+    std::fs::rename(&folder, folder.with_file_name("removed")).unwrap();
+    lose_node_and_bucket(fleet).await;
+    start_on_the_empty_bucket(fleet).await;
+
+    let bucket = fleet.minio.url();
+    let accept = ["accept-loss", "--yes", "--backup", text(&place), "--bucket", &bucket];
+    let is_stuck = async || printed(&fleet.run(&accept).await).contains("retired and removed").then_some(());
+    eventually("it says what it waits for", is_stuck).await;
+    std::fs::create_dir_all(&folder).unwrap();
+    for (key, _) in fleet.minio.list().await.iter().filter(|(key, _)| key.contains("/log-buckets/")) {
+        if fleet.minio.read(key).await.starts_with(b"s3://earlier") {
+            fleet.minio.delete(key).await;
+        }
+    }
+    eventually("the loss is accepted", async || fleet.run(&accept).await.status.success().then_some(()))
+        .await;
+    assert!(!folder.join("cluster/bodies").exists());
+    assert_eq!(stocked(&shop.app(0)).await, all(0..6));
+    succeeds(offline(&shop.fleet.minio, &["verify"]).await, "Sound");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepting_a_loss_fails_if_it_missed_shards_that_were_between_two_owners() {
+    let mut fleet = Fleet::start(1, 1).await;
+    fleet.deploy(notes("notes")).await.post("/alice", "kept").await.ok();
+    fleet.nodes[0].process.terminate().await;
+    fleet.store.treat(|request| match request.method == "GET" && request.path.contains("/state/") {
+        true => Treatment::Reject(StatusCode::SERVICE_UNAVAILABLE),
+        false => Treatment::Pass,
+    });
+    fleet.add_node(Launch::default()).await.ready().await;
+    eventually("it is the heir", async || fleet.shards_of(&fleet.nodes[1]).await.filter(|it| *it >= 256))
+        .await;
+    fails(fleet.run(&["accept-loss", "--yes"]).await, "shards were left out");
+
+    fleet.store.treat(|_| Treatment::Pass);
+    assert_eq!(fleet.app("notes").get_when_served("/alice").await.json(), json!(["kept"]));
+    succeeds(fleet.run(&["accept-loss", "--yes"]).await, ": 0.");
 }
