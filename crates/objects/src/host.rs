@@ -30,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Refusal,
+    backlog::Backlog,
     gate::ProcessGate,
     guests::Crowd,
     handover::{Remaining, Retirement, Step},
@@ -54,6 +55,7 @@ pub struct Host {
     pub saved: JointGate,
     pub folder: Folder,
     pub orders: Orders,
+    pub backlog: Backlog,
     /// Calls in flight.
     pub calls: Arc<AtomicUsize>,
     /// Each call that it has made on an object holds this for reading, until that call has started.
@@ -93,6 +95,7 @@ impl Host {
             storage,
             folder,
             orders: Orders::default(),
+            backlog: Backlog::default(),
             calls: Arc::default(),
             unstarted_calls: Arc::default(),
             files_to_keep: Arc::default(),
