@@ -87,20 +87,6 @@ pub async fn start(
     from: &Line,
     first: &Opening,
 ) -> Result<StartedCall, Miss<Failure>> {
-    loop {
-        if let Some(started) = try_to_start(node, call, from, first).await? {
-            return Ok(started);
-        }
-    }
-}
-
-/// `None` if a move has overtaken the call, which must then be held like a new one.
-async fn try_to_start(
-    node: &Arc<CallsNode>,
-    call: &ObjectCall,
-    from: &Line,
-    first: &Opening,
-) -> Result<Option<StartedCall>, Miss<Failure>> {
     let (key, began) = (call.key(), Instant::now());
     let caller = if call.nested { Caller::Object } else { Caller::Outside };
     let mut visit =
@@ -124,25 +110,17 @@ async fn try_to_start(
             let turn = Box::pin(visit.take_turn(caller, switch.ping(), || from.is_given_up(first)));
             turn.await.or(Err(Failure::OVERLOADED))?;
         }
-        if visit.is_throttled() && call.rejoins.is_none() {
-            let may_start = Box::pin(node.objects.pass_throttle(&visit, switch.ping())).await;
-            still_wanted(began, from, first).or(Err(Failure::LOST))?;
-            if !may_start {
-                return Ok(None);
-            }
-        }
         let frames = first.frames_for(Some(&*visit.gate())).await?;
         switch.wait_for_session(recipient, frames).await;
-        switch.import(frames).await.map(Some)
+        switch.import(frames).await
     };
-    let frames = tokio::select! {
+    let mut frames = tokio::select! {
         biased;
         () = visit.cut() => return Err(Miss::NotHere { epoch: node.member.epoch(call.shard) }),
         frames = import => frames.map_err(Miss::Failed)?,
     };
-    let Some(mut frames) = frames else { return Ok(None) };
     let object = switch.dial(recipient, call.cf.as_deref(), &mut frames, Some(visit.gate()));
-    Ok(Some(StartedCall { object: object.map_err(Miss::Failed)?, visit }))
+    Ok(StartedCall { object: object.map_err(Miss::Failed)?, visit })
 }
 
 impl StartedCall {

@@ -30,7 +30,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Refusal,
-    backlog::Backlog,
     gate::ProcessGate,
     guests::Crowd,
     handover::{Remaining, Retirement, Step},
@@ -55,7 +54,6 @@ pub struct Host {
     pub saved: JointGate,
     pub folder: Folder,
     pub orders: Orders,
-    pub backlog: Backlog,
     /// Calls in flight.
     pub calls: Arc<AtomicUsize>,
     /// Each call that it has made on an object holds this for reading, until that call has started.
@@ -95,7 +93,6 @@ impl Host {
             storage,
             folder,
             orders: Orders::default(),
-            backlog: Backlog::default(),
             calls: Arc::default(),
             unstarted_calls: Arc::default(),
             files_to_keep: Arc::default(),

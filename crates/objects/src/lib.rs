@@ -20,11 +20,9 @@
 //! | `room` | Objects stay within the memory budget |
 //! | `thinning` | A move holds calls only while the objects in use leave |
 //! | `doors` | A move doesn't begin while its objects wait on each other |
-//! | `backlog` | Nor does it begin while their process has seconds of calls queued |
 //! | `suspects` | An alarm that ends its process is given up, and its neighbours' alarms are not |
 //! | `follow` | Deploys, due alarms and failovers take effect with no call to prompt them |
 
-mod backlog;
 mod disk_shares;
 mod doors;
 mod follow;

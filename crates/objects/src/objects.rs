@@ -6,7 +6,6 @@ use std::{
     path::PathBuf,
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
-    task::Poll,
     time::{Duration, Instant},
 };
 
@@ -128,7 +127,7 @@ impl Objects {
 
     /// Gives the objects of these shards the time for their work that any move allows.
     async fn finish_work_soon_in(&self, shards: &[ShardId]) {
-        self.node.before_move(shards, self.node.until_work_is_done(shards, Work::Background)).await;
+        _ = timeout(WORK_BEFORE_MOVE, self.node.until_work_is_done(shards, Work::Background)).await;
     }
 
     /// The same on a swamped node, where each question about work would wait behind a crowd's calls. So those are held,
@@ -137,7 +136,7 @@ impl Objects {
         let (node, mut shut) = (&self.node, Some(self.node.doors.shut(shards)));
         let of_idle = node.until_some_work_is_done(shards, |it| it.idle_since().is_some(), Work::Background);
         let work = join(of_idle, node.until_work_is_done(shards, Work::Promised));
-        let mut work = pin!(node.before_move(shards, work));
+        let mut work = pin!(timeout(WORK_BEFORE_MOVE, work));
         if timeout(CLEARING, &mut work).await.is_err() {
             shut = None;
             _ = work.await;
@@ -176,12 +175,6 @@ impl Objects {
         let mut groups = BTreeMap::<GroupId, Vec<ShardId>>::new();
         shards.iter().for_each(|shard| groups.entry(shard.group()).or_default().push(*shard));
         let (node, ids) = (Arc::downgrade(&self.node), BTreeSet::from_iter(groups.keys().copied()));
-        let mut throttled = self.node.hosts_of(&ids);
-        throttled.retain(|host| host.backlog.is_throttled());
-        let lift_throttles = stream::poll_fn(move |_| {
-            throttled.drain(..).for_each(|host| host.backlog.lift_throttle());
-            Poll::Ready(None)
-        });
         let probe = move || OptionFuture::from(node.upgrade().map(|node| node.probe(&ids)));
         let ends = Grace::end_of_hold(Instant::now());
         // That work may call other objects of its group, which answer only until their release begins.
@@ -201,7 +194,7 @@ impl Objects {
                 (part, held)
             })
         };
-        self.node.doors.clone().hold(shards, probe).map(with_holds).flatten_stream().chain(lift_throttles)
+        self.node.doors.clone().hold(shards, probe).map(with_holds).flatten_stream()
     }
 
     /// Waits until a process for objects has failed to start, for whatever reason, since the last call.
@@ -272,13 +265,6 @@ impl Objects {
         }
         entered.map(|visit| visit.with(inside))
     }
-
-    /// Waits until a call that [is throttled](Visit::is_throttled) may start. False if it must enter again instead.
-    /// `ping` must reach the process behind the calls that it has been sent.
-    pub async fn pass_throttle(&self, visit: &Visit, ping: impl Future<Output = ()>) -> bool {
-        let is_held = || self.node.doors.held_since(visit.grant.shard).is_some();
-        visit.placement().host().backlog.admit(ping, is_held).await
-    }
 }
 
 impl ObjectsNode {
@@ -339,28 +325,14 @@ impl ObjectsNode {
         }))
     }
 
-    /// Gives `work` the time that any move allows. If that is too little, a backlog may be the reason.
-    async fn before_move(&self, shards: &[ShardId], work: impl Future) {
-        if timeout(WORK_BEFORE_MOVE, work).await.is_err() {
-            let (hosts, is_moving) = self.hosts_moving(shards);
-            join_all(hosts.iter().map(|host| host.clear_backlog(&is_moving))).await;
-        }
-    }
-
-    /// The processes that may run objects of these shards, and a test for those objects.
-    fn hosts_moving(&self, shards: &[ShardId]) -> (Vec<Arc<Host>>, impl Fn(&Grant) -> bool + use<>) {
-        let hosts = self.hosts_of(&BTreeSet::from_iter(shards.iter().map(|shard| shard.group())));
-        let shards = BTreeSet::from_iter(shards.iter().copied());
-        (hosts, move |grant: &Grant| shards.contains(&grant.shard))
-    }
-
     async fn until_work_is_done(&self, shards: &[ShardId], least: Work) {
         self.until_some_work_is_done(shards, |_| true, least).await;
     }
 
     async fn until_some_work_is_done(&self, shards: &[ShardId], is_chosen: fn(&Grant) -> bool, least: Work) {
-        let (hosts, is_moving) = self.hosts_moving(shards);
-        let is_moving = |grant: &Grant| is_moving(grant) && is_chosen(grant);
+        let hosts = self.hosts_of(&BTreeSet::from_iter(shards.iter().map(|shard| shard.group())));
+        let shards = BTreeSet::from_iter(shards);
+        let is_moving = |grant: &Grant| shards.contains(&grant.shard) && is_chosen(grant);
         join_all(hosts.iter().map(|host| host.until_work_is_done(is_moving, least))).await;
     }
 

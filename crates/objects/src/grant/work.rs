@@ -4,7 +4,7 @@
 //! `glue/calls/work.js` is the other end.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -22,7 +22,6 @@ use super::{
 use crate::{
     handover::{WORK_PATIENCE, Work},
     host::Host,
-    pace::LEAST_BATCH,
     target::Target,
     timers::now_ms,
 };
@@ -105,21 +104,6 @@ impl Host {
             grant.calls() > 0 || grant.work(self, Duration::ZERO).await.is_pending()
         });
         join_all(looks).await.contains(&true)
-    }
-
-    /// Clears its backlog of calls, if it has one and runs any of the chosen objects.
-    pub async fn clear_backlog(&self, is_chosen: impl Fn(&Grant) -> bool) {
-        let Some(process) = self.started().filter(|_| self.calls.load(Relaxed) > LEAST_BATCH) else { return };
-        let answer = || async {
-            tokio::select! {
-                _ = self.orders.ask(Order::Check) => {}
-                () = self.ended() => {}
-            }
-        };
-        if self.running().any(|grant| is_chosen(&grant)) {
-            let work = self.until_work_is_done(is_chosen, Work::Background);
-            self.backlog.clear(answer, || process.cpu_time(), work).await;
-        }
     }
 
     /// Waits until each of the chosen objects has finished its work, if that is at `least` of this kind.

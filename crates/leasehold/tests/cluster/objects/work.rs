@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use axum::{Router, extract::Path as Segment, routing::get};
 use futures::future::join_all;
-use leasehold_testbed::{Launch, Member, Reply, client};
+use leasehold_testbed::{Launch, Member, client};
 use tokio::{net::TcpListener, time::sleep};
 
 use super::*;
@@ -224,35 +224,6 @@ async fn a_move_of_busy_objects_loses_no_payment() {
         has_moved.set(true);
     };
     tokio::join!(join_all((0..8).map(buy)), drain);
-}
-
-/// No object has a crowd, but together they keep seconds of calls queued in their process.
-#[tokio::test]
-async fn a_move_out_of_a_process_with_a_backlog_loses_no_payment() {
-    let mut shops = Shops::start().await;
-    let app = shops.deploy_for("dev").await;
-    join_all((0..32).map(async |shop| app.get_when_served(&format!("/{shop}/ask")).await)).await;
-    let has_moved = std::cell::Cell::new(false);
-    let buyer = async |shop| {
-        let (path, mut orders) = (format!("/{shop}/computeAndBuy/1500000"), 0);
-        while !has_moved.get() {
-            let reply = Reply::try_to(app.request(axum::http::Method::GET, &path)).await;
-            orders += u64::from(reply.is_ok_and(|it| it.status.is_success()));
-        }
-        orders
-    };
-    let buyers = async |shop| (shop, join_all([shop; 8].map(&buyer)).await.iter().sum::<u64>());
-    let fill_a_node = async {
-        shops.fleet.add_node(Launch::default()).await.ready().await;
-        let heir = &shops.fleet.nodes[1];
-        eventually("shards move", async || shops.fleet.shards_of(heir).await.filter(|it| *it > 0)).await;
-        has_moved.set(true);
-    };
-    for (shop, orders) in tokio::join!(join_all((0..32).map(buyers)), fill_a_node).0 {
-        assert!(orders > 0);
-        let paid = async || app.get_when_served(&format!("/{shop}/payments")).await.json().as_u64();
-        eventually("every order is paid", async || paid().await.filter(|paid| *paid >= orders)).await;
-    }
 }
 
 /// workerd alone would end each of these within 140 s.
