@@ -44,6 +44,13 @@ export class Shop extends DurableObject {
     this.ctx.waitUntil(this.env.SHOPS.getByName("bank").wait(ms).then(() => this.kv.put("payments", this.payments() + 1)));
   }
 
+  computeAndBuy(rounds) {
+    let sum = 0;
+    for (let round = 0; round < rounds; round++) sum += Math.sin(round);
+    this.buy(100);
+    return sum;
+  }
+
   ask() {
     return this.env.SHOPS.getByName("bank").payments();
   }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use axum::{Router, extract::Path as Segment, routing::get};
 use futures::future::join_all;
-use leasehold_testbed::{Launch, Member, client};
+use leasehold_testbed::{Launch, Member, Reply, client, expected_failure};
 use tokio::{net::TcpListener, time::sleep};
 
 use super::*;
@@ -224,6 +224,30 @@ async fn a_move_of_busy_objects_loses_no_payment() {
         has_moved.set(true);
     };
     tokio::join!(join_all((0..8).map(buy)), drain);
+}
+
+/// No object has a crowd, but together they keep many seconds of calls queued in their process.
+#[tokio::test]
+async fn a_move_out_of_a_process_with_a_backlog_cuts_no_work() {
+    let mut shops = Shops::start().await;
+    let app = shops.deploy_for("dev").await;
+    join_all((0..32).map(async |shop| app.get_when_served(&format!("/{shop}/ask")).await)).await;
+    let buyer = async |buyer: u32| loop {
+        let path = format!("/{}/computeAndBuy/5000000", buyer % 32);
+        _ = Reply::try_to(app.request(axum::http::Method::GET, &path)).await;
+        sleep(Duration::from_millis(100)).await;
+    };
+    let fill_a_node = async {
+        shops.fleet.add_node(Launch::default()).await.ready().await;
+        let heir = &shops.fleet.nodes[1];
+        eventually("shards move", async || shops.fleet.shards_of(heir).await.filter(|it| *it > 0)).await;
+    };
+    tokio::select! {
+        _ = join_all((0..256).map(buyer)) => {}
+        () = fill_a_node => {}
+    }
+    let was_cut = std::fs::read_to_string(&shops.fleet.nodes[0].log).unwrap().contains("resetting an object");
+    expected_failure("work was cut", async { assert!(!was_cut, "work was cut") }).await;
 }
 
 /// workerd alone would end each of these within 140 s.
