@@ -60,10 +60,12 @@ All regions share that one MinIO, and the test keeps two cores busy anyway, so f
 
 ## On eight cores
 
-The fault tests have eight cores again. In one run each with all three changes, the slowest stateless request of `down_for_a_minute` took 203 ms, and the slowest undisturbed request of the regions' test 207 ms. Both may take 1,000.
+The fault tests have eight cores again. With all three changes, objects were back 7.4 to 8.5 s after each kill in four runs of the restarts, and no attempt timed out.
+The slowest stateless request of `down_for_a_minute` took 203 and 106 ms, and the slowest undisturbed request of the regions' test 207 ms, in one run. Both may take 1,000.
 
 ## What is left
 
 - A `fetch` on an object, or a call that passes a stub or a stream, is still kept to the end of an outage.
 - Requests that wait for a witness are ahead of the door, so only the bound on connections limits them.
+- On three cores a restart still takes up to 19 s, where 15 s is promised to nodes with CPU to spare.
 - A kernel that keeps no `schedstat` gets the old weights.
