@@ -8,14 +8,16 @@
 use std::collections::BTreeMap;
 
 use leasehold_control::{ChooseError, state::Change};
-use leasehold_model::{GroupId, Jurisdiction, Tick};
+use leasehold_model::{GroupId, Tick};
 
 use super::Leader;
 
 /// Groups that are held back for regions that are added later.
 const SPARE_GROUPS: usize = 29;
-/// Tenants share groups only once there are this many for each node, and all of the first ones.
+/// A region's tenants share groups only once it has this many for each node.
 const GROUPS_A_NODE: usize = 8;
+/// And this many in any case: its nodes may still be joining, and tenants that share a group do so for good.
+const LEAST_GROUPS: usize = 480;
 
 impl Leader {
     pub fn choose_group(&mut self, now: Tick, home: Option<String>) -> Result<GroupId, ChooseError> {
@@ -37,9 +39,8 @@ impl Leader {
             Vec::from_iter(opened().filter(|(_, region)| **region == home).map(|(group, _)| *group));
         let mut opened = opened().map(|(group, _)| *group).peekable();
         let unopened = Vec::from_iter(groups.clone().filter(|group| opened.next_if_eq(group).is_none()));
-        let first = usize::from(GroupId::FIRST) - Jurisdiction::ALL.len() - SPARE_GROUPS;
-        let in_use = (GROUPS_A_NODE * all_nodes).clamp(first, groups.count() - SPARE_GROUPS);
-        let share = in_use * nodes[&home] / all_nodes;
+        let in_use = (GROUPS_A_NODE * all_nodes).min(groups.count() - SPARE_GROUPS);
+        let share = (in_use * nodes[&home] / all_nodes).max(LEAST_GROUPS);
         let emptiest = at_home.iter().copied().min_by_key(tenants_of);
         let wants_another = emptiest.is_none_or(|group| {
             tenants_of(&group) > 0 && at_home.len() < share && unopened.len() > SPARE_GROUPS

@@ -66,6 +66,14 @@ fn tenants_that_are_created_together_get_different_groups() {
 }
 
 #[test]
+fn tenants_of_a_region_that_is_still_joining_get_different_groups() {
+    let mut world = World::new(100);
+    world.join("late", 2);
+    let groups = std::collections::BTreeSet::from_iter((0..200).map(|_| world.add_tenant(Some("late"))));
+    assert_eq!(groups.len(), 200);
+}
+
+#[test]
 fn new_nodes_take_their_share_in_whole_groups_and_no_more_moves() {
     let large = [(300, 480, 0.0), (100, 500, 300.0), (100, 600, 0.0), (100, 600, 300.0)];
     for (nodes, tenants, outputs) in [(5, 18, 0.0), (10, 160, 100.0)].into_iter().chain(large) {
