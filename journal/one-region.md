@@ -25,7 +25,14 @@ It was one run of b805525, held for 13 minutes. docs/scale.md has the set-up and
 | Write p99 at 15,000 a second | 128 ms | 170 ms |
 | Deploying 10,000 functions | 43 s, and the leader's log got 429s | 37 s, and no log put of the leader's failed |
 
-These are different machines on different days. 0.3.0's steps were 60 s and ours 50 s, and its seller had other busy functions, where ours had none.
+| Requests/s, for 50 s from the step | Saved writes/s | Write p50, ms | Write p99, ms | The median machine's cores in use |
+| --- | --- | --- | --- | --- |
+| 15,000 | 2,447 | 32 | 170 | 1.2 |
+| 25,000 | 4,071 | 37 | 590 | 1.5 |
+| 35,000 | 5,702 | 40 | 352 | 1.9 |
+| 50,000 | 8,133 | 46 | 516 | 2.3 |
+
+11.4 million calls were checked, with no wrong answer. The two builds ran on different machines on different days. 0.3.0's steps were 60 s and ours 50 s, and its seller had other busy functions, where ours had none.
 
 **Nothing was full at 50,000 a second.** The median machine used 2.3 of its 4 cores: 0.63 for the node, 1.05 for workerd and 0.24 for its tunnels. The busiest used 2.8, and a log store 1.2.
 The hosts took up to 1.8 cores from some machines.
@@ -54,4 +61,4 @@ With 4,000 MB the same crowd and kill stalled for 5.2 s, which is the failover. 
 1. The first run killed the busiest node, which turned out to own none of the seller's objects. Does anybody give up when a hundred callers retry against the heirs of the seller's busiest owner?
 2. Hand-overs have since become quicker, and a sale's shards leave only a full node (dd39692, 7bbbbf7, c3ad2ba). The mid-sale moves came from machines that differ and lose cores to their hosts, which one machine doesn't show. Are the spikes gone?
 
-The four sales alone would answer them.
+[The run on three regions](three-regions.md) left the first open, and the answer to the second was no.
