@@ -122,7 +122,7 @@ The narrow lanes did find three faults that wide ones hide, and those are fixed:
 
 | Seen | Cause | Change |
 | --- | --- | --- |
-| The 22.6 s above | The leader split a group 2 s after its failover, and the hand-over took 9 s. Its rule against that asks whether most nodes are over 70% busy, and nodes that share a full machine each use only a third of it | A node also reports how busy its machine is |
+| The 22.6 s above | The leader split a group 2 s after its failover, and the hand-over took 9 s. Its rule against that asks whether most nodes are over 70% busy, and nodes that share a full machine each use only a third of it | A node also reports how busy its machine is. Four more runs on four cores then stalled for 3.7 to 4.8 s, and 0.3.0 for 3.6 to 4.4. But the machine was quieter, so only a test of the leader shows the change |
 | A healthy node was expired while the store failed a fifth of its requests | With [looks](swapped-stores.md), one attempt at a put is up to five requests, and any failure failed it. One of two runs on a quiet machine stalled for 4.0 s, where 0.3.0 stalled for 0.7 | A look that can stand by itself is repeated at once. Six runs then stalled for 0.50 to 0.55 s |
 | Objects came back up to minutes after a whole restart | [Retries after an outage](retries-after-an-outage.md) has the trace | |
 
