@@ -16,7 +16,7 @@ use crate::leader::too_old;
 const KEY: &str = "control/format";
 
 #[derive(Serialize, Deserialize)]
-struct Stamp(Format);
+pub(crate) struct Stamp(Format);
 
 impl Record for Stamp {
     const MAGIC: [u8; 4] = *b"LHcf";

@@ -1,7 +1,15 @@
 //! Targets for `cargo xtask fuzz`. Each lies beside the private parsers that it runs.
 
 pub use crate::{
-    cache::fuzz as cache, cron::fuzz as cron, kv::fuzz as kv, queue::fuzz as queue, r2::fuzz as r2,
+    ai::fuzz as ai,
+    cache::fuzz as cache,
+    cron::fuzz as cron,
+    email::fuzz as email,
+    hyperdrive::{fuzz_mysql as mysql, fuzz_postgres as postgres},
+    kv::fuzz as kv,
+    queue::fuzz as queue,
+    r2::fuzz as r2,
+    workflow::fuzz as retention,
 };
 
 /// An upload's metadata, with every service's bindings.

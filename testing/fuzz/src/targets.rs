@@ -71,7 +71,22 @@ pub fn targets() -> Vec<Target> {
     let metadata = br#"{"bindings":[{"name":"A","type":"json","json":1},{"name":"B","type":"d1","id":"a"}],
         "migrations":{"new_tag":"1","steps":[{"new_classes":["A","C"],"renamed_classes":[{"from":"A","to":"B"}],
         "deleted_classes":["C"]}]},"exports":{"B":{"type":"durable-object","state":"renamed","renamed_to":"D"}}}"#;
+    let question = br#"{"messages":[{"content":[{"text":"a"},{"image_url":{"url":"data:"}}]}],"tools":[{}],"stream":true,
+        "prompt":"a","text":["a"],"chat_template_kwargs":{},"response_format":{"type":"a","json_schema":{}}}"#;
+    let answer =
+        br#"{"choices":[{"delta":{"content":"a"},"message":{"tool_calls":[{"function":{"arguments":"1"}}]}}],
+        "usage":{"total_tokens":1},"data":[{"index":0,"embedding":[0.5]}]}"#;
+    let letter = b"From: \"A\"\r\n <a@b.example>\r\nSender: a@b.example\r\nMessage-ID: <a@b>\r\n\r\nText";
+    let fields = br#"{"fields":{"from":"A <a@b.example>","to":[{"email":"c@d.example","name":"\u00e9"}],"cc":[],"bcc":[],
+        "replyTo":[],"subject":"a","text":"a","html":"a","headers":[["X-A","b"]],
+        "files":[{"filename":"a","type":"text/plain","content":"AA==","contentId":"a"}]}}"#;
+    let mysql =
+        [&b"\x22\0\0\x01"[..], &[0; 32], b"u\0||\x02\0\0\0\x03a|\x01\0\0\x01\0|\x01\0\0\0\x01"].concat();
+    let postgres = b"\0\0\0\x10\0\x03\0\0user\0u\0\0||P\0\0\0\x09a\0\0\0\0S\0\0\0\x04B\0\0\0\x07\0a\0D\0\0\0\x07Sa\0\
+        C\0\0\0\x07Sa\0S\0\0\0\x04|1\0\0\0\x04Z\0\0\0\x05I3\0\0\0\x041\0\0\0\x043\0\0\0\x04Z\0\0\0\x05T|Q\0\0\0\x05\0|\
+        G\0\0\0\x07\0\0\0|c\0\0\0\x04X\0\0\0\x04";
     vec![
+        target("ai", leasehold_services::fuzz::ai, &[question, answer]),
         target("api-history", leasehold_api::fuzz::history, &[&body("api/golden/history")]),
         target("api-metadata", leasehold_services::fuzz::metadata, &[metadata]),
         target("api-route", leasehold_api::fuzz::route, &["https://*.bücher.de/é%41*".as_bytes()]),
@@ -80,9 +95,17 @@ pub fn targets() -> Vec<Target> {
         Target { name: "backup-records", run: leasehold_backup::fuzz::records, seeds: backup.into() },
         target("bucket-url", bucket_url, &[b"s3://a/b?endpoint=http://c:1", b"file:///a"]),
         target("call-address", leasehold_calls::fuzz::address, &[]),
+        Target {
+            name: "call-socket",
+            run: leasehold_calls::fuzz::web_socket,
+            seeds: leasehold_calls::fuzz::web_socket_seeds(),
+        },
         Target { name: "call-wire", run: leasehold_calls::fuzz::wire, seeds: messages().into() },
         target("capture-record", leasehold_capture::fuzz::record, &[&[0; 64]]),
         Target { name: "control-records", run: leasehold_coordinator::fuzz::records, seeds: control.into() },
+        target("email", leasehold_services::fuzz::email, &[letter, fields]),
+        target("hyperdrive-mysql", leasehold_services::fuzz::mysql, &[&mysql]),
+        target("hyperdrive-postgres", leasehold_services::fuzz::postgres, &[postgres]),
         target("log-entry", leasehold_log::fuzz::entry, &[&[&b"LHLG\x01"[..], &[0; 40]].concat()]),
         target("request", leasehold_ingress::fuzz::request, &[request]),
         target("cache-policy", leasehold_services::fuzz::cache, &[cached]),
@@ -96,5 +119,10 @@ pub fn targets() -> Vec<Target> {
         target("r2-request", leasehold_services::fuzz::r2, &[r2_get, r2_put]),
         target("routes", crate::catalog::routes, &[b"*a.b/c*\n*.a.b/cd*\nc.a.b/%63\nc.a.b/cde\na.b/"]),
         Target { name: "storage-formats", run: leasehold_storage::fuzz::formats, seeds: stored.into() },
+        target(
+            "workflow-retention",
+            leasehold_services::fuzz::retention,
+            &[br#"{"success_retention":"1.5 days","error_retention":60000}"#],
+        ),
     ]
 }

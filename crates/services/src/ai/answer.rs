@@ -84,7 +84,7 @@ pub fn completion(name: &str, is_json: bool, body: &[u8]) -> serde_json::Result<
 }
 
 /// A chunk has its text in one form only, since `workers-ai-provider` would show both.
-fn chunk(name: &str, data: &str) -> io::Result<String> {
+pub fn chunk(name: &str, data: &str) -> io::Result<String> {
     let mut chunk = standard(name, data.as_bytes())?;
     if OLDER_MODELS.split_whitespace().any(|start| name.starts_with(start)) {
         chunk["response"] = text_of(&chunk["choices"][0], "delta").unwrap_or_default().into();

@@ -200,3 +200,10 @@ impl Ai {
         Ok(Json(answer.map_err(failed)?).into_response())
     }
 }
+
+/// Takes the input as a function's question, and as a server's answer of each kind.
+pub fn fuzz(input: &[u8]) {
+    let _ = serde_json::from_slice(input).map(|inputs| Question::new("model", inputs));
+    let _ = (answer::embeddings(input), answer::completion("@cf/meta/a", true, input));
+    let _ = answer::chunk("@cf/meta/a", &String::from_utf8_lossy(input));
+}

@@ -182,6 +182,17 @@ impl Outgoing {
     }
 }
 
+/// Takes the input as a whole message, and as what a function gives `send`.
+pub fn fuzz(input: &[u8]) {
+    let whole = Outgoing::Whole { from: "a@b.example".into(), to: None, raw: BASE64_STANDARD.encode(input) };
+    for outgoing in serde_json::from_slice(input).into_iter().chain([whole]) {
+        let Ok(Letter { from, to, .. }) = outgoing.or_to(Some("c@d.example".into())).letter() else {
+            continue;
+        };
+        assert!(to.iter().chain([&from]).all(|it| !it.to_string().contains(['\r', '\n', '<', '>', ' '])));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::json;

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio_util::task::TaskTracker;
 
-pub use self::relay::SmtpRelay;
+pub use self::{compose::fuzz, relay::SmtpRelay};
 use self::{
     compose::{Letter, Outgoing},
     message::{LONGEST_JSON, address, is_same},

@@ -163,3 +163,18 @@ pub async fn relay(client: &mut Link, server: &mut Link, follower: &mut impl Fol
     })
     .await
 }
+
+/// Plays a conversation to a follower. It starts with the client's greeting, and each `|` changes the speaker.
+pub fn fuzz<T>(input: &[u8], greet: impl AsyncFnOnce(&mut Link) -> T, mut follower: impl Follower) {
+    let mut turns = input.split(|byte| *byte == b'|');
+    let greeting = io::Cursor::new(turns.next().unwrap_or_default().to_vec());
+    let mut client = Link::new(tokio::io::join(greeting, tokio::io::sink()));
+    futures::FutureExt::now_or_never(greet(&mut client)).expect("the stream never waits");
+    let (mut answers, mut passed) = (BytesMut::new(), BytesMut::new());
+    _ = turns.enumerate().try_for_each(|(turn, bytes)| {
+        passed.clear();
+        if turn % 2 == 0 { &mut answers } else { &mut client.input }.extend_from_slice(bytes);
+        follower.downward(&mut answers, &mut client.output)?;
+        follower.upward(&mut client.input, &mut passed)
+    });
+}

@@ -36,6 +36,7 @@ use self::{
     pool::Pool,
     settings::{Config, Scheme, StandIn},
 };
+pub use self::{mysql::fuzz as fuzz_mysql, postgres::fuzz as fuzz_postgres};
 use crate::service::{Definition, Node, Service};
 
 /// For the prepared statements of all the sessions that a node keeps.

@@ -29,6 +29,7 @@ use leasehold_runtime::Runtimes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::routes::fuzz;
 use self::{partition::Partition, runner::Runner};
 use crate::service::Resource;
 

@@ -164,3 +164,7 @@ async fn delete(call: Call) -> Reply {
     });
     ok(change.await?)
 }
+
+pub fn fuzz(input: &[u8]) {
+    let _ = serde_json::from_slice(input).map(WrittenRetention::read);
+}

@@ -128,3 +128,7 @@ impl Follower for Session {
         self.has_quit
     }
 }
+
+pub fn fuzz(input: &[u8]) {
+    super::link::fuzz(input, greet, Session::default());
+}

@@ -7,7 +7,7 @@ mod session;
 use std::{collections::HashMap, io, sync::Arc};
 
 use bytes::{Buf, BufMut, BytesMut};
-use leasehold_model::NamespaceId;
+use leasehold_model::{NamespaceId, Shares, TenantId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -150,4 +150,8 @@ pub async fn serve(
             }
         }
     }
+}
+
+pub fn fuzz(input: &[u8]) {
+    super::link::fuzz(input, greet, Session::new(Shares::new(1 << 20), TenantId([1; 16])));
 }
