@@ -105,3 +105,18 @@ Requests a second, and write p99 in ms in three runs. Near the limit a step pass
 | | | 7,376 | 4,096, in the second |
 
 1.6 times needs about 11% less CPU in all, which is a third of the node. Twice needs a node that is nearly free, so it has to come from [workerd's share](workerds-share.md).
+
+## An earlier set of runs
+
+These had the [same method](../docs/internals/benchmarks.md#many-tenants) as today's figures, on another machine. Both builds peaked about 6% higher there.
+
+| | 34af90e | Release 0.3.0 | Ratio of medians |
+| --- | --- | --- | --- |
+| **Peak saved writes/s** | 955; 1,084; 1,004 | 709; 656; 713 | 1.42 |
+| Requests/s at that peak | 5,843; 6,565; 6,193 | 4,346; 4,100; 4,346 | |
+| At 3,300 requests/s: CPU µs a request | 2,000; 2,028; 2,078 | 3,078; 2,812; 2,878 | 0.70 |
+| Of that, in the node | 658; 671; 686 | 972; 968; 981 | 0.69 |
+| Write p50, ms | 9.1; 9.3; 9.6 | 21; 17; 19 | 0.49 |
+| Write p99, ms | 22; 23; 27 | 61; 40; 46 | 0.51 |
+| MB a node | 4,129; 4,094; 4,091 | 4,403; 4,260; 4,285 | 0.96 |
+| Longest stall when a node dies at that rate, s | 6.1; 6.1; 6.3 | 7.4; 7.9; 8.4 | 0.78 |
