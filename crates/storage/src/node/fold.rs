@@ -9,8 +9,8 @@
 
 use std::sync::Arc;
 
-use leasehold_model::flaw;
-use tokio::sync::oneshot;
+use leasehold_model::{Slot, flaw};
+use tokio::sync::{oneshot, watch};
 
 use super::{Backlog, StorageNode};
 use crate::{
@@ -92,10 +92,22 @@ struct Summary {
     pinned: Vec<crate::format::FileId>,
 }
 
+/// Releases and writers wait for folds, so those must not wait for a delete.
+async fn trim(node: Arc<StorageNode>, mut below: watch::Receiver<Slot>) {
+    while below.changed().await.is_ok() {
+        let below = *below.borrow_and_update();
+        if let Err(cause) = node.writer.trim(below).await {
+            tracing::debug!(%cause, "could not trim the log; the next fold will");
+        }
+    }
+}
+
 pub async fn fold(node: Arc<StorageNode>) {
+    let trim_below = watch::Sender::default();
+    node.spawn(trim(node.clone(), trim_below.subscribe()));
     let StorageNode { env, options, .. } = &*node;
     let mut last = Summary { manifest: Manifest::default().to_frame(), pinned: Vec::new() };
-    let (mut replay_from, mut aged) = (leasehold_model::Slot(0), env.now());
+    let (mut replay_from, mut aged) = (Slot(0), env.now());
     let mut intervals = 0;
     loop {
         let is_asked = env.timeout(options.fold_interval, node.fold_now.notified()).await.is_ok();
@@ -135,8 +147,6 @@ pub async fn fold(node: Arc<StorageNode>) {
         node.until_logged(witness).await;
         node.backlog.send_modify(|backlog| backlog.checkpoint = Some(id.number));
         waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
-        if let Err(cause) = node.writer.trim(replay_from).await {
-            tracing::debug!(%cause, "could not trim the log; the next fold will");
-        }
+        trim_below.send_replace(replay_from);
     }
 }

@@ -26,7 +26,7 @@ use crate::{
     Assignment, Estate, EstateId, Fault,
     format::{Assigned, Epochs, Framed, Layer, Loss, Manifest, Record},
     recovery::inherit_or_mend,
-    times::{FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY},
+    times::{ADOPTION_RETRY_IN_OUTAGE, FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY},
 };
 
 impl StorageNode {
@@ -84,6 +84,7 @@ impl StorageNode {
             if let (Some(cause), FIRST_ADOPTION_RETRY) = (faults.values().next(), pause) {
                 tracing::error!(%cause, shards = faults.len(), "could not adopt some shards; still trying");
             }
+            let is_outage = faults.values().any(|fault| matches!(**fault, Fault::Unavailable(_)));
             let pending = self.grants.update(|grants| {
                 let mark = |(shard, fault): (ShardId, Arc<Fault>)| {
                     let phase = grants.phase(shard, shards[&shard]).filter(|phase| phase.is_pending())?;
@@ -105,7 +106,7 @@ impl StorageNode {
                 self.take_in(part).await;
             }
             shards = pending;
-            self.env.sleep(pause).await;
+            self.env.sleep(if is_outage { pause.min(ADOPTION_RETRY_IN_OUTAGE) } else { pause }).await;
         }
     }
 

@@ -193,6 +193,23 @@ async fn a_store_that_ignores_conditions_loses_no_confirmed_write() {
     assert_whole(&heir, &objects).await;
 }
 
+/// An open bug. The owner takes "not found" to mean that nobody is sealing its log.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write was confirmed")]
+async fn expected_failure_a_store_that_ignores_conditions_and_denies_files_still_fences() {
+    let world = World::new();
+    let (node, objects) = populate(&world).await;
+    let object = node.restored(objects[0].0).await;
+    node.storage.end_lease();
+    world.store.unconditional.store(true, Relaxed);
+    world.bury(&node).await;
+    *world.store.hidden.lock() = Some("logs/");
+
+    object.commit(put(b"over the seal")).unwrap();
+    let answer = timeout(seconds(10), object.gate().pass()).await;
+    assert_ne!(answer, Ok(Ok(())), "the write was confirmed");
+}
+
 /// An heir that has read its estate but none of the objects.
 async fn heir_with_cold_objects(world: &World) -> (TestNode, Vec<(Place, Vec<u8>)>) {
     let (node, objects) = populate(world).await;

@@ -33,6 +33,35 @@ async fn a_release_waits_for_the_holder_and_takes_its_last_commit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_release_does_not_wait_for_a_delete() {
+    let world = World::new();
+    let (from, to) = (world.owner_of(1), world.join());
+    world.store.loses_deletes.store(true, Relaxed);
+    for _ in 0..30 {
+        from.write(place(0, 0), b"saved").await;
+        sleep(seconds(1)).await;
+    }
+    timeout(seconds(1), world.hand_over(&from, &to, &shards(0..1))).await.unwrap();
+    assert_eq!(to.read(place(0, 0)).await, b"saved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_adoption_ends_soon_after_an_outage_of_any_length() {
+    for outage in (180..210).step_by(3).map(seconds) {
+        let world = World::new();
+        let (from, to) = (world.owner_of(1), world.join());
+        from.write(place(0, 0), b"saved").await;
+        world.record(&from.storage.release(&shards(0..1)).await.unwrap());
+        world.store.down.store(true, Relaxed);
+        world.assign(&to, &shards(0..1));
+        sleep(outage).await;
+        world.store.down.store(false, Relaxed);
+        sleep(seconds(2)).await;
+        assert!(to.storage.serving_epoch(ShardId(0)).is_some(), "after {outage:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_owner_may_die_before_its_release_is_recorded() {
     let world = World::new();
     let node = world.owner_of(1);

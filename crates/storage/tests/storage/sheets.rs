@@ -169,12 +169,14 @@ async fn stored_alarms_ring_on_time_and_those_that_were_moved_or_cleared_do_not(
         };
         fill(&node, 0..CARTS, first).await;
         fill(&node, 0..270, second).await;
+        assert_eq!(named(&world, ".sheet-0").await.len(), 2);
         // An abandoned commit changes no alarm.
         for number in 300..570 {
             node.restored(cart(number)).await.stage(put(b"half")).unwrap();
         }
         sleep(seconds(60)).await;
-        assert_eq!(named(&world, ".sheet-0").await.len(), 3);
+        // Wherever a fold has divided those, they are now merged with the others, in a pack with a fourth sheet.
+        assert_eq!(named(&world, ".sheet-384").await.len(), 1);
         if loses_lists {
             world.store.files.delete(named(&world, ".alarms-").await).await.unwrap();
         }

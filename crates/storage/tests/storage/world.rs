@@ -53,6 +53,8 @@ pub struct Weather {
     pub hidden: Mutex<Option<&'static str>>,
     /// Creates replace what is there.
     pub unconditional: AtomicBool,
+    /// Deletes are never answered.
+    pub loses_deletes: AtomicBool,
     /// While this is set, it collects all that is read.
     pub tap: Mutex<Option<Vec<Bytes>>>,
     /// The time that all transfers share for each [`PACKET_BYTES`], with zero for no limit.
@@ -140,6 +142,9 @@ impl Store for Weather {
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
+        if self.loses_deletes.load(Relaxed) {
+            return std::future::pending().await;
+        }
         self.pass(self.files.delete(keys)).await
     }
 }
@@ -183,6 +188,7 @@ impl World {
             blank: false.into(),
             hidden: None.into(),
             unconditional: false.into(),
+            loses_deletes: false.into(),
             tap: Mutex::default(),
             packet_time: Default::default(),
             gets,
