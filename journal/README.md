@@ -24,6 +24,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Services that the store's client depends on](names-and-keys.md)
 - [Telling a bucket from its copy](cluster-identity.md)
 - [A store that is swapped](swapped-stores.md)
+- [Waiting for an objection](waiting-for-an-objection.md)
 - [A backup follows saved records, and restores as a cluster with no past](backups.md)
 - [A backup is put back while what was lost is still barred](putting-back.md)
 - [One format number for the cluster](cluster-format.md)

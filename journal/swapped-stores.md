@@ -126,8 +126,8 @@ A slip first made a reading good for 5 s, and two coordinators of 100 led in the
 The nodes that we traced woke within 1.4 s of the swap, so the test has them wake 3 s after it or later.
 
 **The first to arrive.** We tried to refute that nothing can be done for a process that meets the copy before any that knows better. Every answer that it gets is one that it would get if the cluster had lost power
-when the copy was made, and then it must go on. The files' dates fit both. A note on its disk would help only on the same machine, and disks are not trusted. So that is an assumption. Waiting 3 s for an objection would
-cover the case in which the others are merely later. But a process can't tell its own cut from an outage, so every start and every outage would be 3 s longer. That is not built, and is a known issue.
+when the copy was made, and then it must go on. The files' dates fit both. A note on its disk would help only on the same machine, and disks are not trusted. So that is an assumption. [A wait](waiting-for-an-objection.md) covers
+the case in which the others are merely later.
 
 The new gets redrew every simulated run, and the crowd of 40,000 a second in `opening.rs` then missed its 2 s. It misses on 3 of seeds 0 to 8, with or without objections, so
 its one seed had hidden an open bug. That bound is now an expected failure.
@@ -179,7 +179,27 @@ Can a wrong store that takes just one put be noticed? We tried again to refute "
   a round trip can do so four times, and then any series of requests about one key each is fooled: those about the new key go to the wrong store, and the rest to the right one.
 - The listing is about two keys, so it is proof against any timing. But stores list late or blank, so it can never be required, and it does nothing for reads, packs or bodies.
 
-So narrow forms have fixes, for a third round trip on every put, and the whole kind has none. It is an assumption in the promises.
+We concluded that the whole kind has no fix. A model that had written none of this then tried to refute that, **and did in part.** The argument covers requests about one key, but a multipart upload is a second thing
+that a request can name, and it lives in one store.
+
+1. Ahead of time, begin an upload for the slot's key.
+2. Copy the anchor into it as a spare part. That succeeds only in a store that has both the upload and the anchor.
+3. Send the slot as a part, and complete the upload with only that part, and `If-None-Match: *`.
+
+It was tried with boto3 on MinIO of 2025-01 in memory, with each of the four requests sent to the right store or a wrong one.
+
+| Trial | Result |
+| --- | --- |
+| The wrong store is another server, empty or an old copy | All 15 routings that touch it fail, for each of the two |
+| The slot has been sealed | The completion is refused, so the fence holds |
+| Only the bucket's folder is swapped, under a running server | **The completion succeeds in the wrong folder.** MinIO keeps uploads outside it |
+| MinIO's CPU for a slot of 8 KiB, in three runs of 400 on a busy machine | 7.5, 5.5 and 4.3 ms, against 3.9, 2.7 and 2.5 for a put and its look |
+
+So a proxy that changes stores can be defended against, whatever its timing, and a folder that is swapped and put back can't. It is not built. Every put would be four requests that providers bill as puts, two of them in turn,
+which gives up the round trip that the listing won. The fence would also rest on a conditional completion, which we have tried on no other store. Since a fix exists for the likelier form, this stays among the known issues, as well as
+being an assumption in the promises.
+
+The cheapest next step is the read-back above, which closes a single visit of either form for one more get. It has not been built or timed.
 
 ## Generations
 
@@ -209,7 +229,7 @@ The virtual machine's cores waited 21 to 240 s for their host in each pair of ru
 A model tester stalled a process by diverting one anchor's put, so a new anchor is read back.
 
 - A wrong store that comes and goes between two looks of a process, which are at most 5 s apart, can take the put that is under way as it goes.
-- A process that is [the first to meet an old copy](#those-who-cant-be-told), and has not used the bucket since that was made, believes it.
+- A process that has not used the bucket since a copy was made believes that copy, if [no other objects in time](waiting-for-an-objection.md#what-still-slips).
 - A put that is under way as the original comes back lands there, even if its sender had been working in the copy.
 - If no request fails as the real bucket comes back, those that a cluster founded on the empty one has under way land among the real files. A generation at every first start would close that.
 - A proxy that sends each request of one connection to either of two stores. That is two stores, and can't fence.

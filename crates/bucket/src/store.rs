@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use leasehold_model::Env;
+use leasehold_model::{Env, Tick};
 
 use crate::{BucketUrl, MemoryStore, first_answer, identity::Entrance};
 
@@ -58,6 +58,12 @@ pub trait Store: Send + Sync + 'static {
     /// Puts an anchor once the newest that the process knows of is `age` old. Only a cluster's buckets have any.
     async fn renew_anchor(&self, _age: Duration) -> Result<(), BucketError> {
         std::future::pending().await
+    }
+    async fn trusted(&self) -> Result<(), BucketError> {
+        Ok(())
+    }
+    async fn confirm(&self, _key: &str, _content: &Bytes, _sent: Tick) -> Result<(), BucketError> {
+        Ok(())
     }
 }
 
@@ -173,6 +179,17 @@ impl Bucket {
                 env.sleep(env.jitter(age)).await;
             }
         }
+    }
+
+    /// Waits until this process can be sure that no other knows the bucket for an old copy.
+    pub async fn trusted(&self) -> Result<(), BucketError> {
+        self.store.trusted().await
+    }
+
+    /// Waits until others may be told of a put that has succeeded, and was first `sent` at that time. That is at once,
+    /// unless the process has been out of touch.
+    pub async fn confirm(&self, key: &str, content: &Bytes, sent: Tick) -> Result<(), BucketError> {
+        self.store.confirm(key, content, sent).await
     }
 
     /// `env`, with a wall clock that is checked against the store's.

@@ -32,11 +32,13 @@ impl Leadership {
                 }
                 if flaw("early-grant") || self.saved(slot).await.is_ok() { reply } else { Reply::Interrupted }
             }
-            Request::Hello => Reply::Done,
+            // A node keeps its trust in the buckets by the first answer, and a standby regains it by the anchors.
+            Request::Hello if self.buckets.is_in_touch() => Reply::Done,
+            Request::Hello => Reply::NotYet,
             Request::LastChange(node) => self.last_change(transport, node).await,
             Request::Standby(standby, reads) => match self.hear_standby(standby, reads) {
-                Reply::Done => Reply::Anchors(self.anchors(&self.core.lock())),
-                refusal => refusal,
+                Reply::Done if self.buckets.is_in_touch() => Reply::Anchors(self.anchors(&self.core.lock())),
+                reply => reply,
             },
             Request::StandsBy(standby) => self.hear_standby(standby, Format::unsaid()),
             Request::DeclareDead(coordinator) => {

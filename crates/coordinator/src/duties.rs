@@ -31,7 +31,9 @@ use super::{
     recover::roots,
     settling::settle_node,
     snapshots::{Opening, compact},
-    stamp, vouching,
+    stamp,
+    standbys::RollCall,
+    vouching,
 };
 use crate::leader::{Effect, LONGEST_KNOCK, STEADY};
 
@@ -65,6 +67,7 @@ pub(super) async fn run(
     let _failure_watcher = leadership.env.task(watch_own_puts(leadership.clone()));
     let _marker = leadership.env.task(mark_progress(leadership.clone()));
     let _anchorer = leadership.env.task(keep_anchored(leadership.clone()));
+    let _roll_caller = leadership.env.task(RollCall::default().run(leadership.clone()));
     let _voucher = leadership.env.task(vouching::run(leadership.clone()));
     let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, opening, sealed));
     let _sweeper =

@@ -11,7 +11,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{OptionFuture, join_all};
-use leasehold_bucket::{Bucket, BucketError, Hint};
+use leasehold_bucket::{Bucket, BucketError, Hint, persist};
 use leasehold_control::{
     term::{self, Claim, Term},
     test_write,
@@ -102,7 +102,7 @@ impl<'a> Standby<'a> {
 
     /// Also gives the last that it saw of the term before.
     pub async fn win(&mut self) -> (Claim, Option<Sighting>) {
-        let env = &self.shared.env;
+        let (env, mut watch) = (&self.shared.env, None);
         loop {
             let began = env.now();
             let limit = LONG_POLL * (1 << self.empty_terms.min(2));
@@ -113,13 +113,28 @@ impl<'a> Standby<'a> {
                 continue;
             } else if self.is_time(began, env.now() - began)
                 && !self.shared.is_warming.load(Relaxed)
+                && self.trusts_bucket(began)
                 && let (sighting, Some(claim)) = futures::join!(self.checked_sighting(), self.claim())
             {
                 return (claim, sighting);
             }
+            if self.shared.buckets.trusts_control() {
+                watch = None;
+            } else if watch.is_none() && self.term != Term::default() {
+                let (own_env, bucket) = (env.clone(), self.bucket.clone());
+                watch = Some(env.task(async move { persist(&own_env, || bucket.trusted()).await }));
+            }
             let pause = if self.pinger.is_some() { QUICK_HEARTBEAT / 2 } else { HEARTBEAT };
             futures::join!(env.sleep(env.jitter(pause) + pause / 4), self.try_store());
         }
+    }
+
+    /// A leader confirms nothing without that, and its log would stand still. A bucket with no term at `looked_at` had no cluster.
+    fn trusts_bucket(&self, looked_at: Tick) -> bool {
+        if self.term == Term::default() {
+            self.shared.buckets.regain_trust(looked_at);
+        }
+        self.term == Term::default() || self.shared.buckets.trusts_control()
     }
 
     fn checked_sighting(&self) -> impl Future<Output = Option<Sighting>> + use<> {

@@ -65,6 +65,8 @@ pub struct CoordinatorConfig {
     pub group_width: usize,
     /// Whether all nodes run on the same cores. Nothing is then moved for its CPU.
     pub shares_cores: bool,
+    /// Whether processes that started earlier may be running, and could know the bucket for an old copy.
+    pub expects_objections: bool,
     /// The highest format that it reads. Only tests lower it.
     pub reads: Format,
     /// For how long no older process must have been heard before the cluster's format is raised.
@@ -82,6 +84,7 @@ impl CoordinatorConfig {
             sweep_every: Duration::from_secs(30),
             group_width: 1,
             shares_cores: false,
+            expects_objections: true,
             reads: Format::NEWEST,
             upgrade_wait: Self::UPGRADE_WAIT,
         }
@@ -117,6 +120,9 @@ impl Coordinator {
         transport: Arc<dyn Transport>,
         config: CoordinatorConfig,
     ) -> Self {
+        if config.expects_objections {
+            buckets.withdraw_trust();
+        }
         let (leadership, latest, stopping, stopped) = Default::default();
         let shared = Arc::new(Shared {
             env: env.clone(),

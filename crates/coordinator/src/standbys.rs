@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -16,7 +17,7 @@ use leasehold_control::{
     timing::{LEASE, OWN_ANCHOR_AGE, RENEW_EVERY},
     wire::{Reply, Request},
 };
-use leasehold_model::{Address, Incarnation, Slot, Tick, Transport, record::Record};
+use leasehold_model::{Address, Incarnation, Slot, Tick, Transport, flaw, record::Record};
 
 use super::{Shared, leadership::Leadership};
 use crate::leader::Quorum;
@@ -40,6 +41,10 @@ impl Standbys {
     pub fn recent(&mut self, now: Tick) -> impl Iterator<Item = Address> {
         self.heard.retain(|_, heard| now - *heard < MEMORY);
         self.heard.keys().cloned()
+    }
+
+    pub fn heard_within(&self, now: Tick, time: Duration) -> impl Iterator<Item = &Address> {
+        self.heard.iter().filter(move |(_, heard)| now - **heard < time).map(|(standby, _)| standby)
     }
 
     pub fn promise(&mut self, slot: Slot, quorum: Quorum) {
@@ -71,10 +76,14 @@ pub(super) async fn report(shared: &Shared) -> ! {
     let Shared { env, transport, config, latest, buckets, .. } = shared;
     let _anchorer = env.task(buckets.control().clone().keep_anchored(env.clone(), OWN_ANCHOR_AGE));
     let refusal = async |leader: &Address, request: Request| {
+        let asked_at = env.now();
         let answer = env.timeout(LEASE, transport.call(leader, request.encode())).await.ok()?.ok()?;
         match Reply::decode(&answer).ok()? {
             Reply::Unreadable(cause) => return Some(cause),
-            Reply::Anchors(anchors) => buckets.hear_of(anchors),
+            Reply::Anchors(anchors) => {
+                buckets.hear_of(anchors);
+                buckets.regain_trust(asked_at);
+            }
             _ => {}
         }
         None
@@ -92,6 +101,45 @@ pub(super) async fn report(shared: &Shared) -> ! {
             tracing::error!(cause, "the leader refuses this standby");
         }
         env.sleep(RENEW_EVERY).await;
+    }
+}
+
+/// Keeps a leader's trust in its buckets through an outage of the store, if everyone whom it heard when its log last grew
+/// still speaks to it. Anyone else may have gone over to a successor.
+#[derive(Default)]
+pub(super) struct RollCall {
+    saved_through: Slot,
+    expected: BTreeSet<Address>,
+    /// All of this term's. One that was cut off long before the outage can still take over during it.
+    standbys: BTreeSet<Address>,
+}
+
+impl RollCall {
+    /// Two of these must be less than the shortest absence that costs trust.
+    const EVERY: Duration = Duration::from_secs(1);
+
+    pub async fn run(mut self, leadership: Arc<Leadership>) {
+        loop {
+            self.take(&leadership);
+            leadership.env.sleep(Self::EVERY).await;
+        }
+    }
+
+    fn take(&mut self, leadership: &Leadership) {
+        let (core, now) = (leadership.core.lock(), leadership.env.now());
+        let heard_within = |time| {
+            let all = core.leader.heard_within(now, time).chain(core.standbys.heard_within(now, time));
+            BTreeSet::from_iter(all.cloned())
+        };
+        let saved_through = leadership.writer.progress().borrow().saved_through;
+        if std::mem::replace(&mut self.saved_through, saved_through) < saved_through {
+            // A cut may have begun since that slot.
+            self.expected = heard_within(2 * LEASE);
+            self.standbys.extend(core.standbys.heard_within(now, MEMORY).cloned());
+            self.expected.extend(self.standbys.iter().filter(|_| !flaw("roll-call-forgets")).cloned());
+        } else if self.expected.is_subset(&heard_within(LEASE)) || flaw("no-roll-call") {
+            leadership.buckets.keep_trust(now);
+        }
     }
 }
 

@@ -51,6 +51,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = CoordinatorConfig {
         group_width: arguments.group_width.into(),
         shares_cores: arguments.dev,
+        expects_objections: !arguments.dev,
         upgrade_wait: Duration::from_secs(arguments.upgrade_wait.into()),
         ..CoordinatorConfig::new(address)
     };

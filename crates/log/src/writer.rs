@@ -9,6 +9,7 @@ mod sight;
 
 use std::{
     collections::VecDeque,
+    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -447,6 +448,21 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
         let answer = {
             let late = given_up.by_ref().filter(|answer: &Result<_, _>| std::future::ready(answer.is_ok()));
             env.timeout(due - env.now(), stream::select(&mut attempts, late).select_next_some()).await
+        };
+        let answer = match answer {
+            Ok(Ok(Outcome::Ours)) => {
+                let mut confirmed = pin!(log.bucket.confirm(&key, &bytes, first_sent));
+                Ok(match confirmed.as_mut().now_or_never() {
+                    Some(confirmed) => confirmed,
+                    None => {
+                        // The store has the slot, so the wait must not pass for a failing log.
+                        writer.upgrade()?.record(slot, Outcome::Pending);
+                        confirmed.await
+                    }
+                }
+                .map(|()| Outcome::Ours))
+            }
+            answer => answer,
         };
         let shared = writer.upgrade()?;
         match answer {

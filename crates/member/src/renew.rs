@@ -91,10 +91,10 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
         let is_deaf = sent - last_answer > UNANSWERED && !surrendered;
         let request = if is_deaf { Request::Hello } else { Request::Renew(renewal()) };
         let until = env.lease_now() + LEASE;
-        in_flight.push(async move { (until, link.ask(&request, ANSWER_LIMIT).await) });
+        in_flight.push(async move { (sent, until, link.ask(&request, ANSWER_LIMIT).await) });
         let mut next = pin!(env.sleep(RENEW_EVERY));
         loop {
-            let (until, reply) = tokio::select! {
+            let (asked_at, until, reply) = tokio::select! {
                 biased;
                 Some(answer) = in_flight.next() => answer,
                 () = &mut next => break,
@@ -113,10 +113,14 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
             let Ok(reply) = reply else { continue };
             last_answer = env.now();
             match reply {
-                Reply::Done => break,
+                Reply::Done => {
+                    shared.buckets.keep_trust(asked_at);
+                    break;
+                }
                 Reply::Granted(grant) => {
                     link.answered();
                     shared.buckets.hear_of(grant.anchors);
+                    shared.buckets.regain_trust(asked_at);
                     if !surrendered {
                         storage.extend_lease(until);
                         shared.awaited.send_modify(|it| it.extend(env.lease_now(), grant.catalog, until));

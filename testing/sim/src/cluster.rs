@@ -186,6 +186,7 @@ impl Cluster {
             sweep_every,
             group_width,
             shares_cores: false,
+            expects_objections: true,
             reads: *self.reads.lock(),
             upgrade_wait: UPGRADE_WAIT,
         };

@@ -48,6 +48,8 @@ enum Stranger {
     NewNode,
     Standby,
     NewCoordinator,
+    /// The same, with only nodes that log in the copy, so that no other can be given the objects.
+    NewCoordinatorOfOneRegion,
     /// The copy is of the control bucket, and a node that knows better lives on.
     NewLeader,
     /// The same, for one that wakes as the leader dies.
@@ -63,7 +65,7 @@ fn meet_an_old_copy(seed: u64, stranger: Stranger) -> Result<(), Violation> {
         let cluster = Cluster::start(sim.clone(), Shape { nodes: 4, regions: 2, ..Shape::default() }).await;
         let region = match stranger {
             NodeAtRest | NodeAtRestWithNoCoordinator | PausedNode => sim.dice.pick(&[0, 1]),
-            NewNode | Standby | NewCoordinator => 1,
+            NewNode | Standby | NewCoordinator | NewCoordinatorOfOneRegion => 1,
             NewLeader | PausedStandby => 0,
         };
         let others = Vec::from_iter(cluster.nodes().into_iter().skip(1 - region).step_by(2));
@@ -81,7 +83,7 @@ fn meet_an_old_copy(seed: u64, stranger: Stranger) -> Result<(), Violation> {
             kill(cluster.coordinators());
         }
         let arrive = async {
-            // A node that wakes writes at once, so the promises assume that another has met the copy first.
+            // A node that wakes sooner is among those that are `Absent`, below.
             let absence = sim.dice.millis(if stranger == PausedNode { 15_000 } else { 11_000 }..31_000);
             let pause = |process| sim.pause(process, 0, absence);
             if stranger == PausedStandby {
@@ -118,6 +120,11 @@ fn meet_an_old_copy(seed: u64, stranger: Stranger) -> Result<(), Violation> {
                 NewCoordinator => {
                     kill([cluster.coordinators(), cluster.nodes()].concat());
                     cluster.fill_seats();
+                }
+                NewCoordinatorOfOneRegion => {
+                    kill([cluster.coordinators(), cluster.nodes()].concat());
+                    cluster.start_coordinator(0);
+                    [1, 3].into_iter().for_each(|seat| cluster.start_node(seat));
                 }
             }
             clients
@@ -156,7 +163,9 @@ fn no_write_is_lost_to_an_old_copy_of_the_bucket() {
 #[test]
 fn a_process_that_has_not_used_a_bucket_since_it_was_copied_tells_the_copy() {
     use Stranger::*;
-    for stranger in [NodeAtRest, NodeAtRestWithNoCoordinator, NewNode, Standby, NewCoordinator] {
+    // In this case the copy does harm in only 1 run of 300 even if nobody is told of anchors.
+    with_each_seed(SEEDS, |seed| assert_eq!(meet_an_old_copy(seed, NewCoordinator), Ok(()), "seed {seed}"));
+    for stranger in [NodeAtRest, NodeAtRestWithNoCoordinator, NewNode, Standby, NewCoordinatorOfOneRegion] {
         let run = |seed| meet_an_old_copy(seed, stranger);
         with_each_seed(SEEDS, |seed| assert_eq!(run(seed), Ok(()), "{stranger:?}, seed {seed}"));
         let is_at_rest = matches!(stranger, NodeAtRest | NodeAtRestWithNoCoordinator);
@@ -179,6 +188,146 @@ fn a_coordinator_that_starts_on_an_old_copy_does_not_lead() {
 fn a_process_that_was_paused_since_a_copy_was_made_confirms_nothing_there() {
     assert_heeds_objections(Stranger::PausedStandby);
     assert_heeds_objections(Stranger::PausedNode);
+}
+
+/// Those who have been away since before the copy was made.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Absent {
+    /// It is cut from every other process when it wakes.
+    PausedNode,
+    /// The same, and no coordinator is left.
+    PausedNodeWithNoLeader,
+    /// A leader and a node, as on one machine. They wake together, and can reach only each other and the store.
+    PausedMachine,
+    /// The same two run on, cut from the store too until then.
+    CutMachine,
+    /// The same, when they had led on alone for a while before they lost the store.
+    MachineCutInTwoSteps,
+}
+
+/// They meet the copy within a moment of the swap, and are asked to write at once.
+fn be_first_to_meet_a_copy(seed: u64, absent: Absent) -> Result<(), Violation> {
+    use Absent::*;
+    Sim::run(seed, async move |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { nodes: 4, regions: 2, ..Shape::default() }).await;
+        let region = sim.dice.pick(&[0, 1]);
+        let others = cluster.nodes().into_iter().skip(1 - region).step_by(2);
+        futures::future::join_all(others.map(|node| cluster.terminate(node))).await;
+        let readers = Clients::start(&cluster, 50, 0);
+        sim.sleep(sim.dice.millis(2000..4000)).await;
+        readers.stop();
+        sim.sleep(sim.dice.millis(5000..10_000)).await;
+        let (node, age) = (cluster.owners(0)[0], Duration::from_secs(20));
+        let absence = age + sim.dice.millis(0..200);
+        let away = match absent {
+            PausedNode | PausedNodeWithNoLeader => vec![node],
+            PausedMachine | CutMachine | MachineCutInTwoSteps => [vec![node], cluster.leaders()].concat(),
+        };
+        for &process in &away {
+            let peers = cluster.nodes().into_iter().chain(cluster.coordinators());
+            for peer in peers.filter(|peer| !away.contains(peer)) {
+                cluster.cut_both_ways(Side::One(process), Side::One(peer), CutKind::Drop, 10 * absence);
+            }
+        }
+        if absent == MachineCutInTwoSteps {
+            sim.sleep(sim.dice.millis(8000..12_000)).await;
+        }
+        for &process in &away {
+            match absent {
+                CutMachine | MachineCutInTwoSteps => {
+                    cluster.cut_both_ways(Side::One(process), Side::Stores, CutKind::Refuse, absence)
+                }
+                _ => sim.pause(process, 0, absence),
+            }
+        }
+        let arrive = async {
+            sim.sleep(absence / 2).await;
+            if absent == PausedNodeWithNoLeader {
+                cluster.coordinators().into_iter().for_each(|process| sim.kill(process));
+            }
+            sim.sleep(absence / 2).await;
+            Clients::start(&cluster, 50, 800)
+        };
+        let swap = cluster.swap_store(region, StandIn::Copy(age), Duration::from_secs(10));
+        let ((), clients) = futures::join!(swap, arrive);
+        sim.sleep(sim.dice.millis(0..3000)).await;
+        restart_everything(&cluster, &clients).await;
+    })
+}
+
+#[test]
+fn a_process_that_is_first_to_meet_a_copy_confirms_nothing_there() {
+    use Absent::*;
+    for absent in [PausedNode, PausedNodeWithNoLeader, PausedMachine, CutMachine, MachineCutInTwoSteps] {
+        let run = |seed| be_first_to_meet_a_copy(seed, absent);
+        with_each_seed(SEEDS / 2, |seed| assert_eq!(run(seed), Ok(()), "{absent:?}, seed {seed}"));
+    }
+    assert_is_caught("trusts-at-once", |seed| be_first_to_meet_a_copy(seed, PausedNode));
+    assert_is_caught("no-roll-call", |seed| be_first_to_meet_a_copy(seed, CutMachine));
+    assert_is_caught("roll-call-forgets", |seed| be_first_to_meet_a_copy(seed, MachineCutInTwoSteps));
+}
+
+/// The copy was made while the cluster was stopped, so a leader there has no node to wait for. One node that knows better is left.
+fn start_on_a_copy_of_a_stopped_cluster(seed: u64) -> Result<(), Violation> {
+    Sim::run(seed, async move |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { nodes: 3, ..Shape::default() }).await;
+        for process in [cluster.nodes(), cluster.coordinators()].concat() {
+            cluster.terminate(process).await;
+        }
+        let (age, copied_at) = (Duration::from_secs(20), sim.now());
+        let run_and_restart = async {
+            cluster.fill_seats();
+            let readers = Clients::start(&cluster, 50, 0);
+            sim.sleep(sim.dice.millis(10_000..14_000)).await;
+            readers.stop();
+            let all = [cluster.coordinators(), cluster.nodes()].concat();
+            let (last, others) = all.split_last().expect("there are nodes");
+            others.iter().for_each(|process| sim.kill(*process));
+            // It meets the copy as late as it can.
+            sim.sleep(age - (sim.now() - copied_at)).await;
+            sim.pause(*last, 0, Duration::from_millis(2600));
+        };
+        let arrive = async {
+            run_and_restart.await;
+            sim.sleep(sim.dice.millis(1..50)).await;
+            cluster.fill_seats();
+            Clients::start(&cluster, 50, 800)
+        };
+        let swap = cluster.swap_store(0, StandIn::Copy(age), Duration::from_secs(10));
+        let ((), clients) = futures::join!(swap, arrive);
+        restart_everything(&cluster, &clients).await;
+    })
+}
+
+#[test]
+fn a_cluster_that_starts_on_a_copy_before_anyone_has_objected_confirms_nothing_there() {
+    let run = start_on_a_copy_of_a_stopped_cluster;
+    with_each_seed(SEEDS, |seed| assert_eq!(run(seed), Ok(()), "seed {seed}"));
+    assert_is_caught("trusts-at-once", run);
+}
+
+fn stall_after_an_outage(seed: u64, flaw: Option<&'static str>) -> Duration {
+    set_flaw(flaw);
+    let (tell, told) = std::sync::mpsc::channel();
+    let outcome = Sim::run(seed, async move |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { nodes: 4, regions: 2, ..Shape::default() }).await;
+        let (clients, outage) = (Clients::start(&cluster, 50, 800), Duration::from_secs(20));
+        sim.sleep(sim.dice.millis(3000..5000)).await;
+        cluster.cut_both_ways(Side::Everything, Side::Stores, CutKind::Refuse, outage);
+        sim.sleep(outage).await;
+        let since = sim.now();
+        sim.sleep(Duration::from_secs(8)).await;
+        tell.send(clients.longest_stall(since)).unwrap();
+    });
+    assert_eq!(outcome, Ok(()), "seed {seed}");
+    told.recv().unwrap()
+}
+
+#[test]
+fn nobody_waits_for_an_objection_after_an_outage_of_the_store() {
+    with_each_seed(4, |seed| {
+        assert_eq!(stall_after_an_outage(seed, None), stall_after_an_outage(seed, Some("trusts-at-once")));
+    });
 }
 
 #[test]

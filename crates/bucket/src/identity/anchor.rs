@@ -17,6 +17,7 @@
 //! again. There a recent look is enough, and the first anchor stays.
 
 mod objection;
+mod watch;
 
 use std::{
     ops::Range,
@@ -50,6 +51,9 @@ pub(super) const LONGEST_UNSEEN: Duration = Duration::from_secs(5);
 const MISSES_IN_A_ROW: u32 = 3;
 /// For a look that can stand by itself, at a store that has just answered another.
 const TRIES: u32 = 4;
+/// A look that its caller runs ahead of gets this long, and so many times as long as its request took.
+const OWED_LOOK_WAIT: Duration = Duration::from_secs(1);
+const OWED_LOOK_ROUND_TRIPS: u32 = 4;
 /// How much of a file is read to see that it is there. It covers a slot's header, which has the checksum of the rest.
 const SAMPLE_BYTES: usize = 1024;
 
@@ -77,6 +81,8 @@ struct State {
     has_failed: bool,
     /// The last that this process has put, if its series can go on.
     own: Option<Anchor>,
+    /// The one that it put as it watched the bucket. A coordinator that has just started knows no other.
+    watched: Option<Anchor>,
     objections: Objections,
 }
 
@@ -89,6 +95,9 @@ pub(super) struct Anchored {
     knowledge: Arc<Knowledge>,
     is_irreplaceable: bool,
     opened_at: Tick,
+    watch_time: Duration,
+    /// One watch serves all who wait.
+    watching: tokio::sync::Mutex<()>,
     state: Mutex<State>,
     this: Weak<Self>,
 }
@@ -116,17 +125,24 @@ impl Anchored {
             missing: None,
             has_failed: false,
             own: None,
+            watched: None,
             objections: Objections::default(),
         };
+        let is_irreplaceable = url.is_on_amazon() || flaw("look-after-failure");
+        if !is_irreplaceable {
+            entrance.knowledge.trust.open(id, now);
+        }
         Arc::new_cyclic(|this| Self {
             env: entrance.env.clone(),
-            is_irreplaceable: url.is_on_amazon() || flaw("look-after-failure"),
+            is_irreplaceable,
             url,
             store,
             id,
             first,
             knowledge: entrance.knowledge.clone(),
             opened_at: now,
+            watch_time: if id == entrance.control { watch::IN_CONTROL_BUCKET } else { watch::IN_LOG_BUCKET },
+            watching: Default::default(),
             state: state.into(),
             this: this.clone(),
         })
@@ -196,9 +212,10 @@ impl Anchored {
     /// An anchor that this process knows the store should have, and that it doesn't.
     async fn lack(&self) -> Result<Option<Lack>, BucketError> {
         let Known { seen, unseen, .. } = self.known(|known| known.clone()).unwrap_or_default();
-        let Some((newest, earlier)) = unseen.split_last() else { return self.lack_of(seen, true).await };
+        let last = seen.or(self.state.lock().watched);
+        let Some((newest, earlier)) = unseen.split_last() else { return self.lack_of(last, true).await };
         let is_followed = |old: Anchor| unseen.iter().any(|new| new.follows(old));
-        let others = earlier.iter().copied().map(Some).chain([seen]);
+        let others = earlier.iter().copied().map(Some).chain([last]);
         let others = others.map(|old| on_one_connection(self.lack_of(old, !old.is_some_and(is_followed))));
         let (new, others) = futures::join!(self.lack_of(Some(*newest), true), try_join_all(others));
         let lack = new?.or(others?.into_iter().flatten().next());
@@ -274,6 +291,7 @@ impl Anchored {
         }
         state.stretch += u64::from(now - state.seen_at > LONGEST_UNSEEN);
         (state.seen_at, state.has_failed) = (now, false);
+        self.knowledge.trust.keep(Some(self.id), now);
         Ok(())
     }
 
@@ -303,7 +321,7 @@ impl Anchored {
         if is_in_doubt {
             self.past_blips(|| self.look()).await?;
         }
-        let stretch = self.state.lock().stretch;
+        let (stretch, sent) = (self.state.lock().stretch, self.env.now());
         let answer = self.looking_meanwhile(request).await;
         if let Err(outage @ BucketError::Unavailable(_)) = answer {
             self.state.lock().has_failed = true;
@@ -319,9 +337,13 @@ impl Anchored {
         let is_recent = self.env.now() - self.state.lock().seen_at <= LONGEST_UNSEEN;
         let is_spared =
             is_recent && (self.is_irreplaceable || is_hint || (answer.is_ok() && is_proven().await));
+        if is_spared {
+            // An answer that comes before a timer can ring has had no look meanwhile.
+            self.look_aside(|state| state.last_look + LOOK_EVERY < sent);
+        }
         let is_sure = match is_spared {
             true => self.state.lock().stretch == stretch,
-            false => self.owe_look(stretch).is_some() || self.look_after(stretch).await,
+            false => self.owe_look(stretch, sent).is_some() || self.look_after(stretch).await,
         };
         Ok(Heard { answer, is_sure })
     }
@@ -332,10 +354,14 @@ impl Anchored {
     }
 
     /// Leaves the wait for that look to a caller that [has asked to](super::ahead_of_looks).
-    fn owe_look(&self, stretch: u64) -> Option<()> {
+    ///
+    /// The caller's hedging doesn't cover it there, and a copy would be on another connection. So a late one has failed.
+    fn owe_look(&self, stretch: u64, sent: Tick) -> Option<()> {
         LOOKS_OWED.try_with(|_| ()).ok()?;
         let this = self.this.upgrade()?;
-        let look = self.env.task(on_this_connection(async move { this.look_after(stretch).await }));
+        let limit = OWED_LOOK_WAIT + OWED_LOOK_ROUND_TRIPS * (self.env.now() - sent);
+        let look = async move { this.env.timeout(limit, this.look_after(stretch)).await.unwrap_or(false) };
+        let look = self.env.task(on_this_connection(look));
         LOOKS_OWED.try_with(|looks| looks.lock().push(look)).ok()
     }
 
@@ -349,11 +375,15 @@ impl Anchored {
             if let Ok(done) = self.env.timeout(next - self.env.now(), &mut work).await {
                 return done;
             }
-            let mut state = self.state.lock();
-            if let Some(this) = self.this.upgrade().filter(|_| due(&state) <= self.env.now()) {
-                state.last_look = self.env.now();
-                self.env.spawn(async move { _ = this.look().await });
-            }
+            self.look_aside(|state| due(state) <= self.env.now());
+        }
+    }
+
+    fn look_aside(&self, is_due: impl FnOnce(&State) -> bool) {
+        let mut state = self.state.lock();
+        if let Some(this) = self.this.upgrade().filter(|_| is_due(&state)) {
+            state.last_look = self.env.now();
+            self.env.spawn(async move { _ = this.look().await });
         }
     }
 
@@ -392,12 +422,19 @@ impl Anchored {
     async fn put_anchor(&self) -> Result<(), BucketError> {
         // It is taken, so that its series ends if this fails or is given up.
         let next = self.state.lock().own.take().map_or_else(|| Anchor::first(&self.env), Anchor::next);
-        self.surely(measured("put", self.store.put(&next.key(), next.content()))).await?;
+        self.plant(next).await.map(|next| self.take(next))
+    }
+
+    async fn plant(&self, anchor: Anchor) -> Result<Anchor, BucketError> {
+        self.surely(measured("put", self.store.put(&anchor.key(), anchor.content()))).await?;
         // To take one that went astray would stall the cluster for good.
-        self.lead_of(next).await?.ok_or_else(|| self.unsure())?;
-        self.state.lock().own = Some(next);
-        self.known(|known| known.note_own(self.env.now(), next));
-        Ok(())
+        self.lead_of(anchor).await?.map(|_| anchor).ok_or_else(|| self.unsure())
+    }
+
+    fn take(&self, own: Anchor) {
+        self.state.lock().own = Some(own);
+        self.known(|known| known.note_own(self.env.now(), own));
+        self.knowledge.trust.note_anchor(self.id, self.env.now());
     }
 }
 
@@ -444,11 +481,22 @@ impl Store for Anchored {
         }
         loop {
             let due = self.known(|known| known.since).unwrap_or(self.env.now()) + age;
-            if due <= self.env.now() {
+            if due > self.env.now() {
+                self.env.sleep_until(due).await;
+            } else if self.trusted_since().is_none() {
+                self.until_trusted().await?;
+            } else {
                 return first_answer(&self.env, 0, || self.put_anchor()).await;
             }
-            self.env.sleep_until(due).await;
         }
+    }
+
+    async fn trusted(&self) -> Result<(), BucketError> {
+        self.until_trusted().await
+    }
+
+    async fn confirm(&self, key: &str, content: &Bytes, sent: Tick) -> Result<(), BucketError> {
+        self.confirm_put(key, content, sent).await
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {

@@ -18,6 +18,7 @@ struct Address {
     put_time: Mutex<Duration>,
     /// Two requests in a row are dropped, out of this many.
     drops_every: Mutex<Option<usize>>,
+    loses_next_get: Mutex<bool>,
 }
 
 impl Address {
@@ -57,6 +58,9 @@ impl Address {
 #[async_trait::async_trait]
 impl Store for Address {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        if std::mem::take(&mut *self.loses_next_get.lock()) {
+            return std::future::pending().await;
+        }
         self.flaky_store()?.get(key, range).await
     }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
@@ -275,12 +279,53 @@ async fn expected_failure_a_store_that_stands_in_for_one_put_is_noticed() {
     assert!(bucket.create("logs/1", "write".into()).await.is_err(), "the put was confirmed");
 }
 
+/// An open bug. The copy has the newest anchor.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_copy_that_lacks_only_the_last_slot_is_noticed() {
+    let (address, bucket) = Address::entered().await;
+    lead(&bucket);
+    sleep(Duration::from_millis(20_500)).await;
+    address.copy().await;
+    bucket.create("logs/1", "write".into()).await.unwrap();
+    *address.route.lock() = vec![true];
+    assert!(bucket.create("logs/2", "write".into()).await.is_err(), "the put was confirmed");
+}
+
+/// An open bug. Only running processes remember anchors.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_bucket_that_goes_back_in_time_while_every_process_is_down_is_noticed() {
+    let ((address, bucket), env) = (Address::entered().await, Env::paused(1));
+    address.copy().await;
+    Buckets::new(bucket.clone()).newest_anchors();
+    bucket.create("logs/1", "first".into()).await.unwrap();
+    let life = bucket.keep_anchored(env.clone(), Duration::from_secs(2));
+    assert!(env.timeout(Duration::from_secs(60), life).await.is_err());
+    *address.route.lock() = vec![true];
+    let (buckets, restarted) = writer(&address, &env, true).await;
+    buckets.withdraw_trust();
+    assert!(save(&env, &restarted, "logs/1").await.is_err(), "the put was confirmed");
+}
+
 #[tokio::test(start_paused = true)]
 async fn work_that_runs_ahead_of_its_looks_is_done_again_if_a_wrong_store_answered() {
     let (address, bucket) = Address::entered().await;
     bucket.put("file", "kept".into()).await.unwrap();
     *address.route.lock() = vec![true, true, false];
     assert_eq!(ahead_of_looks(|| bucket.get("file")).await.unwrap(), "kept");
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_that_runs_ahead_of_its_looks_does_not_wait_for_one_that_is_lost() {
+    let ((address, bucket), tries) = (Address::entered().await, Mutex::new(0));
+    *address.loses_next_get.lock() = true;
+    let work = ahead_of_looks(|| {
+        *tries.lock() += 1;
+        bucket.put("file", "kept".into())
+    });
+    assert_eq!(tokio::time::timeout(Duration::from_secs(2), work).await, Ok(Ok(())));
+    assert_eq!(*tries.lock(), 2, "an answer with no look must not count");
 }
 
 #[tokio::test(start_paused = true)]
@@ -335,14 +380,110 @@ async fn a_copy_takes_no_strangers_write_for_as_long_as_a_process_that_knows_bet
     }
 }
 
-/// An open bug. Only a wait after every start, pause and outage would close it.
+/// A process whose log is in the control bucket, or else in a log bucket.
+async fn writer(address: &Arc<Address>, env: &Env, is_control: bool) -> (Buckets, Bucket) {
+    let (url, identity) = (BucketUrl::memory("log"), || Bytes::from("ours"));
+    let store = Bucket::new(url.clone(), address.clone());
+    let buckets = match is_control {
+        true => Buckets::new(enter_by(env, &store, identity())),
+        false => {
+            Buckets::new(enter_by(env, &Bucket::in_memory(), identity())).with_entered(store, identity())
+        }
+    };
+    buckets.heed_objections();
+    (buckets.clone(), buckets.open(&url).unwrap())
+}
+
+async fn save(env: &Env, bucket: &Bucket, key: &str) -> Result<(), BucketError> {
+    let sent = env.now();
+    bucket.create(key, "write".into()).await?;
+    bucket.confirm(key, &"write".into(), sent).await
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the put was confirmed")]
-async fn expected_failure_a_stranger_that_is_first_to_meet_a_copy_confirms_nothing() {
-    let (address, bucket) = Address::entered().await;
-    let paused = stranger(&address).await;
-    swap_for_a_copy(&address, bucket).await;
-    assert!(paused.create("logs/1", "write".into()).await.is_err(), "the put was confirmed");
+async fn a_stranger_that_is_first_to_meet_a_copy_confirms_nothing() {
+    for (is_control, phase) in (0..20).flat_map(|phase| [(true, phase), (false, phase)]) {
+        let ((address, _), env) = (Address::entered().await, Env::paused(1));
+        let (_, paused) = writer(&address, &env, is_control).await;
+        address.copy().await;
+        // A node at rest, which has no leader and so keeps looking for one.
+        let (node, bucket) = writer(&address, &Env::paused(2), is_control).await;
+        node.newest_anchors();
+        tokio::spawn(bucket.keep_anchored(Env::paused(0), Duration::from_secs(5)));
+        tokio::spawn(async move {
+            loop {
+                _ = Hint::NotFound.of(node.control().get("terms/2")).await;
+                sleep(Duration::from_millis(600)).await;
+            }
+        });
+        sleep(Duration::from_millis(30_001 + 250 * phase)).await;
+        *address.route.lock() = vec![true];
+        assert!(is_outage(save(&env, &paused, "logs/1").await), "the put was confirmed");
+        *address.route.lock() = vec![false];
+        assert_eq!(save(&env, &paused, "logs/1").await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_wakes_on_a_copy_after_a_short_pause_confirms_nothing_and_goes_back_to_the_original() {
+    let ((address, leader), env) = (Address::entered().await, Env::paused(1));
+    let (buckets, paused) = writer(&address, &env, true).await;
+    buckets.newest_anchors();
+    save(&env, &paused, "logs/1").await.unwrap();
+    address.copy().await;
+    lead(&leader);
+    let asked_at = env.now();
+    sleep(Duration::from_millis(6100)).await;
+    *address.route.lock() = vec![true];
+    buckets.regain_trust(asked_at);
+    tokio::spawn(paused.clone().keep_anchored(env.clone(), Duration::from_secs(5)));
+    assert!(is_outage(save(&env, &paused, "logs/2").await), "the put was confirmed");
+    sleep(Duration::from_secs(10)).await;
+    *address.route.lock() = vec![false];
+    sleep(Duration::from_secs(30)).await;
+    assert!(save(&env, &paused, "logs/2").await.is_ok(), "the original is refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_waits_for_trust_counts_only_in_the_store_that_is_then_trusted() {
+    for is_told in [false, true] {
+        let ((address, _), env) = (Address::entered().await, Env::paused(1));
+        let (buckets, paused) = writer(&address, &env, true).await;
+        address.copy().await;
+        sleep(Duration::from_secs(30)).await;
+        *address.route.lock() = vec![true];
+        let back = async {
+            sleep(Duration::from_millis(1100)).await;
+            *address.route.lock() = vec![false];
+            is_told.then(|| buckets.regain_trust(env.now()))
+        };
+        assert!(is_outage(tokio::join!(save(&env, &paused, "logs/1"), back).0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_process_that_has_been_out_of_touch_waits() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (buckets, bucket) = writer(&address, &env, true).await;
+    let seconds_to_save = async |key| {
+        let began = env.now();
+        save(&env, &bucket, key).await.map(|()| (env.now() - began).as_secs())
+    };
+    for _ in 0..10 {
+        sleep(Duration::from_secs(5)).await;
+        buckets.keep_trust(env.now());
+    }
+    assert_eq!(seconds_to_save("logs/1").await, Ok(0));
+    sleep(Duration::from_secs(30)).await;
+    buckets.regain_trust(env.now());
+    assert_eq!(seconds_to_save("logs/2").await, Ok(0));
+    // It reads an answer from before a pause, and then one that can only keep its trust.
+    let asked_at = env.now();
+    sleep(Duration::from_secs(30)).await;
+    buckets.regain_trust(asked_at);
+    buckets.keep_trust(env.now());
+    assert_eq!(seconds_to_save("logs/3").await, Ok(3));
+    assert_eq!(seconds_to_save("logs/4").await, Ok(0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_model::Env;
+use leasehold_model::{Env, Tick};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -19,7 +19,7 @@ pub(crate) struct Entrance {
     pub(super) env: Env,
     pub(crate) generation: Generation,
     pub(super) knowledge: Arc<Knowledge>,
-    control: BucketId,
+    pub(super) control: BucketId,
 }
 
 impl Entrance {
@@ -60,6 +60,33 @@ impl Buckets {
     /// From now on, a bucket in which another process misses an anchor is a wrong one. A command may still read such a copy.
     pub fn heed_objections(&self) {
         self.control().entrance().inspect(|entrance| entrance.knowledge.heed_objections());
+    }
+
+    /// For a process that may lead, and so can't count on being told of anchors before it confirms anything.
+    pub fn withdraw_trust(&self) {
+        self.control().entrance().inspect(|it| it.knowledge.trust.withdraw(it.control));
+    }
+
+    /// Nobody had gone on without this process at that time.
+    pub fn keep_trust(&self, at: Tick) {
+        self.control().entrance().inspect(|it| it.knowledge.trust.keep(None, at));
+    }
+
+    /// It has heard of all the anchors that there were at that time.
+    pub fn regain_trust(&self, at: Tick) {
+        self.control().entrance().inspect(|it| it.knowledge.trust.regain(None, at, it.env.now()));
+    }
+
+    pub fn trusts_control(&self) -> bool {
+        self.control()
+            .entrance()
+            .is_none_or(|it| it.knowledge.trusted_since(it.control, it.env.now()).is_some())
+    }
+
+    /// Whether others may keep or regain their trust on this process's word.
+    pub fn is_in_touch(&self) -> bool {
+        let entrance = self.control().entrance().filter(|it| it.knowledge.heeds_objections());
+        entrance.is_none_or(|it| it.knowledge.trust.is_in_touch(it.control, it.env.now()))
     }
 
     /// Whether this process has yet to hear of anchors, or to hand them on.

@@ -7,7 +7,7 @@
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use leasehold_model::Env;
+use leasehold_model::{Env, Tick};
 
 use crate::{Bucket, BucketError, Listed, Store};
 
@@ -102,6 +102,14 @@ impl Store for Within {
 
     async fn renew_anchor(&self, age: Duration) -> Result<(), BucketError> {
         self.store.renew_anchor(age).await
+    }
+
+    async fn trusted(&self) -> Result<(), BucketError> {
+        self.store.trusted().await
+    }
+
+    async fn confirm(&self, key: &str, content: &Bytes, sent: Tick) -> Result<(), BucketError> {
+        self.store.confirm(&self.key(key), content, sent).await
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {

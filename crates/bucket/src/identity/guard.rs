@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use leasehold_model::Tick;
 use parking_lot::Mutex;
 
 use super::{
@@ -68,6 +69,14 @@ impl Store for Guarded {
 
     async fn renew_anchor(&self, age: Duration) -> Result<(), BucketError> {
         self.store().await?.renew_anchor(age).await
+    }
+
+    async fn trusted(&self) -> Result<(), BucketError> {
+        self.store().await?.trusted().await
+    }
+
+    async fn confirm(&self, key: &str, content: &Bytes, sent: Tick) -> Result<(), BucketError> {
+        self.store().await?.confirm(key, content, sent).await
     }
 
     async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {

@@ -26,6 +26,7 @@ mod mark;
 mod series;
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use bytes::Bytes;
 pub(crate) use entrance::Entrance;

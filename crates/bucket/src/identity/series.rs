@@ -19,7 +19,7 @@ use leasehold_model::{Env, Tick, flaw};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{ANCHORS, anchor::LONGEST_UNSEEN};
+use super::{ANCHORS, anchor::LONGEST_UNSEEN, trust::Trust};
 
 /// A look takes a second request once its anchor's file has been overwritten. With two, late news was enough for that.
 const FILES: u64 = 4;
@@ -113,6 +113,7 @@ pub(super) struct Knowledge {
     /// It is blank until the process's cluster has something to lose.
     buckets: Mutex<Option<BTreeMap<BucketId, Known>>>,
     heeds_objections: AtomicBool,
+    pub trust: Trust,
 }
 
 impl Knowledge {
@@ -126,6 +127,11 @@ impl Knowledge {
 
     pub fn heeds_objections(&self) -> bool {
         self.heeds_objections.load(Relaxed)
+    }
+
+    /// A command heeds no objection, so it has none to wait for.
+    pub fn trusted_since(&self, bucket: BucketId, now: Tick) -> Option<Tick> {
+        if self.heeds_objections() { self.trust.since(bucket, now) } else { Some(Tick::default()) }
     }
 
     pub fn of<T>(&self, bucket: BucketId, now: Tick, edit: impl FnOnce(&mut Known) -> T) -> Option<T> {
@@ -144,7 +150,9 @@ impl Knowledge {
         let mut all = self.buckets.lock();
         let all = all.get_or_insert_default();
         for (bucket, anchor) in anchors.0.into_iter().filter(|_| !flaw("anchors-untold")) {
-            all.entry(bucket).or_default().hear(now, anchor);
+            let known = all.entry(bucket).or_default();
+            known.hear(now, anchor);
+            self.trust.note_anchor(bucket, known.since);
         }
     }
 }

@@ -6,7 +6,7 @@
 //! A loss of power to every machine looks just like a cut with every machine beyond it. If none of the old coordinators'
 //! hosts comes back, and some of the nodes' names don't, only the operator can say which it was.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use leasehold_control::{Awaited, EXPIRY, LEASE, StateVersion, term::Term};
 use leasehold_model::{Address, Incarnation, Tick};
@@ -65,6 +65,11 @@ impl Leader {
             self.leases.iter().filter(|(node, lease)| is_recent(lease.heard) && self.has_follower(**node));
         let mut names = BTreeSet::new();
         recent.any(|(node, _)| names.insert(&self.state.map.nodes[node].name) && names.len() >= nodes)
+    }
+
+    pub fn heard_within(&self, now: Tick, time: Duration) -> impl Iterator<Item = &Address> {
+        let heard = self.leases.iter().filter(move |(_, lease)| now - lease.heard < time);
+        heard.filter_map(|(node, _)| Some(&self.state.map.nodes.get(node)?.address))
     }
 
     /// The rivals' coordinators that ran on the same machine as one of these.

@@ -48,6 +48,10 @@ struct Upheld {
 }
 
 impl Objections {
+    pub fn read_afresh(&mut self) {
+        self.clear_until = Tick::default();
+    }
+
     /// Whether its author may still be running.
     fn uphold(&mut self, now: Tick, objection: Objection) -> bool {
         let last = self.upheld.take().filter(|last| last.objection == objection);
@@ -87,9 +91,10 @@ impl Anchored {
     /// A process that has long known the newest anchors needs no warning. Nor can one that went into a copy stop it.
     fn is_reading_due(&self, now: Tick) -> bool {
         let behind_at = self.known(|known| known.behind_at(now)).unwrap_or(now).max(self.opened_at);
+        let may_be_behind = now - behind_at < NOTICE || self.trusted_since().is_none();
         let state = self.state.lock();
         matches!(state.missing, Some(Lack::Objected))
-            || (now - behind_at < NOTICE && now >= state.objections.clear_until)
+            || (may_be_behind && now >= state.objections.clear_until)
     }
 
     /// Part of every look, though it seldom asks the store.
@@ -104,7 +109,7 @@ impl Anchored {
         {
             let objections = &mut self.state.lock().objections;
             if objections.uphold(self.env.now(), objection) {
-                objections.clear_until = Tick::default();
+                objections.read_afresh();
                 return Ok(Some(Lack::Objected));
             }
             let store = self.store.clone();
