@@ -8,6 +8,8 @@
 
 **Fix.** At `accept()` the glue sends a first message, which the entry takes out. That socket closes with 1012 at any move.
 
-**Left.** A socket that came through a service binding. A client that sends the glue's exact text loses that message, and its socket closes at the next move.
+That message was at first a fixed text, and a client that sent the same lost it. It now holds the namespace's id, which clients don't have.
 
-**Tests.** `calls::guests::sockets_that_cannot_follow_their_object_close_with_1012`.
+**Left.** A socket that came through a service binding.
+
+**Tests.** `calls::guests::sockets_that_cannot_follow_their_object_close_with_1012`, and `calls::odd_guests::a_client_may_send_what_looks_like_the_glues_own_message`.

@@ -63,7 +63,7 @@ impl Order {
             }
             Self::Look(look) | Self::MayStay(look) => {
                 let verb = if matches!(self, Self::Look(_)) { "look" } else { "stay" };
-                let asked = json!({ "hasFacets": look.has_facets, "agoMs": look.ago.as_millis() });
+                let asked = json!({ "hasFacets": look.has_facets, "isRetired": look.is_retired, "agoMs": look.ago.as_millis() });
                 let ObjectKey { namespace, id, .. } = look.key;
                 return json!({ "do": verb, "namespace": namespace, "id": id, "asked": asked });
             }
@@ -117,6 +117,8 @@ const MOST_LISTED_BYTES: usize = 64 << 20;
 pub struct Look {
     pub key: ObjectKey,
     pub has_facets: bool,
+    /// Whether its process is being replaced, which `[onHibernate]` is told.
+    pub is_retired: bool,
     /// Work that has been promised within this time doesn't count as such.
     pub ago: Duration,
 }

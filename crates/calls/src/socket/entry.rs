@@ -94,12 +94,17 @@ impl Entry<'_> {
                 .unless_lost(&owner, Box::pin(async { Ok(self.caller.join(&owner.0, |_| ()).await) }))
                 .await;
         };
-        let mut junction =
-            Junction::new(request, &owner.0.receive_as_sent().await?.frames, self.backlog.clone())?;
+        let mut junction = Junction::new(
+            request,
+            &owner.0.receive_as_sent().await?.frames,
+            self.call.key().namespace,
+            self.backlog.clone(),
+        )?;
         // What has been received may be waiting at the caller's gate, so that is never broken off.
         let mut from_caller = pin!(stream::repeat(()).then(|()| self.caller.receive_as_sent()));
-        while let Err(failure) =
-            self.unless_lost(&owner, self.carry(&mut junction, &owner.0, &mut from_caller)).await
+        while let Err(failure) = self
+            .unless_lost(&owner, self.carry(&mut junction, &owner.0, id.is_some(), &mut from_caller))
+            .await
         {
             drop(owner);
             let is_in_doubt = failure != MOVED && !junction.callee.has_taken_all();
@@ -127,17 +132,25 @@ impl Entry<'_> {
     }
 
     /// Returns when one end has left and the other has its messages. Fails if the callee is lost.
+    ///
+    /// A socket that `can_move` is carried until its callee has left. That may be leaving its process, and can then hear of
+    /// the caller's end only in its next one, which nothing else may start.
     async fn carry(
         &self,
         junction: &mut Junction,
         callee: &Line,
+        can_move: bool,
         from_caller: &mut impl Batches,
     ) -> Result<(), Failure> {
         loop {
+            if can_move && junction.caller.has_left {
+                junction.break_off();
+            }
             callee.flush(&mut junction.callee.out).await;
             self.caller.flush(&mut junction.caller.out).await;
             let is_ending = junction.caller.has_left || junction.callee.has_left;
-            if is_ending && junction.caller.has_taken_all() && junction.callee.has_taken_all() {
+            let has_ended = if can_move { junction.callee.has_left } else { is_ending };
+            if has_ended && junction.caller.has_taken_all() && junction.callee.has_taken_all() {
                 return Ok(());
             }
             let patience = OptionFuture::from(is_ending.then(|| sleep(DELIVERY_PATIENCE)));

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use bytes::BytesMut;
-use leasehold_model::flaw;
+use leasehold_model::{NamespaceId, flaw};
 
 use crate::{
     backlog::Backlog,
@@ -16,9 +16,6 @@ use crate::{
         socket::{self, Event, Payload, id},
     },
 };
-
-/// The first message of a caller that has called `accept()`. `glue/calls/stubs.js` sends it.
-const ACCEPTED: &str = "__leasehold accepted";
 
 #[derive(Default)]
 pub struct End {
@@ -98,6 +95,8 @@ pub struct Junction {
     pub received: u64,
     /// Whether the caller's code handles the messages. If the socket outlived a deploy, so would that code.
     pub is_accepted: bool,
+    /// The first message of such a caller, which `glue/calls/stubs.js` sends. No client knows the namespace's id.
+    acceptance: Box<str>,
     /// The questions of the caller's `fetch`, and of the one that the present callee got.
     requests: (u32, u32),
     /// The callee's question that started the socket, while that is open.
@@ -111,7 +110,12 @@ pub struct Junction {
 
 impl Junction {
     /// `frames` are the callee's first, with its `startWebSocket`.
-    pub fn new(request: u32, frames: &[u8], backlog: Backlog) -> Result<Self, Malformed> {
+    pub fn new(
+        request: u32,
+        frames: &[u8],
+        namespace: NamespaceId,
+        backlog: Backlog,
+    ) -> Result<Self, Malformed> {
         let mut caller = End { target: Some(Pipelined::Result(id::START)), ..End::default() };
         socket::offer(frames, &mut caller.out)?;
         let (callee, start, untaken, exception) = Default::default();
@@ -120,6 +124,7 @@ impl Junction {
             callee,
             received: 0,
             is_accepted: false,
+            acceptance: format!("__leasehold accepted {namespace}").into(),
             requests: (request, request),
             start,
             untaken,
@@ -166,7 +171,7 @@ impl Junction {
         for frame in wire::frames(frames) {
             let event = match Event::of(frame, self.requests.0)? {
                 Event::Finished(question, _) if question == self.requests.0 => Event::Ended,
-                Event::Sent(question, payload) if !self.is_accepted && payload.is_text(ACCEPTED) => {
+                Event::Sent(question, payload) if !self.is_accepted && payload.is_text(&self.acceptance) => {
                     self.is_accepted = true;
                     build::empty_result(&mut self.caller.out, question);
                     continue;
@@ -185,6 +190,15 @@ impl Junction {
 
     fn tell_ends(&mut self) {
         self.caller.tell_ends_of(&self.callee);
+        self.callee.tell_ends_of(&self.caller);
+    }
+
+    /// Breaks the socket in the stead of a caller that has left. The callee then ends its `fetch`.
+    pub fn break_off(&mut self) {
+        (self.caller.is_hushed, self.caller.is_deaf) = (true, true);
+        for asker in self.caller.askers.drain(..).flatten() {
+            build::empty_result(&mut self.callee.out, asker);
+        }
         self.callee.tell_ends_of(&self.caller);
     }
 

@@ -7,6 +7,7 @@ use futures::{FutureExt, future::BoxFuture};
 use leasehold_model::Format;
 use leasehold_objects::{Connection, Delivery, Guest, Tally, Wire};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::{MOVED, NOT_KEPT, peek_answer};
 use crate::{
@@ -60,7 +61,9 @@ pub async fn host(
         switch: node.switches.to(node, visit.process().id(), visit.process().version()),
         request,
         is_stopping: Box::new(visit.watch_stopping()),
-        state: Mutex::new((Tally { sent, ..Tally::default() }, None)),
+        broken_off: Notify::new(),
+        // The entry also answers the socket's start.
+        state: Mutex::new((Tally { sent, unanswered: 1, ..Tally::default() }, None)),
     });
     object.tap(counter.clone());
     let Some(guest) = node.objects.seat_guest(visit, id, counter.clone()) else { return Failure::RESET };
@@ -73,6 +76,7 @@ pub async fn host(
     tokio::select! {
         biased;
         never = part => never,
+        () = counter.broken_off.notified() => NOT_KEPT,
         failure = object.forward_to_caller(entry) => {
             // Any other failure is the gate's, which may have kept back the word that a message was taken.
             if [NOT_KEPT, Failure::LOST].contains(&failure) && guest.has_moved() { MOVED } else { failure }
@@ -85,6 +89,7 @@ struct Counter {
     switch: Arc<Switch>,
     request: u32,
     is_stopping: Box<dyn Fn() -> bool + Send + Sync>,
+    broken_off: Notify,
     state: Mutex<(Tally, Option<Delivery>)>,
 }
 
@@ -104,8 +109,7 @@ impl Counter {
                 }
                 batch = entry.receive_as_sent() => match batch {
                     Ok(batch) => for frame in wire::frames(&batch.frames) {
-                        let is_answer = matches!(Message::parse(frame), Ok(Message::Return(_) | Message::Finish { .. }));
-                        if is_answer { &mut ready } else { &mut held }.extend_from_slice(frame);
+                        if self.count_answer(frame) { &mut ready } else { &mut held }.extend_from_slice(frame);
                     },
                     Err(failure) => {
                         // An object that is leaving hears of it in its next process.
@@ -116,6 +120,16 @@ impl Counter {
             }
             object.send(&mut ready).await;
         }
+    }
+
+    /// Says whether it is one.
+    fn count_answer(&self, frame: &[u8]) -> bool {
+        let message = Message::parse(frame);
+        if let Ok(Message::Return(_)) = message {
+            let tally = &mut self.state.lock().0;
+            tally.unanswered = tally.unanswered.saturating_sub(1);
+        }
+        matches!(message, Ok(Message::Return(_) | Message::Finish { .. }))
     }
 
     fn count_inward(&self, frames: &[u8], delivery: Delivery) {
@@ -136,6 +150,7 @@ impl Tap for Counter {
         match Event::of(frame, self.request) {
             Ok(Event::Sent(_, payload)) => {
                 tally.sent += 1;
+                tally.unanswered += 1;
                 tally.is_closing |= payload.is_close();
             }
             Ok(Event::Taken { is_refused, .. }) => {
@@ -157,6 +172,10 @@ impl Tap for Counter {
 impl Wire for Counter {
     fn tally(&self) -> Tally {
         self.state.lock().0
+    }
+
+    fn break_off(&self) {
+        self.broken_off.notify_one();
     }
 
     fn catch_up(&self) -> BoxFuture<'_, ()> {

@@ -87,6 +87,19 @@ impl Stay<'_> {
         }
     }
 
+    /// A frame that waits for one client looks like background work, which would close every socket. So this drops the sockets
+    /// that may have such frames, and says whether there were any.
+    pub async fn drop_laggards(&self) -> bool {
+        let may_keep_others = !self.cut.is_cancelled() && self.grant.calls() == 0;
+        let Some(absent) = may_keep_others.then(|| self.guests.take_laggards()).flatten() else {
+            return false;
+        };
+        if !absent.is_empty() {
+            self.order_instance(Order::DismissSockets(*self.key()), || ()).await;
+        }
+        true
+    }
+
     /// Before an abort: gives a crowded process the chance to end instead.
     pub async fn spare_abort(&self) {
         let host = self.host();

@@ -17,7 +17,7 @@ use leasehold_model::catalog::Catalog;
 use leasehold_runtime::Order;
 use metrics::counter;
 use parking_lot::Mutex;
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::{
     Phase, Size,
@@ -26,13 +26,15 @@ use super::{
 };
 use crate::{
     gate::probe,
-    handover::{Action, Activity, Facts, HandOver, Signs, Task, WORK_LIMIT, Work},
+    handover::{Action, Activity, Facts, HandOver, Signs, Task, WORK_LIMIT, Work, pause_after},
     intake::Occasion,
     target::Target,
 };
 
 /// To kill a process in mid-commit would spoil the files that are an object's only copy. workerd itself ends a blocked object after 30 s.
 const ONLY_COPY_PATIENCE: Duration = Duration::from_secs(35);
+/// How long an object gets to hear of the sockets that were dropped for lagging.
+const CLOSE_HANDLERS: Duration = Duration::from_secs(1);
 
 pub enum Outcome {
     CalledOff,
@@ -148,7 +150,7 @@ impl Stay<'_> {
                 () = self.grant.until(|state| state.stake.is_some()) => {}
             }
             if self.object.is_only_copy() {
-                tokio::time::sleep(ONLY_COPY_PATIENCE).await;
+                sleep(ONLY_COPY_PATIENCE).await;
             }
         };
         tokio::select! {
@@ -214,6 +216,23 @@ impl Stay<'_> {
         }
     }
 
+    async fn look_again(&self, progress: &Progress) {
+        // It may be overtaken, and an earlier finding of no work would then be stale.
+        progress.work.lock().take_if(|work| !work.is_pending());
+        progress.looked_at.store(self.grant.state.lock().turnover, Relaxed);
+        let work = self.look().await;
+        *progress.work.lock() = work;
+    }
+
+    async fn until_clear(&self, progress: &Progress) {
+        let mut looks = 0;
+        while self.possible_work(progress).is_pending() {
+            looks += 1;
+            sleep(pause_after(looks)).await;
+            self.look_again(progress).await;
+        }
+    }
+
     async fn perform(&self, task: Task, progress: &Progress) -> bool {
         let (host, key) = (self.host(), *self.key());
         let order = async |order| {
@@ -224,6 +243,9 @@ impl Stay<'_> {
             // It has been granted nothing, and may stand behind hundreds of other starts.
             Task::Revoke if host.started().is_none() => true,
             Task::Revoke => {
+                if self.possible_work(progress) == Work::Background && self.drop_laggards().await {
+                    _ = timeout(CLOSE_HANDLERS, self.until_clear(progress)).await;
+                }
                 // From here on, an instance may be one that the hand-over's own orders have woken.
                 let work = self.possible_work(progress);
                 progress.looked_at.store(self.grant.state.lock().turnover, Relaxed);
@@ -245,11 +267,7 @@ impl Stay<'_> {
             }
             Task::Probe => probe(&self.seat.host).await,
             Task::Look => {
-                // It may be overtaken, and an earlier finding of no work would then be stale.
-                progress.work.lock().take_if(|work| !work.is_pending());
-                progress.looked_at.store(self.grant.state.lock().turnover, Relaxed);
-                let work = self.look().await;
-                *progress.work.lock() = work;
+                self.look_again(progress).await;
                 true
             }
             Task::Abort => {
@@ -285,6 +303,7 @@ impl Stay<'_> {
                 // This fails only if the node is deposed, and then storage discards what wasn't saved.
                 let is_saved = self.object.gate().pass().await.is_ok();
                 host.unsettled_objects.fetch_sub(is_saved.into(), SeqCst);
+                self.guests.see_off().await;
                 is_saved
             }
         }

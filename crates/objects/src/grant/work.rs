@@ -63,7 +63,7 @@ impl Grant {
         if !host.drained().ok()?.is_running(&self.key) {
             return (!had_calls).then_some(Work::None);
         }
-        let look = Look { key: self.key, has_facets: self.has_facets(), ago };
+        let look = self.question(host, ago);
         let found = tokio::select! {
             found = host.orders.ask(Order::Look(look)) => found,
             () = host.ended() => return None,
@@ -76,6 +76,10 @@ impl Grant {
             Some(_) => None,
             None => Some(Work::None),
         }
+    }
+
+    fn question(&self, host: &Host, ago: Duration) -> Look {
+        Look { key: self.key, has_facets: self.has_facets(), is_retired: host.runner.is_retired(), ago }
     }
 
     pub(super) fn has_facets(&self) -> bool {
@@ -93,7 +97,8 @@ impl Grant {
                 let state = self.state.lock();
                 (state.visits, state.turnover != turnover)
             };
-            visits > 0 || is_called && self.work(at.host(), Duration::ZERO).await == Work::Promised
+            visits > at.guests.closing()
+                || is_called && self.work(at.host(), Duration::ZERO).await == Work::Promised
         };
         for looks in 0.. {
             match self.work(at.host(), began.elapsed()).await {
@@ -155,10 +160,10 @@ impl Stay<'_> {
 
     /// Lets an object whose process is retired work on, for as long as nothing waits for its next one.
     pub async fn finish_work(&self) {
-        let is_visited = |state: &State| state.visits > state.promised_calls;
+        let is_visited = |closing, state: &State| state.visits > state.promised_calls + closing;
         let is_wanted = async {
             while self.may_finish_work()
-                && !is_visited(&self.grant.state.lock())
+                && !is_visited(self.guests.closing(), &self.grant.state.lock())
                 && self.object.alarm().is_none_or(|at_ms| at_ms > now_ms() + ALARM_NOTICE_MS)
             {
                 sleep(LOOKS.pause_after(u32::MAX)).await;
@@ -184,7 +189,7 @@ impl Stay<'_> {
             if called.max(*renewed).elapsed() < RENEW_AFTER || Box::pin(self.work()).await == Work::None {
                 continue;
             }
-            let look = Look { key, has_facets: self.grant.has_facets(), ago: Duration::ZERO };
+            let look = self.grant.question(host, Duration::ZERO);
             let unused = called.max(alarm.1).elapsed();
             let has_written = host.intake().worked(&key).is_some_and(|at| at.elapsed() < KEPT_FOR);
             if unused >= KEPT_FOR && !has_written && self.node.is_crowded()

@@ -133,6 +133,9 @@ impl Drop for Guest {
         if state.joined.is_empty() && state.expected.is_empty() {
             state.process = None;
         }
+        if state.joined.is_empty() {
+            self.visit.guests().changed.notify_waiters();
+        }
         drop((state, wire));
         self.visit.forget_socket(std::mem::take(&mut self.id));
     }

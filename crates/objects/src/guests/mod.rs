@@ -18,12 +18,13 @@ mod list;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::future::BoxFuture;
 use leasehold_runtime::{SocketList, Stopped};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::timeout};
 
 pub use self::{
     crowd::Crowd,
@@ -31,9 +32,14 @@ pub use self::{
     list::GuestList,
 };
 
+/// Their commits are saved by then, so only a line that is blocked takes this long.
+const LAST_FRAMES: Duration = Duration::from_secs(1);
+
 /// One socket's line to its process.
 pub trait Wire: Send + Sync {
     fn tally(&self) -> Tally;
+    /// Its object hears that it has broken, and its client gets a Close.
+    fn break_off(&self);
     /// Ends once every tally of this process has all that it has sent so far.
     fn catch_up(&self) -> BoxFuture<'_, ()>;
 }
@@ -44,6 +50,8 @@ pub struct Tally {
     pub sent: u64,
     /// Messages that the process has been given, and has yet to take.
     pub untaken: usize,
+    /// The object's messages that the other end has yet to take.
+    pub unanswered: usize,
     /// Whether either side has closed it, or a message was refused.
     pub is_closing: bool,
     /// Whether the process has dropped it, as any abort does.
@@ -54,7 +62,7 @@ pub struct Tally {
 #[derive(Default)]
 pub struct Guests {
     state: Mutex<State>,
-    /// The first has come, or the stay has reached another [`Stage`].
+    /// The first has come, the last has gone, or the stay has reached another [`Stage`].
     changed: Notify,
 }
 
@@ -128,6 +136,25 @@ impl Guests {
             state.process = None;
         }
         std::mem::take(&mut state.expected).into_keys().collect()
+    }
+
+    /// Those that a side has closed. They bring no more messages, though workerd may keep them until it hibernates.
+    pub fn closing(&self) -> usize {
+        self.state.lock().joined.values().filter(|wire| wire.tally().is_closing).count()
+    }
+
+    /// Breaks off those for which the process may have frames queued, if there are any. Returns the ones that are not joined.
+    pub fn take_laggards(&self) -> Option<Vec<String>> {
+        let mut state = self.state.lock();
+        let slow: Vec<_> = state.joined.values().filter(|wire| wire.tally().unanswered > 0).collect();
+        slow.iter().for_each(|wire| wire.break_off());
+        let are_any = !slow.is_empty() || !state.expected.is_empty();
+        are_any.then(|| std::mem::take(&mut state.expected).into_keys().collect())
+    }
+
+    /// Waits for their last frames to pass the gate, which refuses any once the shard is released.
+    pub async fn see_off(&self) {
+        _ = timeout(LAST_FRAMES, self.until(|| self.state.lock().joined.is_empty())).await;
     }
 
     /// The object is about to be revoked. Says whether any can go with it.

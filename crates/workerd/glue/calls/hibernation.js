@@ -263,6 +263,7 @@ export function loseMessage(socket) {
  * @param {() => void} abort
  */
 export function freeze(ctx, key, abort) {
+  if (!native) install(ctx);
   const room = roomOf(key);
   const stayFrozen = async () => {
     if (room.isNew) room.guests.forEach((guest) => (guest.stopped = "expected"));

@@ -26,6 +26,7 @@ declare module "cloudflare-internal:workers" {
     WorkerEntrypoint: { new (ctx: unknown, env: unknown): object; prototype: any };
     DurableObject: { prototype: object };
     RpcTarget: { prototype: object };
+    onHibernate: symbol;
     waitUntil(work: Promise<unknown>): void;
   };
   export default workers;

@@ -4,6 +4,7 @@ mod crowding;
 mod ends;
 mod guests;
 mod kept;
+mod lobbies;
 mod lost_folder;
 mod missed;
 mod odd_guests;

@@ -5,7 +5,7 @@ use leasehold_testbed::{PATIENCE, tungstenite::Message};
 use tokio::time::timeout;
 
 use super::{
-    guests::{ask, halls, next, reset, start},
+    guests::{ask, halls, next, reset, start, until_listed},
     *,
 };
 
@@ -23,7 +23,7 @@ async fn a_deploy_waits_for_the_handler_of_an_object_that_has_set_an_event_timeo
     let (fleet, app) = start(1).await;
     fleet.deploy(halls(2).var("TIMEOUT_MS", 60_000)).await;
     let (mut payer, mut neighbour) = (app.websocket("/a/seat").await, app.websocket("/b/seat").await);
-    super::guests::until_listed(&fleet, &app, 2).await;
+    until_listed(&fleet, &app, 2).await;
     ask(&mut payer, "hello").await;
     ask(&mut neighbour, "hello").await;
     ask(&mut payer, "pay").await;
@@ -43,4 +43,22 @@ async fn a_handler_that_outlasts_its_event_timeout_resets_its_object() {
     eventually("it is reset", is_reset).await;
     let end = timeout(PATIENCE, socket.next()).await.expect("its socket stays open");
     assert!(!matches!(end, Some(Ok(Message::Text(_)))), "{end:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_has_stopped_reading_closes_no_other_socket() {
+    let (fleet, app) = start(1).await;
+    let (_slow, mut reader) = (app.websocket("/a/slow").await, app.websocket("/a/seat").await);
+    for number in 1..=40 {
+        app.get("/a/edit/1000000").await.ok();
+        assert_eq!(next(&mut reader).await, number);
+    }
+    fleet.deploy(halls(2)).await;
+    assert_eq!(ask(&mut reader, "hello").await["sockets"], json!(["seat"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_may_send_what_looks_like_the_glues_own_message() {
+    let (_fleet, app) = start(1).await;
+    assert_eq!(ask(&mut app.websocket("/a/seat").await, "__leasehold accepted").await["heard"], 0);
 }
