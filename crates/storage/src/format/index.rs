@@ -3,6 +3,8 @@
 
 use std::{ops::Range, sync::Arc};
 
+use leasehold_model::Jurisdiction;
+
 use super::{AlarmSpan, Entry, Place, Run, Summary};
 
 #[derive(Debug, PartialEq)]
@@ -41,8 +43,9 @@ pub struct Index {
 impl Index {
     pub fn new(blocks: Vec<Block>, sheets: Vec<Cover>) -> Self {
         let runs = Vec::from_iter(blocks.iter().flat_map(|block| &block.summary.runs));
-        let jurisdiction = |run: &Run| run.shard.group().jurisdiction();
-        let zones = runs.chunk_by(|a, b| jurisdiction(a) == jurisdiction(b));
+        // Between two runs on either side of a jurisdiction may lie its patches, whose blocks are left out.
+        let sides = |run: &Run| Jurisdiction::ALL.map(|it| run.shard.group().cmp(&it.group()));
+        let zones = runs.chunk_by(|a, b| sides(a) == sides(b));
         let zones = zones.map(|zone| zone[0].bytes.start..zone[zone.len() - 1].bytes.end).collect();
         let entries = runs.iter().map(|run| run.objects.len()).sum();
         Self { blocks, sheets, zones, entries }

@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use leasehold_model::{ObjectKey, ShardId};
+use leasehold_model::{Jurisdiction, ObjectKey, ShardId};
 
 use super::{Decoded, FileId, Framed, Index, Step, Wire, ensure, wire_struct};
 
@@ -62,12 +62,21 @@ impl Pack {
         self.spans.last().map_or(0, |span| span.bytes.end)
     }
 
+    /// Jurisdictions' groups have ordinary ones on both sides, and no block has shards of both kinds.
+    fn is_mixed(&self) -> bool {
+        let jurisdiction = |span: &IndexSpan| span.last.group().jurisdiction();
+        let (Some(first), Some(last)) = (self.spans.first(), self.spans.last()) else { return false };
+        let reaching = |it: Jurisdiction| {
+            self.spans.get(self.spans.partition_point(|span| span.last.group() < it.group()))
+        };
+        let mut samples = Jurisdiction::ALL.into_iter().filter_map(reaching).chain([last]);
+        samples.any(|span| jurisdiction(span) != first.first.group().jurisdiction())
+    }
+
     /// The stretch around `offset` that may be read along with it. It has no byte of another
-    /// jurisdiction, where ordinary objects count as one. Jurisdictions' shards come last.
+    /// jurisdiction, where ordinary objects count as one.
     pub fn zone(&self, offset: u64) -> Range<u64> {
-        let jurisdiction = |shard: ShardId| shard.group().jurisdiction();
-        let (Some(first), Some(last)) = (self.spans.first(), self.spans.last()) else { return 0..0 };
-        let is_mixed = jurisdiction(first.first) != jurisdiction(last.last);
+        let is_mixed = self.is_mixed();
         let at = self.spans.partition_point(|span| span.bytes.end <= offset);
         let Some(IndexSpan { bytes: next, .. }) = self.spans.get(at) else { return offset..offset };
         let previous_end = self.spans[..at].last().map(|span| span.bytes.end);
