@@ -73,6 +73,8 @@ pub const LEAVING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Calls wait for an adoption, so a brief fault of the store should cost them little.
 pub const FIRST_ADOPTION_RETRY: Duration = Duration::from_millis(250);
+/// An adoption that takes this long may be waiting for a bucket that only some of its shards need.
+pub const SLOW_ADOPTION: Duration = Duration::from_millis(250);
 /// The end of an outage is noticed within this.
 pub const ADOPTION_RETRY_IN_OUTAGE: Duration = Duration::from_secs(1);
 /// A file that an operator puts back is found within this.

@@ -26,7 +26,7 @@ use crate::{
     Assignment, Estate, EstateId, Fault,
     format::{Assigned, Epochs, Framed, Layer, Loss, Manifest, Record},
     recovery::inherit_or_mend,
-    times::{ADOPTION_RETRY_IN_OUTAGE, FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY},
+    times::{ADOPTION_RETRY_IN_OUTAGE, FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY, SLOW_ADOPTION},
 };
 
 impl StorageNode {
@@ -54,16 +54,19 @@ impl StorageNode {
         let id = self.pins.lock().new_file();
         let note = Assigned { epochs: shards.clone(), source: source.clone().map(|EstateId(id)| id) };
         let noting = self.files.write(&self.bucket, id.key(Assigned::PART), note.to_frame()).shared();
-        futures::join!(noting.clone(), self.clone().adopt_from(source, shards, noting));
+        let adopt = |shards| self.clone().adopt_from(source.clone(), shards, noting.clone());
+        let adopting = async { join_all(adopt(shards).await.into_iter().map(adopt)).await };
+        futures::join!(noting.clone(), adopting);
     }
 
     /// Keeps trying shards whose state can't be read, in case the store or the file comes back.
+    /// If they need different buckets it may return them in parts, none of which can be divided again.
     async fn adopt_from(
         self: Arc<Self>,
         source: Option<EstateId>,
         mut shards: Epochs,
         noted: impl Future<Output = ()> + Clone,
-    ) {
+    ) -> Vec<Epochs> {
         let mut backoff = Backoff::new(FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY);
         while !shards.is_empty() {
             let pause = backoff.next_pause();
@@ -80,7 +83,11 @@ impl StorageNode {
             let backed_up =
                 causes.iter().filter_map(|(shard, (_, it))| Some((*shard, it.clone()?))).collect();
             let inheriting = inherit_or_mend(&self.files, source.as_ref(), &shards, &forgiven, &backed_up);
-            let (parts, faults) = self.testing_the_log(inheriting).await;
+            let (parts, faults) = tokio::select! {
+                biased;
+                inherited = self.testing_the_log(inheriting) => inherited,
+                Some(divided) = self.divide_if_slow(source.as_ref(), &shards) => return divided,
+            };
             if let (Some(cause), FIRST_ADOPTION_RETRY) = (faults.values().next(), pause) {
                 tracing::error!(%cause, shards = faults.len(), "could not adopt some shards; still trying");
             }
@@ -108,6 +115,21 @@ impl StorageNode {
             shards = pending;
             self.env.sleep(if is_outage { pause.min(ADOPTION_RETRY_IN_OUTAGE) } else { pause }).await;
         }
+        Vec::new()
+    }
+
+    /// Sorts shards by the buckets that their packs are in, so that none waits for a bucket which it doesn't need.
+    async fn divide_if_slow(&self, source: Option<&EstateId>, shards: &Epochs) -> Option<Vec<Epochs>> {
+        self.env.sleep(SLOW_ADOPTION).await;
+        let EstateId(source) = source?;
+        let estate: Manifest = self.files.read_manifest(source).await.ok()?;
+        let mut by_buckets = BTreeMap::<BTreeSet<_>, Epochs>::new();
+        for (shard, epoch) in shards {
+            let layers = estate.layers.iter().filter(|layer| layer.shards.contains(*shard));
+            let buckets = layers.map(|layer| &layer.pack.id.bucket).chain([&source.bucket]).collect();
+            by_buckets.entry(buckets).or_default().insert(*shard, *epoch);
+        }
+        (by_buckets.len() > 1).then(|| by_buckets.into_values().collect())
     }
 
     async fn take_in(self: &Arc<Self>, estate: Manifest) {

@@ -1,13 +1,14 @@
 //! Reads and writes the files under `state/`. Writes wait out an outage; reads give up, because
 //! somebody is waiting for an answer.
 
-use std::{fmt::Display, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, fmt::Display, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use leasehold_bucket::{Bucket, BucketError, Buckets, Progress, persist_for};
+use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Progress, persist_for};
 use leasehold_log::{first_answer, hedged};
 use leasehold_model::{Env, TimedOut};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::{
@@ -22,6 +23,7 @@ use crate::{
     times::READ_PATIENCE,
 };
 
+/// For each bucket, so that one which is down holds up no other.
 const READS_IN_FLIGHT: usize = 128;
 /// A manifest is small and speaks for many objects, so one bad file must not lose it.
 pub const MANIFEST_COPIES: u64 = 2;
@@ -32,11 +34,17 @@ pub struct Files {
     pub buckets: Buckets,
     pub limits: IndexLimits,
     cache: Arc<Cache>,
-    reads: Arc<Semaphore>,
+    queues: Arc<Mutex<BTreeMap<BucketUrl, Arc<Queue>>>>,
     /// When any read last moved or was answered.
     answers: Progress,
     missing: Option<Arc<Missing>>,
     unreachable: Option<Arc<Unreachable>>,
+}
+
+/// One bucket's reads.
+struct Queue {
+    turns: Semaphore,
+    answers: Progress,
 }
 
 impl Files {
@@ -47,7 +55,7 @@ impl Files {
             buckets,
             limits: IndexLimits::default(),
             cache: Arc::default(),
-            reads: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
+            queues: Arc::default(),
             missing: None,
             unreachable: None,
         }
@@ -96,6 +104,14 @@ impl Files {
         Fault::undecodable(&file.key(offset / PART_BYTES), cause)
     }
 
+    async fn queue(&self, bucket: &Bucket) -> Arc<Queue> {
+        let new =
+            || Queue { turns: Semaphore::new(READS_IN_FLIGHT), answers: Progress::new(&self.env) }.into();
+        self.answers
+            .watch(async { self.queues.lock().entry(bucket.url().clone()).or_insert_with(new).clone() })
+            .await
+    }
+
     async fn get(
         &self,
         file: &FileId,
@@ -111,18 +127,19 @@ impl Files {
                 None => bucket.get_named(&key).await,
             }
         };
+        let Queue { turns, answers } = &*self.queue(&bucket).await;
         let read = || async {
             // The queue may be long, so a read waits for as long as those before it are being answered.
             let (env, mut since) = (&self.env, self.env.now());
-            let _turn = self.answers.wait(since + READ_PATIENCE, READ_PATIENCE, self.reads.acquire()).await?;
-            since = since.max(self.answers.moved_at());
+            let _turn = answers.wait(since + READ_PATIENCE, READ_PATIENCE, turns.acquire()).await?;
+            since = since.max(answers.moved_at());
             let patience = READ_PATIENCE.saturating_sub(env.now() - since).max(READ_PATIENCE / 10);
             let answer =
-                self.answers.watch(persist_for(env, patience, || first_answer(env, bytes, request))).await;
+                answers.watch(persist_for(env, patience, || first_answer(env, bytes, request))).await;
             if let Err(BucketError::Unavailable(_)) = answer {
                 return Err(TimedOut);
             }
-            self.answers.note();
+            answers.note();
             Ok(answer)
         };
         let mut misses = 0;

@@ -8,6 +8,7 @@ mod gates;
 mod handover;
 mod jurisdictions;
 mod losses;
+mod lost_region;
 mod model;
 mod narrow_link;
 mod objects;

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Gives the world a log bucket, on the store of the world that it returns.
-fn add_log_bucket(world: &mut World) -> (World, Bucket) {
+pub fn add_log_bucket(world: &mut World) -> (World, Bucket) {
     let elsewhere = World::new();
     let bucket = Bucket::new(BucketUrl::memory("elsewhere"), elsewhere.store.clone());
     world.buckets = world.buckets.clone().with(bucket.clone());
