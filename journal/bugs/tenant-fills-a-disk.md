@@ -15,4 +15,19 @@ An allowance was chosen over a flag, which a fast writer would overshoot between
 
 **Cost.** Beside any other tenant, one can use three quarters of what the disk has for it. It is then refused on that node, where a full disk would have moved it to another.
 
-**What is left.** Restores, facets' clones, the databases of KV, R2 and queues, and temporary files are not refused. `a_tenants_sort_leaves_a_share_of_a_local_disk` is expected to fail.
+## Temporary files
+
+A sort's files and a large transaction's have no name, so the node did not count them. One query could fill the disk.
+
+The capture library now takes them from the same allowance (`preload/temporary.rs`), and tells the node their length. The first 16 MiB of a process are never refused, so that a tenant at its share can still sort, overwrite and delete.
+While the disk was over half free there was no allowance at all, and a fast sort could fill a small one between two looks. Each tenant is now taken to hold all that is used, until a count says otherwise.
+
+Our first form gave small files' room back only at the node's next count. Six inserts of 10 MB then used up a share of 79 MB, and an older test caught it.
+
+**Cost.** Beside other tenants, a transaction needs room for its pages twice, as it always did on the disk. At its share, a tenant must delete in transactions that change under 16 MiB.
+
+**Tests.** `a_tenants_sort_leaves_a_share_of_a_local_disk` and `a_tenants_open_transaction_leaves_a_share_of_a_local_disk`.
+
+## What is left
+
+Restores, facets' clones, and the databases of KV, R2 and queues are not refused. Each of a tenant's processes gets the whole allowance, so several can overshoot it between two looks.

@@ -35,6 +35,7 @@ impl Ring {
         let start = sys::check(mapped).unwrap_or_else(|error| sys::die("mapping the ring", error)) as *mut u8;
         // SAFETY: the mapping is page-aligned and never unmapped, and any bytes are a valid header.
         let ring = unsafe { Self { header: &*start.cast(), records: start.add(PAGE), published: 0 } };
+        crate::temporary::count_in(ring.header);
         ring.header.attached.store(1, Release);
         ring
     }

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, ffi::c_int};
 
 use crate::{
     Page,
-    sums::Sums,
     sys::{self, EIO, File, Result},
+    temporary::Temporary,
     wire::PAGE,
 };
 
@@ -31,7 +31,7 @@ pub struct Wal {
 
 enum Frames {
     Memory(Vec<u8>),
-    Spilled(File, Sums),
+    Spilled(Temporary),
 }
 
 pub struct Transaction {
@@ -135,9 +135,9 @@ impl Transaction {
             Frames::Memory(bytes) => {
                 visit(index, bytes.get(at as usize..).and_then(<[u8]>::first_chunk).ok_or(EIO)?)
             }
-            Frames::Spilled(file, sums) => {
+            Frames::Spilled(file) => {
                 let mut page = [0; PAGE];
-                sums.read(file, &mut page, at)?;
+                file.read(&mut page, at)?;
                 visit(index, &page)
             }
         })
@@ -151,7 +151,7 @@ impl Frames {
                 crate::pages::read_from(bytes, buffer, at);
                 Ok(())
             }
-            Self::Spilled(file, sums) => sums.read(file, buffer, at).map(drop),
+            Self::Spilled(file) => file.read(buffer, at).map(drop),
         }
     }
 
@@ -162,13 +162,13 @@ impl Frames {
                 Ok(())
             }
             Self::Memory(memory) => {
-                let (file, mut sums) =
-                    (File::open(folder_fd, c".", sys::O_TMPFILE).map_err(sys::unless_lost)?, Sums::default());
-                sums.write(&file, memory, 0)?;
-                *self = Self::Spilled(file, sums);
+                let mut file =
+                    Temporary::new(File::open(folder_fd, c".", sys::O_TMPFILE).map_err(sys::unless_lost)?);
+                file.write(memory, 0)?;
+                *self = Self::Spilled(file);
                 self.write(bytes, at, folder_fd)
             }
-            Self::Spilled(file, sums) => sums.write(file, bytes, at),
+            Self::Spilled(file) => file.write(bytes, at),
         }
     }
 }

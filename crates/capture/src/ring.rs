@@ -163,9 +163,13 @@ impl Ring {
         move || (mapping.header().polls.load(Acquire), mapping.header().messages.load(Acquire))
     }
 
-    /// Sets how much commits may add to files from now on.
+    /// Sets how much the process may add to files from now on.
     pub fn limit_growth(&self, bytes: u64) {
         self.mapping.header().room.store(bytes, SeqCst);
+    }
+
+    pub fn temporary_bytes(&self) -> u64 {
+        self.mapping.header().temporary_bytes.load(SeqCst)
     }
 
     /// How many commits those limits have refused.

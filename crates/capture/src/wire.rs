@@ -76,8 +76,10 @@ pub struct Header {
     pub messages: AtomicU32,
     /// How many commits the library has refused, for needing more than `room`.
     pub refusals: AtomicU32,
-    /// The bytes that commits may yet add to files. The node sets it, and the library takes from it.
+    /// The bytes that the process may yet add to files. The node sets it, and the library takes from it.
     pub room: AtomicU64,
+    /// The length of its temporary files, which the node can't see.
+    pub temporary_bytes: AtomicU64,
     /// Bytes that the node has ever put in `notices`.
     pub posted: AtomicU32,
     /// How many of those the library has given to the glue.

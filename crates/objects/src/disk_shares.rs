@@ -1,7 +1,7 @@
 //! Keeps one tenant's objects from growing until they fill the node's disk.
 //!
 //! As with the node's other limits, a tenant may hold three times what is still free, unless the cluster has no other.
-//! The capture library refuses a commit that would lengthen a file past that, just as a full disk would. So such a
+//! The capture library refuses a commit or a temporary file that would grow past that, just as a full disk would. So such a
 //! write changes nothing, and the tenant can still read, overwrite and delete.
 //!
 //! An object counts wherever its files are: in a process, in one that a deploy has retired, or between two.
@@ -35,8 +35,15 @@ pub struct DiskShares {
 struct Count {
     began: Instant,
     free: u64,
-    /// `None` if no tenant can be near its share.
-    usages: Option<HashMap<TenantId, Usage>>,
+    usages: Usages,
+}
+
+enum Usages {
+    /// The cluster has one tenant, or the disk has no size.
+    Unlimited,
+    /// No tenant can be near its share, so each is taken to hold all that is used.
+    AtMost(u64),
+    Counted(HashMap<TenantId, Usage>),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -84,18 +91,29 @@ impl Count {
         let disk = disk.filter(|disk| disk.f_blocks > 0);
         let free = disk.as_ref().map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
         let was_arriving = may_be_arriving.swap(false, SeqCst);
-        let is_tight = disk.is_some_and(|disk| was_arriving || disk.f_bavail < disk.f_blocks / 2);
-        let usages = (is_tight && node.member.catalog().tenants().nth(1).is_some()).then(|| usages(node));
-        let is_arriving = usages.iter().flatten().any(|(_, usage)| usage.missing > 0);
-        may_be_arriving.fetch_or(is_arriving, SeqCst);
+        let usages = match disk.filter(|_| node.member.catalog().tenants().nth(1).is_some()) {
+            None => Usages::Unlimited,
+            Some(disk) if was_arriving || disk.f_bavail < disk.f_blocks / 2 => {
+                let usages = usages(node);
+                may_be_arriving.fetch_or(usages.values().any(|usage| usage.missing > 0), SeqCst);
+                Usages::Counted(usages)
+            }
+            Some(disk) => {
+                Usages::AtMost(disk.f_blocks.saturating_sub(disk.f_bfree).saturating_mul(disk.f_frsize))
+            }
+        };
         Self { began, free, usages }
     }
 
     fn limit(&self, host: &Host) {
-        let room = self.usages.as_ref().map_or(u64::MAX, |usages| {
-            let Usage { held, missing } = usages.get(&host.version.tenant).copied().unwrap_or_default();
-            room_in_share(held, self.free.saturating_sub(missing))
-        });
+        let room = match &self.usages {
+            Usages::Unlimited => u64::MAX,
+            Usages::AtMost(held) => room_in_share(*held, self.free),
+            Usages::Counted(usages) => {
+                let Usage { held, missing } = usages.get(&host.version.tenant).copied().unwrap_or_default();
+                room_in_share(held, self.free.saturating_sub(missing))
+            }
+        };
         if host.intake().limit_growth(room) {
             let function = &host.version.function_name;
             tracing::warn!(function, "refusing writes, since their tenant has its share of the disk");
@@ -110,6 +128,10 @@ fn usages(node: &ObjectsNode) -> HashMap<TenantId, Usage> {
         let usage = usages.entry(tenant).or_default();
         usage.held += object.size();
         usage.missing += object.missing_bytes();
+    }
+    for host in node.hosts.all() {
+        let held = &mut usages.entry(host.version.tenant).or_default().held;
+        *held = held.saturating_add(host.intake().temporary_bytes());
     }
     usages
 }

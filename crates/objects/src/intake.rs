@@ -187,6 +187,10 @@ impl Intake {
         self.refusals_at_limit.replace(refusals).unwrap_or(0) != refusals
     }
 
+    pub fn temporary_bytes(&self) -> u64 {
+        self.ring.as_ref().map_or(0, Ring::temporary_bytes)
+    }
+
     pub fn is_limited(&self) -> bool {
         self.refusals_at_limit.is_some()
     }

@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use leasehold_check::apps;
 use leasehold_testbed::{
-    App, Fleet, Launch, Scratch, Script, Treatment, Trial, Verdict, client, eventually, expected_failure,
-    files_under,
+    App, Fleet, Launch, Scratch, Script, Treatment, Trial, Verdict, client, eventually, files_under,
 };
 
 #[track_caller]
@@ -92,6 +91,14 @@ const HEAP: &str = "import { DurableObject } from 'cloudflare:workers';
             this.sorted = this.ctx.storage.sql.exec(`${rows} SELECT randomblob(1e5) FROM n ORDER BY 1`);
             this.sorted.next();
         }
+        undo(megabytes) {
+            try {
+                this.ctx.storage.transactionSync(() => {
+                    for (let key = 0; key < megabytes; key++) this.add(`${key}`);
+                    throw new Error('undone');
+                });
+            } catch (error) { return error.message }
+        }
         rest() { return Array.from(this.sorted, () => 0).length }
     }
     export default { async fetch({ url }, env) {
@@ -101,6 +108,16 @@ const HEAP: &str = "import { DurableObject } from 'cloudflare:workers';
 
 async fn heap_on_200_megabytes(disk: &Scratch) -> (Fleet, App) {
     let fleet = Fleet::start_with(1, vec![on_small_disk(disk, "size=200m")]).await;
+    with_heap(fleet).await
+}
+
+async fn heap_beside_another_tenant(disk: &Scratch) -> (Fleet, App) {
+    let fleet = Fleet::start_with(1, vec![on_small_disk(disk, "size=200m")]).await;
+    fleet.operator().tenant(&client(), "other", None).await.unwrap();
+    with_heap(fleet).await
+}
+
+async fn with_heap(fleet: Fleet) -> (Fleet, App) {
     let app = fleet.deploy(Script::new("heap", HEAP).object("HEAP", "Heap")).await;
     app.get_when_served("/add/first").await;
     (fleet, app)
@@ -139,15 +156,23 @@ async fn a_lone_tenant_may_take_more_than_a_share_of_a_local_disk() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenants_sort_leaves_a_share_of_a_local_disk() {
     let disk = Scratch::default();
-    let (fleet, app) = heap_on_200_megabytes(&disk).await;
-    fleet.operator().tenant(&client(), "other", None).await.unwrap();
+    let (_fleet, app) = heap_beside_another_tenant(&disk).await;
+    assert!(app.get("/sort/165").await.status.is_server_error(), "it took over three quarters");
     // The sort keeps its files until its last row is read.
-    app.get("/sort/165").await.ok();
-    let room = rustix::fs::statvfs(format!("/proc/{}/root{}", fleet.nodes[0].pid, disk.path().display()));
-    let room = room.unwrap();
-    assert_eq!(app.get("/rest").await.ok().json(), 1649);
-    let has_share = async { assert!(4 * room.f_bfree >= room.f_blocks, "it took over three quarters") };
-    expected_failure("over three quarters", has_share).await;
+    app.get_when_served("/sort/100").await;
+    assert_eq!(app.get("/rest").await.ok().json(), 999);
+    app.get("/sort/100").await.ok();
+    let megabytes = fill(&app).await;
+    assert!((30..65).contains(&megabytes), "it added {megabytes} MB beside its sort");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenants_open_transaction_leaves_a_share_of_a_local_disk() {
+    let disk = Scratch::default();
+    let (_fleet, app) = heap_beside_another_tenant(&disk).await;
+    assert_eq!(app.get("/undo/100").await.ok().json(), "undone");
+    assert!(!app.get("/undo/165").await.text().contains("undone"), "it took over three quarters");
+    assert_eq!(app.get_when_served("/count").await.json(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -58,8 +58,6 @@ async fn begin(app: &App) {
     for _ in 0..6 {
         run(app, &format!("{ADD}{}", ", (zeroblob(1000000))".repeat(9))).await.unwrap();
     }
-    // Nothing is limited until the node has seen its disk half full, and so small a disk can fill between two looks.
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,82 @@
+//! A file with no name, for a sort or a large transaction. It counts toward its tenant's share of the disk.
+
+use std::sync::{OnceLock, atomic::Ordering::SeqCst};
+
+use crate::{
+    sums::Sums,
+    sys::{ENOSPC, File, Result},
+    wire::Header,
+};
+
+/// A process is never refused this much, so that a tenant at its share can still sort, overwrite and delete.
+const ALWAYS_BYTES: u64 = 16 << 20;
+
+static HEADER: OnceLock<&'static Header> = OnceLock::new();
+
+pub fn count_in(header: &'static Header) {
+    HEADER.get_or_init(|| header);
+}
+
+fn header() -> &'static Header {
+    HEADER.get().expect("a database is opened first")
+}
+
+pub struct Temporary {
+    file: File,
+    sums: Sums,
+    counted_bytes: u64,
+    /// The part of those for which the share had room.
+    taken_bytes: u64,
+}
+
+impl Temporary {
+    pub fn new(file: File) -> Self {
+        Self { file, sums: Sums::default(), counted_bytes: 0, taken_bytes: 0 }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.sums.length()
+    }
+
+    pub fn read(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
+        self.sums.read(&self.file, buffer, offset)
+    }
+
+    pub fn write(&mut self, bytes: &[u8], offset: u64) -> Result<()> {
+        self.take_room_up_to(offset + bytes.len() as u64)?;
+        self.sums.write(&self.file, bytes, offset)
+    }
+
+    pub fn set_length(&mut self, length: u64) -> Result<()> {
+        self.take_room_up_to(length)?;
+        self.sums.set_length(&self.file, length)?;
+        self.return_room_from(length);
+        Ok(())
+    }
+
+    fn take_room_up_to(&mut self, end: u64) -> Result<()> {
+        let (Header { room, temporary_bytes, .. }, bytes) =
+            (header(), end.saturating_sub(self.counted_bytes));
+        let is_little = temporary_bytes.load(SeqCst) + bytes <= ALWAYS_BYTES;
+        let before =
+            room.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(bytes).or(is_little.then_some(0)));
+        self.taken_bytes += before.map_err(|_| ENOSPC)?.min(bytes);
+        temporary_bytes.fetch_add(bytes, SeqCst);
+        self.counted_bytes += bytes;
+        Ok(())
+    }
+
+    fn return_room_from(&mut self, start: u64) {
+        let (Header { room, temporary_bytes, .. }, returned) =
+            (header(), self.taken_bytes.saturating_sub(start));
+        temporary_bytes.fetch_sub(self.counted_bytes - start, SeqCst);
+        _ = room.fetch_update(SeqCst, SeqCst, |room| room.checked_add(returned));
+        (self.counted_bytes, self.taken_bytes) = (start, self.taken_bytes - returned);
+    }
+}
+
+impl Drop for Temporary {
+    fn drop(&mut self) {
+        self.return_room_from(0);
+    }
+}
