@@ -40,6 +40,11 @@ unsafe extern "C" {
     pub fn syscall(number: c_long, ...) -> c_long;
 }
 
+/// workerd's answer to the ping of `leasehold_streams::websocket`, after which the node ends the connection.
+///
+/// workerd answers at once, but passes earlier messages on to their object only when it has nothing else to do.
+const LAST_PONG: &[u8] = b"\x8a\x13the client has left";
+
 #[repr(C)]
 struct Piece {
     bytes: *const c_void,
@@ -99,6 +104,11 @@ unsafe extern "C" fn sendto(
     address: *const c_void,
     address_length: c_uint,
 ) -> c_long {
+    let is_last_pong =
+        length == LAST_PONG.len() && slice::from_raw_parts(bytes.cast::<u8>(), length) == LAST_PONG;
+    if is_last_pong && wakes::put_off_until_sleep(fd) {
+        return -1;
+    }
     before_sending(fd);
     sent(fd, syscall(call::SENDTO, fd, bytes, length, flags, address, address_length), || length)
 }
@@ -118,6 +128,7 @@ unsafe extern "C" fn epoll_wait(
     before_polling(timeout_ms != 0);
     if timeout_ms != 0 {
         heaps::before_sleeping();
+        wakes::before_sleeping();
     }
     let count = syscall(call::EPOLL_PWAIT, poll, events, capacity, timeout_ms, 0_usize, 0_usize);
     if count > 0 {

@@ -10,10 +10,12 @@
 //! ```
 //!
 //! No report is lost, since the kernel looks at the socket again whenever its registration changes.
+//!
+//! A write can also be made to fall short until workerd is about to sleep.
 
 use core::{
     ffi::c_int,
-    sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 use crate::sockets::{call, syscall};
@@ -26,6 +28,14 @@ const ON_CHANGE: u32 = 1 << 31;
 const OURS: u64 = 1 << 63;
 /// Higher descriptors are left as workerd registered them.
 const DESCRIPTORS: usize = 1 << 15;
+const TRY_AGAIN: c_int = 11;
+
+/// The stages of a write that waits for a sleep.
+const NO_WRITE: u8 = 0;
+const PUT_OFF: u8 = 1;
+const DUE: u8 = 2;
+
+static ANY_PUT_OFF: AtomicBool = AtomicBool::new(false);
 
 unsafe extern "C" {
     safe fn __errno_location() -> *mut c_int;
@@ -45,6 +55,7 @@ struct Registration {
     kinds: AtomicU32,
     poll: AtomicI32,
     ignores_room: AtomicBool,
+    late_write: AtomicU8,
 }
 
 // SAFETY: zero is a value of every field.
@@ -57,7 +68,10 @@ fn control(poll: c_int, change: c_int, fd: c_int, event: Option<&Event>) -> c_in
 
 /// Has the contract of `epoll_ctl`.
 pub fn register(poll: c_int, change: c_int, fd: c_int, event: Option<Event>) -> c_int {
-    let known = REGISTRATIONS.get(fd as usize).inspect(|it| it.ignores_room.store(false, Relaxed));
+    let known = REGISTRATIONS.get(fd as usize).inspect(|it| {
+        it.ignores_room.store(false, Relaxed);
+        it.late_write.store(NO_WRITE, Relaxed);
+    });
     let wanted = event.filter(|it| change != REMOVE && it.kinds & ROOM != 0 && it.kinds & ON_CHANGE != 0);
     let Some((known, Event { kinds, token })) = known.zip(wanted) else {
         return control(poll, change, fd, event.as_ref());
@@ -88,6 +102,30 @@ pub fn await_room(fd: c_int) {
         let error = *__errno_location();
         known.ignore_room(fd, false);
         *__errno_location() = error;
+    }
+}
+
+/// Whether a write must fail, as on a full socket, because workerd has not been about to sleep since it first tried.
+pub fn put_off_until_sleep(fd: c_int) -> bool {
+    let Some(known) = REGISTRATIONS.get(fd as usize) else { return false };
+    if known.late_write.swap(NO_WRITE, Relaxed) == DUE {
+        return false;
+    }
+    known.late_write.store(PUT_OFF, Relaxed);
+    ANY_PUT_OFF.store(true, Relaxed);
+    // SAFETY: errno is a valid int for as long as this thread lives.
+    unsafe { *__errno_location() = TRY_AGAIN };
+    true
+}
+
+/// Has room reported for the writes that were put off.
+pub fn before_sleeping() {
+    if ANY_PUT_OFF.swap(false, Relaxed) {
+        for (fd, known) in (0..).zip(&REGISTRATIONS).filter(|(_, it)| it.late_write.load(Relaxed) == PUT_OFF)
+        {
+            known.late_write.store(DUE, Relaxed);
+            known.ignore_room(fd, false);
+        }
     }
 }
 

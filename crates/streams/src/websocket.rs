@@ -2,7 +2,7 @@
 //!
 //! If a process reads messages and the end of their connection together, it ends the request before it has passed
 //! them on to their object. So a client that leaves with no Close frame is followed by a ping, and the process sees
-//! the end only once it has answered that.
+//! the end only once it has answered that. `runtime/preload/sockets.rs` holds the answer until the messages have left.
 //!
 //! A client whose node or process stops gets a Close frame that says so.
 

@@ -207,6 +207,27 @@ async fn an_object_gets_every_message_of_a_client_that_leaves_without_a_close_fr
 }
 
 #[tokio::test]
+async fn a_busy_process_passes_on_the_last_messages_of_clients_that_leave_together() {
+    let (fleet, app) = boxes(1).await;
+    let names = Vec::from_iter((0..400).map(|name| name.to_string()));
+    let sockets =
+        join_all(names.iter().map(async |name| app.websocket(&format!("/socket?name={name}")).await));
+    let (sockets, processes) = (sockets.await, fleet.nodes[0].runtimes());
+    // So that it finds all their messages waiting.
+    processes.iter().for_each(|process| process.pause());
+    for mut socket in sockets {
+        socket.get_mut().write_all(&b"\x81\x81\0\0\0\0x".repeat(3)).await.unwrap();
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    processes.iter().for_each(|process| process.resume());
+    let first = tokio::time::timeout(std::time::Duration::from_secs(9), outcome(&app, "0")).await;
+    first.expect("its close waited for the end of the node's patience");
+    for name in names {
+        assert_eq!(outcome(&app, &name).await, "closed after 3");
+    }
+}
+
+#[tokio::test]
 async fn a_client_that_sends_all_of_a_large_upload_before_it_reads_gets_an_early_answer() {
     let (_fleet, app) = boxes(1).await;
     let mut client = TcpStream::connect(app.address()).await.unwrap();
