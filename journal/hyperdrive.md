@@ -59,4 +59,4 @@ By hand, `mysql-hyperdrive-template` also ran unedited against MariaDB 10.11. Th
 
 ## Left
 
-Uploaded authorities, which rented databases need for a checked certificate; private addresses granted by tenant; a case in the differential suite.
+Uploaded authorities, which rented databases need for a checked certificate; a case in the differential suite.

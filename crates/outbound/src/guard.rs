@@ -3,10 +3,12 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr},
+    str::FromStr,
     sync::LazyLock,
 };
 
 use ipnet::IpNet;
+use leasehold_model::TenantId;
 
 /// The blocks that IANA's special-purpose registries don't call globally reachable, with multicast
 /// and the IPv6 blocks that tunnel to IPv4. Of IPv6, only 2000::/3 is considered at all.
@@ -21,24 +23,59 @@ static NOT_PUBLIC: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
 pub(super) enum Refusal {
     #[error("the address is the cluster's own, and the operator has not allowed it (--allow-outbound)")]
     Cluster,
-    #[error("the address is not public, and the operator has not allowed it (--allow-outbound)")]
+    #[error(
+        "the address is not public, and the operator has not allowed it for this tenant (--allow-outbound TENANT-ID=CIDR)"
+    )]
     NotPublic,
 }
 
+/// A network that the operator has opened to one tenant, or to all. It takes an id, since a name can pass to another tenant.
+#[derive(Clone, Debug)]
+pub struct Opening {
+    tenant: Option<TenantId>,
+    network: IpNet,
+}
+
+impl FromStr for Opening {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (tenant, network) =
+            text.split_once('=').map_or((None, text), |(tenant, rest)| (Some(tenant), rest));
+        let id = |id: &str| {
+            id.trim()
+                .parse()
+                .map_err(|_| format!("{id:?} is not a tenant's id. `leasehold tenant list` shows those"))
+        };
+        Ok(Self {
+            tenant: tenant.map(id).transpose()?,
+            network: network
+                .trim()
+                .parse()
+                .map_err(|_| format!("{network:?} is not a network, such as 10.0.0.5/32"))?,
+        })
+    }
+}
+
 pub(super) struct Guard {
-    pub allowed: Vec<IpNet>,
+    pub allowed: Vec<Opening>,
 }
 
 impl Guard {
     /// `is_cluster` is asked about the address that packets end up at.
-    pub fn admit(&self, address: IpAddr, is_cluster: impl Fn(IpAddr) -> bool) -> Result<(), Refusal> {
+    pub fn admit(
+        &self,
+        tenant: TenantId,
+        address: IpAddr,
+        is_cluster: impl Fn(IpAddr) -> bool,
+    ) -> Result<(), Refusal> {
         let address = destination(address);
-        let within = |networks: &[IpNet]| networks.iter().any(|network| network.contains(&address));
-        if within(&self.allowed) {
+        let mut openings = self.allowed.iter().filter(|opening| opening.tenant.is_none_or(|it| it == tenant));
+        if openings.any(|opening| opening.network.contains(&address)) {
             Ok(())
         } else if is_cluster(address) {
             Err(Refusal::Cluster)
-        } else if within(&NOT_PUBLIC) {
+        } else if NOT_PUBLIC.iter().any(|network| network.contains(&address)) {
             Err(Refusal::NotPublic)
         } else {
             Ok(())
@@ -63,7 +100,11 @@ mod tests {
     fn assert_admits(guard: &Guard, expected: bool, list: &str) {
         let is_cluster = |address| address == IpAddr::from([12, 0, 0, 1]);
         for address in list.split_whitespace() {
-            assert_eq!(guard.admit(address.parse().unwrap(), is_cluster).is_ok(), expected, "{address}");
+            assert_eq!(
+                guard.admit(TenantId([1; 16]), address.parse().unwrap(), is_cluster).is_ok(),
+                expected,
+                "{address}"
+            );
         }
     }
 

@@ -18,6 +18,7 @@ use std::{
 
 use axum::body::Body;
 pub use cluster::ClusterHosts;
+pub use guard::Opening;
 use http::{
     HeaderValue, Method, StatusCode, Uri,
     header::{CONNECTION, HOST},

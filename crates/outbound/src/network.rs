@@ -9,7 +9,6 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use ipnet::IpNet;
 use leasehold_annex::{Held, Purpose, afford, descriptor_limit};
 use leasehold_model::{Shares, TenantId};
 use leasehold_streams::{Brake, Braked};
@@ -26,7 +25,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use crate::{
     cluster::{Cluster, ClusterHosts},
     failures::lasting,
-    guard::Guard,
+    guard::{Guard, Opening},
     origins::Origins,
 };
 
@@ -67,7 +66,7 @@ pub struct Line {
 
 impl Network {
     /// Code may reach `allowed` although they are not public. TLS trusts the PEM file `authorities` beside the system's.
-    pub fn new(allowed: Vec<IpNet>, authorities: Option<&Path>, cluster: ClusterHosts) -> io::Result<Self> {
+    pub fn new(allowed: Vec<Opening>, authorities: Option<&Path>, cluster: ClusterHosts) -> io::Result<Self> {
         let authorities = match authorities {
             Some(file) => leasehold_peer::read_pem::<CertificateDer>(file)
                 .map_err(|error| error.to_string())
@@ -126,7 +125,7 @@ impl Line {
             let is_cluster = |address| is_named || cluster.addresses.contains(&address);
             let mut failure = io::Error::from(io::ErrorKind::NotFound);
             let admitted = addresses?.into_iter().filter(|address| {
-                let verdict = self.network.guard.admit(address.ip(), is_cluster);
+                let verdict = self.network.guard.admit(self.tenant, address.ip(), is_cluster);
                 !self.is_guarded || verdict.map_err(|refusal| failure = lasting(refusal)).is_ok()
             });
             let mut attempts: FuturesUnordered<_> =

@@ -2,7 +2,7 @@
 
 use std::{fs, num::NonZero, path::PathBuf, thread::available_parallelism, time::Duration};
 
-use ipnet::IpNet;
+use leasehold_outbound::Opening;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -20,7 +20,7 @@ pub struct Options {
     /// The most stateless processes that a tenant's busy function gets. Its other busy functions share them.
     pub busy_processes: usize,
     /// Networks that code may reach although they are not public.
-    pub allow_outbound: Vec<IpNet>,
+    pub allow_outbound: Vec<Opening>,
     /// A PEM file of authorities that outbound TLS trusts, beside the system's.
     pub outbound_authorities: Option<PathBuf>,
 }

@@ -56,9 +56,9 @@ pub struct Arguments {
     /// The location of clients that nothing else locates, such as country=DE; may be repeated
     #[arg(long, env = "LEASEHOLD_SITE", value_name = "FIELD=VALUE", value_delimiter = ';')]
     pub site: Vec<SiteField>,
-    /// Let functions reach this private or loopback network; may be repeated
-    #[arg(long, env = "LEASEHOLD_ALLOW_OUTBOUND", value_name = "CIDR", value_delimiter = ',')]
-    pub allow_outbound: Vec<IpNet>,
+    /// Let a tenant reach this private or loopback network, or every tenant if none is named; may be repeated
+    #[arg(long, env = "LEASEHOLD_ALLOW_OUTBOUND", value_name = "[TENANT-ID=]CIDR", value_delimiter = ',')]
+    pub allow_outbound: Vec<leasehold_outbound::Opening>,
     /// A PEM file of authorities that functions' outbound TLS trusts, beside the system's
     #[arg(long, env = "LEASEHOLD_OUTBOUND_CA", value_name = "FILE")]
     pub outbound_ca: Option<PathBuf>,

@@ -10,7 +10,8 @@ use std::{
 
 use axum::{Router, extract::Request, http::HeaderMap};
 use leasehold_testbed::{
-    Account, Cluster, Dev, Fleet, Reply, Script, client, eventually, fails, reqwest::Method, succeeds,
+    Account, App, Cluster, Dev, Fleet, Launch, Reply, Script, client, eventually, fails, reqwest::Method,
+    succeeds,
 };
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -160,4 +161,24 @@ async fn an_option_of_fetch_that_does_nothing_is_named_in_the_log() {
     let told = |option: &str| cluster.logs().contains(&format!("cf.{option} has no effect"));
     eventually("both are logged", async || (told("cacheTtl") && told("resolveOverride")).then_some(())).await;
     assert!(!told("cacheEverything"));
+}
+
+#[tokio::test]
+async fn a_private_network_that_is_opened_to_one_tenant_stays_shut_to_another() {
+    let mut fleet = Fleet::start(1, 1).await;
+    let acme = fleet.operator().tenant(&client(), "acme", None).await.unwrap();
+    let server = serve(Router::new().fallback(async || "private")).await;
+    let code = format!(
+        "export default {{ fetch: () => fetch('http://{server}/').catch(() => new Response('refused')) }}"
+    );
+    for account in [&acme, &fleet.account().await] {
+        account.upload(&client(), &Script::new("reader", &code)).await.unwrap();
+    }
+    let arguments = vec![format!("--allow-outbound={}={}/32", acme.account_id, server.ip())];
+    let node = fleet.add_node(Launch { arguments, ..Launch::default() }).await.address;
+    fleet.nodes[0].kill();
+    for (tenant, answer) in [("acme", "private"), ("dev", "refused")] {
+        let reader = App::new(&format!("reader.{tenant}.localhost"), vec![node]);
+        assert_eq!(reader.get_when_served("/").await.text(), answer);
+    }
 }
