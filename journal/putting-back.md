@@ -27,6 +27,7 @@ No step carries a time, and merges drop those in between, so at first a backup f
 | --- | --- | --- |
 | The estate from which a dead owner had adopted the shard | It has the shard as of that owner's epoch or a later one | That estate ends where the epoch begins. A restored cluster counts epochs anew, so its original's backups show nothing |
 | The start of an owner's log, as in [an older copy of its bucket](bugs/older-log-copy-thrown-away.md) | It has a later epoch, or a pack of that owner with a higher number than the last checkpoint there | Only a later checkpoint can name that pack, and no segment that is left points to one |
+| The same, against a backup of 0.4.0 with no fold between them | Its tail has a state that no commit in the readable tail made | Both tails start at one checkpoint, so one is the start of the other |
 | The start of the history of an object that is known to be hit | That start's checksum ends one of the backup's earlier steps | Merges only remove steps, so every step that is left from before a backup is a step in it |
 | Any history in a shard that has lost a pack's index, with the node that knew it | The backup's history passes through both ends of its last step, in order, and goes on | The same. An object that has returned to an earlier state since the backup did so from a later one, which the step's start shows |
 

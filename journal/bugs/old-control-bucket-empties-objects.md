@@ -37,5 +37,4 @@ Their tests are `surveys::*` in `crates/coordinator/tests/cluster/`.
 The same tester still emptied objects, with the heir's bucket 12 s late and the hand-over's estate swept: no file in reach was ahead, so the leader went on. It now also waits for every bucket if an owner has files,
 and none shows one of its shards. A whole cluster that dies just as a shard is assigned looks the same, and so waits for a bucket that is down.
 
-**What is left.** A leader that starts on an old copy, and is also cut from a log bucket, doesn't see the moves in that bucket. A log bucket that the copy never knew is read only once a node of it has joined. A shard that went there is otherwise barred, or served old or empty.
-The copy's catalog lacks the classes and namespaces that were made since, and nodes erase those objects as deleted ones.
+**What this left** is in [old-control-bucket-misses-log-buckets.md](old-control-bucket-misses-log-buckets.md) and [old-control-bucket-erases-namespaces.md](old-control-bucket-erases-namespaces.md).

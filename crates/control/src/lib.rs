@@ -12,11 +12,13 @@
 //! | [`timing`] | The lease, and the times that depend on it |
 //! | [`voucher`] | How a node with no lease learns that it has missed no change |
 //! | [`settlement`] | Sealing and folding a dead node's log, which either side may do |
+//! | [`survey`] | Reading where shards have been from a bucket's files, which either may do too |
 
 pub mod demand;
 pub mod settlement;
 pub mod state;
 mod status;
+pub mod survey;
 pub mod term;
 pub mod timing;
 pub mod voucher;

@@ -19,6 +19,7 @@ use crate::{
     demand::Requests,
     settlement::Settlement,
     state::StateVersion,
+    survey::Survey,
     term::{Claim, Term},
     timing::{HEARTBEAT, SUSPICION},
 };
@@ -56,6 +57,8 @@ pub enum Request {
     Settle(Settlement),
     /// From the leader to a node, which says `Done` once its log bucket has taken a write.
     Probe,
+    /// From the leader to a node, for its log bucket. One of 0.4.0 can't read this.
+    Survey,
     /// From a node that has no lease, and can't read its voucher.
     LastChange(Option<Incarnation>),
     /// From a standby to the leader, with the highest format that it reads.
@@ -99,6 +102,7 @@ pub enum Reply {
     Group(Result<GroupId, ChooseError>),
     Status(Box<Status>),
     Settled(Handover),
+    Surveyed(Survey),
     /// No later change to the catalog was confirmed before the question was asked.
     LastChange(StateVersion),
     /// To a standby, unless that is of 0.3.0.

@@ -67,6 +67,7 @@ pub(super) async fn run(
     let _failure_watcher = leadership.env.task(watch_own_puts(leadership.clone()));
     let _marker = leadership.env.task(mark_progress(leadership.clone()));
     let _anchorer = leadership.env.task(keep_anchored(leadership.clone()));
+    let _introducer = leadership.env.task(survey::introduce_buckets(leadership.clone()));
     let _roll_caller = leadership.env.task(RollCall::default().run(leadership.clone()));
     let _voucher = leadership.env.task(vouching::run(leadership.clone()));
     let _compactor = leadership.env.task(compact(leadership.clone(), config.snapshot_slots, opening, sealed));
@@ -88,7 +89,9 @@ pub(super) async fn run(
                 Effect::Probe(bucket) => {
                     leadership.env.task(probe(leadership.clone(), shared.transport.clone(), bucket))
                 }
-                Effect::Survey(bucket) => leadership.env.task(survey::survey(leadership.clone(), bucket)),
+                Effect::Survey(bucket) => {
+                    leadership.env.task(survey::survey(leadership.clone(), shared.transport.clone(), bucket))
+                }
                 Effect::Settle { node, bucket, held } => {
                     let turns = settlings.entry(bucket.clone());
                     let turns = turns.or_insert_with(|| Arc::new(Semaphore::new(SETTLINGS_AT_ONCE))).clone();

@@ -358,6 +358,11 @@ impl Member {
                     async { test_write(env, &buckets.named(config.log_bucket.as_ref()).ok()?).await.ok() };
                 env.timeout(LONG_POLL, write).await.ok().flatten().map_or(Reply::NotYet, |()| Reply::Done)
             }
+            Ok(Request::Survey) => {
+                let Shared { env, buckets, config, .. } = &*self.shared;
+                let survey = leasehold_control::survey::Survey::of(env, buckets, config.log_bucket.as_ref());
+                survey.await.map_or(Reply::NotYet, Reply::Surveyed)
+            }
             Ok(_) => Reply::NotLeader,
             Err(error) => Reply::Unreadable(error.to_string()),
         };

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Fault,
-    format::{Commit, Epochs, Fingerprint, Layer, Loss, Manifest, Place, Reach, Record, ShardSet},
+    format::{Commit, Epochs, Fingerprint, Layer, Loss, Manifest, Passed, Place, Reach, Record, ShardSet},
     packs::{Chain, Chains, Link, Places, Table, Trail, Walk},
 };
 
@@ -62,6 +62,8 @@ pub struct Holdings {
     pub manifest: Manifest,
     /// After a replay: how far the log could be read.
     pub reached: Reach,
+    /// After a replay of what is left of a lost log, if that has no gap.
+    pub passed: Option<Passed>,
     released: BTreeSet<ShardId>,
     frozen: Option<Frozen>,
     tail: Table,
@@ -89,6 +91,7 @@ impl Holdings {
         match record {
             Record::Commit(Commit { place, epoch, step, patch }) => {
                 if self.holds(place.0, epoch) && !self.released.contains(&place.0) {
+                    self.passed.iter_mut().for_each(|passed| passed.0.push(step.after.digest(&place.1)));
                     self.tail.push(place, step, patch);
                 }
             }

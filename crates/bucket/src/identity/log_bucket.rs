@@ -8,7 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use leasehold_model::{Env, record::Record};
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Serialize,
+    de::value::{Error as ValueError, StrDeserializer},
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -89,9 +92,31 @@ pub async fn claim(
         }
     }
     check_owner(control, Some(mark), &url, &bucket, true).await?;
-    // The number tells this claim from one on a bucket that was lost.
-    first_writer_wins(control, &entry_key(&url), format!("{url}\n{:016x}\n", env.random()).into()).await?;
+    control.mention(env, &url).await?;
     Ok(Some(url))
+}
+
+impl Bucket {
+    /// Notes here that the cluster has this log bucket. Log buckets mention each other, for a leader whose control
+    /// bucket has gone back to before it knew them all.
+    pub async fn mention(&self, env: &Env, url: &BucketUrl) -> Result<(), BucketError> {
+        // In the control bucket, the number tells this claim from one on a bucket that was lost.
+        first_writer_wins(self, &entry_key(url), format!("{url}\n{:016x}\n", env.random()).into())
+            .await
+            .map(drop)
+    }
+
+    /// It leaves out a mention that is damaged.
+    pub async fn mentioned(&self) -> Result<Vec<BucketUrl>, BucketError> {
+        let listed = self.list(LOG_BUCKETS).await?;
+        let entries = futures::future::try_join_all(listed.iter().map(|file| find(self, &file.key))).await?;
+        let urls = listed.iter().zip(entries).filter_map(|(file, entry)| {
+            let line =
+                StrDeserializer::<ValueError>::new(str::from_utf8(entry.as_ref()?).ok()?.lines().next()?);
+            BucketUrl::deserialize(line).ok().filter(|url| entry_key(url) == file.key)
+        });
+        Ok(urls.collect())
+    }
 }
 
 async fn offer_owner(env: &Env, control: &Bucket, bucket: &Bucket) -> Result<(), IdentityError> {

@@ -5,7 +5,7 @@
 //! surveyed the buckets for [traces](leasehold_storage::Trace). Meanwhile it assigns nothing, settles nobody and doesn't sweep.
 //!
 //! If the traces are ahead of the map, it follows them: it records the owners and estates that it had missed, and the
-//! usual settlings do the rest.
+//! usual settlings do the rest. The buckets that it knows mention those that it has missed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,15 +16,16 @@ use leasehold_bucket::BucketUrl;
 use leasehold_control::{
     Behind, EXPIRY, Node, Span, Standing,
     state::{Change, Map},
+    survey::Survey,
     timing::SUSPICION,
 };
-use leasehold_model::{Incarnation, ShardId, Tick};
+use leasehold_model::{Address, Incarnation, ShardId, Tick};
 use leasehold_storage::{Stage, Trace, Traces};
 
 use super::{Effect, Leader};
 
 #[derive(Clone, Copy, PartialEq)]
-enum Survey {
+enum Reading {
     Running,
     /// It goes on, but the bucket doesn't answer.
     Stuck,
@@ -36,14 +37,15 @@ pub(super) struct Doubt {
     known: Map,
     /// Until then, nodes that are alive may spare the leader its surveys.
     surveys_from: Tick,
-    surveys: BTreeMap<Option<BucketUrl>, Survey>,
+    surveys: BTreeMap<Option<BucketUrl>, Reading>,
     /// The nodes that have joined or renewed in this term. Their files can show nothing that this leader has missed.
     heard: BTreeSet<Incarnation>,
     has_heard_an_owner: bool,
     /// Shards are being served by this state, or may be from now on.
     has_gone_on: bool,
     ahead: Traces,
-    /// An owner has files, and none shows one of its shards. That may have gone to a bucket which is yet to be read.
+    /// An owner has files, and none shows one of its shards; or the state lacked a whole log bucket. Shards may have
+    /// gone to a bucket which is yet to be read.
     misses_a_shard: bool,
     /// Expired nodes whose settling waits.
     unsettled: BTreeSet<Incarnation>,
@@ -53,7 +55,7 @@ pub(super) struct Doubt {
 
 impl Doubt {
     fn is_done(&self, bucket: &Option<BucketUrl>) -> bool {
-        self.surveys.get(bucket) == Some(&Survey::Done)
+        self.surveys.get(bucket) == Some(&Reading::Done)
     }
 }
 
@@ -92,7 +94,7 @@ impl Leader {
         let Some(doubt) = &self.doubt else { return true };
         let is_over = |bucket| {
             doubt.surveys.get(&bucket).is_some_and(|survey| {
-                *survey == Survey::Done || (*survey == Survey::Stuck && !doubt.misses_a_shard)
+                *survey == Reading::Done || (*survey == Reading::Stuck && !doubt.misses_a_shard)
             })
         };
         doubt.ahead.0.is_empty() && (doubt.has_gone_on || buckets_of(&self.state.map).all(is_over))
@@ -101,6 +103,15 @@ impl Leader {
     pub fn unsurveyed(&self) -> Vec<Option<BucketUrl>> {
         let is_open = |bucket: &_| self.doubt.as_ref().is_some_and(|doubt| !doubt.is_done(bucket));
         buckets_of(&self.state.map).filter(is_open).collect()
+    }
+
+    /// The nodes that can read a bucket for this leader.
+    pub fn surveyors_of(&self, now: Tick, bucket: &Option<BucketUrl>) -> Vec<Address> {
+        let there = self.state.map.live_nodes().filter(|node| node.log_bucket == *bucket);
+        there
+            .filter(|node| self.leases[&node.incarnation].is_responsive(now))
+            .map(|it| it.address.clone())
+            .collect()
     }
 
     pub(super) fn go_on(&mut self) {
@@ -119,17 +130,10 @@ impl Leader {
     /// Returns whether an expired node's settling is put off.
     pub(super) fn puts_off_settling(&mut self, node: Incarnation) -> bool {
         let (is_trusted, bucket) = (self.trusts_state(), &self.state.map.nodes[&node].log_bucket);
-        // Such a node shows that the leader alone is cut from the bucket, and can do the settling.
-        let now = self.last_tick;
-        let has_writer = self.state.map.live_nodes().any(|other| {
-            let lease = &self.leases[&other.incarnation];
-            other.log_bucket == *bucket && lease.is_responsive(now) && now >= lease.began + SUSPICION
-        });
         let Some(doubt) = self.doubt.as_mut().filter(|doubt| !doubt.heard.contains(&node)) else {
             return false;
         };
-        let is_cut = has_writer && doubt.surveys.get(bucket) == Some(&Survey::Stuck);
-        let waits = !is_trusted || !(doubt.is_done(bucket) || is_cut);
+        let waits = !is_trusted || !doubt.is_done(bucket);
         doubt.unsettled.extend(waits.then_some(node));
         waits
     }
@@ -144,9 +148,9 @@ impl Leader {
                 && (inherited.peek().is_none()
                     || inherited.any(|node| doubt.heard.contains(&node.incarnation)));
             if is_vouched_for {
-                doubt.surveys.insert(bucket.clone(), Survey::Done);
+                doubt.surveys.insert(bucket.clone(), Reading::Done);
             } else if now >= doubt.surveys_from && !doubt.surveys.contains_key(&bucket) {
-                doubt.surveys.insert(bucket.clone(), Survey::Running);
+                doubt.surveys.insert(bucket.clone(), Reading::Running);
                 self.effects.push(Effect::Survey(bucket.clone()));
             }
         }
@@ -162,12 +166,13 @@ impl Leader {
     /// Returns whether that is news.
     pub fn survey_is_stuck(&mut self, bucket: &Option<BucketUrl>) -> bool {
         let survey = self.doubt.as_mut().and_then(|doubt| doubt.surveys.get_mut(bucket));
-        survey.filter(|survey| **survey == Survey::Running).map(|it| *it = Survey::Stuck).is_some()
+        survey.filter(|survey| **survey == Reading::Running).map(|it| *it = Reading::Stuck).is_some()
     }
 
     /// Returns the traces that come too late, since their shards have been given out again.
-    pub fn surveyed(&mut self, now: Tick, bucket: Option<BucketUrl>, traces: Traces) -> Vec<Trace> {
-        let map = self.state.map.clone();
+    pub fn surveyed(&mut self, now: Tick, bucket: Option<BucketUrl>, survey: &Survey) -> Vec<Trace> {
+        survey.mentioned.iter().for_each(|url| self.learn_of(url, bucket.is_some()));
+        let (map, traces) = (self.state.map.clone(), survey.traces());
         let Some(doubt) = self.doubt.as_mut().filter(|doubt| !doubt.is_done(&bucket)) else {
             return Vec::new();
         };
@@ -176,7 +181,7 @@ impl Leader {
         doubt.misses_a_shard |= owners.flat_map(|node| doubt.known.runs_of(*node)).any(|(span, holding)| {
             span.shards().any(|shard| traces.0.get(&shard).is_none_or(|trace| trace.epoch < holding.epoch))
         });
-        doubt.surveys.insert(bucket, Survey::Done);
+        doubt.surveys.insert(bucket, Reading::Done);
         let (mut late, mut unreported) = (BTreeSet::new(), Vec::new());
         for (shard, trace) in traces.0.into_iter().filter(|(_, trace)| !doubt.heard.contains(&trace.owner()))
         {
@@ -196,6 +201,16 @@ impl Leader {
         self.resolve_doubt(now);
         self.assign_vacant(now);
         Vec::from_iter(late)
+    }
+
+    /// The control bucket mentions a log bucket before a node there joins, and the others do only after that.
+    fn learn_of(&mut self, url: &BucketUrl, was_in_use: bool) {
+        if !self.state.map.log_buckets.contains(url) {
+            self.doubt.iter_mut().for_each(|doubt| doubt.misses_a_shard |= was_in_use);
+            let nobody = Incarnation([0; 8]);
+            self.recover(Change::Join(self.stand_in(nobody, Some(url.clone()))));
+            self.recover(Change::Depart(nobody));
+        }
     }
 
     /// The map may be from just before the leader heard of these estates, and their owners may then have let go of the shards.
@@ -254,17 +269,22 @@ impl Leader {
         let groups =
             || runs.iter().filter(|(_, it)| it.owner() == trace.owner()).map(|(span, _)| span.group());
         let jurisdictions = BTreeSet::from_iter(groups().filter_map(|group| group.jurisdiction()));
+        let region = groups().filter_map(|group| self.state.map.homes.get(&group)).max().cloned();
         Node {
-            incarnation: trace.owner(),
-            name: trace.owner().to_string(),
-            address: "".into(),
-            region: groups()
-                .filter_map(|group| self.state.map.homes.get(&group))
-                .max()
-                .cloned()
-                .unwrap_or_default(),
+            region: region.unwrap_or_default(),
             jurisdictions: Vec::from_iter(jurisdictions),
-            log_bucket: trace.bucket(),
+            ..self.stand_in(trace.owner(), trace.bucket())
+        }
+    }
+
+    fn stand_in(&self, incarnation: Incarnation, log_bucket: Option<BucketUrl>) -> Node {
+        Node {
+            incarnation,
+            name: incarnation.to_string(),
+            address: "".into(),
+            region: String::new(),
+            jurisdictions: Vec::new(),
+            log_bucket,
             release: String::new(),
             reads: self.state.map.format(),
             knows_scribes: true,

@@ -117,3 +117,46 @@ async fn an_old_state_gives_out_no_shard_while_the_bucket_that_it_has_gone_to_is
     sleep(Duration::from_secs(20)).await;
     assert!(cluster.node("n0").incarnation().unwrap().1.serving_epoch(moved) > Some(epoch));
 }
+
+/// The shards were on a node that logs to the control bucket, so only their new bucket shows that they have moved.
+#[tokio::test(start_paused = true)]
+async fn a_leader_on_an_old_copy_that_is_cut_from_a_log_bucket_follows_the_moves_there() {
+    let (mut cluster, url, logs) = (Cluster::start(0).await, BucketUrl::memory("logs"), Bucket::in_memory());
+    let control = cluster.buckets.control().clone();
+    let view = |fails| {
+        Buckets::new(control.clone()).with(Bucket::new(url.clone(), Arc::new(Failing(logs.clone(), fails))))
+    };
+    let never: fn(&str) -> bool = |_| false;
+    let add_far_node = async |cluster: &Cluster| {
+        let config = NodeConfig { log_bucket: Some(url.clone()), ..NodeConfig::new("far", "far".into()) };
+        let member = Member::start(cluster.env.clone(), view(never), cluster.network.clone(), config);
+        cluster.network.0.lock().insert("far".into(), Process::Node(member.clone()));
+        member.ready().await;
+    };
+    cluster.network.0.lock().clear();
+    cluster.buckets = view(never);
+    cluster.add_coordinator("c1");
+    cluster.add_node("n0").ready().await;
+    cluster.add_tenant(1).await;
+    sleep(Duration::from_secs(6)).await;
+    let mut copy = Vec::new();
+    for file in control.list("").await.unwrap() {
+        copy.push((control.get(&file.key).await.unwrap(), file.key));
+    }
+    add_far_node(&cluster).await;
+    cluster.node("n0").drain().await.unwrap();
+    sleep(Duration::from_secs(6)).await;
+    let epoch = cluster.node("far").epoch(ShardId(0));
+    cluster.network.0.lock().clear();
+    sleep(Duration::from_secs(1)).await;
+    control.delete(control.list("").await.unwrap().into_iter().map(|it| it.key).collect()).await.unwrap();
+    for (content, key) in copy {
+        control.put(&key, content).await.unwrap();
+    }
+
+    cluster.buckets = view(|_| true);
+    cluster.add_coordinator("c2");
+    add_far_node(&cluster).await;
+    sleep(Duration::from_secs(20)).await;
+    assert!(cluster.node("far").incarnation().unwrap().1.serving_epoch(ShardId(0)) > Some(epoch));
+}

@@ -9,7 +9,7 @@ use std::{
 use axum::{
     Json, Router,
     body::{Body, Bytes, to_bytes},
-    extract::{Query, State},
+    extract::{DefaultBodyLimit, Query, State},
     http::{Request, StatusCode},
     routing::post,
 };
@@ -28,6 +28,8 @@ use tokio_util::io::StreamReader;
 
 use super::{Selection, Tickets, losses};
 
+/// A step of `accept-loss` says something of each lost shard.
+const MOST_STEP_BYTES: usize = 256 << 20;
 const PIECE_BYTES: u64 = 1 << 20;
 /// The object serves nobody during an import, so a client that stalls is cut off.
 const PIECE_PATIENCE: Duration = Duration::from_secs(30);
@@ -88,7 +90,7 @@ impl Imports {
             .route("/lineage", post(lineage))
             .route("/ticket", post(ticket))
             .route("/import", post(import))
-            .route("/losses", post(losses::step_everywhere))
+            .route("/losses", post(losses::step_everywhere).layer(DefaultBodyLimit::max(MOST_STEP_BYTES)))
             .route("/lost", post(losses::lost));
         Router::new()
             .nest("/client/v4/operator/data", require_operator(secret, routes))
@@ -99,7 +101,7 @@ impl Imports {
         let routes = Router::new()
             .route("/ticket", post(ticket_here))
             .route("/import", post(import_here))
-            .route("/losses", post(losses::step_here))
+            .route("/losses", post(losses::step_here).layer(DefaultBodyLimit::max(MOST_STEP_BYTES)))
             .route("/lost", post(losses::lost_here));
         Router::new().nest("/data", routes).with_state(self.clone())
     }

@@ -188,6 +188,21 @@ impl Framed for Reach {
     const MAGIC: [u8; 3] = *b"LHL";
 }
 
+/// Lies beside a settler's [`Reach`]. It has the [`Head::digest`](super::Head::digest) of each commit in the tail
+/// that could be read, for a backup that doesn't say how far it reaches.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Passed(pub Vec<u64>);
+
+impl Passed {
+    pub const PART: u64 = Reach::PART + 1;
+}
+
+wire_struct!(Passed { 0 });
+
+impl Framed for Passed {
+    const MAGIC: [u8; 3] = *b"LHQ";
+}
+
 /// A node's note that it is about to adopt these shards. Until a checkpoint names them, nothing else but its log shows
 /// that, and a leader may not be allowed to read the log.
 #[derive(Clone, Debug, PartialEq)]

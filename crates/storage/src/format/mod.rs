@@ -17,7 +17,7 @@ mod wire;
 pub use frame::Framed;
 pub use index::{Block, Cover, Index};
 pub use manifest::{
-    Assigned, Checkpoint, EarlierSources, FileId, Layer, LogEnd, Loss, Manifest, Reach, STATE_PREFIX,
+    Assigned, Checkpoint, EarlierSources, FileId, Layer, LogEnd, Loss, Manifest, Passed, Reach, STATE_PREFIX,
 };
 pub use pack::{Entry, IndexBlock, IndexSpan, PART_BYTES, Pack, Place};
 pub use page::{PAGE_BYTES, Page, PageDiff};

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use leasehold_model::ObjectKey;
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::wire_struct;
 
 /// The checksum of all of an object's files.
@@ -29,6 +32,12 @@ impl Head {
 
     pub fn exists(&self) -> bool {
         self.checksum != Checksum::NOTHING || self.alarm_ms.is_some()
+    }
+
+    /// Stands for one object in this state.
+    pub fn digest(&self, key: &ObjectKey) -> u64 {
+        let alarm = self.alarm_ms.unwrap_or(u64::MAX).to_le_bytes();
+        xxh3_64(&[&key.namespace.0[..], &key.id.0, &self.checksum.0, &alarm].concat())
     }
 }
 

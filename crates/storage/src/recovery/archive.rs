@@ -23,12 +23,11 @@ use parking_lot::Mutex;
 use super::{
     Assignment, BackedUp, Checked, EstateId, Finding, Home, Portion, Problems, Roots,
     estate::{Faults, inherit, load_indexes},
-    fall_back::said_reach,
     traces,
 };
 use crate::{
     Fault,
-    format::{Checkpoint, Epochs, FileId, Framed, Manifest, ShardSet},
+    format::{Checkpoint, Epochs, FileId, Framed, Manifest, STATE_PREFIX, ShardSet},
     holdings::Holdings,
     packs::{Files, MANIFEST_COPIES, outage_of},
     times::OUTAGE_LOOK_EVERY,
@@ -126,12 +125,7 @@ impl Archive {
                 Err(Fault::Damaged(_)) => continue,
                 estate => estate?,
             };
-            let reached = said_reach(&self.files, &id).await?.unwrap_or_default();
-            copied.extend(
-                BackedUp::all_in(&estate, reached)
-                    .into_iter()
-                    .filter(|(shard, _)| shards.contains_key(shard)),
-            );
+            copied.extend(BackedUp::all_in(&self.files, &id, &estate, &shards).await?);
         }
         Ok(copied)
     }
@@ -159,15 +153,18 @@ impl Archive {
     pub async fn later_files(&self) -> Result<Vec<Finding>, Fault> {
         let (files, control) = (&self.files, self.files.buckets.control());
         let Some(latest) = &self.latest else { return Ok(Vec::new()) };
-        let list = async |url| {
+        let list = async |url: &BucketUrl| {
             let bucket = files.buckets.open(url).ok()?;
-            Some((traces::list(files, &bucket).await.ok()?, bucket))
+            let (listing, mentioned) = futures::join!(traces::list(files, &bucket), bucket.mentioned());
+            Some((listing.ok()?, mentioned.ok().filter(|_| url != control.url()), bucket))
         };
         let listings = join_all(self.roots.buckets.iter().chain([control.url()]).map(list)).await;
         // Read last, so that it is as new as any listed file.
-        let tenures = unless_down(&files.env, control, latest()).await??.tenures();
-        let mut findings = Vec::new();
-        for (listing, bucket) in listings.into_iter().flatten() {
+        let roots = unless_down(&files.env, control, latest()).await??;
+        let (tenures, mut findings) = (roots.tenures(), Vec::new());
+        for (listing, mentioned, bucket) in listings.into_iter().flatten() {
+            let unknown = mentioned.into_iter().flatten().filter(|url| !roots.buckets.contains(url));
+            findings.extend(unknown.map(|url| Finding::Later(format!("{STATE_PREFIX} in {url}").into())));
             let name = |stem: &str| Arc::from(format!("{stem}.* in {}", bucket.url()));
             let (ahead, _) = traces::ahead_of(files, &bucket, &listing, &tenures).await?;
             findings.extend(ahead.last().map(|file| Finding::Later(name(&file.stem()))));

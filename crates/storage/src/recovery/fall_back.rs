@@ -3,17 +3,24 @@
 //! No step has a time, and merges change packs' names. But epochs order a shard's owners, and an owner's slots and file numbers order
 //! what it wrote. What is left is given up only for a backup that is known to have all of it and more.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use leasehold_bucket::Bucket;
 use leasehold_model::{Epoch, Incarnation, ShardId, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Home, Stage, Trace, Traces};
+use super::{
+    Home, Stage, Trace, Traces,
+    estate::{Faults, load_indexes},
+    settle::SETTLER_NUMBERS,
+};
 use crate::{
     Fault,
-    format::{Epochs, FileId, Framed, Manifest, Reach},
-    packs::Files,
+    format::{Epochs, FileId, Framed, Manifest, Passed, Reach, ShardSet},
+    packs::{Files, Walk},
 };
 
 /// How far a backup has a shard.
@@ -22,45 +29,96 @@ pub struct BackedUp {
     pub(super) epoch: Epoch,
     /// The highest number of each writer's packs that the shard's owner had.
     last_packs: Arc<BTreeMap<Incarnation, u64>>,
-    /// How much of that owner's log it has. A backup of 0.4.0 doesn't say.
+    /// How much of that owner's log it has.
     slots: Slot,
+    /// A backup of 0.4.0 doesn't say that. These are the digests of the states that it took from the log.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    logged: Vec<u64>,
 }
 
 pub type BackedUpShards = BTreeMap<ShardId, BackedUp>;
 
 impl BackedUp {
-    /// For each shard that a backup's estate has without a loss.
-    pub(super) fn all_in(estate: &Manifest, Reach { slots, .. }: Reach) -> BackedUpShards {
+    /// For each of the `wanted` shards that a backup's estate has without a loss.
+    pub(super) async fn all_in(
+        files: &Files,
+        id: &FileId,
+        estate: &Manifest,
+        wanted: &Epochs,
+    ) -> Result<BackedUpShards, Fault> {
         let mut names =
             Vec::from_iter(estate.layers.iter().map(|it| (it.pack.id.incarnation, it.pack.id.number)));
         names.sort();
         let (last_packs, mut epochs) = (Arc::new(BTreeMap::from_iter(names)), estate.epochs.clone());
+        epochs.retain(|shard, _| wanted.contains_key(shard));
         estate.losses.iter().for_each(|loss| _ = epochs.remove(&loss.shard));
-        epochs
-            .into_iter()
-            .map(|(shard, epoch)| (shard, Self { epoch, last_packs: last_packs.clone(), slots }))
-            .collect()
+        let (slots, mut logged) = match beside(files, id, Reach::PART).await? {
+            Some(Reach { slots, .. }) => (slots, BTreeMap::new()),
+            None => (Slot(0), logged_in(files, id, estate.narrowed(epochs.clone())).await?),
+        };
+        let describe = |(shard, epoch)| {
+            let logged = logged.remove(&shard).unwrap_or_default();
+            (shard, Self { epoch, last_packs: last_packs.clone(), slots, logged })
+        };
+        Ok(epochs.into_iter().map(describe).collect())
     }
 
     /// Whether it was taken after the end of what is left of an owner's log.
-    pub(super) fn is_after(&self, owner: Incarnation, epoch: Epoch, reached: Reach) -> bool {
+    pub(super) fn is_after(&self, epoch: Epoch, left: &Left) -> bool {
+        let last_pack = self.last_packs.get(&left.owner).copied();
+        // With no fold between them, one tail is the start of the other.
+        let has_longer_tail = last_pack >= left.last_pack
+            && left.passed.as_ref().is_some_and(|passed| self.logged.iter().any(|it| !passed.contains(it)));
         let has_more =
-            self.slots > reached.slots || self.last_packs.get(&owner).copied() > reached.checkpoint;
+            self.slots > left.reached.slots || last_pack > left.reached.checkpoint || has_longer_tail;
         self.epoch > epoch || (self.epoch == epoch && has_more)
     }
 }
 
-/// An estate that doesn't say has all of its epoch.
-pub(super) async fn reach_of(files: &Files, estate: &FileId) -> Result<Reach, Fault> {
-    Ok(said_reach(files, estate)
-        .await?
-        .unwrap_or(Reach { checkpoint: Some(u64::MAX), slots: Slot(u64::MAX) }))
+/// A backup folds the log's tail into a pack beside its estate.
+async fn logged_in(
+    files: &Files,
+    id: &FileId,
+    mut estate: Manifest,
+) -> Result<BTreeMap<ShardId, Vec<u64>>, Fault> {
+    estate.layers.retain(|layer| layer.pack.id.incarnation == id.incarnation);
+    let (tail, faults) = load_indexes(files, estate, Faults::new(), &ShardSet::default()).await;
+    faults.into_values().next().map_or(Ok(()), |fault| Err(Fault::clone(&fault)))?;
+    let (mut walk, mut logged) = (Walk::new(files, &tail.layers), BTreeMap::<_, Vec<_>>::new());
+    while let Some(((shard, key), chain)) = walk.next().await.map_err(|lost| lost.fault)? {
+        logged.entry(shard).or_default().extend(chain.finished().last().map(|it| it.step.after.digest(&key)));
+    }
+    Ok(logged)
 }
 
-pub(super) async fn said_reach(files: &Files, estate: &FileId) -> Result<Option<Reach>, Fault> {
-    let read = files.read_dispensable(estate, &Reach::PART.to_string(), None).await;
+/// How much is left of an owner's log.
+pub(super) struct Left {
+    owner: Incarnation,
+    reached: Reach,
+    /// The last that the owner itself wrote.
+    last_pack: Option<u64>,
+    passed: Option<BTreeSet<u64>>,
+}
+
+impl Left {
+    fn new(owner: Incarnation, estate: &Manifest, reached: Reach, passed: Option<Passed>) -> Self {
+        let packs = estate.layers.iter().map(|layer| &layer.pack.id).filter(|id| id.incarnation == owner);
+        let last_pack = packs.map(|id| id.number).filter(|number| *number < SETTLER_NUMBERS).max();
+        Self { owner, reached, last_pack, passed: passed.map(|passed| passed.0.into_iter().collect()) }
+    }
+
+    /// An estate that doesn't say has all of its epoch.
+    pub(super) async fn of(files: &Files, id: &FileId, estate: &Manifest) -> Result<Self, Fault> {
+        let all = Reach { checkpoint: Some(u64::MAX), slots: Slot(u64::MAX) };
+        let reached = beside(files, id, Reach::PART).await?.unwrap_or(all);
+        Ok(Self::new(id.incarnation, estate, reached, beside(files, id, Passed::PART).await?))
+    }
+}
+
+async fn beside<T: Framed>(files: &Files, estate: &FileId, part: u64) -> Result<Option<T>, Fault> {
+    let read = files.read_dispensable(estate, &part.to_string(), None).await;
     let frame = read.map(Some).or_else(|fault| fault.damage().map(|_| None))?;
-    Ok(frame.and_then(|frame| Reach::from_frame(&frame).ok()))
+    Ok(frame.and_then(|frame| T::from_frame(&frame).ok()))
 }
 
 /// What a bucket has of `shards` from their earlier owners, for shards whose source is gone, as it is from an older
@@ -87,10 +145,7 @@ pub(super) async fn from_earlier_owners(
                     || (lost.contains_key(&shard) && !left.has_packs_of(shard))
                 {
                     before.insert(shard, epoch);
-                } else if !backed_up
-                    .get(&shard)
-                    .is_some_and(|it| it.is_after(file.incarnation, epoch, reached))
-                {
+                } else if !backed_up.get(&shard).is_some_and(|it| it.is_after(epoch, &reached)) {
                     used.insert(shard, shards[&shard]);
                 }
             }
@@ -106,23 +161,27 @@ async fn left_by(
     file: &FileId,
     stage: &Stage,
     held: &Epochs,
-) -> Result<(Manifest, Reach), Fault> {
+) -> Result<(Manifest, Left), Fault> {
     if *stage == Stage::Left {
-        return Ok((files.read_manifest(file).await?, reach_of(files, file).await?));
+        let estate = files.read_manifest(file).await?;
+        return Left::of(files, file, &estate).await.map(|left| (estate, left));
     }
     let home = Home { keeps_remains: true, ..Home::new(files, bucket, file.incarnation) };
     let (number, checkpoint) = home.last_listed_checkpoint().await?;
-    if !may_read_log(&checkpoint.manifest.epochs, held) {
+    let (reached, passed, estate) = if may_read_log(&checkpoint.manifest.epochs, held) {
+        let mut holdings = home.replay(Slot(0), held).await?;
+        (holdings.reached, holdings.passed.take(), home.fold(bucket, holdings).await)
+    } else {
         let mut same = held.clone();
         same.retain(|shard, epoch| checkpoint.manifest.epochs.get(shard) == Some(epoch));
-        return Ok((
-            checkpoint.manifest.narrowed(same),
+        (
             Reach { checkpoint: number, slots: checkpoint.replay_from },
-        ));
-    }
-    let holdings = home.replay(Slot(0), held).await?;
-    let reached = holdings.reached;
-    Ok((home.fold(bucket, holdings).await, reached))
+            None,
+            checkpoint.manifest.narrowed(same),
+        )
+    };
+    let left = Left::new(file.incarnation, &estate, reached, passed);
+    Ok((estate, left))
 }
 
 /// Only a node that is given some of a jurisdiction's shards is known to be in it.

@@ -14,7 +14,7 @@ use leasehold_model::ShardId;
 use super::{
     EstateId, Home,
     estate::{Faults, inherit, load_indexes},
-    fall_back::{BackedUpShards, from_earlier_owners, may_read_log, reach_of},
+    fall_back::{BackedUpShards, Left, from_earlier_owners, may_read_log},
     settle::SETTLER_NUMBERS,
 };
 use crate::{
@@ -119,12 +119,11 @@ async fn compare_with_backup(
     let EarlierSources(mut earlier) = files.read_copy(id, EarlierSources::PART).await?;
     let mut ended = Epochs::new();
     if !backed_up.is_empty() {
-        let reached = reach_of(files, id).await?;
-        ended = files.read_manifest::<Manifest>(id).await?.epochs;
+        let estate = files.read_manifest(id).await?;
+        let left = Left::of(files, id, &estate).await?;
+        ended = estate.epochs;
         earlier.retain(|(shard, _)| backed_up.get(shard).map(|it| &it.epoch) < ended.get(shard));
-        ended.retain(|shard, epoch| {
-            backed_up.get(shard).is_some_and(|it| it.is_after(id.incarnation, *epoch, reached))
-        });
+        ended.retain(|shard, epoch| backed_up.get(shard).is_some_and(|it| it.is_after(*epoch, &left)));
     }
     Ok((BTreeMap::from_iter(earlier), ended.into_keys().collect()))
 }

@@ -268,6 +268,7 @@ impl Home {
         let (mut holdings, is_cut_short) = (Holdings::new(checkpoint.manifest), losses.unwitnessed.is_some());
         holdings.reached =
             Reach { checkpoint: number, slots: number.map_or(Slot(0), |_| checkpoint.replay_from) };
+        holdings.passed = self.keeps_remains.then(Default::default);
         let mut next = checkpoint.replay_from;
         let slots = stream::iter(checkpoint.replay_from.0..end.0);
         let read = |slot| self.read(sealed.filter(|_| !is_cut_short), Slot(slot));
@@ -277,6 +278,7 @@ impl Home {
             losses.count(&segment);
             next = next.next();
             let Ok(Segment { checkpoint, records, .. }) = segment else { continue };
+            holdings.passed.take_if(|_| losses.cause.is_some());
             holdings.reached = Reach { checkpoint: holdings.reached.checkpoint.max(checkpoint), slots: next };
             records.into_iter().for_each(|record| holdings.apply(record));
         }

@@ -12,7 +12,7 @@ use leasehold_model::{Env, Epoch, Incarnation, ShardId, Slot, flaw};
 
 use super::{Estate, EstateId, Home};
 use crate::{
-    format::{EarlierSources, Epochs, FileId, Framed, LogEnd, Loss, Manifest, Reach},
+    format::{EarlierSources, Epochs, FileId, Framed, LogEnd, Loss, Manifest, Passed, Reach},
     holdings::Holdings,
     packs::{Files, PackWriter},
     times::{BETWEEN_LOOKS, BETWEEN_READINGS},
@@ -55,8 +55,9 @@ pub async fn settle(
     let mut home = Home { shared_lengths, ..Home::new(&files, bucket, incarnation) };
     let assigned = Epochs::from_iter(assigned.iter().copied());
     let log = home.log.clone().reaching(reported).seal().await;
-    let holdings = replay_until_sure(&mut home, &log, &assigned).await;
-    let (reached, manifest) = (holdings.reached, home.fold(bucket, holdings).await);
+    let mut holdings = replay_until_sure(&mut home, &log, &assigned).await;
+    let (reached, passed) = (holdings.reached, holdings.passed.take());
+    let manifest = home.fold(bucket, holdings).await;
     let manifest = home.without_left(manifest, &sources).await;
     let id = home.new_file();
     let lost = manifest.lost_shards();
@@ -68,6 +69,9 @@ pub async fn settle(
             .await;
         home.files.write(bucket, id.key(LogEnd::PART), LogEnd(log.end()).to_frame()).await;
         home.files.write(bucket, id.key(Reach::PART), reached.to_frame()).await;
+        if let Some(passed) = passed {
+            home.files.write(bucket, id.key(Passed::PART), passed.to_frame()).await;
+        }
         home.save_kept(bucket, &id, &log).await;
     }
     home.files.write_manifest(bucket, &id, manifest.to_frame()).await;

@@ -19,6 +19,7 @@ use leasehold_bucket::{
 };
 use leasehold_log::first_answer;
 use leasehold_model::{Env, Epoch, Incarnation, ShardId};
+use serde::{Deserialize, Serialize};
 
 use super::{BACKUP_ESTATE, EstateId, Home};
 use crate::{
@@ -35,7 +36,7 @@ const TRIES_WHILE_STORE_ANSWERS: u32 = 20;
 const PASSED_OVER: &str = "passed-over";
 
 /// How far an owner had come with a shard.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
     /// It was to adopt it from this source.
     Assigned(Option<EstateId>),
@@ -45,7 +46,7 @@ pub enum Stage {
 }
 
 /// One file's word on one shard. Later ones sort after earlier ones.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Trace {
     pub epoch: Epoch,
     pub stage: Stage,

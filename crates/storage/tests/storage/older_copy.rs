@@ -83,11 +83,12 @@ async fn an_older_copy_makes_way_for_a_later_backup() {
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_and_a_backup_with_no_fold_between_them_are_ordered_too() {
-    for is_backup_later in [false, true] {
+    for (is_backup_later, is_of_0_4) in [(false, false), (true, false), (false, true), (true, true)] {
         let world = World::new();
         let (node, object) = (world.owner_of(1), place(0, 0));
         node.write(object, b"first").await;
         sleep(seconds(16)).await;
+        node.write(object, b"in both tails").await;
         let (mut files, mut backup) = (copy(&world).await, back_up(&world).await);
         node.write(object, b"second").await;
         if is_backup_later {
@@ -100,6 +101,9 @@ async fn a_copy_and_a_backup_with_no_fold_between_them_are_ordered_too() {
         }
         node.storage.stop();
         put_back(&world, files).await;
+        // That release left no word of how far it had read.
+        let said = backup.keys("state/").await.into_iter().filter(|key| is_of_0_4 && key.ends_with(".6"));
+        backup.store.files.delete(said.collect()).await.unwrap();
         let (heir, backed_up) =
             (world.fail_over(&node).await, backup.archive().backed_up(|_| true).await.unwrap());
         heir.isolate_losses(&backed_up).await.unwrap();

@@ -120,8 +120,19 @@ async fn an_old_copy_of_the_control_bucket_waits_for_every_log_bucket_and_then_f
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn expected_failure_an_object_that_went_to_a_bucket_which_the_copy_never_knew_is_not_served_old() {
-    let mut fleet = with_log_bucket().await;
+async fn an_object_that_went_to_a_bucket_which_the_copy_never_knew_is_not_served_old() {
+    move_to_an_unknown_bucket(with_log_bucket().await, on_bucket("logs")).await;
+}
+
+/// All that any running process can read is as it would be after a loss of power at the time of the copy.
+#[tokio::test(flavor = "multi_thread")]
+async fn expected_failure_a_clusters_first_log_bucket_is_found_though_no_node_starts_on_it() {
+    let fleet = Fleet::start(1, 1).await;
+    expected_failure("is served old", move_to_an_unknown_bucket(fleet, Launch::default())).await;
+}
+
+/// Against the manual, only a node like the copy's is started.
+async fn move_to_an_unknown_bucket(mut fleet: Fleet, known: Launch) {
     // Once the old owner's files are swept, the object is barred.
     let leader = fleet.coordinators[0].ip;
     fleet.store.treat(move |request| match request.method == "POST" && request.sender == leader {
@@ -135,11 +146,7 @@ async fn expected_failure_an_object_that_went_to_a_bucket_which_the_copy_never_k
     fleet.app("notes").post("/alice", "after").await.ok();
     kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
     snapshot.put_back();
-    fleet.add_node(on_bucket("logs")).await;
+    fleet.add_node(known).await;
     fleet.replenish(1, 1).await;
-    let notes = read(&fleet.app("notes"), "alice").await;
-    expected_failure("is served old", async {
-        assert_eq!(notes, json!(["before", "after"]), "it is served old")
-    })
-    .await;
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["before", "after"]), "it is served old");
 }

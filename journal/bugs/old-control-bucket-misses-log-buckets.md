@@ -1,0 +1,20 @@
+# A leader on an old control bucket missed whole log buckets
+
+**Found by** a model tester of [the first fix](old-control-bucket-empties-objects.md), and by the model that made it.
+
+**How it showed.** Objects that had moved since the copy were served old or empty, in two ways. Their log bucket was newer than the copy, and no node had started on it. Or the leader was cut from it.
+
+**Cause.** The leader read only the buckets in its map, and only by itself. After 3 s it went on without one.
+
+**Fix.**
+
+- The leader has each log bucket mention every other, under `log-buckets/`. A survey returns those, and the control bucket's own claims, which a node makes before it joins. The leader adds the ones that it lacks, and reads them too. `verify`, `backup` and `export` take such a mention as a sign of an old control bucket.
+- If its own survey takes over 1.2 s, the leader also asks a node of that bucket for one. It goes on without a bucket only if none of its nodes can write there. It no longer settles a node whose bucket is unread.
+
+**What no design can notice.** Take a copy that knows no log bucket, and start no node on the one that was added since. Every file and process in reach is then as it would be after a loss of power at the time of the copy, and that cluster must serve.
+The same holds for shards that left the control bucket for a log bucket that is down, unless a lost region is to stop every other at a restart. So the manual has a node started on each log bucket first.
+
+**Cost.** Each term, a read for each pair of log buckets. A survey has one more listing. A restarted cluster whose leader is cut from a bucket with only nodes of 0.4.0 waits for the cut to end.
+
+**Tests.** `an_object_that_went_to_a_bucket_which_the_copy_never_knew_is_not_served_old` and `a_leader_on_an_old_copy_that_is_cut_from_a_log_bucket_follows_the_moves_there`.
+`a_clusters_first_log_bucket_is_found_though_no_node_starts_on_it` is expected to fail.
