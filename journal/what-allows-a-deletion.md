@@ -17,14 +17,13 @@ This is that reading. Only the rows that link to a bug were shown by a test.
 | What is left of a lost shard | `storage/recovery/fall_back.rs` | A backup that is later and has been read whole. [It had none](bugs/older-log-copy-thrown-away.md) |
 | A retired log bucket | The operator | `verify` finds no record that leads there. [It had none](bugs/restored-log-bucket-looks-empty.md) |
 | A body | `services/table/ledger.rs` | Its partition's row, made unclaimable first |
-| A namespace's bodies | `services/table/janitor.rs` | The catalog lacks it, at a revision of its tenant no earlier than one that had it |
-| A namespace's objects, on their owner | `objects/follow.rs` | The change that removes it |
-| A namespace's objects, on an heir | The same | **None.** The catalog lacks it, which is proof only while the catalog has never gone back |
+| A namespace's bodies | `services/table/janitor.rs` | The catalog's list of deleted namespaces. [It had none](bugs/old-control-bucket-erases-namespaces.md) |
+| A namespace's objects | `objects/follow.rs` | The same |
 | Histories, code and assets | `api/sweep.rs` | The tenant's revision is past the history's, and its fence past the upload's start |
 | Old backups | `backup/repository.rs` | Enough later records that list no problem |
 | Marks, vouchers, notices, probes, objections, the roster | Several | They hold no data |
 
-An heir needs a record of each deleted namespace. The catalog keeps none, and clusters have already deleted namespaces without one. That was not built.
+A tenant's revisions are given out again after the control bucket has gone back. Code that was uploaded since is then swept, if it is still there, like the deploy that was undone.
 
 ## Empty objects
 

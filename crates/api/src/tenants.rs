@@ -11,8 +11,8 @@ use axum::{
 };
 use leasehold_control::ChooseError;
 use leasehold_model::{
-    Digest, GroupId, TenantId,
-    catalog::{Catalog, Edit, Hosts, Limits, Route, Tenant, Token},
+    Digest, GroupId, NamespaceId, TenantId,
+    catalog::{Catalog, Edit, Hosts, Limits, Route, Tenant, Token, Transaction},
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -78,6 +78,7 @@ pub fn router() -> Router<Api> {
         .route("/tenants/{tenant}/grants", post(grant))
         .route("/tenants/{tenant}/fallback/{function}", put(set_fallback))
         .route("/tenants/{tenant}/sweep", post(sweep))
+        .route("/strays/{namespace}", delete(erase_stray))
         .merge(domains::router())
 }
 
@@ -193,6 +194,23 @@ async fn remove(State(api): State<Api>, Path(name): Path<String>) -> Reply {
     change.await?;
     tracing::info!(tenant = name, "tenant deleted");
     api.env.clone().spawn(async move { _ = api.sweep(id).await });
+    ok(())
+}
+
+/// Every change is some tenant's, so this one has an id that none can have.
+async fn erase_stray(State(api): State<Api>, Path(id): Path<String>) -> Reply {
+    let (id, tenant): (NamespaceId, _) = (id.parse().map_err(ApiError::invalid)?, TenantId([0; 16]));
+    let commit = async |edits| {
+        let revision = api.member.catalog().revision(tenant);
+        api.member.commit(Transaction { tenant, revision, edits }).await.map_err(ApiError::unavailable)
+    };
+    // This node then has every namespace that had been made by now.
+    commit(Vec::new()).await?;
+    ensure(api.member.catalog().namespace(id).is_none(), || {
+        ApiError::invalid(format!("the namespace {id} belongs to a tenant"))
+    })?;
+    commit(vec![Edit::DeleteNamespace(id)]).await?;
+    tracing::warn!(namespace = %id, "an operator erased a namespace that belonged to no tenant");
     ok(())
 }
 

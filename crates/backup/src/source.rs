@@ -204,16 +204,38 @@ impl Source {
         Ok((written, findings))
     }
 
-    /// The ids of the wanted objects that have or had state, damaged or not.
-    pub async fn object_ids(&self, wanted: Wanted) -> anyhow::Result<BTreeSet<ObjectId>> {
-        let ids = Mutex::new(BTreeSet::new());
+    /// The objects in some shards that have or had state, damaged or not.
+    async fn keys(
+        &self,
+        has_shard: impl Fn(ShardId) -> bool,
+        has: impl Fn(&ObjectKey) -> bool,
+    ) -> Result<(BTreeMap<ObjectKey, ShardId>, Vec<Finding>), Fault> {
+        let found = Mutex::new(BTreeMap::new());
         let visit = async |portion: Portion| -> Result<Problems, Fault> {
-            let (keys, unread) = portion.keys_by_shard().await?;
-            ids.lock().extend(keys.into_values().flatten().filter(|key| wanted.has(key)).map(|key| key.id));
+            let (shards, unread) = portion.keys_by_shard().await?;
+            for (shard, keys) in shards {
+                found.lock().extend(keys.into_iter().filter(&has).map(|key| (key, shard)));
+            }
             Ok([unread, portion.rebuild(|_| false, |_| None, async |_, _| Ok(())).await?].concat())
         };
-        let findings = self.archive.read_confirmed(|shard| wanted.has_shard(shard), visit).await?;
-        findings.first().map_or(Ok(ids.into_inner()), |finding| Err(anyhow::anyhow!("{finding}")))
+        let findings = self.archive.read_confirmed(has_shard, visit).await?;
+        Ok((found.into_inner(), findings))
+    }
+
+    /// The ids of the wanted objects that have or had state, damaged or not.
+    pub async fn object_ids(&self, wanted: Wanted) -> anyhow::Result<BTreeSet<ObjectId>> {
+        let (keys, findings) = self.keys(|shard| wanted.has_shard(shard), |key| wanted.has(key)).await?;
+        let ids = keys.into_keys().map(|key| key.id).collect();
+        findings.first().map_or(Ok(ids), |finding| Err(anyhow::anyhow!("{finding}")))
+    }
+
+    /// Looks through every shard for the objects of a namespace that the catalog lacks, and has not deleted.
+    pub async fn find_stray(&self, namespace: NamespaceId) -> Result<Option<Wanted>, Fault> {
+        let catalog = self.catalog();
+        let is_own = |key: &ObjectKey| key.namespace == namespace && catalog.lacks(key.kind, namespace);
+        let (keys, _) = self.keys(|_| !catalog.is_deleted(namespace), is_own).await?;
+        let at_home = keys.into_iter().min_by_key(|(_, shard)| shard.group().jurisdiction());
+        Ok(at_home.map(|(key, shard)| Wanted { namespace, kind: key.kind, group: shard.group(), only: None }))
     }
 
     /// A backup has every body among its own files.

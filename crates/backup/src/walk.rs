@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::{Bucket, BucketUrl, Store};
-use leasehold_model::{Env, Kind, ObjectKey, ShardId, catalog::Catalog};
+use leasehold_model::{Env, Kind, NamespaceId, ObjectKey, ShardId, catalog::Catalog};
 use leasehold_peer::Secret;
 use leasehold_services::{BodyFile, Layout, StoredPartition};
 use leasehold_storage::{Checked, EstateId, Fault, Finding, ObjectInfo, Portion, Unreachable};
@@ -75,6 +75,8 @@ pub(crate) struct Walk<'a> {
     unreachable: Unreachable,
     /// The buckets of the packs and bodies that it has met.
     led_to: Mutex<BTreeSet<BucketUrl>>,
+    /// Those that it has met objects of.
+    namespaces: Mutex<BTreeSet<(Kind, NamespaceId)>>,
     /// Each shard's objects and their bytes, as last seen.
     counts: Mutex<BTreeMap<ShardId, (u64, u64)>>,
     /// Where each shard's state is in the target.
@@ -87,6 +89,8 @@ pub struct Verified {
     pub problems: Vec<Problem>,
     /// The log buckets that have no node, each with whether it is still needed. With any problem, all may be.
     pub retired: Vec<(BucketUrl, bool)>,
+    /// The namespaces that have data, and are neither in the catalog nor deleted.
+    pub strays: Vec<NamespaceId>,
 }
 
 /// Checks everything. Without the secret, a cluster's code is only checked to be there.
@@ -107,7 +111,10 @@ pub async fn verify(
     }
     let retired =
         if problems.is_empty() { source.retired(&walk.led_to.into_inner()).await } else { Vec::new() };
-    Ok(Verified { problems, retired })
+    let catalog = source.catalog();
+    let lacked = walk.namespaces.into_inner().into_iter().filter(|(kind, id)| catalog.lacks(*kind, *id));
+    let strays = lacked.map(|(_, id)| id).filter(|id| !catalog.is_deleted(*id)).collect();
+    Ok(Verified { problems, retired, strays })
 }
 
 fn is_known(kind: Kind) -> bool {
@@ -139,6 +146,7 @@ impl<'a> Walk<'a> {
             sound,
             unreachable,
             led_to: Mutex::default(),
+            namespaces: Mutex::default(),
             counts,
             sources,
             checked,
@@ -154,9 +162,9 @@ impl<'a> Walk<'a> {
         }
         let mut problems = self.code().await?;
         let catalog = self.source.catalog();
-        // A deleted object is erased pack by pack, so meanwhile its history may have gaps.
+        // A deleted object is erased pack by pack, so meanwhile its history may have gaps. A stray may be one that 0.4.0 began to erase.
         findings.retain(|finding| {
-            !matches!(finding, Finding::Object(it) if catalog.has_deleted(it.object.kind, it.object.namespace))
+            !matches!(finding, Finding::Object(it) if catalog.lacks(it.object.kind, it.object.namespace))
         });
         // Every object has been rebuilt without these parts. Their pack may never be rewritten.
         if findings.iter().all(|finding| matches!(finding, Finding::Part(_))) {
@@ -237,12 +245,12 @@ impl<'a> Walk<'a> {
             let why = format!("{} belongs to a service of a newer release; use that one", object.key);
             return Err(Fault::Unavailable(why));
         }
+        self.namespaces.lock().insert((kind, namespace));
         for path in paths {
             let bodies = StoredPartition::open(&path, namespace).and_then(|partition| partition.body_files());
             drop(std::fs::remove_file(path));
             let bodies = bodies.map_err(|error| damaged("its keys", error))?;
-            // The catalog is newer than the object, so a namespace that it lacks has been deleted.
-            if self.source.catalog().has_deleted(object.key.kind, namespace) {
+            if self.source.catalog().is_deleted(namespace) {
                 continue;
             }
             let checks = stream::iter(&bodies).map(|body| self.body(body));

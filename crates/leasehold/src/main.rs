@@ -72,6 +72,8 @@ enum Command {
     Revert(data::revert::Arguments),
     /// Write objects from a bucket or a backup as plain SQLite files; no cluster need be running
     Export(data::export::Arguments),
+    /// Erase a namespace that `verify` says belongs to no tenant
+    Erase(data::erase::Arguments),
     /// Make SQLite files, such as Wrangler's local state, the state of objects
     Import(data::import::Arguments),
     /// Serve objects again although damage in the bucket has lost their latest writes
@@ -101,6 +103,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Restore(arguments) => data::backup::restore(arguments).await,
         Command::Revert(arguments) => data::revert::run(arguments).await,
         Command::Export(arguments) => data::export::run(arguments).await,
+        Command::Erase(arguments) => data::erase::run(arguments).await,
         Command::Import(arguments) => data::import::run(arguments).await,
         Command::AcceptLoss(arguments) => data::accept_loss::run(arguments).await,
         Command::Annex => Ok(leasehold_annex::serve().await?),

@@ -108,7 +108,7 @@ fn publish(shared: &Shared, state: &State) {
     if state.version <= applied {
         return;
     }
-    // The catalog goes first: storage erases inherited objects whose namespace it doesn't show.
+    // The catalog goes first: a shard's objects need it as soon as the map gives them to this node.
     if state.catalog_version > applied {
         // There is something to lose, though a leader of 0.3.0 doesn't say so.
         shared.buckets.hear_of(Some(Default::default()));

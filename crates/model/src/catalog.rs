@@ -1,6 +1,7 @@
 //! What tenants have deployed. The coordinator's log orders every [`Edit`], and each node follows
 //! a copy. A clone is a cheap snapshot.
 
+mod deleted;
 mod hosts;
 mod namespaces;
 mod paths;
@@ -15,6 +16,7 @@ use std::{borrow::Cow, sync::Arc};
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 
+use self::{deleted::Deleted, namespaces::Namespaces, routes::Routes};
 pub use self::{
     hosts::{Domain, Domains, Hosts, MAX_HOST_BYTES},
     paths::respelt,
@@ -22,7 +24,6 @@ pub use self::{
     routes::{Route, Scheme},
     sales::Sale,
 };
-use self::{namespaces::Namespaces, routes::Routes};
 use crate::{
     Digest, FunctionId, Kind, NamespaceId, TenantId,
     version::{Binding, Version},
@@ -71,6 +72,7 @@ pub struct Catalog {
     tenants: OrdMap<TenantId, Arc<Tenant>>,
     functions: OrdMap<FunctionId, Arc<Function>>,
     namespaces: Namespaces,
+    deleted: Deleted,
     routes: Routes,
     tokens: OrdMap<Digest, Token>,
     revisions: OrdMap<TenantId, u64>,
@@ -114,8 +116,21 @@ impl Catalog {
         self.namespaces.get(id)
     }
 
-    /// Whether objects of this kind and namespace have been deleted. The catalog must be newer than they are.
+    /// Whether a namespace's data may be erased.
+    pub fn is_deleted(&self, namespace: NamespaceId) -> bool {
+        self.deleted.contains(namespace)
+    }
+
     pub fn has_deleted(&self, kind: Kind, namespace: NamespaceId) -> bool {
+        kind.is_listed() && self.is_deleted(namespace)
+    }
+
+    pub fn deleted_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = NamespaceId> {
+        self.deleted.since(&earlier.deleted)
+    }
+
+    /// Whether objects of this kind and namespace belong to no tenant. They are [deleted](Self::is_deleted), or else strays.
+    pub fn lacks(&self, kind: Kind, namespace: NamespaceId) -> bool {
         kind.is_listed() && self.namespace(namespace).is_none()
     }
 
@@ -243,7 +258,12 @@ impl Catalog {
             return Err(Conflict::Stale);
         }
         self.check_claims(transaction)?;
-        transaction.edits.iter().cloned().for_each(|edit| self.apply(edit));
+        for edit in &transaction.edits {
+            if let Edit::DeleteNamespace(id) = edit {
+                self.deleted.insert(transaction.tenant, *id);
+            }
+            self.apply(edit.clone());
+        }
         self.revisions.insert(transaction.tenant, transaction.revision + 1);
         Ok(())
     }
@@ -301,6 +321,8 @@ impl Catalog {
 struct Records {
     edits: Vec<Edit>,
     revisions: OrdMap<TenantId, u64>,
+    #[serde(default, skip_serializing_if = "Deleted::is_empty")]
+    deleted: Deleted,
 }
 
 impl From<Catalog> for Records {
@@ -311,13 +333,13 @@ impl From<Catalog> for Records {
             .chain(catalog.routes.all().map(|r| Edit::PutRoute(Route::clone(r))))
             .chain(catalog.tokens.values().cloned().map(Edit::PutToken))
             .collect();
-        Self { edits, revisions: catalog.revisions }
+        Self { edits, revisions: catalog.revisions, deleted: catalog.deleted }
     }
 }
 
 impl From<Records> for Catalog {
     fn from(records: Records) -> Self {
-        let mut catalog = Self { revisions: records.revisions, ..Self::default() };
+        let mut catalog = Self { revisions: records.revisions, deleted: records.deleted, ..Self::default() };
         records.edits.into_iter().for_each(|edit| catalog.apply(edit));
         catalog
     }

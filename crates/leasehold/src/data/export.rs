@@ -8,11 +8,12 @@ use std::{
 };
 
 use anyhow::Context;
+use leasehold_backup::Source;
 use leasehold_services::Layout;
 use leasehold_storage::ObjectInfo;
 
 use super::{
-    NAMES_FILE, Selection,
+    NAMES_FILE, Resolved, Selection,
     ids::Which,
     meter::{amount, shown},
     place::BucketOrBackup,
@@ -36,7 +37,7 @@ pub struct Arguments {
 pub async fn run(Arguments { out, source, selection, which }: Arguments) -> anyhow::Result<()> {
     let source = source.open().await?;
     source.require_current().await?;
-    let namespace = selection.resolve(&source.catalog())?;
+    let namespace = find(&source, &selection).await?;
     let only = which.resolve(&namespace)?;
     let has_values = Layout::is_table(namespace.kind);
     anyhow::ensure!(
@@ -95,6 +96,18 @@ pub async fn run(Arguments { out, source, selection, which }: Arguments) -> anyh
     println!("Exported {summary} to {written}");
     anyhow::ensure!(findings.is_empty(), "the export is incomplete; problems found: {}", findings.len());
     Ok(())
+}
+
+/// A stray has no tenant and no name, so it is found by its id alone.
+async fn find(source: &Source, selection: &Selection) -> anyhow::Result<Resolved> {
+    let listed = selection.resolve(&source.catalog());
+    if listed.is_err()
+        && let Ok(id) = selection.namespace.replace('-', "").parse()
+        && let Some(stray) = source.find_stray(id).await?
+    {
+        return Ok(Resolved { id, kind: stray.kind, group: stray.group });
+    }
+    listed
 }
 
 /// `import` finds facets by a file's name less its ending, so `cart.alice` and `cart.bob` would share them.

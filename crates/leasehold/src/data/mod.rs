@@ -5,6 +5,7 @@
 
 pub mod accept_loss;
 pub mod backup;
+pub mod erase;
 pub mod export;
 mod ids;
 pub mod import;

@@ -18,7 +18,12 @@ pub struct Arguments {
 pub async fn run(Arguments { source, secret }: Arguments) -> anyhow::Result<()> {
     let (secret, progress) = (secret.parse()?, Progress::default());
     let work = verify(source.open().await?, secret.as_ref(), &progress);
-    let Verified { problems, retired } = shown(work, || walked(progress.tally())).await?;
+    let Verified { problems, retired, strays } = shown(work, || walked(progress.tally())).await?;
+    for id in strays {
+        println!(
+            "The namespace {id} has data, but belongs to no tenant. It is kept for `leasehold export` until you run `leasehold erase`."
+        );
+    }
     problems.iter().for_each(|problem| println!("{problem}"));
     anyhow::ensure!(
         problems.is_empty(),

@@ -15,6 +15,7 @@ mod queues;
 mod races;
 mod retiring;
 mod reverts;
+mod strays;
 mod swaps;
 
 use std::{

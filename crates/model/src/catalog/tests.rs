@@ -200,8 +200,21 @@ fn the_indexes_of_namespaces_follow_renames_transfers_and_deletions() {
 
 #[test]
 fn objects_of_every_kind_but_two_go_with_their_namespace() {
-    let lasts = |kind: &Kind| !Catalog::default().has_deleted(*kind, NamespaceId([1; 16]));
+    let lasts = |kind: &Kind| !Catalog::default().lacks(*kind, NamespaceId([1; 16]));
     assert!((0..=u8::MAX).map(Kind::numbered).filter(lasts).eq([Kind::CRON, Kind::JANITOR]));
+}
+
+#[test]
+fn only_a_deletion_is_a_record_of_one_and_a_tenant_pushes_out_only_its_own() {
+    let id = |number: usize| NamespaceId((number as u128).to_be_bytes());
+    let mut catalog = two_tenants();
+    assert!(!catalog.is_deleted(id(0)));
+    commit(&mut catalog, B, vec![Edit::DeleteNamespace(id(0))]).unwrap();
+    let (before, last) = (catalog.clone(), deleted::KEPT_PER_TENANT + 1);
+    commit(&mut catalog, A, (1..=last).map(id).map(Edit::DeleteNamespace).collect()).unwrap();
+    let read: Catalog = serde_json::from_str(&serde_json::to_string(&catalog).unwrap()).unwrap();
+    assert_eq!([0, 1, 2, last].map(|number| read.is_deleted(id(number))), [true, false, true, true]);
+    assert!(read.deleted_since(&before).eq((2..=last).map(id)));
 }
 
 proptest::proptest! {

@@ -69,11 +69,14 @@ impl Tables {
         let (mut backoff, mut deadline) = (Backoff::default(), None);
         loop {
             let reply = self.call(table, key, call.clone()).await?;
-            let Some(revision) = closed_at(&reply) else { return Ok(reply) };
+            let Some(closed_at) = closed_at(&reply) else { return Ok(reply) };
             if env.now() > *deadline.get_or_insert(env.now() + PATIENCE) {
                 return Ok(reply);
             }
+            // If the control bucket has gone back to a copy, the tenant has yet to reach that revision again.
+            let revision = closed_at.min(member.catalog().revision(table.tenant));
             match member.commit(Transaction { tenant: table.tenant, revision, edits: Vec::new() }).await {
+                Ok(_) if revision < closed_at => {}
                 // After a conflict, the tenant has passed the revision all the same.
                 Ok(_) | Err(CommitError::Conflict(_)) => backoff.wait(env).await,
                 Err(_) => return Ok(reply),

@@ -1,9 +1,8 @@
-//! Deletes the bodies of namespaces that have left the catalog, and has others [moved](super::rehoming) that are away from home.
+//! Deletes the bodies of deleted namespaces, and has others [moved](super::rehoming) that are away from home.
 //!
 //! A deleted namespace's partitions are forgotten, and their ledgers with them. So a namespace is
 //! entered in its group's register before its first file is written, and stays there until its
-//! folder has been emptied. A register's owner may have an older catalog than the uploader had, in
-//! which the namespace doesn't exist *yet*; the tenant's revision tells that from a deletion.
+//! folder has been emptied.
 
 use std::{
     sync::{Arc, Weak},
@@ -169,13 +168,10 @@ impl Object for Register {
     fn advance(&mut self, turn: &Turn, jobs: &mut Vec<Self::Job>) -> Result<Option<u64>> {
         if self.check_ms <= turn.now_ms {
             self.check_ms = turn.now_ms + CHECK_EVERY_MS;
-            let entries = turn.rows("SELECT id, tenant, revision FROM namespaces", [], |row| {
-                Ok((NamespaceId(row.get(0)?), TenantId(row.get(1)?), row.get::<_, u64>(2)?))
-            })?;
+            let entries = turn.rows("SELECT id FROM namespaces", [], |row| row.get(0).map(NamespaceId))?;
             let (mut lists, has_log_buckets) = ([Vec::new(), Vec::new()], has_log_buckets(turn)?);
-            for (id, tenant, revision) in entries {
-                let is_deleted =
-                    turn.catalog.namespace(id).is_none() && turn.catalog.revision(tenant) >= revision;
+            for id in entries {
+                let is_deleted = turn.catalog.is_deleted(id);
                 let sql = "SELECT bucket FROM log_buckets WHERE namespace = ?";
                 let buckets =
                     has_log_buckets.then(|| turn.rows(sql, [id.0], |row| row.get(0).map(BucketTag)));
@@ -202,7 +198,7 @@ impl Object for Register {
 struct Enter {
     namespace: NamespaceId,
     tenant: TenantId,
-    /// A revision of the tenant at which the namespace had been created.
+    /// A revision of the tenant at which the namespace had been created. Only nodes of 0.4.0 and before go by it.
     revision: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     bucket: Option<BucketTag>,
@@ -282,6 +278,7 @@ mod tests {
     fn a_pass_begins_only_once_the_last_has_ended() {
         let mut register = Driven::<Register>::new();
         register.call(Enter { namespace: NAMESPACE, tenant: TENANT, revision: 0, bucket: None });
+        register.edit(leasehold_model::catalog::Edit::DeleteNamespace(NAMESPACE));
         register.pass(5 * CHECK_EVERY_MS);
         assert_eq!(register.jobs().len(), 1);
         register.pass(CHECK_EVERY_MS);
