@@ -4,6 +4,7 @@ use leasehold_testbed::{Launch, Trial};
 
 async fn restart_everything(nodes_first: bool, old_disks: bool) {
     let mut trial = Trial::start(3).await;
+    let mut promised = 0;
     // Twice, so that the second recovery starts from what the first one left.
     for _ in 0..2 {
         trial.run_for(2.0).await;
@@ -16,6 +17,7 @@ async fn restart_everything(nodes_first: bool, old_disks: bool) {
             process.ended().await;
         }
         for nodes in [nodes_first, !nodes_first] {
+            promised = trial.second() + 15;
             if nodes {
                 for disk in &disks {
                     trial
@@ -35,8 +37,9 @@ async fn restart_everything(nodes_first: bool, old_disks: bool) {
             trial.fleet.app("probes").get_when_served(&format!("/counters/{number}")).await;
         }
         trial.note("objects are served");
+        assert!(trial.second() <= promised, "objects stalled for over 15 s from the last start");
     }
-    let healed = trial.second() + 5;
+    let healed = promised.min(trial.second() + 5);
     trial.run_for(8.0).await;
     trial.finish().await.is_correct().is_flawless_from(healed);
 }
