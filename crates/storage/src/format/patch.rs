@@ -126,19 +126,44 @@ impl Patch {
         })
     }
 
-    /// Takes out the pages up to and including `last`. Both halves keep every file's cut and length.
-    pub fn take_through(&mut self, last: &Position) -> Self {
-        let files = self.files.iter_mut().map(|(suffix, file)| {
-            let mut pages = BTreeMap::new();
-            while let Some(page) = file.pages.first_entry()
-                && (suffix, *page.key()) <= (&last.0, last.1)
-            {
-                let (index, diff) = page.remove_entry();
-                pages.insert(index, diff);
-            }
-            (suffix.clone(), FilePatch { pages, ..*file })
-        });
-        Self { files: files.collect() }
+    /// Parts the outline from the files that have pages.
+    pub fn split(mut self) -> (Self, Self) {
+        let outline = self.outline();
+        self.files.retain(|_, file| !file.pages.is_empty());
+        (outline, self)
+    }
+
+    /// Adds the cut and length that `outline` has for each of these files.
+    pub fn outlined<'a>(mut self, outline: &Self, suffixes: impl IntoIterator<Item = &'a Suffix>) -> Self {
+        for (suffix, file) in suffixes.into_iter().filter_map(|suffix| outline.files.get_key_value(suffix)) {
+            self.files.entry(suffix.clone()).or_insert_with(|| FilePatch::new(file.keep, file.length));
+        }
+        self
+    }
+
+    /// Whether it agrees with `outline` on each of its own files.
+    pub fn fits(&self, outline: &Self) -> bool {
+        self.files.iter().all(|(suffix, file)| {
+            outline.files.get(suffix).is_some_and(|it| (it.keep, it.length) == (file.keep, file.length))
+        })
+    }
+
+    /// Takes out the pages up to and including `last`, and each file that this leaves with none.
+    pub fn take_through(&mut self, (last_file, last_page): &Position) -> Self {
+        let mut files = BTreeMap::new();
+        while let Some(first) = self.files.first_entry()
+            && first.key() <= last_file
+        {
+            let (suffix, file) = first.remove_entry();
+            files.insert(suffix, file);
+        }
+        if let Some(file) = files.get_mut(last_file)
+            && let pages = file.pages.split_off(&(last_page + 1))
+            && !pages.is_empty()
+        {
+            self.files.insert(last_file.clone(), FilePatch { pages, ..*file });
+        }
+        Self { files }
     }
 }
 

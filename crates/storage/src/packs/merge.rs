@@ -1,6 +1,11 @@
 //! Composes a chain of patches a few pages at a time, so that no object is ever whole in memory.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem::take,
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -91,7 +96,9 @@ impl Frames {
 }
 
 struct Source {
-    /// Every file's cut and length, and the pages that have been read but not yet merged.
+    /// Every file's cut and length, which the first frame has.
+    outline: Option<Patch>,
+    /// The pages that have been read but not yet merged.
     patch: Patch,
     frames: Option<Frames>,
 }
@@ -105,39 +112,63 @@ impl Source {
         while self.wants_frame()
             && let Some(frames) = &mut self.frames
         {
-            self.patch = frames.next(|frame| Patch::from_frame(&frame)).await?.unwrap_or_default();
+            let (outline, patch) =
+                frames.next(|frame| Patch::from_frame(&frame)).await?.unwrap_or_default().split();
+            self.outline.get_or_insert(outline);
+            self.patch = patch;
             self.frames.take_if(|frames| frames.left.is_empty());
         }
         Ok(())
     }
 }
 
-/// Yields the composition of some links as patches whose pages follow on from one another.
-pub struct Merge(Vec<Source>);
+/// Yields the composition of some links as patches whose pages follow on from one another. The first names
+/// every file, and the others only those that they touch, so the cost is that of files and pages, and not their product.
+pub struct Merge {
+    sources: Vec<Source>,
+    is_new: bool,
+}
 
 impl Merge {
     pub fn new(files: &Files, links: &[Link]) -> Self {
         let total = links.iter().map(Link::stored_bytes).sum::<u64>().max(1);
         let source = |link: &Link| match &link.body {
-            Body::Memory(patch) => Source { patch: Patch::clone(patch), frames: None },
+            Body::Memory(patch) => {
+                let (outline, patch) = Patch::clone(patch).split();
+                Source { outline: Some(outline), patch, frames: None }
+            }
             Body::Stored(pack, range) => {
                 let most_ahead =
                     (SPANS_OF_A_MERGE * link.stored_bytes() / total).clamp(1, SPANS_AHEAD) as usize;
                 let frames = Frames { most_ahead, ..Frames::new(files, pack, range) };
-                Source { patch: Patch::default(), frames: Some(frames) }
+                Source { outline: None, patch: Patch::default(), frames: Some(frames) }
             }
         };
-        Self(links.iter().map(source).collect())
+        Self { sources: links.iter().map(source).collect(), is_new: true }
     }
 
     pub async fn next(&mut self) -> Result<Option<Patch>, Fault> {
-        try_join_all(self.0.iter_mut().filter(|source| source.wants_frame()).map(Source::read_frame)).await?;
+        let Self { sources, is_new } = self;
+        try_join_all(sources.iter_mut().filter(|source| source.wants_frame()).map(Source::read_frame))
+            .await?;
         // Up to here, every source has shown all the pages that it has.
-        let unread = self.0.iter().filter(|source| source.frames.is_some());
-        let pieces: Vec<_> = match unread.filter_map(|source| source.patch.last_position()).min() {
-            Some(last) => self.0.iter_mut().map(|source| source.patch.take_through(&last)).collect(),
-            None => self.0.drain(..).map(|source| source.patch).collect(),
+        let unread = sources.iter().filter(|source| source.frames.is_some());
+        let last = unread.filter_map(|source| source.patch.last_position()).min();
+        let pieces = Vec::from_iter(sources.iter_mut().map(|source| match &last {
+            Some(last) => source.patch.take_through(last),
+            None => take(&mut source.patch),
+        }));
+        let outlines = sources.iter().map(|source| source.outline.as_ref().expect("a frame has been read"));
+        let named: BTreeSet<_> = match take(is_new) {
+            true => outlines.clone().flat_map(|it| it.files.keys().cloned()).collect(),
+            false => pieces.iter().flat_map(|it| it.files.keys().cloned()).collect(),
         };
-        Ok((!pieces.is_empty()).then(|| Patch::composed(pieces)))
+        // A source may cut a file in which it has no page.
+        let pieces = pieces.into_iter().zip(outlines).map(|(piece, outline)| piece.outlined(outline, &named));
+        let patch = (!sources.is_empty()).then(|| Patch::composed(pieces));
+        if last.is_none() {
+            sources.clear();
+        }
+        Ok(patch)
     }
 }

@@ -46,7 +46,7 @@ pub struct Seeker {
     files: Files,
     pack: Arc<Pack>,
     bytes: Range<u64>,
-    /// Each file's cut and length, which every frame repeats.
+    /// Each file's cut and length, which the first frame has.
     pub outline: Patch,
     /// The numbers of each file's pages.
     numbers: BTreeMap<Suffix, Range<u64>>,
@@ -211,17 +211,16 @@ impl Seeker {
             Ok(())
         };
         for (bytes, patch) in run {
-            let noted =
-                ensure(patch.outline() == self.outline, "a frame is of another patch").and_then(|()| {
-                    let number = |(suffix, index)| self.numbers[&suffix].start + u64::from(index);
-                    if let (Some(first), Some(last)) = (patch.position_after(0), patch.last_position()) {
-                        let first = number(first);
-                        ensure(page.is_none_or(|page| page <= first), "its frames are out of order")?;
-                        cut(first, bytes.start)?;
-                        page = Some(number(last) + 1);
-                    }
-                    page.map_or(Ok(()), |page| cut(page, bytes.end))
-                });
+            let noted = ensure(patch.fits(&self.outline), "a frame is of another patch").and_then(|()| {
+                let number = |(suffix, index)| self.numbers[&suffix].start + u64::from(index);
+                if let (Some(first), Some(last)) = (patch.position_after(0), patch.last_position()) {
+                    let first = number(first);
+                    ensure(page.is_none_or(|page| page <= first), "its frames are out of order")?;
+                    cut(first, bytes.start)?;
+                    page = Some(number(last) + 1);
+                }
+                page.map_or(Ok(()), |page| cut(page, bytes.end))
+            });
             noted.map_err(|cause| self.damaged(bytes.start, cause))?;
         }
         Ok(())

@@ -42,7 +42,7 @@ pub struct PackWriter {
     bucket: Bucket,
     id: Arc<FileId>,
     index: GrowingIndex,
-    may_write_sheets: bool,
+    format: Format,
     part: Vec<u8>,
     written: u64,
     uploads: VecDeque<Task<()>>,
@@ -57,7 +57,7 @@ impl PackWriter {
             bucket: bucket.clone(),
             id,
             index: GrowingIndex::default(),
-            may_write_sheets: false,
+            format: Format::FIRST,
             part: Vec::new(),
             written: 0,
             uploads: VecDeque::new(),
@@ -73,7 +73,7 @@ impl PackWriter {
 
     /// Otherwise it writes only what every release reads.
     pub fn in_format(self, format: Format) -> Self {
-        Self { may_write_sheets: format >= Format::V0_4, ..self }
+        Self { format, ..self }
     }
 
     /// Sums up each chain. The result is `None` if there were none, and then nothing is written.
@@ -108,17 +108,28 @@ impl PackWriter {
                     self.append(&frame).await;
                 }
             }
-            links => {
-                let mut merge = Merge::new(&self.files, links);
-                while let Some(mut patch) = merge.next().await? {
-                    while let Some(last) = patch.position_after(FRAME_BYTES) {
-                        self.append(&patch.take_through(&last).to_frame()).await;
-                    }
-                    self.append(&patch.to_frame()).await;
+            links => self.add_merged(links).await?,
+        }
+        self.index.open.push(Entry { place, step, bytes: start..self.written });
+        Ok(())
+    }
+
+    async fn add_merged(&mut self, links: &[Link]) -> Result<(), Fault> {
+        let (mut merge, mut whole, start) = (Merge::new(&self.files, links), None, self.written);
+        while let Some(patch) = merge.next().await? {
+            let (outline, pages) = patch.split();
+            let (outline, mut left) = (&*whole.get_or_insert(outline), Some(pages));
+            while let Some(mut frame) = left.take() {
+                if let Some(last) = frame.position_after(FRAME_BYTES) {
+                    frame = left.insert(frame).take_through(&last);
+                }
+                if self.written == start || self.format < Format::V0_5 {
+                    self.append(&frame.outlined(outline, outline.files.keys()).to_frame()).await;
+                } else if !frame.files.is_empty() {
+                    self.append(&frame.to_frame()).await;
                 }
             }
         }
-        self.index.open.push(Entry { place, step, bytes: start..self.written });
         Ok(())
     }
 

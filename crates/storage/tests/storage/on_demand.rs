@@ -14,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, Buckets, Listed, Store};
+use leasehold_model::Format;
 use leasehold_storage::{Change, CommitError, ON_DEMAND_BYTES, OpenError, OpenObject, PAGE_BYTES, Sighting};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -242,6 +243,46 @@ async fn writes_cuts_removals_and_moves_in_mid_restore_leave_what_a_plain_restor
         world.live().iter().for_each(|node| node.storage.stop());
     }
     assert!(cut_short > 12, "only {cut_short} holders left in mid-restore");
+}
+
+/// The bytes that an heir reads to restore an object with a file for each of many facets, and that object's size.
+async fn read_for_many_facets(format: Format) -> (u64, u64) {
+    let mut world = World::new();
+    world.format = format;
+    let (node, mut model, mut change) = (world.owner_of(1), Model::new(), Change::new());
+    for facet in 1..=6000 {
+        let (suffix, content) = (format!(".{facet}.sqlite"), world.noise(2 * PAGE_BYTES));
+        for (index, page) in (0..).zip(content.chunks(PAGE_BYTES)) {
+            change.write_page(&suffix, index, &[0; PAGE_BYTES], page);
+        }
+        model.insert(suffix, content);
+    }
+    node.save(place(0, 0), change).await;
+    // These cut and remove files whose pages lie far from a patch's first frame.
+    let mut holder = Holder::open(&node, model).await.unwrap();
+    holder.resize(".5000.sqlite", 1).await;
+    holder.resize(".5000.sqlite", 2).await;
+    holder.remove(".900.sqlite").await;
+    let (heir, model) = (world.join(), std::mem::take(&mut holder.model));
+    drop(holder);
+    world.hand_over(&node, &heir, &shards(0..1)).await;
+    sleep(seconds(600)).await;
+    let heir = world.fail_over(&heir).await;
+    let bytes = model.values().map(|content| content.len() as u64).sum();
+    let (shard, key) = place(0, 0);
+    *world.store.tap.lock() = Some(Vec::new());
+    assert!(heir.storage.open(shard, key).await.unwrap().read_files().await.unwrap() == model);
+    let read = world.store.tap.lock().take().unwrap().iter().map(|it| it.len() as u64).sum();
+    Holder::open(&heir, model).await.unwrap().check_all().await.unwrap();
+    (read, bytes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patch_lists_its_files_once_from_format_4_and_in_each_frame_before() {
+    let (read, bytes) = read_for_many_facets(Format::V0_5).await;
+    assert!(read < bytes / 100 * 103, "{read} bytes for {bytes}");
+    let (read, bytes) = read_for_many_facets(Format::V0_4).await;
+    assert!(read > bytes / 100 * 105, "{read} bytes for {bytes}");
 }
 
 /// An heir, and the content of a dense file that it has in its packs.

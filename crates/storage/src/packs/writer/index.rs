@@ -5,7 +5,7 @@
 
 use std::{mem, sync::Arc};
 
-use leasehold_model::{Jurisdiction, ShardId};
+use leasehold_model::{Format, Jurisdiction, ShardId};
 
 use super::PackWriter;
 use crate::format::{
@@ -31,7 +31,7 @@ fn jurisdiction(shard: ShardId) -> Option<Jurisdiction> {
 
 impl PackWriter {
     fn has_sheets(&self) -> bool {
-        self.may_write_sheets && self.index.blocks.len() > self.files.limits.resident_blocks
+        self.format >= Format::V0_4 && self.index.blocks.len() > self.files.limits.resident_blocks
     }
 
     /// Ends the open block, unless so many entries of this object fit. A block has objects' names, so it must not
