@@ -8,6 +8,6 @@ Past the share a request gets 503 without having run, and an HTTP/1.1 connection
 
 **Cost.** A node's only tenant has three quarters of its clients' connections: 42,000 at a limit of 20,000 descriptors.
 
-**Left.** A connection that has asked for no tenant's function counts for none. [Local disk](tenant-fills-a-disk.md) has a share only in part, and the other limits that docs/internals/sandbox.md lists have none.
+**Left.** A connection that has asked for no tenant's function counts for none, but [gives way](stray-connections-fill-a-node.md). [Local disk](tenant-fills-a-disk.md) has a share only in part, and the other limits that docs/internals/sandbox.md lists have none.
 
 **Tests.** `calls::crowding::a_tenant_whose_clients_stay_connected_leaves_connections_for_another`, and the unit test in `runtime/src/sockets.rs`.

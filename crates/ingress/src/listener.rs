@@ -1,8 +1,9 @@
 //! Accepts clients over HTTP/1.1 and HTTP/2, with or without TLS. A slow or silent client holds
 //! one connection for a bounded time, and connections are bounded in number, WebSockets included.
 //! Each counts for the tenant that it last asked for, and no tenant may have them all.
+//! One that has asked for no tenant gives way when the node is at its bound.
 
-use std::{convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use futures::FutureExt;
@@ -21,6 +22,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     task::coop::unconstrained,
+    time::Instant,
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -32,6 +34,8 @@ use crate::{
 
 /// For a new connection to finish its handshake and send a whole request head.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// For it to ask for a tenant's function, while others wait for a place.
+const STRAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// For each later head. It outlasts the 60 s for which load balancers keep idle connections.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// For a client to take any of what it is sent.
@@ -57,6 +61,34 @@ pub(crate) struct Place {
     _permit: OwnedSemaphorePermit,
     shares: Shares,
     share: Mutex<Option<(TenantId, Share)>>,
+    strays: Strays,
+    arrival: Arrival,
+}
+
+type Arrival = (Instant, u64);
+
+/// The connections that have asked for no tenant's function, each with what closes it.
+#[derive(Clone, Default)]
+struct Strays(Arc<Mutex<BTreeMap<Arrival, CancellationToken>>>);
+
+impl Strays {
+    /// Closes the oldest, as each has had its time. It never ends.
+    async fn give_way(&self) -> Infallible {
+        loop {
+            if let Some(oldest) =
+                self.0.lock().first_entry().filter(|it| it.key().0.elapsed() >= STRAY_TIMEOUT)
+            {
+                oldest.remove().cancel();
+            }
+            tokio::time::sleep(STRAY_TIMEOUT / 20).await;
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.strays.0.lock().remove(&self.arrival);
+    }
 }
 
 impl Place {
@@ -66,6 +98,7 @@ impl Place {
         let mut share = place.share.lock();
         if share.as_ref().is_none_or(|(holder, _)| *holder != tenant) {
             *share = Some((tenant, place.shares.take(tenant, 1).ok_or(Refusal::TooManyConnections)?));
+            place.strays.0.lock().remove(&place.arrival);
         }
         Ok(())
     }
@@ -77,12 +110,20 @@ pub struct Listeners {
     http: Arc<auto::Builder<Executor>>,
     room: Arc<Semaphore>,
     shares: Shares,
+    strays: Strays,
     closing: CancellationToken,
     tasks: TaskTracker,
 }
 
 impl Default for Listeners {
     fn default() -> Self {
+        // A client may need two more connections, to and from its function.
+        Self::with_room(leasehold_annex::capacity() / 3)
+    }
+}
+
+impl Listeners {
+    fn with_room(connections: usize) -> Self {
         let head_bytes = MAX_URL_BYTES + MAX_HEADER_BYTES + 16 * 1024;
         let mut http = auto::Builder::new(Executor);
         http.http1()
@@ -97,19 +138,29 @@ impl Default for Listeners {
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(2 * MAX_STREAMS * STREAM_WINDOW_BYTES)
             .max_header_list_size(head_bytes as u32);
-        // A client may need two more connections, to and from its function.
-        let connections = leasehold_annex::capacity() / 3;
         Self {
             http: Arc::new(http),
             room: Arc::new(Semaphore::new(connections)),
             shares: Shares::new(connections as u64),
+            strays: Strays::default(),
             closing: CancellationToken::new(),
             tasks: TaskTracker::new(),
         }
     }
-}
 
-impl Listeners {
+    /// A place for a client that is waiting, and the sign that it must give way.
+    async fn place(&self, number: u64) -> (Arc<Place>, CancellationToken) {
+        let _permit = tokio::select! {
+            biased;
+            permit = self.room.clone().acquire_owned() => permit.expect("it is never closed"),
+            never = self.strays.give_way() => match never {},
+        };
+        let (shares, strays) = (self.shares.clone(), self.strays.clone());
+        let (arrival, displaced) = ((Instant::now(), number), CancellationToken::new());
+        strays.0.lock().insert(arrival, displaced.clone());
+        (Arc::new(Place { _permit, shares, share: Mutex::default(), strays, arrival }), displaced)
+    }
+
     /// Serves `listener` in the background. At the bound, clients wait in the kernel's backlog.
     pub fn serve<H, F>(&self, listener: TcpListener, tls: Option<Tls>, handle: H)
     where
@@ -119,17 +170,17 @@ impl Listeners {
         let this = self.clone();
         let accept = async move {
             for accepted in 1u64.. {
-                let Ok(permit) = this.room.clone().acquire_owned().await else { return };
                 let (stream, from) = leasehold_peer::accept(&listener).await;
+                let (place, displaced) = this.place(accepted).await;
                 let connection = Connection { peer: from.ip().to_canonical(), tls: None };
                 let turn = match afford(&stream, Purpose::Lasting) {
                     Ok(()) => None,
                     Err(_) => Some(Turn::wait().await),
                 };
                 let serve =
-                    this.clone().accepted(stream, turn, permit, connection, tls.clone(), handle.clone());
+                    this.clone().accepted(stream, turn, place, connection, tls.clone(), handle.clone());
                 leasehold_tasks::spawn(this.tasks.track_future(async move {
-                    if let Err(error) = serve.await {
+                    if let Some(Err(error)) = displaced.run_until_cancelled(serve).await {
                         tracing::trace!(%from, %error, "a client connection failed");
                     }
                 }));
@@ -153,7 +204,7 @@ impl Listeners {
         self,
         stream: TcpStream,
         turn: Option<Turn>,
-        permit: OwnedSemaphorePermit,
+        place: Arc<Place>,
         connection: Connection,
         tls: Option<Tls>,
         handle: H,
@@ -169,7 +220,6 @@ impl Listeners {
             Some(turn) => turn.hold(stream, Purpose::Lasting).await?,
             None => Held::from(stream),
         };
-        let place = Arc::new(Place { _permit: permit, shares: self.shares.clone(), share: Mutex::default() });
         let stream = stream.with(place.clone());
         let handle = move |connection, mut request: Request<Body>| {
             request.extensions_mut().insert(place.clone());
@@ -228,6 +278,34 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
+
+    #[tokio::test]
+    async fn connections_that_ask_for_no_function_give_way_and_a_tenants_do_not() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        Listeners::with_room(8).serve(listener, None, |_, mut request: Request<Body>| async move {
+            if request.uri().path() == "/function" {
+                assert!(Place::claim(&mut request, TenantId([1; 16])).is_ok());
+            }
+            Response::new(Body::empty())
+        });
+        let get = |path| Request::get(path).body(Body::empty()).unwrap();
+        let connect = async |path| {
+            let stream = TokioIo::new(TcpStream::connect(address).await.unwrap());
+            let (mut client, connection) = http2::handshake(Executor, stream).await.unwrap();
+            tokio::spawn(connection);
+            let answer = tokio::time::timeout(IDLE_TIMEOUT / 2, client.send_request(get(path))).await;
+            answer.expect("it got no place").map(|_| client).unwrap()
+        };
+        let mut clients = vec![connect("http://a/function").await];
+        for _ in 1..8 {
+            clients.push(connect("http://a/nothing").await);
+        }
+        clients.push(connect("http://a/function").await);
+        for (number, client) in clients.iter_mut().enumerate() {
+            assert_eq!(client.send_request(get("http://a/nothing")).await.is_err(), number == 1, "{number}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn an_http2_client_is_kept_while_it_asks_and_no_longer() {
