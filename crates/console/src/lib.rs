@@ -87,6 +87,7 @@ impl Console {
         let data = Router::new()
             .route("/client/v4/operator/status", get(overview::status))
             .route("/client/v4/operator/awaited/{coordinator}", delete(overview::declare_dead))
+            .route("/client/v4/operator/outages", get(overview::outages))
             .route("/client/v4/operator/figures", get(overview::figures))
             .route("/client/v4/operator/deployments", get(catalog::deployments))
             .route("/client/v4/operator/deployments/{tenant}/{function}", get(catalog::history))

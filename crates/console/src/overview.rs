@@ -43,6 +43,13 @@ pub async fn status(State(console): State<Console>) -> Reply {
     ok(Cluster { coordinator: coordinator.ok().and_then(Result::ok), nodes, group_shards: GroupId::SHARDS })
 }
 
+/// Why `leasehold status` would fail.
+pub async fn outages(State(console): State<Console>) -> Reply {
+    let status = console.env.timeout(COORDINATOR_PATIENCE, console.member.status()).await;
+    let Ok(Ok(status)) = status else { return ok([(); 0]) };
+    ok(crate::outages(&status, &gather(&console, None).await))
+}
+
 /// Takes the operator's word that a coordinator for which changes wait has stopped.
 pub async fn declare_dead(State(console): State<Console>, Path(coordinator): Path<Address>) -> Reply {
     let status = console.member.status().await.map_err(ApiError::unavailable)?;
@@ -73,6 +80,9 @@ pub struct Figures {
     /// Failed requests a second, by `tenant/function`.
     #[serde(default)]
     pub failures: BTreeMap<String, f64>,
+    /// Uncaught exceptions a second, likewise.
+    #[serde(default)]
+    pub exceptions: BTreeMap<String, f64>,
     /// Cores in use, likewise.
     #[serde(default)]
     pub cores: BTreeMap<String, f64>,
@@ -119,6 +129,7 @@ pub async fn gather(console: &Console, since: Option<u64>) -> Figures {
     }
     figures.tenants = activity.requests.into_iter().map(|(name, rate)| (name, rate.ceil() as u64)).collect();
     (figures.failures, figures.cores) = (activity.failures, activity.cpu_seconds);
+    figures.exceptions = activity.exceptions;
     hottest.sort_by(|(a, _), (b, _)| b.calls.total_cmp(&a.calls));
     let catalog = console.member.catalog();
     figures.hottest =

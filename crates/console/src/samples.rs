@@ -139,13 +139,16 @@ pub struct Activity {
     pub failures: BTreeMap<String, f64>,
     /// Likewise.
     pub cpu_seconds: BTreeMap<String, f64>,
+    /// Likewise. They are the only sign of an alarm, a consumer or a cron run that fails.
+    pub exceptions: BTreeMap<String, f64>,
 }
 
 impl Activity {
     /// Adds a multiple of `other`, and drops what has come to nothing.
     pub fn add(&mut self, other: &Self, factor: f64) {
-        let ours = [&mut self.requests, &mut self.failures, &mut self.cpu_seconds];
-        for (ours, theirs) in ours.into_iter().zip([&other.requests, &other.failures, &other.cpu_seconds]) {
+        let ours = [&mut self.requests, &mut self.failures, &mut self.cpu_seconds, &mut self.exceptions];
+        let theirs = [&other.requests, &other.failures, &other.cpu_seconds, &other.exceptions];
+        for (ours, theirs) in ours.into_iter().zip(theirs) {
             for (name, figure) in theirs {
                 let sum = ours.get(name).unwrap_or(&0.0) + factor * figure;
                 if sum > 0.0 {
@@ -197,6 +200,7 @@ impl Reading {
                 *activity.requests.entry(label("tenant").to_owned()).or_default() += value as f64;
             }
             "function_failures_total" => *activity.failures.entry(function()).or_default() += value as f64,
+            "runtime_exceptions_total" => *activity.exceptions.entry(function()).or_default() += value as f64,
             "function_cpu_microseconds_total" => {
                 *activity.cpu_seconds.entry(function()).or_default() += value as f64 / 1e6;
             }
@@ -292,7 +296,7 @@ mod tests {
     fn activity_is_that_of_the_last_few_seconds() {
         let mut recent = Recent::default();
         (0..20).for_each(|second| recent.record(second, &metrics(50 * second, 5 * second, 0)));
-        let Activity { requests, failures, cpu_seconds } = recent.activity();
+        let Activity { requests, failures, cpu_seconds, .. } = recent.activity();
         assert_eq!((requests["acme"], failures["acme/shop"]), (50.0, 5.0));
         assert!(cpu_seconds.is_empty());
     }

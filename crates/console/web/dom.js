@@ -64,17 +64,14 @@ export function row(columns, item) {
  * @param {string} ifEmpty
  */
 export function fillTable(id, columns, rows, ifEmpty) {
-  const table = byId(id);
-  // Redrawing would drop what the reader is selecting.
-  if (document.getSelection()?.type === "Range" && document.getSelection()?.containsNode(table, true)) return;
   const headings = columns.map(([heading, className]) => element("th", className, heading));
   const empty = Object.assign(element("td", "empty", ifEmpty), { colSpan: columns.length });
   const body = element("tbody", "", ...(rows.length > 0 ? rows : [element("tr", "", empty)]));
-  patch(table, [element("thead", "", element("tr", "", ...headings)), body]);
+  patch(byId(id), [element("thead", "", element("tr", "", ...headings)), body]);
 }
 
 /**
- * Makes an element's children like these, in place. A click is lost if what was pressed is replaced.
+ * Makes an element's children like these, in place. A click or a selection is lost if its node is replaced.
  * @param {Element} parent
  * @param {Node[]} wanted
  */

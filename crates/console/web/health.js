@@ -14,12 +14,12 @@ const SLOW_MS = 1000;
 const LASTING_MS = 5000;
 
 /**
- * @param {{ cluster: Feed<Cluster>, figures: Feed<Figures>, roster: Feed<Roster> }} feeds
+ * @param {{ cluster: Feed<Cluster>, figures: Feed<Figures>, roster: Feed<Roster>, outages: Feed<Outage[]> }} feeds
  * @param {Process[]} processes
  * @returns {Problem[]} The worst first.
  */
-export function problemsOf({ cluster, figures, roster }, processes) {
-  const silent = [cluster, figures, roster].filter((feed) => feed.error || feed.isOverdue);
+export function problemsOf({ cluster, figures, roster, outages }, processes) {
+  const silent = [cluster, figures, roster, outages].filter((feed) => feed.error || feed.isOverdue);
   if (silent.includes(cluster) && silent.includes(figures)) return [["bad", "No answer from this node"]];
 
   /** @type {Problem[]} */
@@ -33,8 +33,11 @@ export function problemsOf({ cluster, figures, roster }, processes) {
   const vacant = runs.reduce((sum, { owner, span: [start, end] }) => sum + (owner ? 0 : end - start), 0);
   if (vacant > 0) problems.push(["bad", `${plural(vacant, "shard")} without an owner`]);
   problems.push(...ofRequests(figures.current), ...ofProcesses(processes));
+  // The signs above are quicker, and would mostly be repeated here.
+  const [outage] = problems.some(([tone]) => tone === "bad") ? [] : (outages.current ?? []);
+  if (outage) problems.push(["bad", `${outage.node || "Cluster"}: ${outage.detail}`]);
   if (silent.some((feed) => feed !== cluster)) problems.push(["warn", "This node's figures are out of date"]);
-  if (problems.length === 0 && [cluster, figures, roster].some((feed) => !feed.value)) return [["plain", "Connecting"]];
+  if (problems.length === 0 && [cluster, figures, roster, outages].some((feed) => !feed.value)) return [["plain", "Connecting"]];
   return problems.toSorted(([a], [b]) => Number(b === "bad") - Number(a === "bad"));
 }
 

@@ -23,6 +23,8 @@ const figures = new Feed(() => `figures?since=${plottedThrough()}`, 1000, ({ sec
 });
 /** @type {Feed<Roster>} */
 const roster = new Feed(() => "roster", 1000);
+/** @type {Feed<Outage[]>} */
+const outages = new Feed(() => "outages", 2000);
 /** @type {Feed<Tenant[]>} */
 const tenants = new Feed(() => "known-tenants", 5000, showTables);
 /** @type {Feed<Deployment[]>} */
@@ -46,7 +48,7 @@ function showCondition() {
   const status = cluster.current?.coordinator ?? undefined;
   const isOutOfTouch = !cluster.current && !figures.current;
   const processes = cluster.value ? processesOf(cluster.value, status, figures.current, roster.current) : [];
-  showHealth(problemsOf({ cluster, figures, roster }, processes));
+  showHealth(problemsOf({ cluster, figures, roster, outages }, processes));
   if (cluster.value) showNodes(processes);
   document.querySelector("main")?.classList.toggle("stale", isOutOfTouch);
   byId("shards").classList.toggle("stale", !status);
@@ -107,7 +109,7 @@ function open() {
       showTables();
     });
   }
-  for (const feed of [cluster, figures, roster, tenants, deployments, history]) feed.restart();
+  for (const feed of [cluster, figures, roster, outages, tenants, deployments, history]) feed.restart();
   setInterval(showCondition, 500);
   setInterval(showTables, 2000);
   showTables();

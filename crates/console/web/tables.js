@@ -38,7 +38,7 @@ export function showHottest(feed) {
   );
 }
 
-/** @typedef {{ name: string, requests: number, failures: number, cores: number }} Use */
+/** @typedef {{ name: string, requests: number, failures: number, exceptions: number, cores: number }} Use */
 
 /**
  * Sorts as the reader has chosen. What is equal in that is sorted by the other figures.
@@ -50,7 +50,7 @@ function ranked(items, id) {
   const first = /** @type {"requests" | "failures" | "cores"} */ (/** @type {HTMLSelectElement} */ (byId(id)).value);
   return items.toSorted(
     (a, b) =>
-      b[first] - a[first] || b.failures - a.failures || b.cores - a.cores || b.requests - a.requests || a.name.localeCompare(b.name),
+      b[first] - a[first] || b.failures - a.failures || b.exceptions - a.exceptions || b.cores - a.cores || b.requests - a.requests || a.name.localeCompare(b.name),
   );
 }
 
@@ -72,10 +72,14 @@ function shortened(items, id) {
  * @param {boolean} isKnown
  * @returns {import("./dom.js").Column<Use>[]}
  */
-const useColumns = (isKnown) => [
-  ["Failed/s", "number", ({ failures }) => element("span", failures ? "bad" : "quiet", isKnown ? fraction(failures) : "–")],
-  ["CPU cores", "number", ({ cores }) => (isKnown ? [cores.toFixed(2), bar(Math.min(1, cores))] : "–")],
-];
+function useColumns(isKnown) {
+  const trouble = (/** @type {number} */ rate) => element("span", rate ? "bad" : "quiet", isKnown ? fraction(rate) : "–");
+  return [
+    ["Failed/s", "number", ({ failures }) => trouble(failures)],
+    ["Thrown/s", "number", ({ exceptions }) => trouble(exceptions)],
+    ["CPU cores", "number", ({ cores }) => (isKnown ? [cores.toFixed(2), bar(Math.min(1, cores))] : "–")],
+  ];
+}
 
 /**
  * The functions that fail or use the CPU, named `tenant/function`.
@@ -83,9 +87,9 @@ const useColumns = (isKnown) => [
  * @returns {Use[]}
  */
 function functionsOf(figures) {
-  const { failures = {}, cores = {} } = figures ?? {};
-  const names = Object.keys({ ...failures, ...cores });
-  return names.map((name) => ({ name, requests: 0, failures: failures[name] ?? 0, cores: cores[name] ?? 0 }));
+  const { failures = {}, exceptions = {}, cores = {} } = figures ?? {};
+  const names = Object.keys({ ...failures, ...exceptions, ...cores });
+  return names.map((name) => ({ name, requests: 0, failures: failures[name] ?? 0, exceptions: exceptions[name] ?? 0, cores: cores[name] ?? 0 }));
 }
 
 /** @param {Use} use */
@@ -100,9 +104,9 @@ export function showTenants(feed, figures, chosen) {
   const wanted = /** @type {HTMLInputElement} */ (byId("tenant-filter")).value.trim().toLowerCase();
   const [requests, functions] = [new Map(Object.entries(figures?.tenants ?? {})), Map.groupBy(functionsOf(figures), tenantOf)];
   const tenants = (feed.value ?? []).map((tenant) => {
-    const sum = (/** @type {"failures" | "cores"} */ field) =>
+    const sum = (/** @type {"failures" | "exceptions" | "cores"} */ field) =>
       (functions.get(tenant.name) ?? []).reduce((total, use) => total + use[field], 0);
-    return { ...tenant, requests: requests.get(tenant.name) ?? 0, failures: sum("failures"), cores: sum("cores") };
+    return { ...tenant, requests: requests.get(tenant.name) ?? 0, failures: sum("failures"), exceptions: sum("exceptions"), cores: sum("cores") };
   });
   /** @type {import("./dom.js").Column<Tenant & Use>[]} */
   const columns = [
@@ -148,7 +152,7 @@ export function showFunctions(feed, tenant, chosen) {
   /** @type {import("./dom.js").Column<Use>[]} */
   const columns = [["Function", "fill", label], ...useColumns(true)];
   const uses = functionsOf(feed.current).filter((use) => !tenant || tenantOf(use) === tenant);
-  const listed = steady("functions", ranked(uses, "function-order"), ({ name }) => name, (use) => ({ ...use, failures: 0, cores: 0 }));
+  const listed = steady("functions", ranked(uses, "function-order"), ({ name }) => name, (use) => ({ ...use, failures: 0, exceptions: 0, cores: 0 }));
   const rows = shortened(listed, "more-functions").map((use) => choice(row(columns, use), use.name, chosen));
   fillTable("functions", columns, rows, feed.ifEmpty("No function is failing or using the CPU."));
   byId("function-summary").textContent = tenant ? `of ${tenant}` : "";

@@ -100,8 +100,15 @@ interface Figures {
   nodes: Record<string, Vitals | undefined>;
   tenants: Record<string, number>;
   failures: Record<string, number>;
+  exceptions: Record<string, number>;
   cores: Record<string, number>;
   hottest: HotObject[];
+}
+
+interface Outage {
+  /** Empty for the cluster as a whole. */
+  node: string;
+  detail: string;
 }
 
 interface Tenant {

@@ -21,14 +21,12 @@ mod own_hosts;
 mod processors;
 mod refusal;
 mod resolve;
+mod tally;
 mod unsent;
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Instant,
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use axum::{body::Body, response::IntoResponse};
@@ -54,6 +52,7 @@ use crate::{
     homes::Homes,
     refusal::Refusal,
     resolve::{Destination, resolve},
+    tally::Tally,
 };
 
 pub struct Parts {
@@ -119,12 +118,12 @@ impl Ingress {
         connection: Connection,
         mut request: Request<Body>,
     ) -> Response<Body> {
-        let start = Instant::now();
+        let mut tally = Tally::begin(&self.member);
         let id = format!("{:016x}", rand::random::<u64>());
         let mut ray = HeaderValue::try_from(&id).expect("hexadecimal is plain text");
         // It never repeats, and would only push other headers out of HTTP/2's table.
         ray.set_sensitive(true);
-        let (mut tenant, mut function, mut attempt) = (None, None, None);
+        let mut attempt = None;
         let (protocol, is_write) = (request.version(), !request.method().is_safe());
         let accepted = Accepted::by(request.headers());
         let answer = async {
@@ -150,12 +149,12 @@ impl Ingress {
                     if target.depth >= MOST_FUNCTIONS {
                         return Err(Refusal::Loop);
                     }
-                    (tenant, function) = (Some(target.tenant.clone()), Some(target.function));
+                    (tally.tenant, tally.function) = (Some(target.tenant.clone()), Some(target.function));
                     let rate = attempt.insert(self.homes.arrive(&self.member, &target)).rate;
                     self.admission.settle(target.function, self.dispatch(target, rate, request).await)
                 }
                 Destination::Origin(id, origin) => {
-                    tenant = self.member.catalog().tenant(id).cloned();
+                    tally.tenant = self.member.catalog().tenant(id).cloned();
                     listener::Place::claim(&mut request, id)?;
                     let answer = Box::pin(self.runtimes.fetch_origin(id, origin, request)).await;
                     answer
@@ -174,22 +173,16 @@ impl Ingress {
             limits::drop_if_unread(&mut response);
         }
 
-        let tenant = tenant.map(|tenant| tenant.name.clone()).unwrap_or_default();
-        let (status, took) = (response.status().as_u16(), start.elapsed());
-        tracing::debug!(id, tenant, status, ?took, ?refusal, "answered a request");
-        let outcome = match (refusal, status) {
+        let (status, took) = (response.status().as_u16(), tally.start.elapsed());
+        tracing::debug!(id, tenant = tally.tenant_name(), status, ?took, ?refusal, "answered a request");
+        tally.outcome = Some(match (refusal, status) {
             (Some(Refusal::Overloaded { .. }), _) => "shed",
             (_, 500..) => "error",
             _ => "ok",
-        };
-        if outcome != "ok" {
-            let function = function.and_then(|id| Some(self.member.catalog().function(id)?.name.clone()));
-            let labels = [("tenant", tenant.clone()), ("function", function.unwrap_or_default())];
-            metrics::counter!("leasehold_function_failures_total", &labels).increment(1);
-        } else if let Some(attempt) = attempt {
+        });
+        if let (Some("ok"), Some(attempt)) = (tally.outcome, attempt) {
             attempt.answered(&self.member);
         }
-        metrics::counter!("leasehold_requests_total", "tenant" => tenant, "outcome" => outcome).increment(1);
         self.latency.record(took);
         if is_write {
             self.write_latency.record(took);

@@ -91,8 +91,8 @@ impl Reports {
     /// `tenant` is the name of the version's.
     pub fn exception(&self, tenant: &str, version: &Version, report: &Report) {
         let Report::Exception { stack, count, rays, is_sure } = *report else { return };
-        metrics::counter!("leasehold_runtime_exceptions_total", "tenant" => tenant.to_owned())
-            .increment(count.into());
+        let labels = [("tenant", tenant.to_owned()), ("function", version.function_name.clone())];
+        metrics::counter!("leasehold_runtime_exceptions_total", &labels).increment(count.into());
         self.collect(version, report);
         let Some(is_last) = self.logged.lock().take_turn(version.tenant) else { return };
         let (function, rays) = (&version.function_name, (!rays.is_empty()).then(|| rays.join(",")));

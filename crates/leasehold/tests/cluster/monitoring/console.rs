@@ -112,3 +112,33 @@ async fn it_names_who_fails_and_who_computes_among_many_tenants() {
         () = call(of_zulu("broken"), Method::GET) => {}
     }
 }
+
+const BELL: &str = "
+import { DurableObject } from 'cloudflare:workers';
+export class Bell extends DurableObject {
+  set() { return this.ctx.storage.setAlarm(Date.now()); }
+  alarm() { throw new Error('cracked'); }
+}
+export default { async fetch(request, env) {
+  await env.BELLS.getByName('one').set();
+  return new Response();
+} };";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_shows_failures_that_give_no_answer_and_goes_on_while_text_is_selected() {
+    let fleet = Fleet::start(1, 2).await;
+    let bell = fleet.deploy(Script::new("bell", BELL).object("BELLS", "Bell")).await;
+    let hung = fleet.deploy(Script::new("hung", "export default { fetch: () => scheduler.wait(1e6) }")).await;
+    let call = async {
+        loop {
+            for app in [&bell, &hung] {
+                tokio::spawn(app.request(Method::GET, "/").timeout(Duration::from_secs(8)).send());
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        () = browse("unseen.js", &fleet, &fleet.nodes[0], json!({}), async |_| fleet.nodes[1].kill()) => {}
+        () = call => {}
+    }
+}

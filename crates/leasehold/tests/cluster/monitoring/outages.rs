@@ -7,7 +7,7 @@ use leasehold_testbed::{
 };
 use tokio::{net::TcpStream, time::timeout};
 
-use super::{ROOMS, chat};
+use super::{ROOMS, chat, console::browse};
 
 #[tokio::test]
 async fn a_leader_that_cannot_save_its_log_shows_as_an_outage() {
@@ -99,6 +99,20 @@ async fn objects_in_a_former_log_bucket_that_is_down_show_as_an_outage() {
         (!output.status.success() && printed(&output).contains("to read an object's state")).then_some(())
     })
     .await;
+
+    let hiding = "export class Room {}
+        export default { fetch: (request, env) => env.ROOMS.getByName('lobby').fetch(request).catch(() => new Response()) };";
+    let app = fleet.deploy(Script::new("chat", hiding).object("ROOMS", "Room")).await;
+    let ask = async {
+        loop {
+            app.get("/").await.ok();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = browse("unreadable.js", &fleet, &fleet.nodes[1], serde_json::json!({}), async |_| {}) => {}
+        () = ask => {}
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
