@@ -32,8 +32,8 @@ If they are behind, so are the times that it gives to R2 objects and messages.
 But one of two nodes can't tell which is wrong, and late is the lesser harm. `one_of_two_nodes_that_shares_a_wrong_clock_with_its_store_expires_no_key` is the test.
 
 **A schedule's first occurrence** was the next by the earliest clock, so a node that was behind ran occurrences from before the schedule existed. A model tester found that. It is now the next by the latest, within 15 minutes,
-which is also how long a change of triggers is reported to take on Cloudflare. If it is the later clock that is wrong, occurrences in that time are skipped.
-The test is `a_node_that_is_behind_runs_no_occurrence_from_before_the_schedule_existed`.
+which is also how long a change of triggers is reported to take on Cloudflare. If it is the later clock that is wrong, occurrences are skipped until it is set right. Release 0.4.0 went on skipping them.
+The tests are `a_node_that_is_behind_runs_no_occurrence_from_before_the_schedule_existed` and `a_new_schedule_waits_no_longer_for_a_fast_clock_once_that_is_set_right`.
 
 **What was written in the meantime stayed late.** A model tester found that a right node's keys and messages were still ten minutes late after the wrong nodes had been corrected. Their times had been counted from the latest clock, and saved.
 

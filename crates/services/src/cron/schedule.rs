@@ -64,6 +64,7 @@ impl Object for Schedule {
         let slow = "CREATE TABLE IF NOT EXISTS slow_runs (cron TEXT, time_ms INTEGER, failures INTEGER,
                     PRIMARY KEY (cron, time_ms, failures)) WITHOUT ROWID";
         turn.execute(slow, [])?;
+        turn.execute("CREATE TABLE IF NOT EXISTS put_off (cron TEXT PRIMARY KEY) WITHOUT ROWID", [])?;
         Ok(Self)
     }
 
@@ -82,7 +83,8 @@ impl Object for Schedule {
         let next = [
             turn.value("SELECT min(next_ms) FROM crons", [])?,
             turn.value("SELECT min(due_ms) FROM runs WHERE due_ms > ?", [turn.now_ms])?,
-            (!jobs.is_empty()).then_some((turn.now_ms / OFFER_EVERY_MS + 1) * OFFER_EVERY_MS),
+            (!jobs.is_empty() || turn.value::<bool>("SELECT 1 FROM put_off", [])?.is_some())
+                .then_some((turn.now_ms / OFFER_EVERY_MS + 1) * OFFER_EVERY_MS),
         ];
         Ok(next.into_iter().flatten().min())
     }
@@ -91,11 +93,23 @@ impl Object for Schedule {
 /// Brings the stored expressions in line with `crons`, and records the runs that have come due.
 fn follow(turn: &Turn, crons: &[String]) -> Result<()> {
     let next_after = |cron: &str, time_ms| Expression::parse(cron).ok()?.next_after(time_ms);
+    // By a clock that is behind, occurrences from before a new expression existed are still to come.
+    let start_ms = turn.latest_ms().min(turn.now_ms + LATEST_START_MS);
+    let is_in_doubt = crate::countdowns::is_in_doubt(turn.now_ms, start_ms);
+    if !is_in_doubt {
+        // It may have been the later clock that was wrong.
+        for cron in turn.rows("SELECT cron FROM put_off", [], |row| row.get::<_, String>(0))? {
+            let hasten = "UPDATE crons SET next_ms = ?1 WHERE cron = ?2 AND next_ms > ?1";
+            turn.execute(hasten, params![next_after(&cron, start_ms), cron])?;
+            turn.execute("DELETE FROM put_off WHERE cron = ?", [cron])?;
+        }
+    }
     let stored =
         turn.rows("SELECT cron, next_ms FROM crons", [], |row| <(String, Option<u64>)>::try_from(row))?;
     for cron in crons.iter().filter(|cron| stored.iter().all(|(stored, _)| stored != *cron)) {
-        // By a clock that is behind, occurrences from before the expression existed are still to come.
-        let start_ms = turn.latest_ms().min(turn.now_ms + LATEST_START_MS);
+        if is_in_doubt {
+            turn.execute("REPLACE INTO put_off VALUES (?)", [cron])?;
+        }
         turn.execute("REPLACE INTO crons VALUES (?, ?)", params![cron, next_after(cron, start_ms)])?;
     }
     for (cron, mut next_ms) in stored {

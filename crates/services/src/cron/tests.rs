@@ -86,6 +86,20 @@ async fn a_node_that_is_behind_runs_no_occurrence_from_before_the_schedule_exist
     }
 }
 
+#[tokio::test]
+async fn a_new_schedule_waits_no_longer_for_a_fast_clock_once_that_is_set_right() {
+    let (mut schedule, fast) = (Driven::<Schedule>::new(), Env::system());
+    schedule.env = fast.witnessed_by(|| async { Some(Env::system().wall_ms()) });
+    schedule.now_ms = (fast.wall_ms() - 10 * MINUTE) / MINUTE * MINUTE;
+    let made_ms = schedule.now_ms;
+    schedule.edit(Edit::PutFunction(Function { crons: vec!["* * * * *".into()], ..function() }));
+    schedule.pass(MINUTE + MINUTE / 2);
+    assert!(schedule.jobs().is_empty());
+    schedule.env = Env::system();
+    schedule.pass(MINUTE);
+    assert_eq!(schedule.jobs()[0].run.time_ms, made_ms + 2 * MINUTE);
+}
+
 const FIRST: Incarnation = Incarnation([1; 8]);
 const SECOND: Incarnation = Incarnation([2; 8]);
 
