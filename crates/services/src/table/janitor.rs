@@ -266,12 +266,15 @@ mod tests {
     fn a_bucket_stays_in_the_register_while_an_uploader_may_count_on_that() {
         let (mut register, bucket) = (Driven::<Register>::new(), BucketTag(7));
         register.call(Enter { namespace: NAMESPACE, tenant: TENANT, revision: 0, bucket: Some(bucket) });
-        for kept in [vec![bucket], Vec::new()] {
+        for kept in [vec![(NAMESPACE, vec![bucket])], Vec::new()] {
             register.call(Left(NAMESPACE, bucket));
             register.jobs();
             register.pass(ENTRY_BINDS_MS + 1);
-            assert_eq!(register.jobs()[0].namespaces, [(NAMESPACE, kept)]);
+            assert_eq!(Vec::from_iter(register.jobs().into_iter().flat_map(|pass| pass.namespaces)), kept);
         }
+        register.edit(leasehold_model::catalog::Edit::DeleteNamespace(NAMESPACE));
+        register.pass(CHECK_EVERY_MS);
+        assert_eq!(register.jobs()[0].namespaces, [(NAMESPACE, Vec::new())]);
     }
 
     #[test]
