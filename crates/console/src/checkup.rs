@@ -12,7 +12,7 @@ use leasehold_model::Env;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
-use crate::{Console, outages, overview};
+use crate::{Console, outages, overview, roster};
 
 const PROBE_PATIENCE: Duration = Duration::from_secs(20);
 const PEER_PATIENCE: Duration = Duration::from_secs(3);
@@ -181,9 +181,10 @@ pub async fn of_node(State(console): State<Console>) -> Json<Vec<Finding>> {
 }
 
 pub async fn of_cluster(State(console): State<Console>) -> Reply {
-    let (status, figures, answers) = tokio::join!(
+    let (status, figures, unjoined, answers) = tokio::join!(
         console.env.timeout(PROBE_PATIENCE, console.member.status()),
         overview::gather(&console, None),
+        roster::unjoined(&console),
         console.ask_all::<Vec<Finding>>("/console/checkup", NODE_PATIENCE)
     );
     let mut findings = Vec::new();
@@ -196,6 +197,10 @@ pub async fn of_cluster(State(console): State<Console>) -> Reply {
         let fix =
             "start `leasehold coordinator` on the same bucket; until then there is no failover and no deploy";
         findings.push(Finding::failure("coordinator", "none answers", fix));
+    }
+    for node in unjoined {
+        let fix = "read its log, and check its log bucket; if that has been replaced, restart the node";
+        findings.push(Finding { node, ..Finding::failure("node", "it runs, but has not joined", fix) });
     }
     for (node, answer) in answers {
         let silent = |why| vec![Finding::failure("node", why, "check that it runs, and read its log")];

@@ -26,6 +26,7 @@ use crate::Console;
 const FOLDER: &str = "roster/";
 const AT_ONCE: usize = 64;
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
+const JOINING: Duration = Duration::from_secs(5);
 const PEER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,6 +140,24 @@ impl Console {
 }
 
 pub async fn show(State(console): State<Console>) -> Reply {
+    ok(current(&console).await)
+}
+
+/// The nodes that run, and have stayed off the map for longer than a join takes.
+pub(crate) async fn unjoined(console: &Console) -> BTreeSet<String> {
+    let look = || async {
+        let running = current(console).await.processes.into_iter().filter(|(_, answers)| *answers);
+        BTreeSet::from_iter(running.filter(|(it, _)| it.role == Role::Node).map(|(it, _)| it.name))
+    };
+    let first = look().await;
+    if first.is_empty() {
+        return first;
+    }
+    console.env.sleep(JOINING).await;
+    &first & &look().await
+}
+
+async fn current(console: &Console) -> Roster {
     // Taken first: a node that is asked to stop leaves the roster before it leaves the map.
     let mapped = BTreeSet::from_iter(console.member.nodes().iter().map(|node| node.name.clone()));
     let bucket_problem = match console.env.timeout(STORE_PATIENCE, console.read_roster()).await {
@@ -151,12 +170,11 @@ pub async fn show(State(console): State<Console>) -> Reply {
     };
     others.retain(|process| process.role == Role::Coordinator || !is_mapped(process));
     others.sort_by(|a, b| a.name.cmp(&b.name));
-    let console = &console;
     let ask = |process: RosterEntry| async move {
         let answers = console.answers(&process.address).await;
         (process, answers)
     };
-    ok(Roster { processes: futures::future::join_all(others.into_iter().map(ask)).await, bucket_problem })
+    Roster { processes: futures::future::join_all(others.into_iter().map(ask)).await, bucket_problem }
 }
 
 /// Takes a process that is gone for good off the roster.

@@ -157,3 +157,20 @@ async fn accepting_a_loss_fails_if_it_missed_shards_that_were_between_two_owners
     assert_eq!(fleet.app("notes").get_when_served("/alice").await.json(), json!(["kept"]));
     succeeds(fleet.run(&["accept-loss", "--yes"]).await, ": 0.");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_runs_but_cannot_join_fails_the_checkup() {
+    let mut fleet = Fleet::start(1, 1).await;
+    let logs = fleet.minio.add_bucket("logs");
+    fleet.add_node(Launch::default().env("LEASEHOLD_LOG_BUCKET", logs)).await.ready().await;
+    let app = fleet.deploy(notes("notes")).await;
+    let folder = fleet.minio.folder().with_file_name("logs");
+    std::fs::rename(folder.join("cluster"), folder.with_file_name(".lost")).unwrap();
+    eventually("it fails with the reason", async || {
+        let path = format!("/{}", rand::random::<u8>());
+        drop(tokio::time::timeout(std::time::Duration::from_secs(1), app.post(&path, "note")).await);
+        let output = fleet.run(&["doctor"]).await;
+        (!output.status.success() && printed(&output).contains("has not joined")).then_some(())
+    })
+    .await;
+}
