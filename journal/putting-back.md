@@ -43,7 +43,7 @@ Otherwise the readable state stays: `revert --name` can still put the backup ove
 
 The mark of a lost index is a whole-shard loss with a fixed cause, so it too outlives moves and needs no new format.
 
-There are two prices. In a shard with that mark, an object that has returned byte for byte to a state in the backup's history, and whose steps have since been merged, gets the backup's state. An object whose deletion has left no trace comes back, in the shards that were hit.
+There are two prices. In a shard with that mark, an object that has repeated a step of the backup's history byte for byte [can get the backup's state](bugs/intact-object-wound-back.md). An object whose deletion has left no trace comes back, in the shards that were hit.
 A backup's shards are read whole before anything is let go for them.
 
 A KV or R2 partition is put back whole, which `revert` avoids because a deletion of its bodies may be under way. Here its only owner is gone. The bodies that the cluster has deleted since are

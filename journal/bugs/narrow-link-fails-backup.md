@@ -1,11 +1,15 @@
-# A backup over a narrow link fails
+# A backup over a narrow link failed
 
-**Found by** a model tester of the operator's tools, on 2a23c7f. It is open, and no fix has been tried.
+**Found by** a model tester of the operator's tools, on 2a23c7f.
 
 **How it showed.** With `MINIO_IDLE_TIMEOUT=5s`, as the manual asks, a backup of 150 MB at 20 Mbit/s failed 5 times of 5, with an error. With 30 s it passed.
 
-**Cause,** by reading. Four parts of 8 MiB share the link, and MinIO seems to cut an answer whose socket stays full for 5 s. `persist_for` never repeats an attempt that breaks after its 10 s of patience, however much it had moved.
+**Cause.** Four parts of 8 MiB share the link, and MinIO seems to cut an answer whose socket stays full for 5 s. A download that broke began again from its first byte, or not at all once its patience had ended.
 
-**Next.** Count the patience from the last progress. A node's restores may have the same fault.
+**Fix.** A download that has moved 64 KiB is taken up where it broke, if the file's ETag is unchanged. That is in the store's client, so a node's restores have it too.
 
-**Test.** None yet.
+**Rejected.** Counting the patience from the last progress would repeat for ever a download that always breaks.
+
+**Cost.** One more copy in memory of a file that came in pieces.
+
+**Test.** `a_backup_finishes_though_no_connection_carries_over_a_megabyte`.

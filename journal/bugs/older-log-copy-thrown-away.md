@@ -24,4 +24,4 @@ At first each of the settler's 60 readings looked for what was left. On a starve
 
 Packs' numbers alone were the first order. A quiet node doesn't fold, and a model tester showed a copy winning over a backup from 16 s later.
 
-**What is left.** A backup of 0.4.0 notes no slot, and [needed other evidence](older-log-copy-beats-backup.md). If a shard has moved to another bucket since, and still needs packs that the copy lacks, the copy's earlier packs are not used.
+**What it left.** A backup of 0.4.0 notes no slot, and [needed other evidence](older-log-copy-beats-backup.md). Shards that had moved to another bucket [needed a fix of their own](former-log-copy-unused.md).

@@ -266,7 +266,7 @@ impl Api {
         mut history: History,
     ) -> Result<()> {
         ensure(!history.is_stand_in, || {
-            let key = key(&function).unwrap_or_default();
+            let key = self.bucket.full_key(&key(&function).unwrap_or_default());
             ApiError::damaged(format!(
                 "this Worker's history, {key}, is not in the bucket. The operator can put it back, \
                  or put an empty file there to give up the versions that don't serve"
@@ -292,7 +292,7 @@ impl Api {
             ensure(!is_lost, || refusal(resource, &function))?;
         }
         let (key, bytes) = (key(&function).expect("it was just named"), history.encode());
-        self.store(|| self.bucket.put(&key, bytes.clone())).await?;
+        self.store(|| self.bucket.put_hedged(&self.env, &key, &bytes)).await?;
         self.histories.insert(key, history.into());
         draft.put_function(function);
         Ok(())

@@ -107,7 +107,7 @@ impl Assets {
     }
 
     async fn write(&self, key: &str, bytes: Bytes) -> Result<(), AssetError> {
-        self.ask(key, || self.bucket.put(key, bytes.clone())).await
+        self.ask(key, || self.bucket.put_hedged(&self.env, key, &bytes)).await
     }
 
     async fn ask<T, F>(&self, key: &str, request: impl FnMut() -> F) -> Result<T, AssetError>

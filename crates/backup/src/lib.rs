@@ -12,11 +12,13 @@
 //! | `walk`, `code` | The walk over objects and their bodies, and over functions and their assets |
 //! | `repository`, `backup_files` | Where backups are kept, and one backup's files |
 //! | `take`, `restore` | The way there, and the way back |
+//! | `extent` | Whether a backup has less than the one before |
 //! | `retired` | Whether a log bucket with no node is still needed |
 //! | `put_back` | The way back for only what a running cluster has lost |
 
 mod backup_files;
 mod code;
+mod extent;
 #[cfg(test)]
 mod format_tests;
 #[doc(hidden)]
@@ -37,6 +39,7 @@ use leasehold_bucket::{BucketError, identity::SECRET_CHECK, persist_for};
 use leasehold_model::Env;
 
 pub use crate::{
+    put_back::PutBack,
     repository::{Backup, Repository},
     restore::restore,
     source::{Source, Wanted},

@@ -1,4 +1,4 @@
-//! Reads from a backup the objects that a running cluster has lost.
+//! Reads from a backup, or an older copy of a log bucket, the objects that a running cluster has lost.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,10 +6,10 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use leasehold_bucket::BucketError;
+use leasehold_bucket::{BucketError, BucketUrl};
 use leasehold_model::{Kind, NamespaceId, ObjectKey, ShardId};
 use leasehold_services::{Layout, StoredPartition};
-use leasehold_storage::{BackedUp, Fault, Finding, ObjectInfo, Portion, Remains};
+use leasehold_storage::{BackedUp, Fault, Finding, ObjectInfo, Portion, Problems, Remains};
 use parking_lot::Mutex;
 
 use crate::{
@@ -37,67 +37,6 @@ impl Source {
         Ok((whole, damaged))
     }
 
-    /// Gives `send` the files of each object in `shards` of which this backup has more than the `cluster`, and what
-    /// remains of it there. `lost` picks those that were hit from a shard's keys.
-    /// Returns the shards for which this backup fell short, and why.
-    pub async fn put_back(
-        &self,
-        cluster: &Self,
-        shards: &BTreeSet<ShardId>,
-        folder: &Path,
-        lost: impl AsyncFn(ShardId, Vec<ObjectKey>) -> Result<Vec<(ObjectKey, Remains)>, Fault>,
-        send: impl AsyncFn(ObjectInfo, Vec<PathBuf>, Remains) -> Result<(), Fault>,
-    ) -> Result<(BTreeSet<ShardId>, Vec<Finding>), Fault> {
-        let short = Mutex::new(BTreeSet::new());
-        let stem = |key: &ObjectKey| Some(folder.join(format!("{}-{}", key.namespace, key.id)));
-        let deliver = async |object: ObjectInfo, paths: Vec<PathBuf>, remains| {
-            let sent = async {
-                if Layout::is_table(object.key.kind)
-                    && let [partition] = &paths[..]
-                {
-                    self.put_back_bodies(cluster, partition, object.key.namespace).await?;
-                }
-                send(object, paths.clone(), remains).await
-            };
-            let sent = sent.await;
-            paths.iter().for_each(|path| drop(std::fs::remove_file(path)));
-            sent
-        };
-        let visit = async |portion: Portion| {
-            let mut questions = Vec::new();
-            let (keys, unread) = portion.keys_by_shard().await?;
-            let unread = Mutex::new(unread);
-            for (shard, keys) in keys {
-                // An old schedule would repeat runs that have ended. An empty one starts from the function's settings.
-                let keys = Vec::from_iter(keys.into_iter().filter(|key| key.kind != Kind::CRON));
-                questions.extend(keys.chunks(KEYS_AT_ONCE).map(|keys| (shard, keys.to_vec())));
-            }
-            let answers = stream::iter(questions).map(async |(shard, keys)| {
-                let mut hit = Vec::new();
-                for (key, remains) in lost(shard, keys).await? {
-                    match portion.improves_on(shard, key, remains).await {
-                        Ok(improves) => hit.extend(improves.then_some((key, remains))),
-                        Err(fault) => unread.lock().push(fault.of_object(shard, key)?),
-                    }
-                }
-                Ok::<_, Fault>(hit)
-            });
-            let wanted = BTreeMap::from_iter(answers.buffer_unordered(QUESTIONS_AT_ONCE).try_concat().await?);
-            let deliver = async |object: ObjectInfo, paths| {
-                let remains = wanted[&object.key];
-                deliver(object, paths, remains).await
-            };
-            let mut problems = portion.rebuild(|key| wanted.contains_key(key), stem, deliver).await?;
-            let mut unread = unread.into_inner();
-            unread.retain(|problem| !problems.contains(problem));
-            problems.extend(unread);
-            short.lock().extend(problems.iter().map(|(shard, _)| *shard));
-            Ok(problems)
-        };
-        let findings = self.archive.read_confirmed(|shard| shards.contains(&shard), visit).await?;
-        Ok((short.into_inner(), findings))
-    }
-
     /// The cluster has deleted the files of the values that were overwritten or removed since the backup.
     /// Those of a log bucket that it no longer uses go to the control bucket, as in a restore.
     async fn put_back_bodies(
@@ -121,5 +60,85 @@ impl Source {
             patiently(|| bucket.put(&body.key, content.clone())).await.map_err(outage)
         });
         copies.buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+}
+
+/// The way into a running cluster's barred objects.
+pub struct PutBack<'a, Lost, Send> {
+    /// As it was once its losses had been isolated.
+    pub cluster: &'a Source,
+    pub folder: &'a Path,
+    /// Picks those that were hit from a shard's keys.
+    pub lost: Lost,
+    /// Takes the files of each object of which there is more than the cluster has, and what remains of it there.
+    pub send: Send,
+}
+
+impl<Lost, Send> PutBack<'_, Lost, Send>
+where
+    Lost: AsyncFn(ShardId, Vec<ObjectKey>) -> Result<Vec<(ObjectKey, Remains)>, Fault>,
+    Send: AsyncFn(ObjectInfo, Vec<PathBuf>, Remains) -> Result<(), Fault>,
+{
+    /// Returns the shards for which the backup fell short, and why.
+    pub async fn backup(
+        &self,
+        backup: &Source,
+        shards: &BTreeSet<ShardId>,
+    ) -> Result<(BTreeSet<ShardId>, Vec<Finding>), Fault> {
+        let short = Mutex::new(BTreeSet::new());
+        let visit = async |portion: Portion| {
+            let problems = self.portion(&portion, Some(backup)).await?;
+            short.lock().extend(problems.iter().map(|(shard, _)| *shard));
+            Ok(problems)
+        };
+        let findings = backup.archive.read_confirmed(|shard| shards.contains(&shard), visit).await?;
+        Ok((short.into_inner(), findings))
+    }
+
+    /// Takes what log buckets that the shards have left still have, unless a backup is later. Returns those that can't be read.
+    pub async fn former_buckets(
+        &self,
+        shards: &BTreeMap<ShardId, Option<BackedUp>>,
+    ) -> Result<Vec<BucketUrl>, Fault> {
+        let backed_up = shards.iter().filter_map(|(shard, it)| Some((*shard, it.clone()?))).collect();
+        let visit = async |portion: Portion| self.portion(&portion, None).await;
+        self.cluster.archive.read_former_buckets(|shard| shards.contains_key(&shard), &backed_up, visit).await
+    }
+
+    async fn portion(&self, portion: &Portion, with_bodies: Option<&Source>) -> Result<Problems, Fault> {
+        let (mut questions, (keys, mut unread)) = (Vec::new(), portion.keys_by_shard().await?);
+        for (shard, keys) in keys {
+            // An old schedule would repeat runs that have ended. An empty one starts from the function's settings.
+            let keys = Vec::from_iter(keys.into_iter().filter(|key| key.kind != Kind::CRON));
+            questions.extend(keys.chunks(KEYS_AT_ONCE).map(|keys| (shard, keys.to_vec())));
+        }
+        let answers = stream::iter(questions).map(async |(shard, keys)| {
+            self.cluster.archive.improved_by(portion, shard, (self.lost)(shard, keys).await?).await
+        });
+        let mut wanted = BTreeMap::new();
+        for (improved, problems) in
+            answers.buffer_unordered(QUESTIONS_AT_ONCE).try_collect::<Vec<_>>().await?
+        {
+            wanted.extend(improved);
+            unread.extend(problems);
+        }
+        let stem = |key: &ObjectKey| Some(self.folder.join(format!("{}-{}", key.namespace, key.id)));
+        let deliver = async |object: ObjectInfo, paths: Vec<PathBuf>| {
+            let sent = async {
+                if let Some(backup) = with_bodies.filter(|_| Layout::is_table(object.key.kind))
+                    && let [partition] = &paths[..]
+                {
+                    backup.put_back_bodies(self.cluster, partition, object.key.namespace).await?;
+                }
+                let remains = wanted[&object.key];
+                (self.send)(object, paths.clone(), remains).await
+            };
+            let sent = sent.await;
+            paths.iter().for_each(|path| drop(std::fs::remove_file(path)));
+            sent
+        };
+        let problems = portion.rebuild(|key| wanted.contains_key(key), stem, deliver).await?;
+        unread.retain(|problem| !problems.contains(problem));
+        Ok([problems, unread].concat())
     }
 }

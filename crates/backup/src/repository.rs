@@ -55,7 +55,7 @@ impl Kept {
 /// By the key that each has in a cluster's bucket.
 pub(crate) type Index = BTreeMap<String, Kept>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Backup {
     pub number: u64,
     /// It has every write that was confirmed before this time.
@@ -201,6 +201,12 @@ impl Repository {
                 Ok(Some(Backup::decode(&bytes?).with_context(|| format!("cannot read backup {number}"))?))
             }
         }
+    }
+
+    /// The backup of a run that has ended.
+    pub(crate) async fn unless_damaged(&self, number: u64) -> Result<Option<Backup>> {
+        let key = slot(number);
+        Ok(Backup::decode(&patiently(|| self.bucket.get(&key)).await.with_context(|| key.clone())?).ok())
     }
 
     /// A listing may lag, so this looks past its end.

@@ -107,8 +107,8 @@ pub async fn restore(
 /// Processes that have outlived their bucket put such files in an empty one at its address, before they notice.
 /// Any real bucket has others too: a cluster's `identity` or its code, or a log bucket's `owner`.
 fn is_stray(file: &Listed) -> bool {
-    const FOLDERS: [&str; 9] =
-        ["anchors", "bodies", "changes", "control", "logs", "probes", "roster", "shared", "state"];
+    const FOLDERS: [&str; 10] =
+        ["anchors", "bodies", "changes", "control", "logs", "probes", "roster", "shared", "state", "sweeps"];
     let mut folders = file.key.split('/').step_by(2).skip_while(|folder| *folder == "generations");
     file.key.contains('/') && folders.next().is_some_and(|folder| FOLDERS.contains(&folder))
 }

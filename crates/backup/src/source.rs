@@ -243,6 +243,10 @@ impl Source {
         self.buckets.tagged(body.bucket(), &self.newest.lock().log_buckets)
     }
 
+    pub fn has_log_buckets(&self) -> bool {
+        !self.newest.lock().log_buckets.is_empty()
+    }
+
     pub(crate) fn has_retired(&self, tag: BucketTag) -> bool {
         self.newest.lock().retired.iter().any(|url| self.buckets.tag(url) == tag)
     }

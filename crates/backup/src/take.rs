@@ -12,6 +12,7 @@ use leasehold_storage::STATE_PREFIX;
 use crate::{
     Backup, Problem, Progress, Repository, SECRET_CHECK, Source,
     backup_files::BackupFiles,
+    extent::require_no_step_back,
     repository::{Index, Run},
     source::read_file,
     walk::Walk,
@@ -44,6 +45,7 @@ pub struct Taken {
 pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &Progress) -> Result<Taken> {
     let started_ms = Env::system().wall_ms();
     let mut source = Source::cluster(control).await?;
+    source.buckets.heed_objections();
     source.archive = source.archive.leaving_out_unreachable();
     let secret_check = read_file(&source.control, SECRET_CHECK).await?;
     let is_right = options.secret.as_ref().is_none_or(|it| it.open(SECRET_CHECK, &secret_check).is_ok());
@@ -95,6 +97,7 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
     let (problems, files) =
         (problems.iter().map(ToString::to_string).collect(), backup_files.files.lock().clone());
     let backup = Backup { number, started_ms, problems, seed, files, format: source.newest.lock().format };
+    require_no_step_back(&repository, &backup).await?;
     repository.finish(&backup).await?;
 
     let pruned = match options.keep.filter(|_| backup.problems.is_empty()) {

@@ -4,11 +4,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use leasehold_model::{Env, Tick};
 use tokio::sync::Semaphore;
 
-use crate::{BucketError, Progress, persist};
+use crate::{Bucket, BucketError, Progress, persist};
 
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 /// Large requests get longer, as if the store moved this many bytes a second.
@@ -48,6 +49,13 @@ pub async fn first_answer<F: Future>(env: &Env, bytes: u64, request: impl Fn() -
         }
     }
     copies.select_next_some().await
+}
+
+impl Bucket {
+    /// One try at a put, by [`first_answer`].
+    pub async fn put_hedged(&self, env: &Env, key: &str, content: &Bytes) -> Result<(), BucketError> {
+        first_answer(env, content.len() as u64, || self.put(key, content.clone())).await
+    }
 }
 
 /// One try at reading a file that a saved record names. "Not found" is only a hint, so that is asked again.

@@ -7,6 +7,7 @@ mod exchange;
 mod exchange_tests;
 mod keys;
 mod pool;
+mod resume;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -161,8 +162,9 @@ fn unavailable(error: &object_store::Error) -> BucketError {
 impl Store for S3Store {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        match async { self.files().await.get_opts(&key.into(), options).await?.bytes().await }.await {
-            Ok(content) => Ok(content),
+        let (files, path) = (self.files().await, key.into());
+        match files.get_opts(&path, options).await {
+            Ok(answer) => resume::whole(files, &path, answer).await.map_err(|error| unavailable(&error)),
             Err(error) if is_absent(&error) => Err(BucketError::NotFound),
             Err(error) if error.to_string().contains("InvalidRange") => Ok(Bytes::new()),
             Err(error) => Err(unavailable(&error)),

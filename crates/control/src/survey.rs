@@ -1,19 +1,17 @@
 //! What one bucket shows of the cluster's past. The leader reads that itself, or has a node there do it.
 
-use std::collections::BTreeSet;
-
 use leasehold_bucket::{BucketUrl, Buckets};
-use leasehold_log::first_answer;
-use leasehold_model::{Env, Incarnation};
-use leasehold_storage::{Fault, Trace, Traces};
+use leasehold_model::{Env, ShardId};
+use leasehold_storage::{Fault, SweptBy, Trace, Traces};
 use serde::{Deserialize, Serialize};
 
-use crate::Span;
+use crate::{Span, StateVersion};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survey {
     traces: Vec<(Span, Trace)>,
-    writers: BTreeSet<Incarnation>,
+    /// The map's, when traces were last deleted there.
+    pub swept_by: StateVersion,
     /// The log buckets that it mentions.
     pub mentioned: Vec<BucketUrl>,
 }
@@ -22,17 +20,17 @@ impl Survey {
     /// The only error is an outage.
     pub async fn of(env: &Env, buckets: &Buckets, url: Option<&BucketUrl>) -> Result<Self, Fault> {
         let bucket = buckets.named(url)?;
-        let (traces, mentioned) =
-            tokio::join!(Traces::survey(env, buckets, &bucket), first_answer(env, 0, || bucket.mentioned()));
-        let Traces(traces, writers) = traces?;
+        let (traces, SweptBy(version), mentioned) = tokio::join!(
+            Traces::survey(env, buckets, &bucket),
+            SweptBy::read(env, &bucket),
+            bucket.mentioned(env)
+        );
         let mentioned =
             mentioned.map_err(|cause| Fault::Unavailable(format!("{}: {cause}", bucket.url())))?;
-        Ok(Self { traces: Span::gather_by(traces), writers, mentioned })
+        Ok(Self { traces: Span::gather_by(traces?.0), swept_by: StateVersion(version), mentioned })
     }
 
-    pub fn traces(&self) -> Traces {
-        let traces =
-            self.traces.iter().flat_map(|(span, trace)| span.shards().map(|shard| (shard, trace.clone())));
-        Traces(traces.collect(), self.writers.clone())
+    pub fn traces(&self) -> impl Iterator<Item = (ShardId, Trace)> {
+        self.traces.iter().flat_map(|(span, trace)| span.shards().map(|shard| (shard, trace.clone())))
     }
 }

@@ -370,5 +370,6 @@ pub(super) fn roots(map: &Map, lengths: Lengths, control: &Bucket) -> Roots {
         needed_slots: lengths.slots,
         ending: ending.flat_map(|(span, _)| span.shards()).collect(),
         unsurveyed: Vec::new(),
+        version: Some(leasehold_storage::SweptBy(map.version.0)),
     }
 }

@@ -69,7 +69,8 @@ impl Versions {
     pub async fn put(&self, version: &Version) -> Result<(), VersionError> {
         let version = Arc::new(version.clone());
         let (key, file) = (key(version.id), self.encode(version.clone()).await);
-        patiently(version.id, || self.bucket.put(&key, file.clone())).await?;
+        let env = Env::system();
+        patiently(version.id, || self.bucket.put_hedged(&env, &key, &file)).await?;
         self.cache.insert(version.id, version);
         Ok(())
     }

@@ -32,6 +32,6 @@ pub use node::{
 pub use packs::{IndexLimits, Unreachable};
 pub use recovery::{
     Archive, Assignment, BackedUp, Checked, Estate, EstateId, Finding, Known, Portion, Problems, Roots,
-    Stage, SweepError, Swept, Tenure, Trace, Traces, erase_log, settle, sweep, unless_down,
+    Stage, SweepError, Swept, SweptBy, Tenure, Trace, Traces, erase_log, settle, sweep, unless_down,
 };
 pub use restore::ON_DEMAND_BYTES;

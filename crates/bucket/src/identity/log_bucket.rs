@@ -21,7 +21,10 @@ use super::{
     anchor::{Anchored, FirstAnchor},
     decode, find, first_writer_wins, read,
 };
-use crate::{Bucket, BucketError, BucketUrl, Store};
+use crate::{Bucket, BucketError, BucketUrl, Store, first_answer, persist_for};
+
+/// MinIO answers for a rotten file as for an outage, and one must not keep a cluster from starting.
+const MENTION_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct ClusterId([u8; 16]);
@@ -97,6 +100,11 @@ pub async fn claim(
 }
 
 impl Bucket {
+    /// Where an operator finds a file of this control bucket.
+    pub fn full_key(&self, key: &str) -> String {
+        format!("{}{key}", super::Generation::entered_in(self))
+    }
+
     /// Notes here that the cluster has this log bucket. Log buckets mention each other, for a leader whose control
     /// bucket has gone back to before it knew them all.
     pub async fn mention(&self, env: &Env, url: &BucketUrl) -> Result<(), BucketError> {
@@ -107,12 +115,17 @@ impl Bucket {
     }
 
     /// It leaves out a mention that is damaged.
-    pub async fn mentioned(&self) -> Result<Vec<BucketUrl>, BucketError> {
-        let listed = self.list(LOG_BUCKETS).await?;
-        let entries = futures::future::try_join_all(listed.iter().map(|file| find(self, &file.key))).await?;
+    pub async fn mentioned(&self, env: &Env) -> Result<Vec<BucketUrl>, BucketError> {
+        let listed = first_answer(env, 0, || self.list(LOG_BUCKETS)).await?;
+        let entries =
+            futures::future::join_all(listed.iter().map(|file| {
+                persist_for(env, MENTION_PATIENCE, || first_answer(env, 0, || self.get(&file.key)))
+            }))
+            .await;
         let urls = listed.iter().zip(entries).filter_map(|(file, entry)| {
-            let line =
-                StrDeserializer::<ValueError>::new(str::from_utf8(entry.as_ref()?).ok()?.lines().next()?);
+            let line = StrDeserializer::<ValueError>::new(
+                str::from_utf8(entry.as_ref().ok()?).ok()?.lines().next()?,
+            );
             BucketUrl::deserialize(line).ok().filter(|url| entry_key(url) == file.key)
         });
         Ok(urls.collect())
@@ -185,7 +198,7 @@ async fn check_owner(
                  write to, or the file was deleted. If the bucket's files are gone for good, delete `{}` in the \
                  control bucket, start a node on the log bucket, and run `leasehold accept-loss`",
                 bucket.url(),
-                entry_key(url)
+                control.full_key(&entry_key(url))
             ))
         });
     };
@@ -199,7 +212,7 @@ async fn check_owner(
          restore` to run a copy. If the original is gone for good, delete `{OWNER}` in the log bucket and \
          `{}` in the copy",
         control.url(),
-        entry_key(url)
+        control.full_key(&entry_key(url))
     );
     match mark.is_in(&folder_in(&open(&home).map_err(|_| Refused(advice.clone()))?, control)).await {
         Ok(true) => Ok(file),

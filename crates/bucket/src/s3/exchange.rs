@@ -14,7 +14,9 @@ use http_body_util::{BodyExt, Empty, StreamBody};
 use hyper::body::{Body, Frame};
 use hyper_util::client::proxy::matcher::Matcher;
 use leasehold_model::Env;
-use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
+use object_store::client::{
+    HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService,
+};
 
 use super::{connection::CONNECT_TIMEOUT, pool::Pool};
 use crate::Progress;
@@ -28,6 +30,13 @@ const FILLING: Duration = Duration::from_millis(50);
 const STEP_BYTES: usize = 4 << 10;
 /// An answer's own word on its length is believed this far.
 const MOST_RESERVED_BYTES: u64 = 64 << 20;
+/// A download that breaks any sooner is begun again, after a pause.
+const LEAST_RESUMED_BYTES: usize = 64 << 10;
+
+/// Marks an answer that has only the start of its body.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+struct Broken(String);
 
 type Cause = Box<dyn Error + Send + Sync>;
 
@@ -64,7 +73,9 @@ impl Exchanger {
                     None => Empty::new().boxed_unsync(),
                 };
                 let (response, connection) = pool.send(http::Request::from_parts(head, body)).await?;
-                receive(response, progress).await.inspect(|_| connection.release())
+                receive(response, progress)
+                    .await
+                    .inspect(|it| _ = it.extensions().get::<Broken>().is_none().then(|| connection.release()))
             }
             Self::Proxied(client) => {
                 let body = pieces.map(|pieces| reqwest::Body::wrap_stream(pieces.map(Ok::<_, Infallible>)));
@@ -89,11 +100,18 @@ async fn receive<B>(response: Response<B>, progress: &Progress) -> Result<Respon
 where
     B: Body<Data = Bytes, Error: Into<Cause>> + Unpin,
 {
-    let (head, mut body) = response.into_parts();
+    let (mut head, mut body) = response.into_parts();
     let mut content = BytesMut::with_capacity(body.size_hint().lower().min(MOST_RESERVED_BYTES) as usize);
     while let Some(frame) = body.frame().await {
         let steps = content.len() / STEP_BYTES;
-        content.extend_from_slice(&frame.map_err(Into::into)?.into_data().unwrap_or_default());
+        match frame.map_err(Into::into) {
+            Ok(frame) => content.extend_from_slice(&frame.into_data().unwrap_or_default()),
+            Err(cause) if content.len() >= LEAST_RESUMED_BYTES && head.headers.contains_key(ETAG) => {
+                head.extensions.insert(Broken(cause.to_string()));
+                break;
+            }
+            Err(cause) => return Err(cause),
+        }
         if content.len() / STEP_BYTES > steps {
             progress.note();
         }
@@ -122,6 +140,13 @@ impl HttpService for Exchanger {
         let mut response =
             (answer.await.map_err(|stalled| HttpError::new(HttpErrorKind::Timeout, stalled))?)
                 .map_err(|cause| HttpError::new_boxed(HttpErrorKind::Request, cause))?;
+        if let Some(broken) = response.extensions_mut().remove::<Broken>() {
+            let frames =
+                |start| [Ok(Frame::data(start)), Err(HttpError::new(HttpErrorKind::Request, broken))];
+            return Ok(
+                response.map(|start| HttpResponseBody::new(StreamBody::new(stream::iter(frames(start)))))
+            );
+        }
         accept_whole_file(range, &mut response);
         Ok(response.map(Into::into))
     }

@@ -44,9 +44,8 @@ pub(super) struct Doubt {
     /// Shards are being served by this state, or may be from now on.
     has_gone_on: bool,
     ahead: Traces,
-    /// An owner has files, and none shows one of its shards; or the state lacked a whole log bucket. Shards may have
-    /// gone to a bucket which is yet to be read.
-    misses_a_shard: bool,
+    /// Some bucket shows that there was a later map. Shards may have gone to one that is yet to be read.
+    is_outdated: bool,
     /// Expired nodes whose settling waits.
     unsettled: BTreeSet<Incarnation>,
     /// What the last sweep said of files that were passed over.
@@ -76,7 +75,7 @@ impl Leader {
             heard,
             has_heard_an_owner: false,
             has_gone_on: false,
-            misses_a_shard: false,
+            is_outdated: false,
             ahead,
             unsettled,
             passed_over: None,
@@ -94,7 +93,7 @@ impl Leader {
         let Some(doubt) = &self.doubt else { return true };
         let is_over = |bucket| {
             doubt.surveys.get(&bucket).is_some_and(|survey| {
-                *survey == Reading::Done || (*survey == Reading::Stuck && !doubt.misses_a_shard)
+                *survey == Reading::Done || (*survey == Reading::Stuck && !doubt.is_outdated)
             })
         };
         doubt.ahead.0.is_empty() && (doubt.has_gone_on || buckets_of(&self.state.map).all(is_over))
@@ -176,15 +175,10 @@ impl Leader {
         let Some(doubt) = self.doubt.as_mut().filter(|doubt| !doubt.is_done(&bucket)) else {
             return Vec::new();
         };
-        let owners = doubt.known.nodes.keys().filter(|node| traces.1.contains(node));
-        let owners = owners.filter(|node| doubt.known.nodes[*node].log_bucket == bucket);
-        doubt.misses_a_shard |= owners.flat_map(|node| doubt.known.runs_of(*node)).any(|(span, holding)| {
-            span.shards().any(|shard| traces.0.get(&shard).is_none_or(|trace| trace.epoch < holding.epoch))
-        });
+        doubt.is_outdated |= survey.swept_by > doubt.known.version;
         doubt.surveys.insert(bucket, Reading::Done);
         let (mut late, mut unreported) = (BTreeSet::new(), Vec::new());
-        for (shard, trace) in traces.0.into_iter().filter(|(_, trace)| !doubt.heard.contains(&trace.owner()))
-        {
+        for (shard, trace) in traces.filter(|(_, trace)| !doubt.heard.contains(&trace.owner())) {
             let (known, present) = (doubt.known.tenure(shard), map.tenure(shard));
             if !trace.is_ahead_of(known) {
                 let ends_it = (Some(trace.owner()), trace.epoch) == (present.owner, present.epoch);
@@ -206,7 +200,7 @@ impl Leader {
     /// The control bucket mentions a log bucket before a node there joins, and the others do only after that.
     fn learn_of(&mut self, url: &BucketUrl, was_in_use: bool) {
         if !self.state.map.log_buckets.contains(url) {
-            self.doubt.iter_mut().for_each(|doubt| doubt.misses_a_shard |= was_in_use);
+            self.doubt.iter_mut().for_each(|doubt| doubt.is_outdated |= was_in_use);
             let nobody = Incarnation([0; 8]);
             self.recover(Change::Join(self.stand_in(nobody, Some(url.clone()))));
             self.recover(Change::Depart(nobody));
@@ -298,7 +292,7 @@ impl Leader {
 
     pub(super) fn behind(&self) -> Option<Behind> {
         let doubt = self.doubt.as_ref()?;
-        match doubt.ahead.0.is_empty() && (!doubt.misses_a_shard || self.trusts_state()) {
+        match doubt.ahead.0.is_empty() && (!doubt.is_outdated || self.trusts_state()) {
             true => doubt.passed_over.clone().map(Behind::PassedOver),
             false => Some(Behind::Awaiting(self.unsurveyed().into_iter().flatten().collect())),
         }

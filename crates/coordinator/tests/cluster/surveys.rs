@@ -160,3 +160,40 @@ async fn a_leader_on_an_old_copy_that_is_cut_from_a_log_bucket_follows_the_moves
     sleep(Duration::from_secs(20)).await;
     assert!(cluster.node("far").incarnation().unwrap().1.serving_epoch(ShardId(0)) > Some(epoch));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_is_gone_holds_up_no_restart_though_an_owner_never_heard_of_its_shards() {
+    let (mut cluster, url, logs) = (Cluster::start(0).await, BucketUrl::memory("logs"), Bucket::in_memory());
+    let control = cluster.buckets.control().clone();
+    let view = |fails| {
+        Buckets::new(control.clone()).with(Bucket::new(url.clone(), Arc::new(Failing(logs.clone(), fails))))
+    };
+    let never: fn(&str) -> bool = |_| false;
+    cluster.network.0.lock().clear();
+    cluster.buckets = view(never);
+    cluster.add_coordinator("c1");
+    for name in ["n0", "n1"] {
+        cluster.add_node(name).ready().await;
+    }
+    let config = NodeConfig { log_bucket: Some(url.clone()), ..NodeConfig::new("far", "far".into()) };
+    let far = Member::start(cluster.env.clone(), view(never), cluster.network.clone(), config);
+    cluster.network.0.lock().insert("far".into(), Process::Node(far));
+    cluster.node("far").ready().await;
+    cluster.node("far").drain().await.unwrap();
+    cluster.kill("far");
+    for tenant in 1..=2 {
+        cluster.add_tenant(tenant).await;
+    }
+    sleep(Duration::from_secs(6)).await;
+    cluster.kill("n1");
+    for tenant in 3..=4 {
+        cluster.add_tenant(tenant).await;
+    }
+    cluster.network.0.lock().clear();
+
+    cluster.buckets = view(|_| true);
+    cluster.add_coordinator("c2");
+    cluster.add_node("n0").ready().await;
+    sleep(Duration::from_secs(12)).await;
+    assert!(cluster.node("n0").incarnation().unwrap().1.serving_epoch(ShardId(0)).is_some());
+}

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use axum::http::Method;
 use leasehold_api::Client;
-use leasehold_backup::{Repository, Source};
+use leasehold_backup::{PutBack, Repository, Source};
 use leasehold_bucket::BucketUrl;
 use leasehold_control::Span;
 use leasehold_model::{Epoch, ShardId};
@@ -46,7 +46,7 @@ pub struct Arguments {
     /// Say that there is no backup, so that what is lost may serve empty
     #[arg(long, conflicts_with = "backup")]
     no_backup: bool,
-    /// With --backup: the cluster's control bucket, where large KV values and R2 bodies are put back
+    /// The cluster's control bucket, which leads to older copies of log buckets, and takes a backup's large values
     #[arg(long, env = "LEASEHOLD_BUCKET", value_name = "URL")]
     bucket: Option<BucketUrl>,
 }
@@ -63,7 +63,10 @@ pub async fn run(Arguments { target, backup, number, no_backup, bucket, .. }: Ar
         let call = client.call::<Losses>(Method::POST, &["data", "losses"], json!(step));
         shown(call, || "Waiting for the nodes".into()).await.context(UNFINISHED)
     };
-    let backups = match backup.zip(bucket) {
+    if let Some(bucket) = &bucket {
+        cluster_in(&client, bucket).await?;
+    }
+    let backups = match backup.zip(bucket.clone()) {
         Some((place, bucket)) => Some(Backups::open(&client, &place, number, &bucket).await?),
         None => None,
     };
@@ -89,8 +92,9 @@ pub async fn run(Arguments { target, backup, number, no_backup, bucket, .. }: Ar
     let Isolated { mut shards, missed } = Isolated::by_passes(isolate).await?;
 
     let mut short = BTreeSet::new();
-    if let Some(backups) = &backups {
-        short = backups.put_back(&client, shards.keys().copied().collect()).await.context(UNFINISHED)?;
+    if let Some(bucket) = bucket.filter(|_| !shards.is_empty()) {
+        let shards = shards.keys().copied().collect();
+        short = put_back(&client, &bucket, backups.as_ref(), shards).await.context(UNFINISHED)?;
     }
     shards.retain(|shard, _| !short.contains(shard));
     let left = step(Step::Accept(Span::gather_by(shards.clone()))).await?;
@@ -148,7 +152,6 @@ struct Backups {
     repository: Repository,
     /// Newest first.
     numbers: Vec<u64>,
-    cluster: Source,
     /// Whether they are of this very cluster. A restored one counts its epochs anew.
     are_own: bool,
 }
@@ -160,9 +163,8 @@ impl Backups {
         let newest = repository.backup(number).await?.number;
         let older = repository.numbers().await?.into_iter().rev().filter(|number| *number < newest);
         let numbers = [newest].into_iter().chain(older).collect();
-        let cluster = cluster_in(client, bucket).await?;
         let are_own = repository.owner().await? == Source::fingerprint_of(&bucket.open()?).await?;
-        Ok(Self { repository, numbers, cluster, are_own })
+        Ok(Self { repository, numbers, are_own })
     }
 
     /// Notes for each shard how far the newest backup that has it whole does.
@@ -180,37 +182,57 @@ impl Backups {
         }
         Ok(())
     }
+}
 
-    /// Returns the shards that no backup has whole. One that was taken after the loss lacks just those that were hit.
-    async fn put_back(&self, client: &Client, mut shards: BTreeSet<ShardId>) -> Result<BTreeSet<ShardId>> {
-        let scratch = super::scratch_in(&std::env::temp_dir())?;
-        for number in &self.numbers {
-            if shards.is_empty() {
-                break;
-            }
-            let (backup, count) = (self.repository.backup(Some(*number)).await?, Cell::new(0));
-            let taken = time(backup.started_ms);
-            let done = || format!("Objects put back from backup {number}, of {taken}: {}.", count.get());
-            let lost = async |shard, keys| {
-                let answer = client.call(Method::POST, &["data", "lost"], json!((shard, keys))).await;
-                answer.map_err(|error| Fault::Unavailable(format!("shard {shard}: {error}")))
-            };
-            let send = async |ObjectInfo { shard, key, name, alarm_ms, .. }, paths, remains| {
-                let name = name.as_deref().map(str::to_owned);
-                let object = Upload { lost_in: Some((shard, remains)), ..Upload::new(key, name, alarm_ms) };
-                let sent = upload(client, object, by_suffix(paths), Default::default()).await;
-                sent.map_err(|error| Fault::Unavailable(format!("object {key}: {error:#}")))?;
-                count.update(|count| count + 1);
-                Ok(())
-            };
-            let backup = Source::backup(&self.repository, backup);
-            let outcome =
-                shown(backup.put_back(&self.cluster, &shards, scratch.path(), lost, send), done).await;
-            println!("{}", done());
-            let findings;
-            (shards, findings) = outcome?;
-            findings.iter().for_each(|finding| println!("In backup {number}, {finding}"));
+/// Returns the shards that no backup has whole. One that was taken after the loss lacks just those that were hit.
+async fn put_back(
+    client: &Client,
+    bucket: &BucketUrl,
+    backups: Option<&Backups>,
+    mut shards: BTreeSet<ShardId>,
+) -> Result<BTreeSet<ShardId>> {
+    let (scratch, count) = (super::scratch_in(&std::env::temp_dir())?, Cell::new(0));
+    let lost = async |shard, keys| {
+        let answer = client.call(Method::POST, &["data", "lost"], json!((shard, keys))).await;
+        answer.map_err(|error| Fault::Unavailable(format!("shard {shard}: {error}")))
+    };
+    let send = async |ObjectInfo { shard, key, name, alarm_ms, .. }, paths, remains| {
+        let name = name.as_deref().map(str::to_owned);
+        let object = Upload { lost_in: Some((shard, remains)), ..Upload::new(key, name, alarm_ms) };
+        let sent = upload(client, object, by_suffix(paths), Default::default()).await;
+        sent.map_err(|error| Fault::Unavailable(format!("object {key}: {error:#}")))?;
+        count.update(|count| count + 1);
+        Ok(())
+    };
+    let from = PutBack { cluster: &cluster_in(client, bucket).await?, folder: scratch.path(), lost, send };
+
+    if from.cluster.has_log_buckets() {
+        let mut reach = BTreeMap::from_iter(shards.iter().map(|shard| (*shard, None)));
+        if let Some(backups) = backups {
+            backups.note_reach(&mut reach).await?;
         }
-        Ok(shards)
+        let done = || format!("Objects put back from log buckets that they had left: {}.", count.get());
+        for url in shown(from.former_buckets(&reach), done).await? {
+            println!("The log bucket {url} can't be read, so any older state there is not used.");
+        }
+        if count.get() > 0 {
+            println!("{}", done());
+        }
     }
+    let Some(Backups { repository, numbers, .. }) = backups else { return Ok(BTreeSet::new()) };
+    for number in numbers {
+        if shards.is_empty() {
+            break;
+        }
+        let backup = repository.backup(Some(*number)).await?;
+        let taken = time(backup.started_ms);
+        count.set(0);
+        let done = || format!("Objects put back from backup {number}, of {taken}: {}.", count.get());
+        let outcome = shown(from.backup(&Source::backup(repository, backup), &shards), done).await;
+        println!("{}", done());
+        let findings;
+        (shards, findings) = outcome?;
+        findings.iter().for_each(|finding| println!("In backup {number}, {finding}"));
+    }
+    Ok(shards)
 }

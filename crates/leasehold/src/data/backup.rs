@@ -16,7 +16,7 @@ pub struct Take {
     /// The control bucket: s3://BUCKET/PREFIX, with keys from the AWS_* variables, or file:///FOLDER
     #[arg(long, env = "LEASEHOLD_BUCKET", value_name = "URL")]
     bucket: BucketUrl,
-    /// Afterwards, delete all but this many of the newest backups
+    /// Afterwards, delete the backups that are older than this many of the newest sound ones
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..))]
     keep: Option<u64>,
     /// Copy everything again, and share no file with earlier backups

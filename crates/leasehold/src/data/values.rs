@@ -75,21 +75,27 @@ impl<'a> Values<'a> {
         self.bytes.get()
     }
 
-    /// Writes a partition's values. Repeated for a later state of it, it reads only the new bodies.
+    /// Writes those of a partition's values that are sound. Repeated for a later state of it, it reads only the new bodies.
     pub async fn write(&self, id: ObjectId, partition: &Path) -> Result<(), Fault> {
         fs::create_dir_all(self.folder.join("values")).map_err(unwritten)?;
-        let lines = RefCell::new(Vec::new());
+        let (lines, damaged) = (RefCell::new(Vec::new()), RefCell::new(BTreeMap::new()));
         let each = async |stored: StoredKey| {
             let file = format!("values/{}", leasehold_model::Digest(Sha256::digest(&stored.key).into()));
             let (key, expires_ms, metadata) =
                 (stored.key.clone(), stored.expires_ms, self.metadata(&stored.head));
-            self.write_value(&file, stored).await?;
-            lines.borrow_mut().push(Line { key, file, expires_ms, metadata });
+            match self.write_value(&file, stored).await {
+                Ok(()) => lines.borrow_mut().push(Line { key, file, expires_ms, metadata }),
+                Err(fault) => drop(damaged.borrow_mut().insert(key, fault.damage()?)),
+            }
             Ok(())
         };
         for_each_key(partition, self.namespace.id, each).await?;
         self.lines.borrow_mut().insert(id, lines.take());
-        Ok(())
+        let damaged = damaged.take();
+        let keys = Vec::from_iter(damaged.keys());
+        damaged.values().next().map_or(Ok(()), |first| {
+            Err(Fault::Damaged(format!("{first}; the keys {keys:?} are left out").into()))
+        })
     }
 
     fn metadata(&self, head: &[u8]) -> Option<Box<RawValue>> {

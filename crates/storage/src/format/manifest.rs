@@ -180,6 +180,8 @@ pub struct Reach {
 
 impl Reach {
     pub const PART: u64 = EarlierSources::PART + 1;
+    /// All of an epoch.
+    pub const ALL: Self = Self { checkpoint: Some(u64::MAX), slots: Slot(u64::MAX) };
 }
 
 wire_struct!(Reach { checkpoint, slots });

@@ -17,7 +17,7 @@ use futures::{
     stream,
 };
 use leasehold_bucket::{Bucket, BucketUrl, Buckets};
-use leasehold_model::{Env, Incarnation, ShardId};
+use leasehold_model::{Env, Incarnation, ShardId, Slot};
 use parking_lot::Mutex;
 
 use super::{
@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     Fault,
-    format::{Checkpoint, Epochs, FileId, Framed, Manifest, STATE_PREFIX, ShardSet},
+    format::{Checkpoint, Epochs, FileId, Framed, Manifest, Reach, STATE_PREFIX, ShardSet},
     holdings::Holdings,
     packs::{Files, MANIFEST_COPIES, outage_of},
     times::OUTAGE_LOOK_EVERY,
@@ -71,10 +71,12 @@ fn origins(shards: Owned) -> Vec<Origin> {
 }
 
 pub struct Archive {
-    files: Files,
-    roots: Roots,
+    pub(super) files: Files,
+    pub(super) roots: Roots,
     /// The log bucket of every owner that any roots have named.
     homes: Mutex<BTreeMap<Incarnation, BucketUrl>>,
+    /// Where the logs ended that could not be replayed.
+    first_ends: Mutex<BTreeMap<Incarnation, Slot>>,
     latest: Option<Box<LatestRoots>>,
     checks_copies: bool,
 }
@@ -84,7 +86,14 @@ type LatestRoots = dyn Fn() -> BoxFuture<'static, Result<Roots, Fault>> + Send +
 impl Archive {
     pub fn new(env: Env, buckets: Buckets, roots: Roots) -> Self {
         let homes = Mutex::new(roots.incarnations.iter().cloned().collect());
-        Self { files: Files::new(env, buckets), roots, homes, latest: None, checks_copies: false }
+        Self {
+            files: Files::new(env, buckets),
+            roots,
+            homes,
+            first_ends: Mutex::default(),
+            latest: None,
+            checks_copies: false,
+        }
     }
 
     /// For a cluster that may be running: `latest` reads the roots again, to follow shards that move.
@@ -155,7 +164,8 @@ impl Archive {
         let Some(latest) = &self.latest else { return Ok(Vec::new()) };
         let list = async |url: &BucketUrl| {
             let bucket = files.buckets.open(url).ok()?;
-            let (listing, mentioned) = futures::join!(traces::list(files, &bucket), bucket.mentioned());
+            let (listing, mentioned) =
+                futures::join!(traces::list(files, &bucket), bucket.mentioned(&files.env));
             Some((listing.ok()?, mentioned.ok().filter(|_| url != control.url()), bucket))
         };
         let listings = join_all(self.roots.buckets.iter().chain([control.url()]).map(list)).await;
@@ -251,7 +261,12 @@ impl Archive {
         match origin {
             Origin::Estate(id, shards) => {
                 let (manifest, faults) = inherit(files, Some(&id), &shards, &none).await;
-                Ok((Portion::new(files, Holdings::new(manifest), faults)?, Owned::new()))
+                let mut holdings = Holdings::new(manifest);
+                let vacant = self.roots.shards.iter().filter(|(owner, _)| owner.is_none());
+                if vacant.filter(|(_, it)| shards.get(&it.shard) == Some(&it.epoch)).count() == shards.len() {
+                    holdings.reached = Reach::ALL;
+                }
+                Ok((Portion::new(files, holdings, faults)?, Owned::new()))
             }
             Origin::Owner(owner, shards) => {
                 let (mut holdings, elsewhere) = self.confirmed_by(owner, shards).await?;
@@ -273,6 +288,9 @@ impl Archive {
         let mut assigned = Epochs::from_iter(shards.iter().map(|held| (held.shard, held.epoch)));
         let reported = self.roots.needed_slots.get(&owner).copied().unwrap_or_default();
         let mut holdings = home.replay(reported, &assigned).await?;
+        if self.latest.is_some() && !holdings.manifest.losses.is_empty() {
+            holdings = self.folded_since(&home, reported, &assigned).await?.unwrap_or(holdings);
+        }
 
         // A log that no longer names a shard that has left must not pass for one that never adopted it.
         let mut staying = BTreeMap::from_iter(shards.into_iter().map(|held| (held.shard, held)));
@@ -287,6 +305,32 @@ impl Archive {
         let unadopted = staying.into_values().filter(|held| !holdings.holds(held.shard, held.epoch));
         elsewhere.extend(unadopted.map(|held| (None, held)));
         Ok((holdings, elsewhere))
+    }
+
+    /// From far away a busy log's tail is always trimmed before it has been read. A checkpoint that has passed
+    /// where the log once ended was begun after this reader, and so needs no tail.
+    async fn folded_since(
+        &self,
+        home: &Home,
+        reported: Slot,
+        assigned: &Epochs,
+    ) -> Result<Option<Holdings>, Fault> {
+        let seen = self.first_ends.lock().get(&home.incarnation).copied();
+        let end = match seen {
+            Some(end) => end,
+            None => home.log.clone().reaching(reported).current_end().await,
+        };
+        self.first_ends.lock().insert(home.incarnation, end);
+        let read = async {
+            let Some(number) = home.recent_pointer().await? else { return Ok(None) };
+            let Checkpoint { manifest, replay_from, .. } =
+                self.files.read_manifest(&home.file(number)).await?;
+            let held = Holdings::new(manifest.clone()).held(assigned.clone());
+            let mut holdings = Holdings::new(manifest.narrowed(held));
+            holdings.reached = Reach { checkpoint: Some(number), slots: replay_from };
+            Ok((replay_from > end).then_some(holdings))
+        };
+        read.await.or_else(|fault: Fault| fault.damage().map(|_| None))
     }
 
     async fn check_copies(&self, origin: &Origin) -> Result<Problems, Fault> {

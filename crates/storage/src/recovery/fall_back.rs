@@ -63,6 +63,12 @@ impl BackedUp {
         Ok(epochs.into_iter().map(describe).collect())
     }
 
+    /// One that has no slots was taken as the shard moved, and has all of its epoch or none of it.
+    pub fn precedes(&self, other: &Self) -> bool {
+        self.epoch < other.epoch
+            || (self.epoch == other.epoch && (Slot(1)..other.slots).contains(&self.slots))
+    }
+
     /// Whether it was taken after the end of what is left of an owner's log.
     pub(super) fn is_after(&self, epoch: Epoch, left: &Left) -> bool {
         let last_pack = self.last_packs.get(&left.owner).copied();
@@ -109,8 +115,7 @@ impl Left {
 
     /// An estate that doesn't say has all of its epoch.
     pub(super) async fn of(files: &Files, id: &FileId, estate: &Manifest) -> Result<Self, Fault> {
-        let all = Reach { checkpoint: Some(u64::MAX), slots: Slot(u64::MAX) };
-        let reached = beside(files, id, Reach::PART).await?.unwrap_or(all);
+        let reached = beside(files, id, Reach::PART).await?.unwrap_or(Reach::ALL);
         Ok(Self::new(id.incarnation, estate, reached, beside(files, id, Passed::PART).await?))
     }
 }

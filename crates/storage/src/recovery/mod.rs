@@ -6,6 +6,7 @@ mod checked;
 mod copy;
 mod estate;
 mod fall_back;
+mod leftovers;
 mod mend;
 mod portion;
 mod replay;
@@ -27,7 +28,7 @@ pub use mend::inherit_or_mend;
 pub use portion::{Finding, Portion, Problems};
 pub use settle::{Known, erase_log, settle};
 pub use sweep::{Roots, SweepError, Swept, sweep};
-pub use traces::{Stage, Tenure, Trace, Traces};
+pub use traces::{Stage, SweptBy, Tenure, Trace, Traces};
 
 use crate::{format::FileId, packs::Files};
 

@@ -13,7 +13,8 @@
 //! With 4 before 3, a shard could leave its owner in between, and be in neither.
 //!
 //! A shard that is lost whole may be missing the very record that named its packs, and those can be
-//! anybody's. So nothing at all is deleted until an operator has accepted that loss.
+//! anybody's. So nothing at all is deleted until an operator has accepted that loss. Nor are past incarnations' files in a
+//! bucket that may be an older copy of the one that a node's shards came from.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,7 +25,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed};
 use leasehold_model::{Env, Incarnation, ShardId, Slot};
 
-use super::{Assignment, EstateId, Home, Tenure, traces};
+use super::{Assignment, EstateId, Home, SweptBy, Tenure, traces};
 use crate::{
     Fault,
     format::{Checkpoint, FileId, Manifest, STATE_PREFIX},
@@ -53,6 +54,8 @@ pub struct Roots {
     pub ending: BTreeSet<ShardId>,
     /// The buckets whose traces the leader has yet to read. They are not swept.
     pub unsurveyed: Vec<BucketUrl>,
+    /// Of the map that they are from.
+    pub version: Option<SweptBy>,
 }
 
 impl Roots {
@@ -115,6 +118,7 @@ pub async fn sweep<F: Future<Output = Option<Roots>>>(
     }
 
     let Roots { incarnations: live, unread_logs, .. } = roots().await.ok_or(SweepError::NotLeader)?;
+    let homes = BTreeMap::from_iter(live.iter().cloned());
     let reads = Vec::from_iter(live.into_iter().map(|(incarnation, url)| {
         last_checkpoint(&files, incarnation, url, unread_logs.get(&incarnation).copied())
     }));
@@ -148,8 +152,18 @@ pub async fn sweep<F: Future<Output = Option<Roots>>>(
     };
     let (mut swept, mut doomed) = (Swept::default(), Vec::new());
     for (listing, bucket) in listings {
+        let mut elsewhere = checkpoints.iter().filter(|(node, _)| homes[*node] != *bucket.url());
+        let listed = BTreeSet::from_iter(listing.iter().filter_map(|file| FileId::parse_key(&file.key)));
+        let may_be_older = bucket.url() != buckets.control().url()
+            && elsewhere.any(|(_, Checkpoint { manifest, .. })| {
+                let mut packs = manifest.layers.iter().map(|layer| &layer.pack.id);
+                !manifest.losses.is_empty()
+                    || packs.any(|id| id.bucket.as_ref() == Some(bucket.url()) && !listed.contains(&name(id)))
+            });
+        let goes =
+            |file @ (writer, _)| is_garbage(file) && (!may_be_older || checkpoints.contains_key(&writer));
         let (garbage, kept): (Vec<_>, Vec<_>) =
-            listing.into_iter().partition(|file| FileId::parse_key(&file.key).is_some_and(is_garbage));
+            listing.into_iter().partition(|file| FileId::parse_key(&file.key).is_some_and(goes));
         let bytes = |files: &[Listed]| files.iter().map(|file| file.size).sum::<u64>();
         swept.kept_files += kept.len() as u64;
         swept.kept_bytes += bytes(&kept);
@@ -162,7 +176,14 @@ pub async fn sweep<F: Future<Output = Option<Roots>>>(
         require_settled(&files, &bucket, &left, &tenures).await?;
         doomed.push((bucket, garbage));
     }
-    for (bucket, garbage) in doomed {
+    for (bucket, mut garbage) in doomed {
+        // A store that is full takes no put until it has been swept.
+        if let Some(version) = map.version
+            && let Err(cause) = version.write(env, &bucket).await
+        {
+            tracing::warn!(url = %bucket.url(), %cause, "a bucket takes no write, so only packs are swept there");
+            garbage = traces::leaving_out_traces(garbage);
+        }
         delete(&files, &bucket, garbage, &checkpoints).await?;
     }
     metrics::gauge!("leasehold_storage_stored_bytes").set(swept.kept_bytes as f64);

@@ -6,6 +6,8 @@
 //! ```text
 //! the owner's note of its assignment ── its checkpoints ── its estate ── the heir's note
 //! ```
+//!
+//! The next may be in another bucket. So a sweep leaves word of its map's version, in place of the traces that it deletes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +20,7 @@ use leasehold_bucket::{
     Bucket, BucketError, BucketUrl, Buckets, Listed, identity::SECRET_CHECK, persist_for, read_named,
 };
 use leasehold_log::first_answer;
-use leasehold_model::{Env, Epoch, Incarnation, ShardId};
+use leasehold_model::{Env, Epoch, Incarnation, ShardId, record::Record};
 use serde::{Deserialize, Serialize};
 
 use super::{BACKUP_ESTATE, EstateId, Home};
@@ -93,9 +95,9 @@ impl Trace {
     }
 }
 
-/// The latest trace of each shard, and every incarnation that has any file.
+/// The latest trace of each shard.
 #[derive(Clone, Debug, Default)]
-pub struct Traces(pub BTreeMap<ShardId, Trace>, pub BTreeSet<Incarnation>);
+pub struct Traces(pub BTreeMap<ShardId, Trace>);
 
 impl Traces {
     pub fn note(&mut self, shard: ShardId, trace: Trace) {
@@ -115,13 +117,34 @@ impl Traces {
         counts: impl Fn(ShardId, &Trace) -> bool,
     ) -> Result<Self, Fault> {
         let (mut latest, listing) = (Self::default(), list(files, bucket).await?);
-        latest.1.extend(listing.iter().filter_map(|file| Some(FileId::parse_key(&file.key)?.0)));
         let mut found = read_all(files, bucket, &listing);
         while let Some(traces) = found.try_next().await? {
             let traces = traces.into_iter().flatten().filter(|(shard, trace)| counts(*shard, trace));
             traces.for_each(|(shard, trace)| latest.note(shard, trace));
         }
         Ok(latest)
+    }
+}
+
+/// The version of the map by which a bucket was last swept.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SweptBy(pub u64);
+
+impl Record for SweptBy {
+    const MAGIC: [u8; 4] = *b"LHsw";
+}
+
+impl SweptBy {
+    const KEY: &str = "sweeps/last";
+
+    /// Release 0.4.0 wrote none, and one that is damaged says nothing.
+    pub async fn read(env: &Env, bucket: &Bucket) -> Self {
+        let file = persist_for(env, READ_PATIENCE, || first_answer(env, 0, || bucket.get(Self::KEY))).await;
+        Self::decode(&file.unwrap_or_default()).unwrap_or_default()
+    }
+
+    pub(super) async fn write(self, env: &Env, bucket: &Bucket) -> Result<(), BucketError> {
+        bucket.put_hedged(env, Self::KEY, &self.encode()).await
     }
 }
 
@@ -132,6 +155,17 @@ pub(super) async fn list(files: &Files, bucket: &Bucket) -> Result<Vec<Listed>, 
 
 pub(super) async fn pass_over(files: &Files, bucket: &Bucket, file: &FileId) {
     files.write(bucket, file.key(PASSED_OVER), Bytes::from_static(b"\n")).await;
+}
+
+/// A pack has a second part only if its first is full.
+pub(super) fn leaving_out_traces(mut files: Vec<Listed>) -> Vec<Listed> {
+    let stems = |is: fn(&Listed) -> bool| {
+        BTreeSet::from_iter(files.iter().filter(|it| is(it)).map(|it| FileId::parse_key(&it.key)))
+    };
+    let paired = stems(|file| file.key.ends_with(".1") || file.key.ends_with(Assigned::PART));
+    let traces = &paired - &stems(|file| file.size == PART_BYTES);
+    files.retain(|file| !traces.contains(&FileId::parse_key(&file.key)));
+    files
 }
 
 /// The stems of the files that were passed over.

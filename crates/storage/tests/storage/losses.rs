@@ -512,6 +512,11 @@ async fn a_shard_that_no_survey_has_shown_is_neither_isolated_nor_offered_for_ac
 /// Only the dead node knew which objects the pack had.
 #[tokio::test(start_paused = true)]
 async fn a_pack_that_is_lost_with_its_node_leaves_nothing_older_than_the_backup() {
+    lose_a_pack_with_its_node(false).await;
+    lose_a_pack_with_its_node(true).await;
+}
+
+async fn lose_a_pack_with_its_node(is_cut_short: bool) {
     let world = World::new();
     let node = world.owner_of(1);
     let all @ [outdated, untouched, newer, returned] = [0, 1, 2, 3].map(|it| place(0, it));
@@ -525,15 +530,22 @@ async fn a_pack_that_is_lost_with_its_node_leaves_nothing_older_than_the_backup(
     world.store.files.delete(vec![pack]).await.unwrap();
 
     let backed_up = backup.archive().backed_up(|_| true).await.unwrap();
-    let heir = world.fail_over(&node).await;
+    let mut heir = world.fail_over(&node).await;
     assert_eq!(heir.isolate_losses(&backed_up).await.unwrap().whole, 1);
-    // The run is cut short, and its repeat finds another heir.
-    heir.storage.stop();
-    let heir = world.fail_over(&heir).await;
-    assert_eq!(heir.isolate_losses(&backed_up).await.unwrap().whole, 1);
+    // Its repeat finds another heir.
+    if is_cut_short {
+        heir = world.fail_over(&heir).await;
+        assert_eq!(heir.isolate_losses(&backed_up).await.unwrap().whole, 1);
+    }
     let judge = async |portion: Portion| {
         let improves = async |(shard, key)| match heir.storage.remains(shard, key).await.unwrap() {
-            Some(remains) => portion.improves_on(shard, key, remains).await.unwrap(),
+            Some(remains) => !world
+                .archive()
+                .improved_by(&portion, shard, vec![(key, remains)])
+                .await
+                .unwrap()
+                .0
+                .is_empty(),
             None => false,
         };
         assert!(improves(outdated).await, "a state from before the backup would serve");
@@ -574,29 +586,46 @@ async fn a_shard_that_moves_while_losses_are_isolated_counts_as_examined_by_neit
     assert_eq!(examine(&heir).await, shards(1..3));
 }
 
-/// An open bug. Nothing says whether the lost pack came before the object's last step or after it.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "an intact object would be wound back")]
-async fn expected_failure_an_intact_object_that_repeats_an_earlier_step_is_not_wound_back() {
+/// `witnessed` has another object change before the lost pack, and after the backup.
+async fn repeat_an_earlier_step(is_after_lost_pack: bool, is_witnessed: bool) {
     let world = World::new();
     let (node, repeating @ (shard, key)) = (world.owner_of(1), place(0, 0));
-    // So large that it is not merged with those that follow.
+    // Each is so much larger that it is not merged with those that follow.
     fold(&world, &node, &[(repeating, b"first"), (place(0, 1), &world.noise(4 << 20))]).await;
-    let pack = fold(&world, &node, &[(place(0, 2), b"lost")]).await;
+    let mut pack = fold(&world, &node, &[(place(0, 2), &world.noise(256 << 10))]).await;
     fold(&world, &node, &[(repeating, b"later")]).await;
     let (backup, mut deletion) = (back_up(&world).await, Change::new());
     deletion.remove_file(".sqlite");
     node.save(repeating, deletion).await;
+    if is_witnessed {
+        node.write(place(0, 3), b"new").await;
+    }
     fold(&world, &node, &[(repeating, b"first")]).await;
+    if !is_after_lost_pack {
+        pack = fold(&world, &node, &[(place(0, 4), b"lost")]).await;
+    }
     world.store.files.delete(vec![pack]).await.unwrap();
 
     let heir = world.fail_over(&node).await;
     heir.isolate_losses(&backup.archive().backed_up(|_| true).await.unwrap()).await.unwrap();
     let judge = async |portion: Portion| {
-        if let Some(remains) = heir.storage.remains(shard, key).await.unwrap() {
-            assert!(!portion.improves_on(shard, key, remains).await?, "an intact object would be wound back");
-        }
-        Ok(Vec::new())
+        let lost = vec![(key, heir.storage.remains(shard, key).await.unwrap().unwrap())];
+        let (improved, problems) = world.archive().improved_by(&portion, shard, lost).await?;
+        assert!(improved.is_empty(), "an intact object would be wound back");
+        Ok(problems)
     };
-    backup.archive().read_confirmed(|_| true, judge).await.unwrap();
+    assert_eq!(backup.archive().read_confirmed(|_| true, judge).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_intact_object_that_repeats_an_earlier_step_is_not_wound_back() {
+    repeat_an_earlier_step(true, false).await;
+    repeat_an_earlier_step(false, true).await;
+}
+
+/// An open bug. Nothing shows that the lost pack is from after the backup.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an intact object would be wound back")]
+async fn expected_failure_a_repeated_step_that_is_its_shards_only_change_is_not_wound_back() {
+    repeat_an_earlier_step(false, false).await;
 }

@@ -12,7 +12,7 @@ use super::{
 use crate::services::Shop;
 
 /// MinIO keeps each file as a folder.
-fn bodies_in(fleet: &Fleet, bucket: &str) -> Vec<PathBuf> {
+pub fn bodies_in(fleet: &Fleet, bucket: &str) -> Vec<PathBuf> {
     let within =
         |folder: &Path| Vec::from_iter(folder.read_dir().into_iter().flatten().flatten().map(|it| it.path()));
     let namespaces = within(&fleet.minio.folder().join(format!("../{bucket}/cluster/bodies")));

@@ -23,7 +23,8 @@ pub struct Snapshot {
 impl Snapshot {
     pub fn take(fleet: &Fleet, folder: &str) -> Self {
         let store = fleet.minio.folder();
-        let (folder, copy) = (store.with_file_name(folder), store.with_file_name(".snapshot"));
+        let (folder, copy) =
+            (store.with_file_name(folder), store.with_file_name(format!(".{}", rand::random::<u64>())));
         fleet.minio.process().pause();
         // It may complain of a file that the store was replacing as it was paused.
         while !Command::new("cp").arg("-rT").args([&folder, &copy]).output().unwrap().status.success() {
@@ -122,6 +123,36 @@ async fn an_old_copy_of_the_control_bucket_waits_for_every_log_bucket_and_then_f
 #[tokio::test(flavor = "multi_thread")]
 async fn an_object_that_went_to_a_bucket_which_the_copy_never_knew_is_not_served_old() {
     move_to_an_unknown_bucket(with_log_bucket().await, on_bucket("logs")).await;
+}
+
+async fn back_up_an_old_copy(is_stopped_first: bool) {
+    let fleet = Fleet::start(1, 1).await;
+    let (app, [out, place]) =
+        (fleet.deploy(notes("notes")).await, ["out", "backups"].map(|it| fleet.scratch.join(it)));
+    app.post("/alice", "copied").await.ok();
+    let snapshot = Snapshot::take(&fleet, "leasehold");
+    app.post("/alice", "later").await.ok();
+    if is_stopped_first {
+        fleet.nodes[0].process.terminate().await;
+    }
+    let backup = ["backup", text(&place), "--keep=1"];
+    succeeds(offline(&fleet.minio, &backup).await, "Backup 1");
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    snapshot.put_back();
+    fails(offline(&fleet.minio, &backup).await, "that backup 1 has");
+    let export = ["export", text(&out), "--backup", text(&place), "--namespace=Notes", "--name=alice"];
+    succeeds(offline(&fleet.minio, &export).await, "1 object");
+    assert_eq!(super::rows(&out), ["copied", "later"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_copy_of_a_bucket_displaces_no_backup_that_has_more() {
+    back_up_an_old_copy(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_copy_of_a_bucket_displaces_no_backup_of_a_stopped_cluster() {
+    back_up_an_old_copy(true).await;
 }
 
 /// All that any running process can read is as it would be after a loss of power at the time of the copy.

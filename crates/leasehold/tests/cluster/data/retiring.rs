@@ -50,6 +50,11 @@ async fn retire(is_restored: bool) {
     std::fs::rename(&folder, folder.with_file_name(".removed")).unwrap();
     replace_node(fleet, on("new")).await;
     assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["kept"]));
+
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    fleet.coordinators.last_mut().unwrap().restart();
+    fleet.add_node(on("new")).await.ready().await;
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["kept"]));
     assert_eq!(stocked(&shop.app(0)).await, all(0..6));
 }
 
