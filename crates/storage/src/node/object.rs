@@ -165,14 +165,15 @@ impl OpenObject {
         }
         let (node, place) = (self.node(), self.hold.grant.place);
         let may_wait = !node.grants.large.failed.lock().contains(&place);
-        let restoring =
-            restore_large(&node.files, &links, &node.grants.large.opening_turns, self.disk(dir), may_wait);
+        let turns = node.grants.large.turns(&links);
+        let restoring = restore_large(&node.files, &links, &turns.opening, self.disk(dir), may_wait);
         let Restored { image, disk, awaited } = self.reading(Box::pin(restoring)).await?;
         node.grants.large.failed.lock().remove(&place);
         self.keep(disk);
         let mut state = self.state.lock();
         (state.image, state.links) = (Some(image), Vec::new());
-        awaited.map(|file| self.arriving.get_or_init(|| Arriving::start(&self.hold, &self.state, file)));
+        awaited
+            .map(|file| self.arriving.get_or_init(|| Arriving::start(&self.hold, &self.state, file, turns)));
         Ok(())
     }
 

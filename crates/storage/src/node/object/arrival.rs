@@ -11,7 +11,7 @@
 //! can leave or die at any point of it.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     ops::Range,
     os::unix::fs::FileExt,
@@ -19,6 +19,7 @@ use std::{
 };
 
 use futures::future::try_join_all;
+use leasehold_bucket::BucketUrl;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot, watch};
 
@@ -32,7 +33,7 @@ use crate::{
         StorageNode,
         grants::{Grant, Hold},
     },
-    packs::PageReader,
+    packs::{Body, Link, PageReader},
     restore::{AwaitedFile, OPENING_READS, UNIT_PAGES, mismatch, unwritable},
     times::{ARRIVAL_RETRY, LEAVING_PATIENCE},
 };
@@ -42,9 +43,8 @@ const LANES: usize = 8;
 
 /// What a node's restores of large objects share.
 pub struct LargeRestores {
-    /// A turn is for one unit in memory, about 9 MiB. Those that an opening waits for have their own.
-    pub opening_turns: Semaphore,
-    streaming_turns: Semaphore,
+    /// By the buckets that an object is read from, so that one which is down holds up no other.
+    turns: Mutex<BTreeMap<BTreeSet<Option<BucketUrl>>, Arc<Turns>>>,
     /// For objects that are being saved whole, each with one piece in memory.
     pub rescue_turns: Semaphore,
     /// Objects whose file failed to arrive. Each is next restored whole, so that its caller hears why.
@@ -53,9 +53,25 @@ pub struct LargeRestores {
 
 impl Default for LargeRestores {
     fn default() -> Self {
-        let [opening_turns, streaming_turns, rescue_turns] =
-            [OPENING_READS, LANES, LANES].map(Semaphore::new);
-        Self { opening_turns, streaming_turns, rescue_turns, failed: Mutex::default() }
+        Self { turns: Mutex::default(), rescue_turns: Semaphore::new(LANES), failed: Mutex::default() }
+    }
+}
+
+/// A turn is for one unit in memory, about 9 MiB. Those that an opening waits for have their own.
+pub struct Turns {
+    pub opening: Semaphore,
+    streaming: Semaphore,
+}
+
+impl LargeRestores {
+    pub fn turns(&self, links: &[Link]) -> Arc<Turns> {
+        let buckets = links.iter().filter_map(|link| match &link.body {
+            Body::Stored(pack, _) => Some(pack.id.bucket.clone()),
+            Body::Memory(_) => None,
+        });
+        let new =
+            || Turns { opening: Semaphore::new(OPENING_READS), streaming: Semaphore::new(LANES) }.into();
+        self.turns.lock().entry(buckets.collect()).or_insert_with(new).clone()
     }
 }
 
@@ -85,6 +101,7 @@ struct Arrival {
     grant: Arc<Grant>,
     state: Arc<Mutex<State>>,
     reader: PageReader,
+    turns: Arc<Turns>,
     suffix: Suffix,
     length: u64,
     file: Mutex<File>,
@@ -102,7 +119,12 @@ pub struct Arriving {
 }
 
 impl Arriving {
-    pub(super) fn start(hold: &Arc<Hold>, state: &Arc<Mutex<State>>, awaited: AwaitedFile) -> Self {
+    pub(super) fn start(
+        hold: &Arc<Hold>,
+        state: &Arc<Mutex<State>>,
+        awaited: AwaitedFile,
+        turns: Arc<Turns>,
+    ) -> Self {
         let AwaitedFile { suffix, length, file, reader } = awaited;
         let units = (0..length.div_ceil(offset(UNIT_PAGES)) as u32).collect();
         let arrival = Arc::new(Arrival {
@@ -111,6 +133,7 @@ impl Arriving {
             grant: hold.grant.clone(),
             state: state.clone(),
             reader,
+            turns,
             suffix,
             length,
             file: Mutex::new(file),
@@ -170,7 +193,7 @@ impl Arrival {
     async fn lane(self: &Arc<Self>) -> Result<(), OpenError> {
         let mut last = None;
         loop {
-            let _turn = self.node.grants.large.streaming_turns.acquire().await;
+            let _turn = self.turns.streaming.acquire().await;
             last = self.untaken.lock().take(last);
             let Some(unit) = last else { return Ok(()) };
             let end = (unit + 1) * UNIT_PAGES;
