@@ -21,9 +21,10 @@ use crate::pipe::{BUFFER_BYTES, carry};
 /// Opcodes. Those below the first are for messages.
 const CLOSE: u8 = 8;
 const PONG: u8 = 10;
-/// With a mask of zeroes. Its answer is known by its length.
+/// With a mask of zeroes.
 const PING: &[u8] = b"\x89\x93\0\0\0\0the client has left";
-const PING_LENGTH: u64 = 19;
+const PING_PAYLOAD: &[u8] = PING.split_at(6).1;
+const LONGEST_PONG: u64 = 125;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// No ping can follow a frame that was cut short, so the messages before it are only given some time.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -55,7 +56,7 @@ async fn join(
     let caught_up = CancellationToken::new();
     let inward = async {
         let (mut frames, mut is_owed) = (Frames::default(), false);
-        let mut note = |opcode, _| {
+        let mut note = |opcode, _: &[u8]| {
             is_owed = opcode < CLOSE || (is_owed && opcode != CLOSE);
             if opcode < CLOSE {
                 host.arrived();
@@ -89,9 +90,9 @@ async fn join(
                 read = from_process.read_buf(&mut buffer) => read,
             };
             let Ok(1..) = read else { break read };
-            frames.follow(&buffer, |opcode, length| {
+            frames.follow(&buffer, |opcode, payload| {
                 has_closed |= opcode == CLOSE;
-                if (opcode, length) == (PONG, PING_LENGTH) {
+                if (opcode, payload) == (PONG, PING_PAYLOAD) {
                     caught_up.cancel();
                 }
             });
@@ -125,17 +126,20 @@ struct Frames {
 }
 
 impl Frames {
-    /// `begun` is given each frame's opcode and the length of its payload.
-    fn follow(&mut self, mut bytes: &[u8], mut begun: impl FnMut(u8, u64)) {
+    /// `begun` is given each frame's opcode, and a pong's payload.
+    fn follow(&mut self, mut bytes: &[u8], mut begun: impl FnMut(u8, &[u8])) {
         loop {
             let skipped = self.payload_left.min(bytes.len() as u64);
             self.payload_left -= skipped;
             let Some((byte, rest)) = bytes[skipped as usize..].split_first() else { return };
             bytes = rest;
             self.header.push(*byte);
-            if let Some(length) = payload_length(&self.header) {
-                begun(self.header[0] & 0x0f, length);
-                self.payload_left = length;
+            let opcode = self.header[0] & 0x0f;
+            if let Some((length, payload)) = payload_of(&self.header)
+                && (opcode != PONG || payload.len() as u64 == length.min(LONGEST_PONG))
+            {
+                begun(opcode, payload);
+                self.payload_left = length - payload.len() as u64;
                 self.header.clear();
             }
         }
@@ -146,21 +150,18 @@ impl Frames {
     }
 }
 
-/// `None` until the header is whole.
-fn payload_length(header: &[u8]) -> Option<u64> {
-    let [_, second, rest @ ..] = header else { return None };
+/// The length of a frame's payload, and as much as there is of it. `None` until the header is whole.
+fn payload_of(frame: &[u8]) -> Option<(u64, &[u8])> {
+    let [_, second, rest @ ..] = frame else { return None };
     let (short, mask_bytes) = (second & 0x7f, if second & 0x80 == 0 { 0 } else { 4 });
     let length_bytes = match short {
         126 => 2,
         127 => 8,
         _ => 0,
     };
-    let long = rest.get(..length_bytes).filter(|_| rest.len() == length_bytes + mask_bytes)?;
-    Some(if long.is_empty() {
-        short.into()
-    } else {
-        long.iter().fold(0, |sum, it| sum << 8 | u64::from(*it))
-    })
+    let payload = rest.get(length_bytes + mask_bytes..)?;
+    let long = rest[..length_bytes].iter().map(|it| u64::from(*it)).reduce(|sum, it| sum << 8 | it);
+    Some((long.unwrap_or(short.into()), payload))
 }
 
 #[cfg(test)]
@@ -171,13 +172,13 @@ mod tests {
     fn frames_are_found_however_their_bytes_arrive() {
         let medium = [&b"\x82\xfe\x01\x00mask"[..], &[0x88; 256]].concat();
         let long = [&b"\x81\x7f\0\0\0\0\0\x01\0\x01"[..], &[0x88; 65_537]].concat();
-        let bytes = [PING, &medium, b"\x80\0", &long, b"\x88\x80mask"].concat();
+        let bytes = [PING, &medium, b"\x80\0", &long, b"\x8a\x02hi", b"\x88\x80mask"].concat();
         for step in [1, 3, 1000, bytes.len()] {
             let (mut frames, mut seen) = (Frames::default(), Vec::new());
             bytes
                 .chunks(step)
-                .for_each(|chunk| frames.follow(chunk, |opcode, length| seen.push((opcode, length))));
-            assert_eq!(seen, [(9, PING_LENGTH), (2, 256), (0, 0), (1, 65_537), (CLOSE, 0)]);
+                .for_each(|chunk| frames.follow(chunk, |opcode, payload| seen.push((opcode, payload.len()))));
+            assert_eq!(seen, [(9, 0), (2, 0), (0, 0), (1, 0), (PONG, 2), (CLOSE, 0)]);
             assert!(frames.is_between());
             frames.follow(&PING[..10], |_, _| ());
             assert!(!frames.is_between());

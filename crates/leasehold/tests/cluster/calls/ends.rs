@@ -207,6 +207,19 @@ async fn an_object_gets_every_message_of_a_client_that_leaves_without_a_close_fr
 }
 
 #[tokio::test]
+async fn a_clients_own_ping_is_not_taken_for_the_nodes() {
+    let (_fleet, app) = boxes(1).await;
+    for name in (0..30).map(|name| name.to_string()) {
+        let mut socket = app.websocket(&format!("/socket?name={name}")).await;
+        socket.get_mut().write_all(b"\x89\x93\0\0\0\x002027-01-09 16:13:23").await.unwrap();
+        socket.get_mut().read_exact(&mut [0; 21]).await.unwrap();
+        socket.get_mut().write_all(&b"\x81\x81\0\0\0\0x".repeat(3)).await.unwrap();
+        drop(socket);
+        assert_eq!(outcome(&app, &name).await, "closed after 3");
+    }
+}
+
+#[tokio::test]
 async fn a_busy_process_passes_on_the_last_messages_of_clients_that_leave_together() {
     let (fleet, app) = boxes(1).await;
     let names = Vec::from_iter((0..400).map(|name| name.to_string()));
