@@ -24,7 +24,10 @@ While the disk was over half free there was no allowance at all, and a fast sort
 
 Our first form gave small files' room back only at the node's next count. Six inserts of 10 MB then used up a share of 79 MB, and an older test caught it.
 
-**Cost.** Beside other tenants, a transaction needs room for its pages twice, as it always did on the disk. At its share, a tenant must delete in transactions that change under 16 MiB.
+A model tester of the fix then showed that a D1 read or delete of over 16 MiB, at the share, was told that it had exceeded a limit on time or memory, and got its process killed. Only commits' refusals were counted.
+Now these are too. And 16 MiB was a needless bound on a disk with gigabytes free, so a tenant's temporary files may always take a third of what is free without them.
+
+**Cost.** Beside other tenants, a transaction needs room for its pages twice, as it always did on the disk. At its share, a tenant must delete in transactions that fit in that third.
 
 **Tests.** `a_tenants_sort_leaves_a_share_of_a_local_disk` and `a_tenants_open_transaction_leaves_a_share_of_a_local_disk`.
 

@@ -8,9 +8,6 @@ use crate::{
     wire::Header,
 };
 
-/// A process is never refused this much, so that a tenant at its share can still sort, overwrite and delete.
-const ALWAYS_BYTES: u64 = 16 << 20;
-
 static HEADER: OnceLock<&'static Header> = OnceLock::new();
 
 pub fn count_in(header: &'static Header) {
@@ -55,11 +52,12 @@ impl Temporary {
     }
 
     fn take_room_up_to(&mut self, end: u64) -> Result<()> {
-        let (Header { room, temporary_bytes, .. }, bytes) =
+        let (Header { room, temporary_bytes, leeway, refusals, .. }, bytes) =
             (header(), end.saturating_sub(self.counted_bytes));
-        let is_little = temporary_bytes.load(SeqCst) + bytes <= ALWAYS_BYTES;
+        let is_little = temporary_bytes.load(SeqCst) + bytes <= leeway.load(SeqCst);
         let before =
             room.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(bytes).or(is_little.then_some(0)));
+        refusals.fetch_add(before.is_err().into(), SeqCst);
         self.taken_bytes += before.map_err(|_| ENOSPC)?.min(bytes);
         temporary_bytes.fetch_add(bytes, SeqCst);
         self.counted_bytes += bytes;

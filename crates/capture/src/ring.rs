@@ -163,8 +163,9 @@ impl Ring {
         move || (mapping.header().polls.load(Acquire), mapping.header().messages.load(Acquire))
     }
 
-    /// Sets how much the process may add to files from now on.
-    pub fn limit_growth(&self, bytes: u64) {
+    /// Sets how much the process may add to files from now on, and what its temporary files may take regardless.
+    pub fn limit_growth(&self, bytes: u64, leeway: u64) {
+        self.mapping.header().leeway.store(leeway, SeqCst);
         self.mapping.header().room.store(bytes, SeqCst);
     }
 
@@ -172,7 +173,7 @@ impl Ring {
         self.mapping.header().temporary_bytes.load(SeqCst)
     }
 
-    /// How many commits those limits have refused.
+    /// How many commits and temporary files those limits have refused.
     pub fn refusals(&self) -> u32 {
         self.mapping.header().refusals.load(SeqCst)
     }

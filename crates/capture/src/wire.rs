@@ -74,12 +74,14 @@ pub struct Header {
     pub polls: AtomicU32,
     /// How many WebSocket messages have been given to a handler.
     pub messages: AtomicU32,
-    /// How many commits the library has refused, for needing more than `room`.
+    /// How many commits and temporary files the library has refused, for needing more than `room`.
     pub refusals: AtomicU32,
     /// The bytes that the process may yet add to files. The node sets it, and the library takes from it.
     pub room: AtomicU64,
     /// The length of its temporary files, which the node can't see.
     pub temporary_bytes: AtomicU64,
+    /// How long those may be with no `room`, so that a tenant at its share can still sort, overwrite and delete.
+    pub leeway: AtomicU64,
     /// Bytes that the node has ever put in `notices`.
     pub posted: AtomicU32,
     /// How many of those the library has given to the glue.

@@ -23,6 +23,8 @@ use crate::{grant::Size, host::Host, objects::ObjectsNode};
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const FASTEST_BYTES_PER_SECOND: u64 = 4 << 30;
+/// A process is never refused this much for temporary files.
+const LEAST_LEEWAY: u64 = 16 << 20;
 
 #[derive(Default)]
 pub struct DiskShares {
@@ -51,6 +53,8 @@ struct Usage {
     held: u64,
     /// The part of that which has yet to arrive.
     missing: u64,
+    /// The part that is in temporary files.
+    temporary: u64,
 }
 
 pub async fn keep(node: &ObjectsNode) {
@@ -106,15 +110,19 @@ impl Count {
     }
 
     fn limit(&self, host: &Host) {
-        let room = match &self.usages {
-            Usages::Unlimited => u64::MAX,
-            Usages::AtMost(held) => room_in_share(*held, self.free),
+        let (room, leeway) = match &self.usages {
+            Usages::Unlimited => (u64::MAX, 0),
+            Usages::AtMost(held) => (room_in_share(*held, self.free), 0),
             Usages::Counted(usages) => {
-                let Usage { held, missing } = usages.get(&host.version.tenant).copied().unwrap_or_default();
-                room_in_share(held, self.free.saturating_sub(missing))
+                let usage = usages.get(&host.version.tenant).copied().unwrap_or_default();
+                let free = self.free.saturating_sub(usage.missing);
+                // A tenant's temporary files may always take a third of what is free without them.
+                let elsewhere = usage.temporary.saturating_sub(host.intake().temporary_bytes());
+                let leeway = (free.saturating_add(usage.temporary) / 3).saturating_sub(elsewhere);
+                (room_in_share(usage.held, free), leeway)
             }
         };
-        if host.intake().limit_growth(room) {
+        if host.intake().limit_growth(room, leeway.max(LEAST_LEEWAY)) {
             let function = &host.version.function_name;
             tracing::warn!(function, "refusing writes, since their tenant has its share of the disk");
         }
@@ -130,8 +138,10 @@ fn usages(node: &ObjectsNode) -> HashMap<TenantId, Usage> {
         usage.missing += object.missing_bytes();
     }
     for host in node.hosts.all() {
-        let held = &mut usages.entry(host.version.tenant).or_default().held;
-        *held = held.saturating_add(host.intake().temporary_bytes());
+        let (usage, bytes) =
+            (usages.entry(host.version.tenant).or_default(), host.intake().temporary_bytes());
+        usage.held = usage.held.saturating_add(bytes);
+        usage.temporary = usage.temporary.saturating_add(bytes);
     }
     usages
 }
