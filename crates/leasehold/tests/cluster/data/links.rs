@@ -11,7 +11,7 @@ use tokio::{
 };
 
 use super::{
-    backups::{deploy_site, offline, stock},
+    backups::{offline, stock},
     bodies::bodies_in,
     copies::{on_bucket, replace_node},
     lost_bucket::with_log_bucket,
