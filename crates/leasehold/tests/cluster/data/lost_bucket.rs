@@ -160,17 +160,20 @@ async fn accepting_a_loss_fails_if_it_missed_shards_that_were_between_two_owners
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_runs_but_cannot_join_fails_the_checkup() {
-    let mut fleet = Fleet::start(1, 1).await;
-    let logs = fleet.minio.add_bucket("logs");
-    fleet.add_node(Launch::default().env("LEASEHOLD_LOG_BUCKET", logs)).await.ready().await;
-    let app = fleet.deploy(notes("notes")).await;
-    let folder = fleet.minio.folder().with_file_name("logs");
-    std::fs::rename(folder.join("cluster"), folder.with_file_name(".lost")).unwrap();
-    eventually("it fails with the reason", async || {
-        let path = format!("/{}", rand::random::<u8>());
-        drop(tokio::time::timeout(std::time::Duration::from_secs(1), app.post(&path, "note")).await);
-        let output = fleet.run(&["doctor"]).await;
-        (!output.status.success() && printed(&output).contains("has not joined")).then_some(())
-    })
-    .await;
+    let mut fleet = with_log_bucket().await;
+    fleet.add_node(Launch::default()).await.ready().await;
+    fleet.deploy(notes("notes")).await.post("/alice", "note").await.ok();
+    succeeds(fleet.run(&["doctor"]).await, "");
+    let cut = fleet.nodes[0].ip;
+    fleet.store.treat(move |request| match request.sender == cut && request.path.starts_with("/logs") {
+        true => Treatment::Reset,
+        false => Treatment::Pass,
+    });
+    fleet.nodes[0].process.pause();
+    let is_settled = async || (fleet.status().await["nodes"].as_array()?.len() == 1).then_some(());
+    eventually("it has left the map", is_settled).await;
+    fleet.nodes[0].process.resume();
+    let is_listed = async || printed(&fleet.run(&["status"]).await).contains("Not joined").then_some(());
+    eventually("it is listed", is_listed).await;
+    fails(fleet.run(&["doctor"]).await, "has not joined");
 }
