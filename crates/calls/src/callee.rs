@@ -13,7 +13,7 @@ use std::{
 use leasehold_member::Miss;
 use leasehold_model::{Epoch, Format};
 use leasehold_objects::{
-    Caller, Refusal, TurnedAway, Visit,
+    Caller, Knock, Refusal, TurnedAway, Visit,
     handover::{CALL_GRACE, WORK_PATIENCE},
 };
 use leasehold_runtime::Agent;
@@ -94,7 +94,7 @@ pub struct StartedCall {
     pub visit: Visit,
     pub object: Line,
     caller: Option<Arc<Agent>>,
-    is_nested: bool,
+    pub is_nested: bool,
 }
 
 /// Starts a call on an object of this node. On an error, it has not run.
@@ -121,9 +121,10 @@ async fn try_to_start(
     began: Instant,
 ) -> Result<Option<StartedCall>, Miss<Failure>> {
     let key = call.key();
-    let caller = (if call.nested { Caller::Object } else { Caller::Outside }, call.caller.as_deref());
+    let caller = if call.nested { Caller::Object } else { Caller::Outside };
+    let knock = Knock { caller, agent: call.caller.as_deref(), topic: &|| first.topic(key.namespace) };
     let mut visit =
-        node.objects.enter(call.shard, key, call.name.as_deref(), caller).await.map_err(|refusal| {
+        node.objects.enter(call.shard, key, call.name.as_deref(), knock).await.map_err(|refusal| {
             Miss::Failed(match refusal {
                 Refusal::NotHere => return Miss::NotHere { epoch: node.member.epoch(call.shard) },
                 Refusal::Overloaded => Failure::OVERLOADED,

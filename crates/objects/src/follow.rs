@@ -13,7 +13,7 @@ use leasehold_storage::{DueAlarm, Storage};
 use metrics::counter;
 use tokio::time::{sleep, timeout};
 
-use crate::{Caller, Visit, objects::ObjectsNode, room, target::Target};
+use crate::{Knock, Visit, objects::ObjectsNode, room, target::Target};
 
 const MAX_WAKING: u64 = 320;
 /// A wake-up that takes longer goes on, but gives up its turn. Otherwise one function with a stuck
@@ -164,7 +164,7 @@ async fn wake(node: Arc<ObjectsNode>, DueAlarm { shard, key, at_ms }: DueAlarm) 
     if version.is_some_and(|version| node.suspects.is_pausing(&key, version, at_ms)) {
         return None;
     }
-    let mut visit = node.enter(shard, key, None, (Caller::Outside, None)).await.ok()?;
+    let mut visit = node.enter(shard, key, None, Knock::OF_NODE).await.ok()?;
     visit.idle();
     let placement = visit.placement();
     if placement.host().intake().is_armed(&key) || placement.woken.swap(true, Relaxed) {

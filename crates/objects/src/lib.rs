@@ -47,6 +47,7 @@ mod thinning;
 mod timers;
 mod visit;
 
+pub use doors::Knock;
 pub use grant::Busy;
 pub use guests::{Delivery, Guest, Tally, Wire};
 pub use objects::{Objects, Options, StartError};

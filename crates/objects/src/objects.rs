@@ -24,9 +24,9 @@ use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Caller, Refusal, Visit,
+    Refusal, Visit,
     disk_shares::DiskShares,
-    doors::{Doors, Shut},
+    doors::{Doors, Knock, Passage, Shut},
     follow,
     grant::{self, Busy, Entry, Grant},
     handover::{LONGEST_STALL, WORK_BEFORE_MOVE, WORK_PATIENCE},
@@ -236,10 +236,10 @@ impl Objects {
         shard: ShardId,
         key: ObjectKey,
         name: Option<&str>,
-        caller: (Caller, Option<&Agent>),
+        knock: Knock<'_>,
     ) -> Result<Visit, Refusal> {
         let name = name.filter(|name| name.len() <= MAX_NAME_BYTES);
-        let entered = self.node.enter(shard, key, name, caller).await;
+        let entered = self.node.enter(shard, key, name, knock).await;
         if matches!(entered, Err(Refusal::Overloaded)) {
             counter!("leasehold_object_overloaded_total").increment(1);
         }
@@ -257,7 +257,7 @@ impl ObjectsNode {
         shard: ShardId,
         key: ObjectKey,
         name: Option<&str>,
-        caller: (Caller, Option<&Agent>),
+        knock: Knock<'_>,
     ) -> Result<Visit, Refusal> {
         let version = || Target::version_of(&self.member.catalog(), key.namespace);
         // An alarm is among the openings only for its turn, which this may outlast.
@@ -269,20 +269,19 @@ impl ObjectsNode {
         }
         let mut began = Instant::now();
         loop {
-            if self.doors.pass(shard, key.kind, caller.1).await {
+            let passage = self.doors.pass(shard, key.kind, knock).await;
+            if passage != Passage::Free {
                 began = Instant::now();
             }
-            let visit = self.grant(shard, key, name, is_for_alarm)?.visit(name, caller, version);
+            let grant = self.grant(shard, key, name, is_for_alarm)?;
+            let visit = grant.visit(name, knock, passage == Passage::Sifted, version);
             // The opening itself goes on.
             let late = |_| Refusal::Unavailable("it is still being opened".into());
             match timeout_at((began + LONGEST_STALL).into(), visit).await.map_err(late)?? {
                 Entry::Admitted(visit) => return Ok(visit),
                 // Whatever sent it back may need this thread to finish.
                 Entry::Again => tokio::task::yield_now().await,
-                Entry::Reserved(object) => {
-                    Box::pin(object.until_admitted(caller.1)).await;
-                    began = Instant::now();
-                }
+                Entry::Held => began = Instant::now(),
             }
         }
     }

@@ -31,6 +31,8 @@ pub enum Order {
     Abort(ObjectKey),
     /// Fails with the kind of work that the object has pending, if it may have any. It wakes no object.
     Look(Look),
+    /// Fails with the number of pieces of promised work that the object has.
+    CountWork(Look),
     /// Until the object is revoked, its alarms fail without running, and so are left for its next process.
     StopAlarms(ObjectKey),
     /// Takes that back.
@@ -61,12 +63,9 @@ impl Order {
                 let failed = json!({ "time": alarm_ms, "count": failures });
                 return json!({ "do": "count", "namespace": namespace, "id": id, "failed": failed });
             }
-            Self::Look(look) | Self::MayStay(look) => {
-                let verb = if matches!(self, Self::Look(_)) { "look" } else { "stay" };
-                let asked = json!({ "hasFacets": look.has_facets, "isRetired": look.is_retired, "agoMs": look.ago.as_millis() });
-                let ObjectKey { namespace, id, .. } = look.key;
-                return json!({ "do": verb, "namespace": namespace, "id": id, "asked": asked });
-            }
+            Self::Look(look) => return look.encode("look"),
+            Self::CountWork(look) => return look.encode("weigh"),
+            Self::MayStay(look) => return look.encode("stay"),
             Self::ExpectSockets(key, list) => return about_sockets("expect", key, json!(list)),
             Self::ForgetSockets(key, ids) => return about_sockets("forget", key, json!(ids)),
             Self::DismissSockets(key) => ("dismiss", key, None),
@@ -121,6 +120,15 @@ pub struct Look {
     pub is_retired: bool,
     /// Work that has been promised within this time doesn't count as such.
     pub ago: Duration,
+    /// Changes with each of the object's calls, after which `[onHibernate]` has to run again.
+    pub turnover: u64,
+}
+
+impl Look {
+    fn encode(&self, verb: &str) -> Value {
+        let asked = json!({ "hasFacets": self.has_facets, "isRetired": self.is_retired, "agoMs": self.ago.as_millis(), "turnover": self.turnover });
+        json!({ "do": verb, "namespace": self.key.namespace, "id": self.key.id, "asked": asked })
+    }
 }
 
 /// For each order, what went wrong.

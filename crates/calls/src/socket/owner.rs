@@ -1,13 +1,18 @@
 //! The object's node: counts what a hibernatable socket carries, and holds its messages back from an object that is leaving.
 
-use std::{future::pending, mem::take, sync::Arc};
+use std::{
+    future::pending,
+    mem::take,
+    sync::{Arc, OnceLock, Weak},
+};
 
 use bytes::BytesMut;
 use futures::{FutureExt, future::BoxFuture};
 use leasehold_model::Format;
-use leasehold_objects::{Connection, Delivery, Guest, Tally, Wire};
+use leasehold_objects::{Connection, Delivery, Guest, Tally, Wire, handover::Topic};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use super::{MOVED, NOT_KEPT, peek_answer};
 use crate::{
@@ -37,6 +42,11 @@ pub async fn host(
         () = call.visit.cut() => Err(Failure::RESET),
         answer = peek_answer(entry, &call.object, request, !can_move) => answer,
     };
+    let closed = Arc::default();
+    entry.tap(Arc::new(CloseWatch {
+        closed: Arc::downgrade(&closed),
+        count: Box::new(call.visit.count_as_closed()),
+    }));
     let id = match answer {
         Err(failure) => return failure,
         Ok(Answer::Socket(Some(id))) if can_move => id,
@@ -56,12 +66,18 @@ pub async fn host(
             return Failure::RESET;
         }
     };
-    let StartedCall { visit, mut object, .. } = call;
+    let gone = CancellationToken::new();
+    // It is dropped after `object`.
+    let _going = gone.clone().drop_guard();
+    let StartedCall { visit, mut object, is_nested, .. } = call;
     let counter = Arc::new(Counter {
         switch: node.switches.to(node, visit.process().id(), visit.process().version()),
         request,
         is_stopping: Box::new(visit.watch_stopping()),
+        expect_close: Box::new(visit.expect_close()),
+        topic: Topic::of(("a socket's message", is_nested)),
         broken_off: Notify::new(),
+        gone,
         // The entry also answers the socket's start.
         state: Mutex::new((Tally { sent, unanswered: 1, ..Tally::default() }, None)),
     });
@@ -85,25 +101,45 @@ pub async fn host(
     }
 }
 
+/// Has a socket of any kind counted as closed, from its client's Close until `closed` is dropped.
+struct CloseWatch {
+    closed: Weak<OnceLock<Arc<()>>>,
+    count: Box<dyn Fn() -> Arc<()> + Send + Sync>,
+}
+
+impl Tap for CloseWatch {
+    fn see(&self, frame: &[u8]) -> bool {
+        if Payload::of(frame).is_some_and(Payload::is_close)
+            && let Some(closed) = self.closed.upgrade()
+        {
+            closed.get_or_init(&self.count);
+        }
+        true
+    }
+}
+
 struct Counter {
     switch: Arc<Switch>,
     request: u32,
     is_stopping: Box<dyn Fn() -> bool + Send + Sync>,
+    expect_close: Box<dyn Fn() + Send + Sync>,
+    topic: Topic,
     broken_off: Notify,
+    gone: CancellationToken,
     state: Mutex<(Tally, Option<Delivery>)>,
 }
 
 impl Counter {
     /// Passes on what the entry sends, until it hangs up. Its answers never wait.
     async fn deliver(&self, entry: &Line, object: &Line, guest: &Guest) -> Failure {
-        let mut held = BytesMut::new();
+        let (mut held, is_closed) = (BytesMut::new(), || self.tally().is_closing);
         loop {
             let are_all =
                 |text: &str| wire::frames(&held).all(|it| Payload::of(it).is_some_and(|it| it.is_text(text)));
             let mut ready = BytesMut::new();
             tokio::select! {
                 biased;
-                delivery = guest.admit(are_all), if !held.is_empty() => {
+                delivery = guest.admit(self.topic, is_closed, are_all), if !held.is_empty() => {
                     ready = take(&mut held);
                     self.count_inward(&ready, delivery);
                 }
@@ -113,7 +149,7 @@ impl Counter {
                     },
                     Err(failure) => {
                         // An object that is leaving hears of it in its next process.
-                        guest.admit(|_| false).await;
+                        guest.admit(self.topic, is_closed, |_| false).await;
                         return failure;
                     }
                 },
@@ -138,6 +174,7 @@ impl Counter {
             let payload = Payload::of(frame);
             tally.untaken += usize::from(payload.is_some());
             tally.is_closing |= payload.is_none_or(Payload::is_close);
+            tally.owes_close &= !payload.is_none_or(Payload::is_close);
         }
         *delivering = (tally.untaken > 0).then_some(delivery);
     }
@@ -151,7 +188,11 @@ impl Tap for Counter {
             Ok(Event::Sent(_, payload)) => {
                 tally.sent += 1;
                 tally.unanswered += 1;
-                tally.is_closing |= payload.is_close();
+                if payload.is_close() && !std::mem::replace(&mut tally.is_closing, true) {
+                    tally.owes_close = true;
+                    drop(state);
+                    (self.expect_close)();
+                }
             }
             Ok(Event::Taken { is_refused, .. }) => {
                 tally.untaken = tally.untaken.saturating_sub(1);
@@ -174,8 +215,9 @@ impl Wire for Counter {
         self.state.lock().0
     }
 
-    fn break_off(&self) {
+    fn break_off(&self) -> BoxFuture<'_, ()> {
         self.broken_off.notify_one();
+        self.gone.cancelled().boxed()
     }
 
     fn catch_up(&self) -> BoxFuture<'_, ()> {

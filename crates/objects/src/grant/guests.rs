@@ -2,14 +2,17 @@
 
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
 
+use futures::future::OptionFuture;
 use leasehold_runtime::Order;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Grant, Phase, Placement, Size, State, life::Stay};
-use crate::{guests::GuestList, intake::Occasion};
+use crate::{doors::Knock, gate::probe, guests::GuestList, intake::Occasion};
 
 /// How often an object with guests is looked at. Those that it expects are given up after a whole round in which none came.
 const ROUND: Duration = Duration::from_secs(4);
+/// For an entry to pass a frame on, and say so.
+const ANSWER: Duration = Duration::from_millis(200);
 
 impl State {
     pub(super) fn is_served_at(&self, placement: &Placement) -> bool {
@@ -18,11 +21,38 @@ impl State {
 }
 
 impl Grant {
-    pub async fn until_served_at(&self, placement: &Placement) {
-        self.until(|state| state.is_served_at(placement)).await;
+    /// Waits until a socket's messages may go to `placement`, and counts them as being delivered.
+    pub async fn await_delivery(
+        &self,
+        placement: &Placement,
+        knock: Knock<'_>,
+        is_closed: impl Fn() -> bool,
+    ) {
+        loop {
+            // A socket that its object has closed can't move, so only this process can hear the rest.
+            let (phase_changed, has_turn) = (self.phase_changed.notified(), is_closed());
+            let pause = {
+                let mut state = self.state.lock();
+                let taken = if state.is_served_at(placement) {
+                    state.pass_reservation(placement, knock)
+                } else if state.is_ajar_at(placement) {
+                    state.let_in(knock, has_turn).map(|_| self.note_turnover(&mut state))
+                } else {
+                    Err(None)
+                };
+                match taken {
+                    Ok(()) => return state.deliveries += 1,
+                    Err(pause) => pause,
+                }
+            };
+            tokio::select! {
+                () = phase_changed => {}
+                Some(()) = OptionFuture::from(pause.map(|it| Box::pin(sleep(it)))) => {}
+            }
+        }
     }
 
-    pub fn begin_delivery(&self, placement: &Placement) -> bool {
+    fn begin_delivery(&self, placement: &Placement) -> bool {
         let mut state = self.state.lock();
         let is_served = state.is_served_at(placement);
         state.deliveries += usize::from(is_served);
@@ -87,13 +117,23 @@ impl Stay<'_> {
         }
     }
 
-    /// A frame that waits for one client looks like background work, which would close every socket. So this drops the sockets
-    /// that may have such frames, and says whether there were any.
-    pub async fn drop_laggards(&self) -> bool {
-        let may_keep_others = !self.cut.is_cancelled() && self.grant.calls() == 0;
-        let Some(absent) = may_keep_others.then(|| self.guests.take_laggards()).flatten() else {
+    /// Drops the sockets whose clients have not taken what was sent before now, once that has been saved and had time to reach
+    /// them. Says whether there were any.
+    pub async fn drop_laggards(&self, may_have_frames: bool) -> bool {
+        let mut owing = self.guests.owing();
+        owing.retain(|(wire, _)| may_have_frames || wire.tally().owes_close);
+        if !owing.is_empty() {
+            probe(&self.seat.host).await;
+            sleep(ANSWER).await;
+            owing.retain(|(wire, sent)| wire.tally().lags_behind(*sent));
+        }
+        let absent = if may_have_frames { self.guests.give_up_expected() } else { Vec::new() };
+        if owing.is_empty() && absent.is_empty() {
             return false;
-        };
+        }
+        // No look from before their close handlers holds.
+        self.grant.note_turnover(&mut self.grant.state.lock());
+        self.guests.break_off(owing.into_iter().map(|(wire, _)| wire).collect()).await;
         if !absent.is_empty() {
             self.order_instance(Order::DismissSockets(*self.key()), || ()).await;
         }

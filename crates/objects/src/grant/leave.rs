@@ -2,9 +2,12 @@
 
 use std::{
     pin::pin,
-    sync::atomic::{
-        AtomicBool, AtomicU64,
-        Ordering::{Relaxed, SeqCst},
+    sync::{
+        Arc,
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     time::{Duration, Instant},
 };
@@ -17,7 +20,7 @@ use leasehold_model::catalog::Catalog;
 use leasehold_runtime::Order;
 use metrics::counter;
 use parking_lot::Mutex;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, sleep_until};
 
 use super::{
     Phase, Size,
@@ -26,15 +29,13 @@ use super::{
 };
 use crate::{
     gate::probe,
-    handover::{Action, Activity, Facts, HandOver, Signs, Task, WORK_LIMIT, Work, pause_after},
+    handover::{Action, Activity, Facts, HandOver, LONGEST_WORK, Sieve, Signs, Task, WORK_LIMIT, Work},
     intake::Occasion,
     target::Target,
 };
 
 /// To kill a process in mid-commit would spoil the files that are an object's only copy. workerd itself ends a blocked object after 30 s.
 const ONLY_COPY_PATIENCE: Duration = Duration::from_secs(35);
-/// How long an object gets to hear of the sockets that were dropped for lagging.
-const CLOSE_HANDLERS: Duration = Duration::from_secs(1);
 
 pub enum Outcome {
     CalledOff,
@@ -45,6 +46,7 @@ pub enum Outcome {
 #[derive(Default)]
 struct Progress {
     is_order_waiting: AtomicBool,
+    is_working: AtomicBool,
     /// What the last look found, if it was answered and could tell.
     work: Mutex<Option<Work>>,
     /// The object's turnover when that look was sent. A later call may have left work behind.
@@ -60,10 +62,13 @@ impl Stay<'_> {
         let (mut task, mut needed) = (pin!(Fuse::terminated()), pin!(self.needed().fuse()));
         let (mut _watching, _leaving) = (None, host.crowd.count_leaving());
         let (mut condemning, mut awaiting) = (pin!(Fuse::terminated()), None);
-        let mut has_stopped_alarms = false;
+        let (mut has_stopped_alarms, mut allowed_alarm) = (false, None);
+        let sieve = Arc::new(Mutex::new(Sieve::new(hand_over.since())));
+        let mut counting = pin!(self.count_work(&sieve, || progress.is_working.load(Relaxed)));
         loop {
             let now = Instant::now();
-            let facts = self.facts(needed.is_terminated().then_some(now), &progress);
+            let renewed = self.renewable_until().map(|until| until.min(self.sieve(&sieve).lock().renewed()));
+            let facts = self.facts(needed.is_terminated().then_some(now), renewed, &progress);
             let Some(action) = self.grant.decide(&mut hand_over, now, facts) else { continue };
             let hold = self.grant.held_by();
             let is_awaited = match hand_over.activity() {
@@ -72,13 +77,21 @@ impl Stay<'_> {
                 Activity::Stopping => false,
             };
             let agent = self.agent.get().filter(|_| is_awaited);
-            drop(std::mem::replace(&mut awaiting, agent.map(|agent| agent.await_until(hand_over.limit()))));
+            let due = hand_over.since() + LONGEST_WORK;
+            drop(std::mem::replace(&mut awaiting, agent.map(|agent| agent.await_until(due))));
+            progress.is_working.store(hand_over.activity() == Activity::Working, Relaxed);
             // Alarms that follow each other would never leave a moment with no work, and one would end a rest unseen.
             let may_ring =
                 action == Action::Start(Task::Look) || facts.must_stay && self.object.alarm().is_some();
-            // But another object's call may be waiting for one, as when an alarm writes a batch.
+            // But work may be waiting for one, as when an alarm writes a batch. workerd chooses when to try it again.
+            allowed_alarm
+                .take_if(|at_ms| facts.work != Work::Promised || Some(*at_ms) != self.object.alarm());
+            if facts.work == Work::Promised && allowed_alarm.is_none() && self.has_turn_for_alarm() {
+                allowed_alarm = self.object.alarm();
+            }
+            let may_be_awaited = facts.has_promised_calls || allowed_alarm.is_some();
             let stops_alarms =
-                (may_ring || has_stopped_alarms) && !hand_over.is_optional() && !facts.has_promised_calls;
+                (may_ring || has_stopped_alarms) && !hand_over.is_optional() && !may_be_awaited;
             if std::mem::replace(&mut has_stopped_alarms, stops_alarms) != stops_alarms {
                 let order = if stops_alarms { Order::StopAlarms } else { Order::ResumeAlarms };
                 drop(host.orders.change_grant(order(*self.key())));
@@ -119,6 +132,7 @@ impl Stay<'_> {
                         hand_over.finished(Instant::now(), has_succeeded);
                     }
                     () = &mut condemning => {}
+                    never = &mut counting => match never {},
                     Some(()) = OptionFuture::from(hold.as_ref().map(|hold| hold.closed())), if facts.must_stay => {}
                     () = host.ended(), if !facts.has_ended => {}
                     () = self.grant.attention.notified() => {}
@@ -170,7 +184,7 @@ impl Stay<'_> {
         })
     }
 
-    fn facts(&self, needed_at: Option<Instant>, progress: &Progress) -> Facts {
+    fn facts(&self, needed_at: Option<Instant>, renewed: Option<Instant>, progress: &Progress) -> Facts {
         let (host, key) = (self.host(), self.key());
         let (turnover, hold) = {
             let state = self.grant.state.lock();
@@ -193,6 +207,7 @@ impl Stay<'_> {
         let work = if self.may_finish_work() { self.possible_work(progress) } else { Work::None };
         Facts {
             needed_since: needed_at.map(|now| hold.map_or(now, |(since, _)| since)),
+            renewed,
             has_promised_calls: self.has_promised_calls() && self.may_finish_work(),
             turnover,
             // One that can take no more calls where it is can be opened again for them.
@@ -202,6 +217,7 @@ impl Stay<'_> {
             calls: self.grant.calls(),
             has_sockets: self.grant.sockets() > 0,
             has_guests: self.guests.are_moving(),
+            has_closed_guests: self.guests.closed_one_at().is_some(),
             // Growth can wait until the instance has gone, which alone shows that unseen work is over.
             has_other_work: self.has_other_work()
                 || work == Work::Unseen && is_running && self.size() == Size::Large,
@@ -224,15 +240,6 @@ impl Stay<'_> {
         *progress.work.lock() = work;
     }
 
-    async fn until_clear(&self, progress: &Progress) {
-        let mut looks = 0;
-        while self.possible_work(progress).is_pending() {
-            looks += 1;
-            sleep(pause_after(looks)).await;
-            self.look_again(progress).await;
-        }
-    }
-
     async fn perform(&self, task: Task, progress: &Progress) -> bool {
         let (host, key) = (self.host(), *self.key());
         let order = async |order| {
@@ -243,9 +250,6 @@ impl Stay<'_> {
             // It has been granted nothing, and may stand behind hundreds of other starts.
             Task::Revoke if host.started().is_none() => true,
             Task::Revoke => {
-                if self.possible_work(progress) == Work::Background && self.drop_laggards().await {
-                    _ = timeout(CLOSE_HANDLERS, self.until_clear(progress)).await;
-                }
                 // From here on, an instance may be one that the hand-over's own orders have woken.
                 let work = self.possible_work(progress);
                 progress.looked_at.store(self.grant.state.lock().turnover, Relaxed);
@@ -265,6 +269,7 @@ impl Stay<'_> {
                 host.trial.note_letting_go();
                 true
             }
+            Task::DropLaggards => self.drop_laggards(self.possible_work(progress) == Work::Background).await,
             Task::Probe => probe(&self.seat.host).await,
             Task::Look => {
                 self.look_again(progress).await;

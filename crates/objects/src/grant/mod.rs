@@ -36,10 +36,15 @@ use leasehold_turns::MOST_WAITING;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::finishing::{Ajar, STUCK};
+use self::finishing::Ajar;
 pub use self::{condemn::Trial, life::live, size::Size};
 use crate::{
-    Caller, Refusal, Visit, doors::Stake, gate::ObjectGate, guests::Guests, host::Host, queue::CallQueue,
+    Caller, Refusal, Visit,
+    doors::{Knock, Stake},
+    gate::ObjectGate,
+    guests::Guests,
+    host::Host,
+    queue::CallQueue,
 };
 
 /// An object that has been called lately.
@@ -137,8 +142,8 @@ pub enum Entry {
     Admitted(Visit),
     /// This grant has ended, or a move holds the call.
     Again,
-    /// Ask again once this agent, which is the object's, takes the call.
-    Reserved(Arc<Agent>),
+    /// A hand-over holds the call for the sake of work, which may last longer than an opening. Ask again.
+    Held,
 }
 
 /// A caller that has been admitted, and waits for the object.
@@ -191,11 +196,12 @@ impl Grant {
         })
     }
 
-    /// Waits until the object serves. It must run the version that `version` gives, unless the call is awaited.
+    /// Waits until the object serves. It must run the version that `version` gives, unless a hand-over lets the call in.
     pub async fn visit(
         self: Arc<Self>,
         name: Option<&str>,
-        (caller, agent): (Caller, Option<&Agent>),
+        knock: Knock<'_>,
+        has_turn: bool,
         version: impl Fn() -> Option<VersionId>,
     ) -> Result<Entry, Refusal> {
         match &mut self.state.lock().callers {
@@ -205,47 +211,47 @@ impl Grant {
         let mut ticket = Ticket(Some(self.clone()));
         let visit = loop {
             let phase_changed = self.phase_changed.notified();
-            let hastened = OptionFuture::from(agent.map(Agent::hastened));
-            {
-                let (mut state, due) = (self.state.lock(), || agent.and_then(Agent::due));
+            let hastened = OptionFuture::from(knock.agent.map(Agent::hastened));
+            let pause = {
+                let mut state = self.state.lock();
+                let let_in =
+                    |state: &mut State| version().ok_or(None).and_then(|_| state.let_in(knock, has_turn));
                 let open = match &state.phase {
                     // A killed process can take seconds to go, and this grant ends when it has.
-                    Phase::Serving(at) if !at.process.is_alive() => None,
+                    Phase::Serving(at) if !at.process.is_alive() => Err(None),
                     Phase::Serving(at)
                         if Some(at.host().version.id) == version() && !at.host().runner.is_retired() =>
                     {
-                        if at.agent.admit(agent).is_err() {
-                            return Ok(Entry::Reserved(at.agent.clone()));
-                        }
-                        Some(at.clone())
+                        let at = at.clone();
+                        state.pass_reservation(&at, knock).map(|()| at)
                     }
-                    Phase::Serving(_) => version().and_then(|_| state.let_in(agent)).or_else(|| {
-                        self.begin_leaving(&mut state);
-                        None
-                    }),
-                    Phase::Leaving => version().and_then(|_| state.let_in(agent)),
+                    Phase::Serving(_) => let_in(&mut state).inspect_err(|_| self.begin_leaving(&mut state)),
+                    Phase::Leaving => let_in(&mut state),
                     Phase::Kept => {
                         self.attention.notify_one();
-                        None
+                        Err(None)
                     }
-                    Phase::Opening => None,
+                    Phase::Opening => Err(None),
                     Phase::Ended(refusal) => return refusal.clone().map_or(Ok(Entry::Again), Err),
                 };
-                if let Some(at) = open {
-                    let visit = Visit::new(self.clone(), at, caller, state.in_flight);
-                    (state.in_flight, state.visits, ticket.0) = (state.in_flight + 1, state.visits + 1, None);
-                    state.promised_calls += usize::from(caller == Caller::Object);
-                    self.note_turnover(&mut state);
-                    break visit;
+                let keeps_out = |stake: &Stake| stake.hold.keeps_out(self.key.kind, knock.due());
+                match open {
+                    Ok(at) => {
+                        let visit = Visit::new(self.clone(), at, knock.caller, state.in_flight);
+                        (state.in_flight, state.visits, ticket.0) =
+                            (state.in_flight + 1, state.visits + 1, None);
+                        state.promised_calls += usize::from(knock.caller == Caller::Object);
+                        self.note_turnover(&mut state);
+                        break visit;
+                    }
+                    Err(_) if state.stake.as_ref().is_some_and(keeps_out) => return Ok(Entry::Again),
+                    Err(pause) => pause,
                 }
-                if state.stake.as_ref().is_some_and(|stake| stake.hold.keeps_out(self.key.kind, due())) {
-                    return Ok(Entry::Again);
-                }
-            }
+            };
             tokio::select! {
                 () = phase_changed => {}
                 Some(()) = hastened => {}
-                () = tokio::time::sleep(STUCK / 4), if agent.and_then(Agent::due).is_some() => {}
+                Some(()) = OptionFuture::from(pause.map(tokio::time::sleep)) => return Ok(Entry::Held),
             }
         };
         if let Some(name) = name.filter(|_| !visit.placement().named.load(Relaxed)) {
@@ -293,11 +299,8 @@ impl Grant {
     /// The version that a call, a socket or a stream of its is open to, or that an awaited call could still reach.
     pub fn reachable_version(&self) -> Option<VersionId> {
         let state = self.state.lock();
-        state
-            .placement
-            .as_ref()
-            .map(|at| at.host().version.id)
-            .filter(|_| state.visits > 0 || state.ajar.is_some())
+        let at = state.placement.as_ref()?;
+        (state.visits > at.guests.closed() || state.ajar.is_some()).then(|| at.host().version.id)
     }
 
     pub fn counted_files(&self) -> Option<(TenantId, Arc<OpenObject>)> {

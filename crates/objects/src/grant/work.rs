@@ -78,8 +78,16 @@ impl Grant {
         }
     }
 
+    /// How many pieces of promised work it has, but for blocks, in which no call could reach it.
+    pub(super) async fn count_promised(&self, host: &Host) -> u64 {
+        let count = host.orders.ask(Order::CountWork(self.question(host, Duration::ZERO))).await;
+        let count: u32 = count.err().and_then(|count| count.parse().ok()).unwrap_or(0);
+        u64::from(count) + self.state.lock().promised_calls as u64
+    }
+
     fn question(&self, host: &Host, ago: Duration) -> Look {
-        Look { key: self.key, has_facets: self.has_facets(), is_retired: host.runner.is_retired(), ago }
+        let (has_facets, turnover) = (self.has_facets(), self.state.lock().turnover);
+        Look { key: self.key, has_facets, is_retired: host.runner.is_retired(), turnover, ago }
     }
 
     pub(super) fn has_facets(&self) -> bool {
@@ -97,7 +105,7 @@ impl Grant {
                 let state = self.state.lock();
                 (state.visits, state.turnover != turnover)
             };
-            visits > at.guests.closing()
+            visits > at.guests.closed()
                 || is_called && self.work(at.host(), Duration::ZERO).await == Work::Promised
         };
         for looks in 0.. {
@@ -160,10 +168,10 @@ impl Stay<'_> {
 
     /// Lets an object whose process is retired work on, for as long as nothing waits for its next one.
     pub async fn finish_work(&self) {
-        let is_visited = |closing, state: &State| state.visits > state.promised_calls + closing;
+        let is_visited = |closed, state: &State| state.visits > state.promised_calls + closed;
         let is_wanted = async {
             while self.may_finish_work()
-                && !is_visited(self.guests.closing(), &self.grant.state.lock())
+                && !is_visited(self.guests.closed(), &self.grant.state.lock())
                 && self.object.alarm().is_none_or(|at_ms| at_ms > now_ms() + ALARM_NOTICE_MS)
             {
                 sleep(LOOKS.pause_after(u32::MAX)).await;

@@ -1,12 +1,12 @@
 //! One hibernatable WebSocket's hold on its object.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use leasehold_model::flaw;
 use leasehold_runtime::{Gate, Order};
 
 use super::{Guests, Stage, Wire};
-use crate::{Objects, Visit, gate::CallGate, grant::Grant};
+use crate::{Objects, Visit, doors::Knock, gate::CallGate, grant::Grant, handover::Topic};
 
 /// The glue is told of ended sockets this many at a time.
 const FORGOTTEN_AT_ONCE: usize = 16;
@@ -48,6 +48,18 @@ impl Visit {
     pub fn watch_stopping(&self) -> impl Fn() -> bool + Send + Sync + use<> {
         let guests = self.guests().clone();
         move || guests.has_reached(Stage::Stopping)
+    }
+
+    /// Call the result when the client has closed this socket, and keep what that gives for as long as the visit.
+    pub fn count_as_closed(&self) -> impl Fn() -> Arc<()> + Send + Sync + use<> {
+        let guests = self.guests().clone();
+        move || guests.closed.clone()
+    }
+
+    /// Call the result when the object is the first to close this socket.
+    pub fn expect_close(&self) -> impl Fn() + Send + Sync + use<> {
+        let guests = self.guests().clone();
+        move || guests.state.lock().closed_one_at = Some(Instant::now())
     }
 
     /// Resolves before the object is aborted.
@@ -98,16 +110,15 @@ impl Guest {
         Arc::new(CallGate::new(self.visit.placement().gate.past_the_cut()))
     }
 
-    /// Waits until the object may be given more. Once it is leaving, it never may.
-    /// `are_all` says whether all that it will be given is this text.
-    pub async fn admit(&self, are_all: impl FnOnce(&str) -> bool) -> Delivery {
+    /// Waits until the object may be given more. `are_all` says whether all that it will be given is this text.
+    pub async fn admit(
+        &self,
+        topic: Topic,
+        is_closed: impl Fn() -> bool,
+        are_all: impl FnOnce(&str) -> bool,
+    ) -> Delivery {
         let (grant, placement) = (&self.visit.grant, self.visit.placement());
-        if placement.agent.reservation().is_some() {
-            Box::pin(placement.agent.until_admitted(None)).await;
-        }
-        while !grant.begin_delivery(placement) {
-            grant.until_served_at(placement).await;
-        }
+        grant.await_delivery(placement, Knock { topic: &|| topic, ..Knock::OF_NODE }, is_closed).await;
         let sleeps_on = placement.guests.state.lock().auto_request.as_deref().is_some_and(are_all);
         let stirred = if sleeps_on { Ok(()) } else { placement.host().intake().stir(&grant.key) };
         stirred.unwrap_or_else(|breach| placement.host().breach(&breach));

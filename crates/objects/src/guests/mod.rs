@@ -18,10 +18,10 @@ mod list;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use leasehold_runtime::{SocketList, Stopped};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
@@ -34,12 +34,14 @@ pub use self::{
 
 /// Their commits are saved by then, so only a line that is blocked takes this long.
 const LAST_FRAMES: Duration = Duration::from_secs(1);
+/// A round trip to a distant client.
+const CLOSE_ANSWER: Duration = Duration::from_millis(600);
 
 /// One socket's line to its process.
 pub trait Wire: Send + Sync {
     fn tally(&self) -> Tally;
-    /// Its object hears that it has broken, and its client gets a Close.
-    fn break_off(&self);
+    /// Its object hears that it has broken, and its client gets a Close. Ends once the line has been dropped.
+    fn break_off(&self) -> BoxFuture<'_, ()>;
     /// Ends once every tally of this process has all that it has sent so far.
     fn catch_up(&self) -> BoxFuture<'_, ()>;
 }
@@ -56,6 +58,14 @@ pub struct Tally {
     pub is_closing: bool,
     /// Whether the process has dropped it, as any abort does.
     pub is_dropped: bool,
+    /// Whether the object has closed it, and has been given no answer.
+    pub owes_close: bool,
+}
+
+impl Tally {
+    pub(crate) fn lags_behind(&self, sent: u64) -> bool {
+        self.owes_close || self.unanswered as u64 > self.sent - sent
+    }
 }
 
 /// Those of one stay.
@@ -64,6 +74,8 @@ pub struct Guests {
     state: Mutex<State>,
     /// The first has come, the last has gone, or the stay has reached another [`Stage`].
     changed: Notify,
+    /// Each socket that its client has closed holds it once more.
+    closed: Arc<()>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,6 +105,8 @@ struct State {
     ended: Vec<String>,
     /// As of the last list.
     auto_request: Option<String>,
+    /// When the object last was the first to close one.
+    closed_one_at: Option<Instant>,
 }
 
 impl Guests {
@@ -138,18 +152,35 @@ impl Guests {
         std::mem::take(&mut state.expected).into_keys().collect()
     }
 
-    /// Those that a side has closed. They bring no more messages, though workerd may keep them until it hibernates.
-    pub fn closing(&self) -> usize {
-        self.state.lock().joined.values().filter(|wire| wire.tally().is_closing).count()
+    /// The sockets of any kind that their clients have closed. They bring no more messages, though workerd may keep them.
+    pub fn closed(&self) -> usize {
+        Arc::strong_count(&self.closed) - 1
     }
 
-    /// Breaks off those for which the process may have frames queued, if there are any. Returns the ones that are not joined.
-    pub fn take_laggards(&self) -> Option<Vec<String>> {
-        let mut state = self.state.lock();
-        let slow: Vec<_> = state.joined.values().filter(|wire| wire.tally().unanswered > 0).collect();
-        slow.iter().for_each(|wire| wire.break_off());
-        let are_any = !slow.is_empty() || !state.expected.is_empty();
-        are_any.then(|| std::mem::take(&mut state.expected).into_keys().collect())
+    pub fn closed_one_at(&self) -> Option<Instant> {
+        self.state.lock().closed_one_at
+    }
+
+    /// Whether the object has just closed one, so that its client's answer is still to be expected.
+    pub fn awaits_close(&self) -> bool {
+        self.closed_one_at().is_some_and(|at| at.elapsed() < CLOSE_ANSWER)
+    }
+
+    /// Those whose clients have yet to take a message or to answer a Close, with how many messages each has been sent.
+    pub fn owing(&self) -> Vec<(Arc<dyn Wire>, u64)> {
+        let state = self.state.lock();
+        let tallies = state.joined.values().map(|wire| (wire, wire.tally()));
+        tallies.filter(|(_, it)| it.lags_behind(it.sent)).map(|(wire, it)| (wire.clone(), it.sent)).collect()
+    }
+
+    /// Returns once their process has heard.
+    pub async fn break_off(&self, wires: Vec<Arc<dyn Wire>>) {
+        join_all(wires.iter().map(|wire| wire.break_off())).await;
+        OptionFuture::from(wires.first().map(|wire| wire.catch_up())).await;
+    }
+
+    pub fn give_up_expected(&self) -> Vec<String> {
+        std::mem::take(&mut self.state.lock().expected).into_keys().collect()
     }
 
     /// Waits for their last frames to pass the gate, which refuses any once the shard is released.

@@ -43,6 +43,8 @@ pub struct Facts {
     /// When calls were first held, if a move or a deploy waits for the object. Without that no process is
     /// killed for taking its time: the object's callers would have waited for it anyway.
     pub needed_since: Option<Instant>,
+    /// When it, or an object that moves with it, last showed promised work that may have more time.
+    pub renewed: Option<Instant>,
     /// Those in flight.
     pub calls: u32,
     /// Whether any call that is open counts as promised work.
@@ -54,6 +56,8 @@ pub struct Facts {
     pub has_sockets: bool,
     /// Whether it has hibernatable sockets to take along.
     pub has_guests: bool,
+    /// Whether it has closed one of those in this process. The client may not have answered.
+    pub has_closed_guests: bool,
     /// A socket, a stream or a due alarm.
     pub has_other_work: bool,
     /// What the last [`Task::Look`] found, if that is to be waited for.
@@ -77,6 +81,8 @@ pub enum Task {
     Probe,
     /// Ask the process about the object's work. A later order may overtake this too.
     Look,
+    /// Break off the hibernatable sockets that can't go with it, so that it hears of that while it can still work.
+    DropLaggards,
     Revoke,
     Abort,
     /// Freeze it for good, and commit the list of its hibernatable sockets.
@@ -145,6 +151,8 @@ pub struct HandOver {
     look_at: Option<Instant>,
     aborts: u32,
     is_cut: bool,
+    /// Whether [`Task::DropLaggards`] has run.
+    has_dropped: bool,
     has_listed: bool,
     has_let_go: bool,
     keep_files: bool,
@@ -171,6 +179,7 @@ impl HandOver {
             look_at: Some(now),
             aborts: 0,
             is_cut: false,
+            has_dropped: false,
             has_listed: false,
             has_let_go: false,
             keep_files: false,
@@ -185,7 +194,12 @@ impl HandOver {
         self.activity
     }
 
-    /// When its work is cut.
+    /// When its calls were first held.
+    pub fn since(&self) -> Instant {
+        self.needed_since.map_or(self.began, |since| since.min(self.began))
+    }
+
+    /// When its work is cut, unless its time is renewed.
     pub fn limit(&self) -> Instant {
         self.grace.limit()
     }
@@ -204,6 +218,10 @@ impl HandOver {
             self.deadline = Some(deadline);
             self.grace.keep_to(deadline);
             self.is_optional = false;
+        }
+        if let Some(at) = facts.renewed.filter(|_| self.activity != Activity::Stopping) {
+            self.grace.renew(at);
+            self.deadline = self.deadline.map(|it| it.max(self.grace.limit() + (DEADLINE - WORK_LIMIT)));
         }
         // A call may have left work behind that no look has seen.
         if std::mem::replace(&mut self.turnover, facts.turnover) != facts.turnover && !flaw("stale-look") {
@@ -243,8 +261,10 @@ impl HandOver {
                 is_flawed => Action::Wait(is_flawed.then_some(self.began + CALL_GRACE)),
             },
             Stage::Awaiting(Task::Look) if self.is_optional => Action::Wait(None),
-            Stage::Awaiting(Task::Probe | Task::Look) if now >= self.grace.limit() => self.force(facts),
-            Stage::Awaiting(task @ (Task::Probe | Task::Look)) => {
+            Stage::Awaiting(Task::Probe | Task::Look | Task::DropLaggards) if now >= self.grace.limit() => {
+                self.force(facts)
+            }
+            Stage::Awaiting(task @ (Task::Probe | Task::Look | Task::DropLaggards)) => {
                 match self.await_process(now, facts, task) {
                     Action::Wait(until) => Action::Wait(until.into_iter().chain([self.grace.limit()]).min()),
                     kill => kill,
@@ -289,6 +309,11 @@ impl HandOver {
             }
             Task::Look => {
                 (self.looks, self.look_at) = (self.looks + 1, None);
+                Stage::Finishing
+            }
+            Task::DropLaggards => {
+                (self.has_dropped, self.look_at) = (true, Some(now));
+                self.busy_at = if has_succeeded { now } else { self.busy_at };
                 Stage::Finishing
             }
             Task::Revoke => Stage::Revoked,
@@ -359,6 +384,12 @@ impl HandOver {
 
     /// Background work or a long poll may yet lead to promised work, so an object that has those is looked at again.
     fn rest(&mut self, now: Instant, facts: Facts) -> Action {
+        // A frame that waits for one client looks like background work, which would close every socket.
+        let may_lag = facts.work == Work::Background && facts.calls == 0 || facts.has_closed_guests;
+        if facts.has_guests && may_lag && !self.has_dropped {
+            self.activity = Activity::Working;
+            return Action::Start(Task::DropLaggards);
+        }
         if !facts.must_stay || flaw("leaves-alone") {
             return self.force(facts);
         }

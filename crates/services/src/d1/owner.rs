@@ -9,7 +9,7 @@ use futures::FutureExt;
 use http::Request;
 use leasehold_model::json::from_javascript;
 use leasehold_native::{Failure, Place, Unserved};
-use leasehold_objects::{Caller, Refusal, Visit};
+use leasehold_objects::{Knock, Refusal, Visit};
 use leasehold_runtime::RunError;
 use tokio::sync::OwnedMutexGuard;
 
@@ -38,14 +38,15 @@ impl D1 {
     }
 
     async fn supervise(self, place: Place, call: Call) -> Result<Answer, Unserved> {
-        let visit = self.objects.enter(place.shard, place.key, None, (Caller::Outside, None)).await.map_err(
-            |refusal| match refusal {
-                Refusal::NotHere => Unserved::NotHere,
-                Refusal::Overloaded => Unserved::Failed(Failure::Overloaded),
-                Refusal::Corrupt(damage) => Unserved::Failed(Failure::Corrupt(damage)),
-                Refusal::Gone | Refusal::Unavailable(_) => Unserved::Failed(Failure::Unavailable),
-            },
-        )?;
+        let visit =
+            self.objects.enter(place.shard, place.key, None, Knock::OF_NODE).await.map_err(|refusal| {
+                match refusal {
+                    Refusal::NotHere => Unserved::NotHere,
+                    Refusal::Overloaded => Unserved::Failed(Failure::Overloaded),
+                    Refusal::Corrupt(damage) => Unserved::Failed(Failure::Corrupt(damage)),
+                    Refusal::Gone | Refusal::Unavailable(_) => Unserved::Failed(Failure::Unavailable),
+                }
+            })?;
         let exchanged = match call {
             Call::Query { path, body } => self.query(&visit, place, path, body).await,
             Call::Import { .. } | Call::Export { .. } => {

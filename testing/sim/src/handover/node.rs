@@ -161,7 +161,9 @@ impl Object {
                 leaving.finish(world, true);
             }
             Some((Task::Save, _)) if world.now >= resident.saved_at => leaving.finish(world, true),
-            Some((Task::Probe | Task::Look, ends)) if world.now >= ends => leaving.finish(world, true),
+            Some((Task::Probe | Task::Look | Task::DropLaggards, ends)) if world.now >= ends => {
+                leaving.finish(world, true)
+            }
             _ => {}
         }
         let is_late = self.needed_since.is_some_and(|since| world.now > since + LONGEST_STALL - NEXT_HOME);
@@ -190,12 +192,14 @@ impl Object {
         let resident = &world.process.residents[self.number];
         Facts {
             needed_since: self.needed_since.map(|since| world.origin + since),
+            renewed: None,
             calls: resident.calls_in_flight(),
             has_promised_calls: resident.calls.iter().any(|call| call.is_awaited),
             turnover: 2 * resident.calls_ever - u64::from(resident.calls_in_flight()),
             must_stay: world.is_hold_open && !world.is_retired,
             has_sockets: self.has_socket,
             has_guests: self.has_guests,
+            has_closed_guests: false,
             has_other_work: self.has_socket,
             work: if let Phase::Leaving(leaving) = &self.phase { leaving.work } else { Work::None },
             is_running: resident.instance.is_some(),
@@ -225,6 +229,7 @@ impl Object {
                         ensure(!is_live, "an object was let go while it could still commit")?;
                     }
                     Task::Save => self.is_closed = true,
+                    Task::DropLaggards => {}
                     _ => world.process.order(Order { object, task, number: leaving.tasks }),
                 }
             }

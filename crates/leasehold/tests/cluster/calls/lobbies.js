@@ -8,23 +8,48 @@ export class Lobby extends DurableObject {
 
   constructor(ctx, env) {
     super(ctx, env);
-    if (ctx.id.name.startsWith("hooked")) this[onHibernate] = ({ reason }) => ctx.storage.put({ count: this.count, reason });
+    if (ctx.id.name.startsWith("hooked")) this[onHibernate] = (info) => this.#save(info);
+  }
+
+  async #save({ reason }) {
+    const { count } = this;
+    if (this.ctx.id.name.endsWith("slow")) await this.#tell("saving").then(() => scheduler.wait(3000));
+    await this.ctx.storage.put({ count, reason });
   }
 
   fetch() {
     const [client, server] = Object.values(new WebSocketPair());
-    this.ctx.acceptWebSocket(server);
+    if (this.ctx.id.name === "plain") {
+      server.accept({ allowHalfOpen: true });
+      server.addEventListener("message", ({ data }) => this.webSocketMessage(server, data));
+      server.addEventListener("close", () => this.webSocketClose());
+    } else this.ctx.acceptWebSocket(server);
     return new Response(null, { status: 101, webSocket: client });
   }
 
   webSocketMessage(socket, message) {
     if (message === "work") this.ctx.waitUntil(scheduler.wait(5000));
     if (message === "edit") setTimeout(() => this.#tell("saved"), 4000);
+    if (message === "tick") setInterval(() => {}, 1000);
+    if (message === "dismiss") this.ctx.waitUntil(scheduler.wait(4000).then(() => socket.close(4000)));
+    if (message === "flood") this.isFlooded = true;
     socket.send(JSON.stringify(this.add()));
+    for (let left = message === "flood" ? 40 : 0; left > 0; left--) socket.send(new Uint8Array(1e6));
   }
 
-  webSocketClose() {
-    return this.#tell("left");
+  async webSocketClose() {
+    if (this.isFlooded) await scheduler.wait(2500);
+    await this.#tell("left");
+  }
+
+  /** Calls the slow lobby once that is in its hook. */
+  interrupt() {
+    const call = async () => {
+      while ((await this.env.LOBBIES.getByName("notes").notes()).length === 0) await scheduler.wait(100);
+      await this.env.LOBBIES.getByName("hooked-slow").add();
+    };
+    this.ctx.waitUntil(call());
+    return null;
   }
 
   #tell(text) {

@@ -1,6 +1,7 @@
 //! What an object does as its clients leave, or as it hibernates, is not lost to a deploy.
 
-use leasehold_testbed::Fleet;
+use futures::StreamExt;
+use leasehold_testbed::{Fleet, WebSocket};
 use serde_json::Value;
 
 use super::{guests::ask, *};
@@ -38,14 +39,37 @@ async fn an_object_hears_of_a_client_that_left_while_it_was_moving() {
     until(&app, "/notes/notes", json!(["left"])).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_socket_that_its_client_has_closed_cuts_no_timer() {
-    let (fleet, app) = start().await;
-    let mut socket = app.websocket("/a").await;
-    ask(&mut socket, "edit").await;
+async fn say_and_close(app: &App, lobby: &str, message: &str) -> WebSocket {
+    let mut socket = app.websocket(lobby).await;
+    ask(&mut socket, message).await;
     socket.close(None).await.unwrap();
     eventually("it has heard", async || (app.get("/notes/notes").await.json() != json!([])).then_some(()))
         .await;
+    socket
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_socket_that_its_client_has_closed_holds_up_no_deploy() {
+    let (fleet, app) = start().await;
+    let _socket = say_and_close(&app, "/a", "tick").await;
+    fleet.deploy(lobbies(2)).await;
+    let cuts = fleet.metric(&fleet.nodes[0], "leasehold_object_work_cut_total").await;
+    assert_eq!(cuts, 0.0, "the deploy has waited until the timer's 30 s were over");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_socket_that_its_client_has_closed_cuts_no_timer() {
+    saves_after_its_client_has_left("/a").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_socket_that_its_client_has_closed_cuts_no_timer() {
+    saves_after_its_client_has_left("/plain").await;
+}
+
+async fn saves_after_its_client_has_left(lobby: &str) {
+    let (fleet, app) = start().await;
+    let _socket = say_and_close(&app, lobby, "edit").await;
     fleet.deploy(lobbies(2)).await;
     eventually("it has saved", async || app.get_when_served("/notes/notes").await.json().get(1).map(drop))
         .await;
@@ -60,4 +84,43 @@ async fn a_deploy_runs_the_hibernation_hook() {
     fleet.deploy(lobbies(2)).await;
     assert_eq!(ask(&mut socket, "add").await, json!([2, "codeUpdated"]));
     assert_eq!(app.get("/hooked-idle/add").await.json()[0], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_hibernation_hook_runs_again_after_a_call() {
+    let (fleet, app) = start().await;
+    let mut socket = app.websocket("/hooked-slow").await;
+    app.get("/other/interrupt").await.ok();
+    let _keeps_other_in_use = app.websocket("/other").await;
+    fleet.deploy(lobbies(2)).await;
+    assert_eq!(ask(&mut socket, "add").await[0], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_waits_for_a_hibernation_hook_that_has_begun() {
+    let (fleet, app) = start().await;
+    let mut socket = app.websocket("/hooked-slow").await;
+    ask(&mut socket, "add").await;
+    until(&app, "/notes/notes", json!(["saving"])).await;
+    fleet.deploy(lobbies(2)).await;
+    assert_eq!(ask(&mut socket, "add").await[0], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_hears_of_the_sockets_that_it_closes_while_it_is_moving() {
+    let (fleet, app) = start().await;
+    let (mut polite, mut silent) = (app.websocket("/a").await, app.websocket("/b").await);
+    tokio::join!(ask(&mut polite, "dismiss"), ask(&mut silent, "dismiss"));
+    tokio::spawn(polite.count());
+    fleet.deploy(lobbies(2)).await;
+    until(&app, "/notes/notes", json!(["left", "left"])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_waits_for_the_close_handler_of_a_client_that_lags() {
+    let (fleet, app) = start().await;
+    let mut socket = app.websocket("/a").await;
+    ask(&mut socket, "flood").await;
+    fleet.deploy(lobbies(2)).await;
+    until(&app, "/notes/notes", json!(["left"])).await;
 }

@@ -24,6 +24,8 @@ async function follow(env, id, [step, ...rest]) {
   if (onward[kind]) return void (await onward[kind]());
   const first = {
     batch: () => cart().batch(),
+    webhook: () => cart().awaitWebhook(id),
+    reply: () => askBank(env, value),
     wait: () => scheduler.wait(value),
     d1: () => env.DB.prepare("CREATE TABLE IF NOT EXISTS orders (id)").run().then(() => env.DB.prepare("INSERT INTO orders VALUES (?)").bind(id).run()),
     kv: () => env.KV.put(`${id}/${rest.length}`, "ordered"),
@@ -32,6 +34,17 @@ async function follow(env, id, [step, ...rest]) {
   };
   await first[kind]();
   await follow(env, id, rest);
+}
+
+async function askBank(env, ms) {
+  const { webSocket } = await env.CARTS.getByName("bank").fetch("http://bank/", { headers: { upgrade: "websocket" } });
+  webSocket.accept();
+  await new Promise((resolve, reject) => {
+    webSocket.addEventListener("message", resolve);
+    webSocket.addEventListener("close", ({ code }) => reject(new Error(`closed with ${code}`)));
+    void scheduler.wait(ms).then(() => webSocket.send("pay"));
+  });
+  webSocket.close(1000);
 }
 
 class Session extends RpcTarget {
@@ -73,11 +86,32 @@ export class Cart extends DurableObject {
     this.batched.splice(0).forEach((resolve) => resolve());
   }
 
+  unconfirmed = new Map();
+
+  async awaitWebhook(id) {
+    const confirmed = new Promise((resolve) => this.unconfirmed.set(id, resolve));
+    await this.env.BOOKS.confirmLater(this.ctx.id.name, id);
+    await confirmed;
+  }
+
+  confirm(id) {
+    this.unconfirmed.get(id)?.();
+  }
+
+  webSocketMessage(socket) {
+    socket.send("paid");
+  }
+
   session() {
     return new Session(this.env);
   }
 
   async fetch(request) {
+    if (request.headers.has("upgrade")) {
+      const [client, server] = Object.values(new WebSocketPair());
+      this.ctx.acceptWebSocket(server);
+      return new Response(null, { status: 101, webSocket: client });
+    }
     return Response.json((await follow(this.env, ...(await request.json()))) ?? null);
   }
 
@@ -89,6 +123,10 @@ export class Cart extends DurableObject {
 export default class extends WorkerEntrypoint {
   follow(id, chain) {
     return follow(this.env, id, chain);
+  }
+
+  confirmLater(cart, id) {
+    this.ctx.waitUntil(scheduler.wait(3000).then(() => this.env.CARTS.getByName(cart).confirm(id)));
   }
 
   /** /METHOD/CART calls a cart, with the arguments in the body. */

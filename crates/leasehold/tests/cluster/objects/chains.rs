@@ -205,3 +205,34 @@ async fn a_drain_lets_an_alarm_run_that_a_payment_waits_for() {
     let draw = |id, _: &mut _| Order { id, cart: id % CARTS, is_indirect: false, chain: chain(id) };
     shop.sell_these_through(draw, shop.fleet.nodes[0].terminate()).await;
 }
+
+/// Each payment waits at its cart, or at the lobby that has brought it, for a call that no object makes.
+fn confirmed_by_webhook(id: u32, dice: &mut StdRng) -> Order {
+    let (cart, is_indirect) = (id % CARTS, dice.random());
+    let at = if is_indirect { json!(lobby(id)) } else { json!(cart) };
+    Order { id, cart, is_indirect, chain: json!([["webhook", at]]) }
+}
+
+#[tokio::test]
+async fn payments_that_wait_for_webhooks_outlast_a_deploy_while_orders_keep_coming() {
+    let shop = Shop::on(Fleet::start(1, 2).await).await;
+    shop.sell_these_through(confirmed_by_webhook, shop.deploy("shop", 1)).await;
+}
+
+#[tokio::test]
+async fn payments_that_wait_for_webhooks_outlast_a_drain_while_orders_keep_coming() {
+    let shop = Shop::on(Fleet::start(1, 2).await).await;
+    shop.sell_these_through(confirmed_by_webhook, shop.fleet.nodes[0].terminate()).await;
+}
+
+#[tokio::test]
+async fn long_payments_outlast_hand_overs_that_overlap() {
+    let shop = Shop::on(Fleet::start(1, 2).await).await;
+    let chain = |id| json!([["wait", 5000], ["ledger", id % 3], ["wait", 6000], ["rpc", id % CARTS]]);
+    let draw = |id, _: &mut _| Order { id, cart: id % CARTS, is_indirect: false, chain: chain(id) };
+    let deploy_after = async |seconds, name| {
+        sleep(Duration::from_secs(seconds)).await;
+        shop.deploy(name, 1).await;
+    };
+    shop.sell_these_through(draw, join_all([deploy_after(5, "books"), deploy_after(8, "shop")])).await;
+}
