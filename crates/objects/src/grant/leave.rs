@@ -177,11 +177,11 @@ impl Stay<'_> {
     /// An instance is taken to have work until a look shows that it has none. A call in flight stands for what it hides.
     fn possible_work(&self, progress: &Progress) -> Work {
         let is_fresh = progress.looked_at.load(Relaxed) == self.grant.state.lock().turnover;
+        if !self.host().intake().is_running(self.key()) {
+            return Work::None;
+        }
         let found = progress.work.lock().filter(|work| is_fresh || work.is_pending());
-        found.unwrap_or_else(|| {
-            let may_have = self.grant.calls() == 0 && self.host().intake().is_running(self.key());
-            if may_have { Work::Background } else { Work::None }
-        })
+        found.unwrap_or_else(|| if self.grant.calls() == 0 { Work::Background } else { Work::None })
     }
 
     fn facts(&self, needed_at: Option<Instant>, renewed: Option<Instant>, progress: &Progress) -> Facts {

@@ -25,7 +25,6 @@ async function follow(env, id, [step, ...rest]) {
   const first = {
     batch: () => cart().batch(),
     webhook: () => cart().awaitWebhook(id),
-    reply: () => askBank(env, value),
     wait: () => scheduler.wait(value),
     d1: () => env.DB.prepare("CREATE TABLE IF NOT EXISTS orders (id)").run().then(() => env.DB.prepare("INSERT INTO orders VALUES (?)").bind(id).run()),
     kv: () => env.KV.put(`${id}/${rest.length}`, "ordered"),
@@ -34,17 +33,6 @@ async function follow(env, id, [step, ...rest]) {
   };
   await first[kind]();
   await follow(env, id, rest);
-}
-
-async function askBank(env, ms) {
-  const { webSocket } = await env.CARTS.getByName("bank").fetch("http://bank/", { headers: { upgrade: "websocket" } });
-  webSocket.accept();
-  await new Promise((resolve, reject) => {
-    webSocket.addEventListener("message", resolve);
-    webSocket.addEventListener("close", ({ code }) => reject(new Error(`closed with ${code}`)));
-    void scheduler.wait(ms).then(() => webSocket.send("pay"));
-  });
-  webSocket.close(1000);
 }
 
 class Session extends RpcTarget {
@@ -98,20 +86,11 @@ export class Cart extends DurableObject {
     this.unconfirmed.get(id)?.();
   }
 
-  webSocketMessage(socket) {
-    socket.send("paid");
-  }
-
   session() {
     return new Session(this.env);
   }
 
   async fetch(request) {
-    if (request.headers.has("upgrade")) {
-      const [client, server] = Object.values(new WebSocketPair());
-      this.ctx.acceptWebSocket(server);
-      return new Response(null, { status: 101, webSocket: client });
-    }
     return Response.json((await follow(this.env, ...(await request.json()))) ?? null);
   }
 
