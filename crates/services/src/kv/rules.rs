@@ -35,9 +35,8 @@ impl Put<'_> {
         if let Some(length) = self.length.filter(|length| *length > VALUE_BYTES) {
             return Err(value_too_large(length));
         }
-        let from_ms = if self.expiration_ttl.is_some() { latest_ms } else { now_ms };
-        let expires_ms =
-            self.expiration_seconds((from_ms / 1000) as i64)?.map(|seconds| seconds as u64 * 1000);
+        let from = if self.expiration_ttl.is_some() { latest_ms.div_ceil(1000) } else { now_ms / 1000 };
+        let expires_ms = self.expiration_seconds(from as i64)?.map(|seconds| seconds as u64 * 1000);
         let head = self.metadata.unwrap_or_default();
         if head.len() > METADATA_BYTES {
             let length = head.len();

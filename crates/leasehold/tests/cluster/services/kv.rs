@@ -159,3 +159,17 @@ async fn keys_and_messages_expire_under_an_owner_that_never_saw_them_written() {
     assert!(key.as_secs() >= 59 && message.as_secs() >= 59, "{key:?} and {message:?}");
     assert_eq!(call(json!(["KV", "list"])).await["keys"], json!([]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_has_the_last_second_of_its_ttl() {
+    let shop = Shop::start(1).await;
+    let mut shortest = f64::MAX;
+    // A put that is under way as a second begins loses nothing.
+    for _ in 0..20 {
+        let sent = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+        shop.run(0, "call", json!(["KV", "put", "session", "", {"expirationTtl": 60}])).await;
+        let listed = shop.run(0, "call", json!(["KV", "list"])).await;
+        shortest = shortest.min(listed["keys"][0]["expiration"].as_f64().unwrap() - sent);
+    }
+    assert!(shortest >= 60.0, "it has {shortest} s");
+}
