@@ -17,6 +17,7 @@ The glue no longer marks classes, and passing a stub no longer runs its construc
 
 **Cost.** A stub that is passed within its own process, to a facet or another entrypoint, makes one more hop, and carries only `fetch`, `connect` and RPC. Not measured.
 
-**Left.** A model tester of this fix found that `JSON.stringify` now omits such a stub, that `for in` on it lacks `fetch` and `connect`, and that `ctx.exports.X.fetch` is a new function at each read.
+**A regression.** A model tester of this fix found that `JSON.stringify` omitted such a stub, that `for in` on it lacked `fetch` and `connect`, and that `ctx.exports.X.fetch` was a new function at each read.
+The stub's prototype was a Proxy, which gave a remote `toJSON`, stopped `for in`, and bound each method anew. It is now a plain object before that Proxy, and bound methods are kept. The case is `entrypointAsAValue`.
 
 **Tests.** `wrappedEntrypointsPassedToAnObject` and its neighbours in `differential/objects/wrapped.js`.

@@ -4,8 +4,8 @@
 // user code gets is a proxy's (see passing.js), whose props have the name. Calls on it go straight to the export.
 
 import { facade, readThrough } from "leasehold:facades";
-import { apply, getOwnPropertyDescriptor, sealed, setPrototypeOf } from "leasehold:primordials";
-import { proxyStub } from "leasehold:stubs";
+import { apply, defineProperty, getOwnPropertyDescriptor, sealed, setPrototypeOf } from "leasehold:primordials";
+import { proxyStub, toJsonOf } from "leasehold:stubs";
 
 /** What workerd put in `ctx.exports`, by target. */
 const natives = sealed(/** @type {Map<string, Function>} */ (new Map()));
@@ -27,14 +27,37 @@ export function nameEntrypoints(exports) {
  */
 function naming(target, native) {
   natives.set(target, native);
+  const read = readerOf(native);
   return new Proxy(native, {
-    get: (_, key) => readThrough(native, key),
+    get: (_, key) => read(key),
     apply(_, receiver, args) {
       const stub = apply(native, receiver, args);
       const options = { props: args[0]?.props ?? {}, version: args[0]?.version };
-      return setPrototypeOf(proxyStub({ target, options }), facade(stub, (key) => readThrough(stub, key)));
+      return setPrototypeOf(proxyStub({ target, options }), prototypeFor(stub));
     },
   });
+}
+
+/** @param {any} stub Each of its methods is the same function at every read. */
+function readerOf(stub) {
+  /** @type {Map<unknown, unknown> | undefined} */
+  let methods;
+  return (/** @type {string | symbol} */ key) => {
+    const value = stub[key];
+    if (!(value instanceof Function)) return value;
+    methods ??= sealed(new Map());
+    if (!methods.has(value)) methods.set(value, readThrough(stub, key));
+    return methods.get(value);
+  };
+}
+
+/** @param {any} stub */
+function prototypeFor(stub) {
+  const read = readerOf(stub);
+  const prototype = { __proto__: facade(stub, (key) => (key === "toJSON" ? toJsonOf({}, () => stub.toJSON) : read(key))) };
+  // `for in` stops at a Proxy.
+  for (const key in stub) defineProperty(prototype, key, { value: read(key), writable: true, enumerable: true, configurable: true });
+  return prototype;
 }
 
 /**

@@ -87,5 +87,10 @@ export default {
   wrappedEntrypointsPassedToAnObject: remote((_, api) => roleOf(api), ({ ctx, act }) => eachRole(ctx, act)),
   wrappedEntrypointsPassedToAnEntrypoint: ({ ctx }) => eachRole(ctx, (api) => ctx.exports.Api.ask(api)),
   exportPassedWithoutACall: async ({ ctx }) => JSON.stringify(await outcome(() => ctx.exports.Api.ask(ctx.exports.Guest))).includes("DataCloneError"),
+  entrypointAsAValue({ ctx }) {
+    const [{ Guest }, stub, names] = [ctx.exports, ctx.exports.Guest({}), []];
+    for (const name in stub) names.push(name);
+    return [JSON.stringify({ stub }), names, Object.is(Guest.fetch, Guest.fetch), Object.is(stub.fetch, stub.fetch)];
+  },
   looksOfAnEntrypoint: ({ ctx }) => [ctx.exports.Guest, ctx.exports.Guest({})].map((stub) => [typeof stub, `${stub}`, "fetch" in stub, Object.keys(stub)]),
 };
