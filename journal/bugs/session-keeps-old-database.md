@@ -15,6 +15,10 @@ Closing MySQL sessions at once was simpler, but would have cut commits. A timer 
 
 **Cost.** A MySQL client must connect again. An error's packet has no status, so a transaction whose last statement failed is rolled back at a change. `update` and `delete` take 1.25 s longer.
 
-**Left.** A client that begins each transaction in the very message that ends the last, as with `COMMIT AND CHAIN`, is never between two.
+**Chained transactions.** A client that begins each transaction in the very message that ends the last, as with `COMMIT AND CHAIN`, was never between two, and stayed for ever. The check now also follows any command that may have ended one.
+Postgres's answer names the command. MySQL's doesn't, so there the node goes by the words of the SQL. A word that only looks like one, or a rollback to a savepoint, closes a session whose login has changed, and its transaction is rolled back.
+The tests are the two named `…_session_that_chains_its_transactions_follows_its_config`.
+
+**Left.** One message that ends a transaction and holds the whole of another runs both in the old database. Only parsing the SQL could part them.
 
 **Tests.** `a_postgres_session_that_is_never_idle_follows_its_config` and `a_mysql_session_ends_its_transaction_and_begins_none_in_the_old_database`. `a_keeper_that_is_cut_off_begins_no_transaction` covers the lead, and `a_keeper_with_no_lease_does_not_ask_a_witness_for_each_query` the first form's fault.

@@ -7,7 +7,11 @@ use std::{io, sync::Arc};
 use leasehold_member::Member;
 use leasehold_model::{NamespaceId, catalog::Namespace};
 
-use super::{Hyperdrive, times};
+use super::{
+    Hyperdrive,
+    settings::{Config, Origin},
+    times,
+};
 
 pub struct Reading {
     member: Member,
@@ -19,6 +23,12 @@ impl Reading {
         let found = member.catalog().namespace(config).cloned();
         let resource = found.ok_or_else(|| io::Error::other("the config has been deleted"))?;
         Ok(Self { member: member.clone(), resource })
+    }
+
+    /// Fails if a connection that was opened with `origin` may begin no more transactions.
+    pub fn allowing(self, origin: &Origin) -> io::Result<Self> {
+        let is_same = Config::of(&self.resource).has_login_of(&origin.config);
+        is_same.then_some(self).ok_or_else(|| io::Error::other("the config has changed; connect again"))
     }
 
     pub fn is_surely_current(&self) -> bool {

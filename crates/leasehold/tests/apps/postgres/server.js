@@ -100,6 +100,23 @@ export default serving({
     await assert.rejects(moody.query(mood), /connect again/);
   },
 
+  /** Goes from one transaction straight to the next, until it has done so after a change of the config. Gives where it then is. */
+  async chain(env, encoded) {
+    const [db, other, link] = [await client(env), await client(env), decodeURIComponent(encoded)];
+    await db.query("begin");
+    const first = await one(other, "select pg_backend_pid()");
+    await db.query("select pg_advisory_lock(1)");
+    const isChanged = () => one(other, "select count(*) = 0 from pg_stat_activity, pg_sleep(0.1) where pid = $1", [first]);
+    try {
+      do await db.query(link);
+      while (!(await isChanged()));
+      await db.query(link);
+      return await one(db, "select current_database()");
+    } catch {
+      return "closed";
+    }
+  },
+
   /** Leaves a query that outlasts the minute for which a silent server is awaited. */
   async abandon(env) {
     const gone = await client(env);

@@ -17,7 +17,6 @@ use super::{
     link::{Link, malformed, relay},
     pool::{self, Loan},
     reading::Reading,
-    settings::Config,
     times,
 };
 
@@ -102,12 +101,6 @@ pub async fn serve(
     let (mut session, member) = (Session::new(Some(reading)), &service.node.member);
     let carry = async {
         let Loan { connection, pool, origin, .. } = &mut loan;
-        let check = |reading: Reading| {
-            let is_same = Config::of(&reading.resource).has_login_of(&origin.config);
-            is_same
-                .then_some(reading)
-                .ok_or_else(|| io::Error::other("the config has changed; connect again"))
-        };
         while !session.has_quit {
             tokio::select! {
                 biased;
@@ -120,10 +113,10 @@ pub async fn serve(
                 () = tokio::time::sleep(times::WATCH) => {}
             }
             if session.awaits_leave() {
-                let reading = service.confirmed(config).await.and_then(check);
+                let reading = service.confirmed(config).await.and_then(|it| it.allowing(origin));
                 session.give_leave(reading.inspect_err(|error| put_error(client, 1, error))?);
             } else if session.is_recalled() {
-                Reading::of(member, config).and_then(check)?;
+                Reading::of(member, config)?.allowing(origin)?;
             }
         }
         Ok(())

@@ -33,12 +33,14 @@ const FETCH: u8 = 0x1c;
 
 /// Of SQL that may take a lock which outlasts transactions. The server's status doesn't tell of those.
 const LOCKING_WORDS: [&[u8]; 3] = [b"lock", b"call", b"flush"];
+/// The last eight letters of SQL that may end one transaction and begin the next, as `COMMIT AND CHAIN` does. The status hides that.
+const CHAINING_WORDS: [&[u8]; 6] = [b"commit", b"rollback", b"begin", b"nsaction", b"call", b"execute"];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Transaction {
     None,
     Open,
-    /// An error doesn't say whether it ended one.
+    /// The last command failed, or may have begun another.
     Unknown,
 }
 
@@ -54,6 +56,9 @@ pub struct Session {
     transaction: Transaction,
     answered_at: Instant,
     may_hold_locks: bool,
+    /// An unanswered command has one of [`CHAINING_WORDS`].
+    may_chain: bool,
+    has_prepared_chain: bool,
     /// The last letters of the word that the client is sending.
     word: u64,
     upward: Packet,
@@ -103,6 +108,8 @@ impl Session {
             transaction: Transaction::None,
             answered_at: Instant::now(),
             may_hold_locks: false,
+            may_chain: false,
+            has_prepared_chain: false,
             word: 0,
             upward: Packet::default(),
             downward: Packet::default(),
@@ -140,7 +147,7 @@ impl Session {
         self.is_idle() && holds_nothing && self.answered_at.elapsed() >= times::FORGOTTEN
     }
 
-    fn look_for_locks(&mut self, bytes: &[u8]) {
+    fn read_words(&mut self, bytes: &[u8]) {
         for byte in bytes {
             if byte.is_ascii_alphabetic() {
                 self.word = self.word << 8 | u64::from(byte.to_ascii_lowercase());
@@ -148,6 +155,10 @@ impl Session {
                 let word = std::mem::take(&mut self.word);
                 let letters = &word.to_be_bytes()[word.leading_zeros() as usize / 8..];
                 self.may_hold_locks |= LOCKING_WORDS.contains(&letters);
+                if CHAINING_WORDS.contains(&letters) {
+                    self.may_chain = true;
+                    self.has_prepared_chain |= self.unanswered.back() == Some(&PREPARE);
+                }
             }
         }
     }
@@ -190,6 +201,10 @@ impl Session {
         if self.ends_left == 0 && !has_more {
             self.unanswered.pop_front();
             self.answered_at = Instant::now();
+            if self.may_chain && self.transaction == Transaction::Open && self.doubts_config() {
+                self.transaction = Transaction::Unknown;
+            }
+            self.may_chain &= !self.unanswered.is_empty();
         }
     }
 }
@@ -198,8 +213,12 @@ impl Follower for Session {
     fn upward(&mut self, from: &mut BytesMut, to: &mut BytesMut) -> io::Result<()> {
         self.is_held = false;
         loop {
-            self.look_for_locks(&from[..from.len().min(self.upward.left)]);
-            if !pass(&mut self.upward.left, from, to) || self.is_sated() {
+            self.read_words(&from[..from.len().min(self.upward.left)]);
+            let has_passed = pass(&mut self.upward.left, from, to);
+            if self.is_between_commands() {
+                self.read_words(b" ");
+            }
+            if !has_passed || self.is_sated() {
                 return Ok(());
             }
             let Some((mut packet, number, start)) = Packet::at(from) else { return Ok(()) };
@@ -211,6 +230,7 @@ impl Follower for Session {
                 if self.has_quit || self.is_held {
                     return Ok(());
                 }
+                self.may_chain |= command == EXECUTE && self.has_prepared_chain;
                 self.unanswered.extend(Some(command).filter(|it| !matches!(*it, LONG_DATA | CLOSE)));
             }
             // The head is no part of a word.

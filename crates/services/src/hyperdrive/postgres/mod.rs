@@ -141,8 +141,18 @@ pub async fn serve(
                 _ = Box::pin(login::cancel(&origin, &connection.key)).await;
             }
         };
+        let carry = async {
+            loop {
+                relay(client, &mut connection.link, &mut session).await?;
+                if !session.awaits_leave() {
+                    return io::Result::Ok(());
+                }
+                let reading = service.confirmed(config).await.and_then(|it| it.allowing(&origin));
+                session.give_leave(reading.map_err(|error| io::Error::new(MOVED, error))?);
+            }
+        };
         let relayed = tokio::select! {
-            relayed = relay(client, &mut connection.link, &mut session) => relayed,
+            relayed = carry => relayed,
             never = cancel => never,
         };
         // A cancellation may arrive late, and must not meet another session's query.

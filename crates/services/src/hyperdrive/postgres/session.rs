@@ -32,6 +32,8 @@ const LONGEST_DESCRIPTION: usize = 257 << 10;
 /// Postgres's own error. Drivers know it by its routine.
 const OTHER_COLUMNS: &[u8] =
     b"SERROR\0VERROR\0C0A000\0Mcached plan must not change result type\0RRevalidateCachedQuery\0\0";
+/// How the tags begin of the commands that may end a transaction.
+const ENDINGS: [&[u8]; 3] = [b"COMMIT", b"ROLLBACK", b"PREPARE T"];
 
 type Name = Arc<[u8]>;
 
@@ -85,6 +87,8 @@ pub struct Session {
     /// The client's next message waits for answers.
     is_held: bool,
     is_in_transaction: bool,
+    /// A transaction has ended since the config came into doubt. So one that is open is new, as after `COMMIT AND CHAIN`.
+    needs_leave: bool,
     /// The bytes left of the message that is passing each way.
     upward_left: usize,
     downward_left: usize,
@@ -127,6 +131,7 @@ impl Session {
             is_skipping: false,
             is_held: false,
             is_in_transaction: false,
+            needs_leave: false,
             upward_left: 0,
             downward_left: 0,
             hidden: None,
@@ -142,7 +147,20 @@ impl Session {
     }
 
     pub fn end_loan(&mut self) {
-        (self.reading, self.prepared, self.due) = Default::default();
+        (self.reading, self.prepared, self.due, self.needs_leave) = Default::default();
+    }
+
+    /// For a session that is done: whether it keeps its connection, and waits for the config to be confirmed.
+    pub fn awaits_leave(&self) -> bool {
+        self.is_in_transaction
+    }
+
+    pub fn give_leave(&mut self, reading: Reading) {
+        (self.reading, self.needs_leave) = (Some(reading), false);
+    }
+
+    fn doubts_config(&self) -> bool {
+        self.reading.as_ref().is_some_and(|it| !it.is_surely_current())
     }
 
     pub fn is_between_answers(&self) -> bool {
@@ -157,7 +175,7 @@ impl Session {
     /// waits for all earlier answers. If the last says that none is open, the loan ends.
     fn is_recalled_before(&self, tag: u8) -> bool {
         let may_begin = !self.needs_sync && matches!(tag, b'P' | b'B' | b'D' | b'C' | b'Q' | b'F');
-        may_begin && self.awaits_ready() && self.reading.as_ref().is_some_and(|it| !it.is_surely_current())
+        may_begin && self.awaits_ready() && self.doubts_config()
     }
 
     fn close(&mut self, name: &[u8], to: &mut BytesMut) {
@@ -364,6 +382,10 @@ impl Follower for Session {
                 let Some(status) = from.get(5) else { break };
                 self.is_in_transaction = *status != b'I';
             }
+            if tag == b'C' {
+                let Some(command) = from.get(5..length.min(16)) else { break };
+                self.needs_leave |= ENDINGS.iter().any(|it| command.starts_with(it)) && self.doubts_config();
+            }
             if !self.is_shown(tag)? {
                 if length > LONGEST_DESCRIPTION {
                     return Err(malformed());
@@ -383,6 +405,6 @@ impl Follower for Session {
 
     fn is_done(&self) -> bool {
         let is_between = self.upward_left == 0 && self.downward_left == 0;
-        is_between && self.due.is_empty() && !self.needs_sync && !self.is_in_transaction
+        is_between && self.due.is_empty() && !self.needs_sync && (!self.is_in_transaction || self.needs_leave)
     }
 }

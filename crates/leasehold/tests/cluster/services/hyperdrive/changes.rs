@@ -1,6 +1,6 @@
 //! Sessions that stay open while their database's tables or their config change.
 
-use leasehold_testbed::{Reply, reqwest::Method};
+use leasehold_testbed::{Reply, eventually, reqwest::Method};
 use serde_json::{Value, json};
 
 use super::{CONFIGS, Shop, ask};
@@ -57,6 +57,44 @@ async fn a_mysql_session_ends_its_transaction_and_begins_none_in_the_old_databas
     assert_eq!(shop.till("open", &["commit", "insert into sold values (3, 'Cy')"]).await.status, 500);
     assert_eq!(shop.shown("new", "database()").await, "information_schema");
     assert_eq!(shop.shown("new", "group_concat(buyer) from shop.sold").await, "Ann");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_postgres_session_that_chains_its_transactions_follows_its_config() {
+    let shop = Shop::open("postgres").await;
+    let chain = async |link: &str, database: &str| {
+        shop.move_to("shop").await;
+        eventually("no lock is left", async || (shop.app.get("/locks").await.ok().json() == 0).then_some(()))
+            .await;
+        let change = async {
+            shop.until_locked().await;
+            shop.move_to(database).await;
+        };
+        let path = format!("/chain/{link}");
+        tokio::join!(shop.app.get(&path), change).0.ok().json()
+    };
+    assert_eq!(chain("commit and chain", "shop").await, "shop");
+    for link in ["commit and chain", "rollback and chain", "end; begin"] {
+        assert_eq!(chain(link, "postgres").await, "closed", "{link}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mysql_session_that_chains_its_transactions_follows_its_config() {
+    let shop = Shop::open("mysql").await;
+    let links = ["commit and chain", "rollback and chain", "begin", "start transaction", "commit"];
+    for link in links {
+        shop.till(link, &["set completion_type = 'chain'", "begin"]).await.ok();
+    }
+    shop.limit(10).await;
+    for link in links {
+        shop.till(link, &[link, "do 1"]).await.ok();
+    }
+    shop.move_to("information_schema").await;
+    for link in links {
+        shop.till(link, &["do 1", link]).await.ok();
+        assert_eq!(shop.till(link, &["do 1"]).await.status, 500, "{link}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
