@@ -3,7 +3,7 @@
 //! Wrangler moves SQL files through URLs that carry no token. Each such file is a key, random and
 //! good for an hour, in a table that belongs to the database and is cleaned up like any other.
 
-use std::convert::identity;
+use std::{convert::identity, time::Duration};
 
 use axum::{
     extract::Request,
@@ -17,7 +17,7 @@ use serde_json::{Value, json, value::RawValue};
 
 use super::{
     Answer, Call, D1, MESSAGE_BYTES,
-    jobs::{Progress, read_bookmark},
+    jobs::{Job, Progress},
     service::DATABASES,
     transfers::url,
 };
@@ -28,7 +28,7 @@ use crate::{
     wire::{self, Error, Incoming, Result, envelope},
 };
 
-const FILE_LIFE_MS: u64 = 3_600_000;
+pub const FILE_LIFE: Duration = Duration::from_secs(3600);
 const FILE_BYTES: u64 = 20 << 30;
 /// The head of a file that may still be uploaded. A whole one has none.
 const AWAITED: &[u8] = b"awaited";
@@ -36,9 +36,18 @@ const AWAITED: &[u8] = b"awaited";
 #[derive(Deserialize)]
 #[serde(tag = "action", rename_all = "lowercase")]
 enum Import {
-    Init {},
-    Ingest { filename: String },
-    Poll { current_bookmark: Option<String> },
+    Init {
+        #[serde(default)]
+        etag: String,
+    },
+    Ingest {
+        filename: String,
+        #[serde(default)]
+        etag: String,
+    },
+    Poll {
+        current_bookmark: Option<String>,
+    },
 }
 
 #[derive(Deserialize)]
@@ -74,17 +83,21 @@ impl D1 {
                 }
             }
             (&Method::POST, "import") => match body.json(1 << 16).await? {
-                Import::Init {} => {
+                Import::Init { etag } => {
+                    if let Some(progress) = self.earlier_import(database, &etag).await? {
+                        return Ok(report("import", progress, identity));
+                    }
                     let file = new_file();
-                    self.set(database, &file, AWAITED, Content::Inline(Bytes::new())).await?;
+                    self.set(database, &file, AWAITED, Content::Inline(Bytes::new()), FILE_LIFE).await?;
                     Ok(envelope(json!({"success": true, "upload_url": url(&file)?, "filename": file})))
                 }
-                Import::Ingest { filename } => {
-                    let progress = self.begin(database, &filename, Call::Import { file: filename.clone() });
+                Import::Ingest { filename, etag } => {
+                    let job = Job::new(&filename, &etag);
+                    let progress = self.begin(database, &job, Call::Import { file: filename });
                     Ok(report("import", progress.await?, identity))
                 }
                 Import::Poll { current_bookmark: Some(bookmark) } => {
-                    Ok(report("import", self.poll(database, &bookmark).await?, identity))
+                    Ok(report("import", self.poll(database, &Job::at(&bookmark)?).await?, identity))
                 }
                 Import::Poll { current_bookmark: None } => {
                     Ok(envelope(json!({"success": false, "error": "Not currently importing anything."})))
@@ -93,18 +106,15 @@ impl D1 {
             (&Method::POST, "export") => {
                 let Export { dump_options, current_bookmark } = body.json(1 << 16).await?;
                 let options = dump_options.map_or("{}".to_owned(), |options| options.get().to_owned()).into();
-                let (file, progress) = match current_bookmark {
-                    Some(bookmark) => {
-                        (read_bookmark(&bookmark)?.0.to_owned(), self.poll(database, &bookmark).await?)
-                    }
+                let job =
+                    current_bookmark.as_deref().map_or_else(|| Ok(Job::new(&new_file(), "")), Job::at)?;
+                let progress = match current_bookmark {
+                    Some(_) => self.poll(database, &job).await?,
                     None => {
-                        let file = new_file();
-                        let progress =
-                            self.begin(database, &file, Call::Export { file: file.clone(), options }).await?;
-                        (file, progress)
+                        self.begin(database, &job, Call::Export { file: job.file.clone(), options }).await?
                     }
                 };
-                let result = json!({"signed_url": url(&file)?, "filename": file});
+                let result = json!({"signed_url": url(&job.file)?, "filename": job.file});
                 Ok(report("export", progress, |_| result))
             }
             _ => Err(Error::no_route()),
@@ -147,7 +157,7 @@ impl D1 {
     pub(super) async fn save(&self, files: &Table, file: &str, body: &mut Incoming) -> Result<String> {
         let sink = Sink { table: files, key: file, limit: FILE_BYTES, may_inline: true };
         let (upload, digests) = self.tables.upload(sink, body, Digests::md5_only()).await?;
-        self.set(files, file, b"", upload.content.clone()).await?;
+        self.set(files, file, b"", upload.content.clone(), FILE_LIFE).await?;
         upload.claimed();
         Ok(digests.md5())
     }
@@ -158,10 +168,11 @@ impl D1 {
         file: &str,
         head: &'static [u8],
         content: Content,
+        life: Duration,
     ) -> Result<()> {
         let entry = Entry {
             head: head.into(),
-            expires_ms: Some(self.tables.latest_ms().await? + FILE_LIFE_MS),
+            expires_ms: Some(self.tables.latest_ms().await? + life.as_millis() as u64),
             ttl_ms: None,
             content,
         };

@@ -1,15 +1,20 @@
 //! Imports and exports that outlast a request. Wrangler gives a request 300 s, and takes that for a failure which is safe to retry.
 //!
 //! So it is told to poll. The node that began the job saves the outcome beside the job's file, where any node finds it.
+//!
+//! Wrangler calls any failure safe to retry, even a broken connection. So an import is remembered by its file's digest until
+//! a client has been told how it ended, and a retry is told of that one.
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use leasehold_model::Format;
 use leasehold_native::Failure;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tokio_util::sync::CancellationToken;
 
-use super::{Answer, Call, D1, TRANSFER_TIME};
+use super::{Answer, Call, D1, api::FILE_LIFE, owner::RESET};
 use crate::{
     table::{Content, Table},
     wire::{Error, Result},
@@ -18,16 +23,19 @@ use crate::{
 /// For one request. Proxies often end one that is silent for 30 or 60 s.
 const PATIENCE: Duration = Duration::from_secs(25);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// For saving an outcome, which may meet a failover.
+/// A job's node says this often that it still runs.
+const RENEW_EVERY: Duration = Duration::from_secs(10);
+/// For saving that, or an outcome, which may meet a failover.
 const SAVING_TIME: Duration = Duration::from_secs(60);
 /// The head of an outcome. A file that can be imported has none.
 const OUTCOME: &[u8] = b"outcome";
 const UNKNOWN: &str =
     "Its outcome was lost. An import may or may not have been committed, so look before you run it again.";
+const COMMITTED: &str = "It was committed. To import the file a second time, run the command again.";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Progress {
-    /// With the bookmark to poll by: the file's name, and the time by which its outcome is saved or never will be.
+    /// With the bookmark to poll by.
     Active(String),
     Complete(Value),
     Failed(String),
@@ -46,68 +54,141 @@ impl Progress {
     }
 }
 
-pub fn read_bookmark(bookmark: &str) -> Result<(&str, u64)> {
-    let parts = bookmark.split_once('-').and_then(|(file, end)| Some((file, end.parse().ok()?)));
-    parts.ok_or_else(|| Error::bad("That is not the bookmark of an import or an export."))
+#[derive(Clone)]
+pub struct Job {
+    pub file: String,
+    /// Of an import's file, as its client gave it. Otherwise it is empty.
+    digest: String,
 }
 
-fn outcome_of(file: &str) -> String {
-    format!("{file}.outcome")
+impl Job {
+    pub fn new(file: &str, digest: &str) -> Self {
+        Self { file: file.into(), digest: format!("{digest:.64}") }
+    }
+
+    pub fn at(bookmark: &str) -> Result<Self> {
+        let job = bookmark.split_once('-').map(|(file, digest)| Self::new(file, digest));
+        job.ok_or_else(|| Error::bad("That is not the bookmark of an import or an export."))
+    }
+
+    fn active(&self) -> Progress {
+        Progress::Active(format!("{}-{}", self.file, self.digest))
+    }
+
+    fn progress_key(&self) -> String {
+        format!("{}.outcome", self.file)
+    }
+
+    /// Where its bookmark is kept until a client has been told of its end.
+    fn untold_key(&self) -> Option<String> {
+        (!self.digest.is_empty()).then(|| format!("{}.untold", self.digest))
+    }
 }
 
 impl D1 {
-    pub(super) async fn begin(&self, database: &Table, file: &str, call: Call) -> Result<Progress> {
-        let (env, (answer, mut answered)) = (&self.node.env, tokio::sync::oneshot::channel());
-        let end_ms = env.wall_ms() + (TRANSFER_TIME + SAVING_TIME).as_millis() as u64;
-        let (d1, table, name) = (self.clone(), *database, file.to_owned());
+    pub(super) async fn begin(&self, database: &Table, job: &Job, call: Call) -> Result<Progress> {
+        let (env, (answer, answered)) = (&self.node.env, tokio::sync::oneshot::channel());
+        // An older node would answer a poll as if the job had failed.
+        let may_poll = self.node.member.format() >= Format::V0_5;
+        self.note(database, &job.progress_key(), &job.active(), SAVING_TIME).await?;
+        if let Some(key) = job.untold_key().filter(|_| may_poll) {
+            self.note(database, &key, &job.active(), FILE_LIFE).await?;
+        }
+        let (d1, table, running) = (self.clone(), *database, job.clone());
         env.spawn(async move {
-            let is_import = matches!(call, Call::Import { .. });
-            let outcome = d1.call(&table, call).await;
-            if is_import && outcome.is_ok() {
-                // If this fails, the file expires.
-                let _ = d1.tables.write(&table, vec![(name.clone(), None)]).await;
-            }
-            if let Err(unheard) = answer.send(Progress::of(outcome)) {
-                d1.save_outcome(&table, &name, unheard.unwrap_or_else(|it| Progress::Failed(it.message)))
-                    .await;
-            }
+            let outcome = d1.run(&table, &running, call).await;
+            let saved = outcome.as_ref().map_or_else(|it| Progress::Failed(it.message.clone()), Clone::clone);
+            _ = answer.send(outcome);
+            d1.save_outcome(&table, &running, saved).await;
         });
-        tokio::select! {
-            outcome = &mut answered => outcome.unwrap_or_else(|_| Ok(Progress::Failed(UNKNOWN.into()))),
-            // An older node would answer a poll as if the job had failed.
-            () = env.sleep(PATIENCE), if self.node.member.format() >= Format::V0_5 => {
-                answered.close();
-                answered.try_recv().unwrap_or_else(|_| Ok(Progress::Active(format!("{file}-{end_ms}"))))
+        let outcome = tokio::select! {
+            outcome = answered => outcome.unwrap_or_else(|_| Ok(Progress::Failed(UNKNOWN.into()))),
+            () = env.sleep(PATIENCE), if may_poll => return Ok(job.active()),
+        };
+        self.note_told(database, job).await;
+        outcome
+    }
+
+    async fn run(&self, database: &Table, job: &Job, call: Call) -> Result<Progress> {
+        let is_import = matches!(call, Call::Import { .. });
+        let ended = CancellationToken::new();
+        let renew = async {
+            while self.node.env.timeout(RENEW_EVERY, ended.cancelled()).await.is_err() {
+                _ = self.note(database, &job.progress_key(), &job.active(), SAVING_TIME).await;
             }
+        };
+        let (outcome, ()) = tokio::join!(self.call(database, call).inspect(|_| ended.cancel()), renew);
+        if is_import && outcome.is_ok() {
+            // If this fails, the file expires.
+            _ = self.tables.write(database, vec![(job.file.clone(), None)]).await;
+        }
+        Progress::of(outcome)
+    }
+
+    async fn note(&self, database: &Table, key: &str, progress: &Progress, life: Duration) -> Result<()> {
+        let content = Content::Inline(serde_json::to_vec(progress).expect("it is plain data").into());
+        self.set(database, key, OUTCOME, content, life).await
+    }
+
+    async fn noted(&self, database: &Table, key: &str) -> Result<Option<Progress>> {
+        match self.tables.get(database, key).await?.map(|entry| entry.content) {
+            Some(Content::Inline(json)) => serde_json::from_slice(&json).map_err(Error::bad),
+            _ => Ok(None),
         }
     }
 
-    async fn save_outcome(&self, database: &Table, file: &str, outcome: Progress) {
-        let content = Content::Inline(serde_json::to_vec(&outcome).expect("it is plain data").into());
+    /// If this fails, the file's next import is told of this one again.
+    async fn note_told(&self, database: &Table, job: &Job) {
+        if let Some(key) = job.untold_key() {
+            _ = self.tables.write(database, vec![(key, None)]).await;
+        }
+    }
+
+    async fn save_outcome(&self, database: &Table, job: &Job, outcome: Progress) {
         let save = async {
-            while self.set(database, &outcome_of(file), OUTCOME, content.clone()).await.is_err() {
+            while self.note(database, &job.progress_key(), &outcome, FILE_LIFE).await.is_err() {
                 self.node.env.sleep(LOOK_EVERY).await;
             }
         };
         _ = self.node.env.timeout(SAVING_TIME, save).await;
     }
 
+    async fn progress(&self, database: &Table, job: &Job) -> Result<Progress> {
+        Ok(self
+            .noted(database, &job.progress_key())
+            .await?
+            .unwrap_or_else(|| Progress::Failed(UNKNOWN.into())))
+    }
+
     /// Wrangler polls with no pause, so this waits. A look that fails says nothing of the job.
-    pub(super) async fn poll(&self, database: &Table, bookmark: &str) -> Result<Progress> {
-        let (env, (file, end_ms)) = (&self.node.env, read_bookmark(bookmark)?);
+    pub(super) async fn poll(&self, database: &Table, job: &Job) -> Result<Progress> {
         let wait = async {
             loop {
-                let (is_over, found) =
-                    (env.wall_ms() > end_ms, self.tables.get(database, &outcome_of(file)).await);
-                if let Some(Content::Inline(json)) = found.ok().flatten().map(|entry| entry.content) {
-                    return serde_json::from_slice(&json).map_err(Error::bad);
+                match self.progress(database, job).await {
+                    Ok(Progress::Active(_)) | Err(_) => self.node.env.sleep(LOOK_EVERY).await,
+                    Ok(outcome) => return outcome,
                 }
-                if is_over {
-                    return Ok(Progress::Failed(UNKNOWN.into()));
-                }
-                env.sleep(LOOK_EVERY).await;
             }
         };
-        env.timeout(PATIENCE, wait).await.unwrap_or_else(|_| Ok(Progress::Active(bookmark.into())))
+        let Ok(outcome) = self.node.env.timeout(PATIENCE, wait).await else { return Ok(job.active()) };
+        self.note_told(database, job).await;
+        Ok(outcome)
+    }
+
+    /// What to say instead of taking a file, if an import of it whose client has left may commit or have committed.
+    pub(super) async fn earlier_import(&self, database: &Table, digest: &str) -> Result<Option<Progress>> {
+        let Some(key) = Job::new("", digest).untold_key() else { return Ok(None) };
+        let Some(Progress::Active(bookmark)) = self.noted(database, &key).await? else { return Ok(None) };
+        let job = Job::at(&bookmark)?;
+        let how = match self.progress(database, &job).await? {
+            active @ Progress::Active(_) => return Ok(Some(active)),
+            Progress::Complete(_) => COMMITTED,
+            Progress::Failed(why) if [UNKNOWN, RESET].contains(&&*why) => UNKNOWN,
+            Progress::Failed(_) => return Ok(None),
+        };
+        self.note_told(database, &job).await;
+        Ok(Some(Progress::Failed(format!(
+            "Nothing was done, since an earlier import of this file went on after its client had left. {how}"
+        ))))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use leasehold_testbed::{Reply, client, succeeds};
+use leasehold_testbed::{Reply, client, eventually, succeeds};
 use serde_json::json;
 
 use super::{Database, Shop};
@@ -27,6 +27,44 @@ async fn a_long_import_and_an_export_behind_it_are_polled_to_their_ends() {
     let export = db.poll("export", export).await.unwrap();
     let file = Reply::to(client().get(export["result"]["signed_url"].as_str().unwrap())).await.ok().text();
     assert!(file.contains("VALUES(100)"), "{file}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_retry_of_an_import_whose_client_has_left_does_not_apply_it_again() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows("CREATE TABLE account AS SELECT 0 AS balance").await;
+    let init = async || db.post("import", json!({"action": "init", "etag": "digest"})).await;
+    let begin_and_leave = async |last: &str| {
+        let upload = init().await.unwrap();
+        let busy = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT (SELECT iif(unixepoch() < at, 1000000, 1) FROM due))
+            SELECT count(*) FROM n;";
+        let file = format!(
+            "UPDATE account SET balance = balance + 100; CREATE TABLE due AS SELECT unixepoch() + 6 AS at; {} {last}",
+            busy.repeat(1000)
+        );
+        Reply::to(client().put(upload["upload_url"].as_str().unwrap()).body(file)).await.ok();
+        let ingest = json!({"action": "ingest", "filename": upload["filename"], "etag": "digest"});
+        let joined = async || init().await.ok().filter(|it| it["status"] == "active");
+        tokio::select! {
+            end = db.post("import", ingest) => panic!("a retry was not told of it: {end:?}"),
+            retry = eventually("a retry joins it", joined) => retry,
+        }
+    };
+    let after_its_end = async || {
+        eventually("it ends", async || {
+            Some(init().await).filter(|it| !it.as_ref().is_ok_and(|it| it["status"] == "active"))
+        })
+        .await
+    };
+
+    let retry = begin_and_leave("DROP TABLE due").await;
+    assert_eq!(db.poll("import", retry).await.unwrap()["status"], "complete");
+    begin_and_leave("DROP TABLE due").await;
+    assert!(after_its_end().await.unwrap_err().contains("It was committed"));
+    begin_and_leave("DROP TABLE missing").await;
+    assert!(after_its_end().await.unwrap()["upload_url"].is_string());
+    assert_eq!(db.rows("SELECT balance FROM account").await, json!([[200]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
