@@ -15,8 +15,8 @@ And the partition freed the instance at once, so a rollback or a restart could b
 - The same mistake was inside a run: an attempt past its time limit went on beside its own rollback. That run is now stopped, and the next one rolls back.
 
 **A regression.** A model tester of this fix found that stopping such a run [lost the rollbacks of inner steps](workflow-inner-steps-in-replays.md), and the fields of the error that handlers get.
-A run that has either is no longer stopped. Its rollback waits up to 30 s for the late attempt, and then goes on beside it, as it used to at once.
-The test is `a_late_attempt_costs_no_inner_rollback_and_none_of_the_errors_fields`.
+A run that has either first waits for the late attempt: 30 s for the fields, and 10 minutes for inner rollbacks. At first its rollback then went on beside the attempt. Now the run is stopped after all, and the next has the fields if it throws the same error again.
+The tests are `a_late_attempt_costs_no_inner_rollback_and_none_of_the_errors_fields` and `an_attempt_that_outlasts_its_rollbacks_patience_is_stopped`.
 
 **Left aside.** Aborting whenever a run drops off its node's list would need no mark. But that list can overtake the answer to a run's own last question, and a complete instance would lose its `waitUntil` work.
 

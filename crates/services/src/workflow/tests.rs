@@ -57,7 +57,12 @@ fn begin(kind: StepKind, count: u32, retries: u64) -> Ask {
 }
 
 fn end(kind: StepKind, count: u32, attempt: u64) -> Ask {
-    Ask::End { step: name(kind, count), attempt, how: How::Returned(Some(attempt.to_string())) }
+    Ask::End {
+        step: name(kind, count),
+        attempt,
+        how: How::Returned(Some(attempt.to_string())),
+        kept: Vec::new(),
+    }
 }
 
 fn wait(ms: u64, event: Option<&str>) -> Ask {

@@ -1,5 +1,6 @@
 // One attempt at a step: its settings, its time limit, and what follows from its failure.
 
+import { startOwnTimer } from "./talk.js";
 import { durationMs, errorOf, thrownAs, wholeMs } from "./values.js";
 
 /**
@@ -8,6 +9,8 @@ import { durationMs, errorOf, thrownAs, wholeMs } from "./values.js";
  */
 
 const DELAY_FUNCTION_MS = 5000;
+/** As it is before races.js counts its calls. */
+const firstOf = Promise.race.bind(Promise);
 /** @type {Record<string, (attempt: number) => number>} */
 const BACKOFFS = { constant: () => 1, linear: (attempt) => attempt, exponential: (attempt) => 2 ** Math.min(attempt - 1, 64) };
 
@@ -95,7 +98,7 @@ export class Limits {
     try {
       if (limit.atMs < this.#nextMs) this.#wakeAt(limit.atMs);
       this.#open.add(limit);
-      return await Promise.race([late.promise, work()]);
+      return await firstOf([late.promise, work()]);
     } finally {
       this.#open.delete(limit);
       if (this.#open.size === 0) this.#wakeAt(Infinity);
@@ -105,7 +108,7 @@ export class Limits {
   /** @param {number} atMs */
   #wakeAt(atMs) {
     clearTimeout(this.#timer);
-    if (atMs < Infinity) this.#timer = setTimeout(() => this.#expire(atMs), atMs - Date.now());
+    if (atMs < Infinity) this.#timer = startOwnTimer(() => this.#expire(atMs), atMs - Date.now());
     this.#nextMs = atMs;
   }
 

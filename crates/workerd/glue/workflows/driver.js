@@ -2,6 +2,7 @@
 
 import { faultOf, shownFault } from "./attempts.js";
 import { Past } from "./past.js";
+import { racing } from "./races.js";
 import { LOST, Steps } from "./steps.js";
 import { talkThrough } from "./talk.js";
 import { decode, errorOf } from "./values.js";
@@ -22,7 +23,7 @@ async function drive({ ask, noteActivity }, run, workflowName, callbacks) {
   const past = new Past(async (from) => (await ask({ recall: from })).past, noteActivity);
   await past.load(page);
   const steps = new Steps(ask, past, callbacks);
-  const rollBack = async (/** @type {any[]} */ done, /** @type {unknown} */ cause) => {
+  const rollBack = async (/** @type {any[]} */ done, /** @type {() => Promise<unknown>} */ cause) => {
     let isWhole = true;
     for (const step of done) {
       const error = await steps.rollBack(step, cause).catch(faultOf);
@@ -32,11 +33,12 @@ async function drive({ ask, noteActivity }, run, workflowName, callbacks) {
     return ask({ rolledBack: isWhole });
   };
 
-  const running = (async () => run(event, steps.forUser()))();
+  const running = racing.run(past.races, async () => run(event, steps.forUser()));
   if (undo) {
-    // This run only finds the steps' handlers again.
-    running.catch(() => {});
-    return rollBack(undo.steps, errorOf(undo.cause));
+    // This run only finds the steps' handlers again, and the error's fields if it comes to throw the same.
+    let cause = errorOf(undo.cause);
+    running.catch((error) => faultOf(error).message === undo.cause.message && (cause = error));
+    return rollBack(undo.steps, () => past.caughtUp().then(() => cause));
   }
   try {
     // Only a refusal is answered.
@@ -44,7 +46,7 @@ async function drive({ ask, noteActivity }, run, workflowName, callbacks) {
   } catch (error) {
     console.error(`The instance "${id}" of the workflow "${workflowName}" failed:`, error);
     const failed = await ask({ fail: { cause: faultOf(error), shown: shownFault(error, () => UNHANDLED) } });
-    return rollBack(failed.undo.steps, error);
+    return rollBack(failed.undo.steps, async () => error);
   }
 }
 

@@ -2,7 +2,7 @@
 // So whatever follows from one outcome has happened before the next comes, and a race has the same winner in every run.
 
 /**
- * @typedef {{ order: number, attempts: number, value?: string, isLarge: boolean, parts?: number, event?: { type: string, sentMs: number }, error?: import("./values.js").Fault }} Outcome
+ * @typedef {{ order: number, attempts: number, value?: string, isLarge: boolean, parts?: number, event?: { type: string, sentMs: number }, error?: import("./values.js").Fault, kept?: string[] }} Outcome
  * @typedef {{ steps: [string, Outcome | null][], next?: number }} Page
  * @typedef {{ read?: () => Promise<string>, resolve: (outcome: Outcome) => void }} Taker `read` gives a value that was too large to come with its outcome.
  * @typedef {{ order: number, number: number, place: number, isAwaited: boolean, isGiven?: boolean, outcome?: Outcome, taker?: Taker }} Saved
@@ -14,6 +14,11 @@ export const INSIDE = "\t";
 const KEPT_LENGTH = 1 << 20;
 /** Code outside steps may take a while to reach the step whose turn it is, and changed code may never. */
 const [GAP_MS, GAP_LOOK_MS, MOST_GAPS] = [3000, 10, 2];
+/** The same while the run has a race open, which would otherwise get another winner. */
+const RACE_GAP_MS = 60_000;
+
+/** @param {string} key It gives a `do`'s name without those of its outer steps. */
+const ownNameOf = (key) => /^do:\d+:(?:[^]*\t)?([^]*)$/.exec(key)?.[1];
 
 export class Past {
   /** @type {Map<string, Saved | null>} Null for a step that has begun and not ended. */
@@ -25,6 +30,10 @@ export class Past {
   #fresh = [];
   #takers = 0;
   #gaps = 0;
+  #raceGaps = 0;
+  races = { open: 0 };
+  /** @type {Set<string>} */
+  #kept = new Set();
   #isGiving = false;
   #fetchPage;
   #stir;
@@ -49,11 +58,24 @@ export class Past {
         // A replay skips the inside of a saved step.
         const saved = outcome && { order: outcome.order, number: page + index, place: 0, isAwaited: !key.includes(INSIDE), outcome: length > KEPT_LENGTH ? undefined : outcome };
         this.#steps.set(key, saved);
+        outcome?.kept?.forEach((name) => this.#kept.add(name));
         if (saved) this.#line.push(saved);
       }
       page = next;
     }
     this.#line.sort((a, b) => a.order - b.order).forEach((saved, place) => (saved.place = place));
+    // A name that several steps have had is a helper's.
+    if (this.#kept.size > 0) Map.groupBy(this.#steps.keys(), ownNameOf).forEach((keys, name) => keys.length > 1 && name && this.#kept.delete(name));
+  }
+
+  /** @param {string} name Whether an earlier run kept the promise of an inner step of this name, which this one can't have. */
+  hasLost(name) {
+    return this.#kept.has(name);
+  }
+
+  /** Waits until the code has been given every outcome that it has asked for. */
+  async caughtUp() {
+    while (this.#isGiving) await this.pause(1);
   }
 
   /** @param {string} key */
@@ -106,14 +128,20 @@ export class Past {
     this.#isGiving = false;
   }
 
+  #patienceMs() {
+    if (this.races.open > 0 && this.#raceGaps < MOST_GAPS) return RACE_GAP_MS;
+    return this.#gaps < MOST_GAPS ? GAP_MS : 0;
+  }
+
   /** The earliest that has been asked for, with its outcome. */
   async #nextSaved() {
     for (let waitedMs = 0; this.#place < this.#line.length; ) {
       const saved = this.#line[this.#place];
-      if (!saved.taker && saved.isAwaited && waitedMs < GAP_MS && this.#gaps < MOST_GAPS) {
+      if (!saved.taker && saved.isAwaited && waitedMs < this.#patienceMs()) {
         await this.pause(GAP_LOOK_MS);
         waitedMs += GAP_LOOK_MS;
         if (waitedMs === GAP_MS) this.#gaps++;
+        if (waitedMs === RACE_GAP_MS) this.#raceGaps++;
         continue;
       }
       this.#place++;

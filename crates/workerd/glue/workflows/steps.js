@@ -1,9 +1,9 @@
 // The `step` that a workflow's `run()` is given. The node decides what each step does next, and saves it first.
 
-// @ts-expect-error The module is internal to workerd, and has no published types.
-import hooks from "node-internal:async_hooks";
 import { Limits, configOf, failureOf, fatal, faultOf, shownConfig } from "./attempts.js";
+import { Scope, scopes } from "./inner.js";
 import { INSIDE } from "./past.js";
+import { racing } from "./races.js";
 import { decode, durationMs, encode, errorOf, savedStream, thrownAs, toBase64, wholeMs } from "./values.js";
 
 /**
@@ -17,25 +17,21 @@ const PART_BYTES = 512 << 10;
 const KEPT_VALUE_LENGTH = 256;
 /** How long a replay may take to reach a step that is to be rolled back. */
 const REACH_MS = 30_000;
-/** How long a rollback waits for an attempt that is past its time limit. */
-const [LATE_MS, LATE_LOOK_MS] = [30_000, 100];
+/** How long a rollback waits for an attempt that is past its time limit: to keep its error's fields, and to keep inner steps' rollbacks. */
+const [LATE_MS, LATE_FOR_INNER_MS, LATE_LOOK_MS] = [30_000, 600_000, 100];
 export const LOST = { name: "RollbackLost", message: "The step is inside another, which a later run skipped, so its rollback could not be found. Give the rollback to the outer step." };
 
-const keyOf = (/** @type {StepName} */ { kind, count, name }) => `${kind}:${count}:${name}`;
+const sharedFault = (/** @type {string} */ name) =>
+  fatal(`The step "${name}" has run inside another step, and its promise was kept for later. A replay can't restore that, so it would run again. Take it outside other steps, or give each use a name of its own.`);
 
-/**
- * The attempt that code runs in. A replay skips the inside of a saved step, so steps in there are named and counted apart.
- * All of a step's attempts share `taken`, so a retry joins an inner step that is still running.
- * @typedef {{ prefix: string, counts: Map<string, number>, taken: Map<string, Promise<import("./past.js").Outcome>> }} Scope
- * @type {{ getStore(): Scope | undefined, run<T>(scope: Scope, work: () => T): T }}
- */
-const scopes = new hooks.AsyncLocalStorage();
+const keyOf = (/** @type {StepName} */ { kind, count, name }) => `${kind}:${count}:${name}`;
 
 export class Steps {
   #ask;
   #past;
   #callbacks;
   #limits = new Limits();
+  #isRollingBack = false;
   /** @type {Map<string, number>} */
   #counts = new Map();
   /** @type {Map<string, PromiseWithResolvers<Undo>>} */
@@ -61,8 +57,13 @@ export class Steps {
 
   forUser() {
     return {
-      do: (/** @type {string} */ name, /** @type {any[]} */ ...rest) =>
-        typeof rest[0] === "function" ? this.#do(name, {}, rest[0], rest[1]) : this.#do(name, rest[0], rest[1], rest[2]),
+      do: (/** @type {string} */ name, /** @type {any[]} */ ...rest) => {
+        const [scope, [config, callback, options]] = [scopes.getStore(), typeof rest[0] === "function" ? [{}, ...rest] : rest];
+        /** @type {Promise<unknown>} */
+        const promise = this.#do(name, config, callback, options, () => given && scope?.noteSaved(name.toWellFormed(), given));
+        const given = scope && new WeakRef(promise);
+        return promise;
+      },
       sleep: (/** @type {string} */ name, /** @type {unknown} */ duration) => this.#wait("sleep", name, () => ({ ms: this.#span(duration) })),
       sleepUntil: (/** @type {string} */ name, /** @type {Date | number} */ time) =>
         this.#wait("sleep", name, () => ({ ms: this.#span(+new Date(time) - Date.now()), date: +new Date(time) })),
@@ -149,13 +150,18 @@ export class Steps {
    * @param {string} name
    * @param {unknown} given
    * @param {Callback} callback
-   * @param {{ rollback?: Function, rollbackConfig?: unknown }} [options]
+   * @param {{ rollback?: Function, rollbackConfig?: unknown } | undefined} options
+   * @param {() => void} noteSaved
    */
-  async #do(name, given, callback, options) {
+  async #do(name, given, callback, options, noteSaved) {
     if (typeof callback !== "function") throw thrownAs(fatal(`Step "${name}" requires a callback function`));
     const [config, handler] = [configOf(name, given), options?.rollback];
     const undoConfig = handler && configOf(name, options?.rollbackConfig);
     const step = this.#name("do", name);
+    if (this.#past.hasLost(name.toWellFormed()) && !this.#past.hasBegun(keyOf(step))) {
+      if (this.#isRollingBack) throw errorOf({ ...sharedFault(name), name: "NonRetryableError" });
+      await this.#ask({ abort: sharedFault(name) });
+    }
     /** @type {Promise<import("./past.js").Outcome> | undefined} */
     let ended;
     if (handler) {
@@ -163,6 +169,7 @@ export class Steps {
       this.#undoOf(step).resolve({ handler, config: undoConfig, ctx: { step: { name, count: step.count }, config: shownConfig(config) }, outcome });
     }
     const { value } = await this.#once(step, () => this.#attempts(step, config, callback, !!handler), (outcome) => handler && (ended = outcome));
+    noteSaved();
     return value;
   }
 
@@ -196,24 +203,25 @@ export class Steps {
    */
   async #attempt(step, config, callback, attempt, taken) {
     const context = () => ({ step: { name: step.name.slice(step.name.lastIndexOf(INSIDE) + 1), count: step.count }, attempt, config: shownConfig(config) });
-    const end = async (/** @type {object} */ how) => (await this.#ask({ end: { step, attempt, how } })).ended;
+    const end = async (/** @type {object} */ how, /** @type {string[]} */ kept = []) => (await this.#ask({ end: { step, attempt, how, kept } })).ended;
+    const scope = new Scope(keyOf(step) + INSIDE, taken);
     const limitMs = durationMs(config.timeout);
     try {
       const lateness = () => errorOf({ name: "WorkflowTimeoutError", message: `Execution timed out after ${limitMs}ms` });
       const { result, parts } = await this.#limits.within(limitMs, lateness, async () => {
-        const scope = { prefix: keyOf(step) + INSIDE, counts: new Map(), taken };
         const running = { key: keyOf(step) };
         this.#callbacks.add(running);
         try {
-          const result = await scopes.run(scope, () => callback(context()));
+          const result = await scopes.run(scope, () => racing.run(undefined, () => callback(context())));
           return result instanceof ReadableStream ? { parts: await this.#saveStream(step, attempt, result) } : { result };
         } finally {
           this.#callbacks.delete(running);
         }
       });
-      if (parts !== undefined) return await end({ streamed: parts });
+      const kept = await scope.keptNames((ms) => this.#past.pause(ms));
+      if (parts !== undefined) return await end({ streamed: parts }, kept);
       const value = await this.encodeOrEnd(result, `the step "${step.name}"`);
-      return { ...(await end({ returned: value })), value };
+      return { ...(await end({ returned: value }, kept)), value };
     } catch (error) {
       return end({ threw: await failureOf(config, context(), error, this.#limits) });
     }
@@ -269,7 +277,7 @@ export class Steps {
 
   /**
    * An attempt that is past its time limit would go on after its rollback. Only the run's end stops it, and then the next run
-   * rolls back. But that would have no inner step's rollback, and only the error's name and message. Where that matters, it is waited for.
+   * rolls back. But that has no inner step's rollback, and the error's fields only if it throws it again. Where that matters, it is waited for first.
    * @param {StepName} step
    * @param {any} error
    */
@@ -277,16 +285,18 @@ export class Steps {
     const isRunning = () => this.#callbacks.values().some(({ key }) => key === keyOf(step));
     if (!isRunning()) return;
     const isPlain = error?.constructor === Error && Object.keys(error).length === 0;
-    if (isPlain && !this.#undos.keys().some((key) => key.includes(INSIDE))) await this.#ask({ abort: faultOf(error) });
-    for (let ms = 0; ms < LATE_MS && isRunning(); ms += LATE_LOOK_MS) await this.#past.pause(LATE_LOOK_MS);
+    const patienceMs = this.#undos.keys().some((key) => key.includes(INSIDE)) ? LATE_FOR_INNER_MS : isPlain ? 0 : LATE_MS;
+    for (let ms = 0; ms < patienceMs && isRunning(); ms += LATE_LOOK_MS) await this.#past.pause(LATE_LOOK_MS);
+    if (isRunning()) await this.#ask({ abort: faultOf(error) });
   }
 
   /**
    * Runs a step's rollback, as a step of its own, and gives its error if it has one.
    * @param {StepName} done
-   * @param {unknown} error
+   * @param {() => Promise<unknown>} cause
    */
-  async rollBack(done, error) {
+  async rollBack(done, cause) {
+    this.#isRollingBack = true;
     const step = { ...done, kind: "rollback" };
     const take = async () => {
       // Only an attempt of its outer step reaches an inner one, and none begins any more.
@@ -296,13 +306,15 @@ export class Steps {
       const undo = await this.#limits.within(isLost ? 0 : REACH_MS, missing, () => this.#undoOf(done).promise).catch(() => undefined);
       if (!undo) return this.#attempts(step, configOf(step.name, { retries: { limit: 0, delay: 0 } }), () => Promise.reject(missing()));
       // An attempt that is in progress ends first.
-      const outcome = await undo.outcome();
+      const [outcome, error] = [await undo.outcome(), await cause()];
       await this.#endLateAttempts(done, error);
       return this.#attempts(step, /** @type {any} */ (undo.config), async () => {
         const output = outcome && (await this.#valueOf(done, outcome));
         await undo.handler({ ctx: { ...undo.ctx, attempt: outcome?.attempts ?? 1 }, error, output, stepName: `${step.name}-${step.count}` });
       });
     };
-    return (await (this.#past.take(keyOf(step)) ?? take())).error;
+    const { error } = await (this.#past.take(keyOf(step)) ?? take());
+    this.#undos.delete(keyOf(done));
+    return error;
   }
 }

@@ -195,7 +195,7 @@ impl Plan<'_> {
         match role {
             Role::Requests { .. } | Role::Objects | Role::Flags => {}
             Role::Events { .. } => config.add_dispatcher(),
-            Role::Workflows { .. } => workflows::wire(&mut worker, &mut config, &workflows::WORKFLOWS)?,
+            Role::Workflows { lane, .. } => workflows::wire_runs(&mut worker, &mut config, lane)?,
             Role::Mail { .. } => workflows::wire(&mut worker, &mut config, &workflows::MAIL)?,
             Role::Check => exports::describe(&mut worker, &mut config, version),
         }

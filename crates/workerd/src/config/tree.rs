@@ -10,6 +10,7 @@ pub struct Config {
     /// The name of a unix socket in the process's folder, and what answers HTTP on it.
     pub sockets: Vec<(String, Target)>,
     pub extensions: Vec<Extension>,
+    pub v8_flags: Vec<&'static str>,
 }
 
 pub enum Service {
@@ -47,6 +48,15 @@ pub struct Worker {
 }
 
 impl Worker {
+    /// Turns on a feature that the glue needs, and that is the default from `date` on.
+    pub(super) fn require_flag(&mut self, feature: &str, date: &str) {
+        let flags = ["enable", "disable"].map(|verb| format!("{verb}_{feature}"));
+        self.flags.retain(|flag| !flags.contains(flag));
+        if self.compatibility_date.as_str() < date {
+            self.flags.push(flags[0].clone());
+        }
+    }
+
     pub fn new(source: Source, compatibility_date: &str) -> Self {
         Self {
             source,

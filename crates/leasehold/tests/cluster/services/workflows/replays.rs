@@ -31,6 +31,28 @@ async fn a_step_that_is_reached_after_other_work_wins_its_race_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_step_that_is_reached_after_slow_work_wins_its_race_again() {
+    wins_in_a_replay_too("async () => (await scheduler.wait(6000), step.do('quick', async () => 1))").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_race_that_is_made_by_hand_has_its_winner_again_after_slow_work() {
+    let run = "const late = step.waitForEvent('late', { type: 'go' });
+        const quick = scheduler.wait((await tell('is slow')) ? 600_000 : 0).then(() => step.do('quick', async () => 1));
+        const first = await new Promise((resolve) => [late, quick].forEach((it) => it.then(resolve)));
+        await step.do('send', async () => (await env.FLOW.get(id)).sendEvent({ type: 'go' }));
+        await late;
+        return step.do('last', async () => first.type ?? 'won');";
+    let flow = Flow::start(1, run).await;
+    flow.create("a").await;
+    assert_eq!(flow.output("a").await, "won");
+    flow.open();
+    flow.replay("a").await;
+    let again = flow.output("a").await;
+    expected_failure("another winner", async { assert_eq!(again, "won", "it has another winner") }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn steps_over_many_pages_of_the_past_win_their_race_again() {
     let winner = "async () => {
         for (let it = 0; it < 100; it++) {
@@ -64,6 +86,40 @@ async fn an_inner_step_that_two_steps_share_runs_once() {
     flow.output("a").await;
     assert_eq!(flow.count("created"), 1);
     flow.replay("a").await;
+    let error = &flow.ended("a").await["error"];
+    assert_eq!(flow.count("created"), 1, "it ran again");
+    assert!(error["message"].as_str().unwrap().contains("Take it outside other steps"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_helper_that_two_steps_use_is_not_taken_for_a_shared_step() {
+    let run = "const take = (name, options) => step.do(name, () => tell(name), options);
+        const timed = (work) => new Promise((resolve, reject) => (setTimeout(() => reject(), 60_000), work.then(resolve)));
+        const helpers = [
+            () => take('returned'),
+            async () => { const taken = take('held'); await tell('between'); return await taken; },
+            () => Promise.all([1, 2].map((it) => take(`all ${it}`, { rollback: () => tell('undone') }))),
+            () => Promise.race([take('raced'), scheduler.wait(60_000)]),
+            () => timed(take('timed')),
+        ];
+        for (const name of ['first', 'last']) for (const helper of helpers) await step.do(name, helper);";
+    let flow = Flow::start(1, run).await;
+    flow.create("a").await;
     flow.output("a").await;
+    flow.replay("a").await;
+    flow.output("a").await;
+    assert_eq!(["returned", "held", "all 2", "raced", "timed"].map(|name| flow.count(name)), [3; 5]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_inner_step_whose_result_two_steps_share_runs_once() {
+    let run = "let made;
+        const customer = async () => (made ??= await step.do('customer', () => tell('created')));
+        for (const name of ['deposit', 'last']) await step.do(name, customer);";
+    let flow = Flow::start(1, run).await;
+    flow.create("a").await;
+    flow.output("a").await;
+    flow.replay("a").await;
+    flow.ended("a").await;
     expected_failure("it ran again", async { assert_eq!(flow.count("created"), 1, "it ran again") }).await;
 }

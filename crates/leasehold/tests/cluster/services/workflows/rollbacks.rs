@@ -62,3 +62,16 @@ async fn a_rollback_may_take_steps() {
     flow.ended("a").await;
     assert_eq!(flow.story(), ["refund"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_attempt_that_outlasts_its_rollbacks_patience_is_stopped() {
+    let run = "const late = Promise.withResolvers();
+        await step.do('book', { ...once, timeout: 10 }, () => late.promise.then(() => tell('book')), {
+            rollback: async ({ error }) => { await tell(`free ${error.code}`); late.resolve(); await scheduler.wait(500); },
+        }).catch(() => Promise.reject(Object.assign(new Error('late'), { code: 7 })));";
+    let flow = Flow::start(1, run).await;
+    flow.create("a").await;
+    tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+    flow.ended("a").await;
+    assert_eq!(flow.story(), ["free 7"]);
+}
