@@ -11,3 +11,4 @@
 **Cost.** Such a block now waits up to 2.5 s. A block that lasts longer still changes the order.
 
 **Tests.** `calls::shops::a_later_transaction_keeps_the_order_of_a_stubs_calls`, and for the long block `calls::stubs::a_fetch_survives_a_later_call_and_a_long_block`.
+`a_long_block_keeps_the_order_of_a_stubs_earlier_calls` is expected to fail.

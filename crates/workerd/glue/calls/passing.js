@@ -6,6 +6,7 @@
 
 import current from "cloudflare-internal:env";
 import workers from "cloudflare-internal:workers";
+import { watchAnswers } from "leasehold:answered";
 import { nameEntrypoints, ownEntrypoint } from "leasehold:entrypoints";
 import { alone, send } from "leasehold:lanes";
 import { apply, defineProperty, sealed } from "leasehold:primordials";
@@ -42,14 +43,16 @@ const exported = Object.keys(bindings ?? {}).filter((name) => name.startsWith(EX
  *
  * It returns something to export, since workerd reads that just after it has made `ctx.exports`.
  * That is filled before the next microtask runs, which is during the first event.
+ * @param {unknown} [handlers] The default export, if it may call objects.
  */
-export function offer() {
+export function offer(handlers) {
+  const restore = watchAnswers(handlers);
   return {
     get fetch() {
       const exports = current.getCurrentExports();
       claimExports(exports);
       for (const { name, binding } of exported.splice(0)) defineProperty(exports ?? {}, name, { get: () => binding, set() {}, enumerable: true });
-      void Promise.resolve(undefined).then(() => (claimExports(exports), nameEntrypoints(exports ?? {})));
+      void Promise.resolve(undefined).then(() => (restore?.(), claimExports(exports), nameEntrypoints(exports ?? {})));
       return () => new Response(null, { status: 404 });
     },
   };

@@ -37,11 +37,11 @@ export function noteClientLeft() {
  */
 let shared;
 
-function beginWait() {
+function beginWait(isAnswered = false) {
   const [wait, began] = [{ unanswered: 0, bodies: 0, end() {} }, now()];
   const keep = (/** @type {(value?: unknown) => void} */ resolve) => {
     const look = () => {
-      if (wait.bodies > 0 && clientLeftAt < began && now() - began < MOST_KEPT_MS) timer = startTimer(look, LOOK_EVERY_MS);
+      if (wait.bodies > 0 && (isAnswered || clientLeftAt < began) && now() - began < MOST_KEPT_MS) timer = startTimer(look, LOOK_EVERY_MS);
       else resolve();
     };
     let timer = startTimer(look, LEAST_KEPT_MS);
@@ -72,6 +72,17 @@ export function keepRequest(hasBody) {
     };
   } catch {
     // There is no request, and the `fetch` has its own words for that.
+    return undefined;
+  }
+}
+
+/** The same for a request whose own client is known not to have left. */
+export function keepAnsweredRequest() {
+  try {
+    const wait = beginWait(true);
+    wait.bodies++;
+    return wait.end;
+  } catch {
     return undefined;
   }
 }

@@ -81,6 +81,13 @@ export class Desk extends DurableObject {
     return fetched;
   }
 
+  async fetchCallAndWait() {
+    const stub = this.env.DESKS.getByName("passed");
+    const calls = [stub.fetch(new Request("http://desk/fetched", { method: "POST", body: "text" })), stub.add("called")];
+    await Promise.all([...calls, this.ctx.blockConcurrencyWhile(() => scheduler.wait(4000))]);
+    return stub.add("");
+  }
+
   mimic() {
     throw new Error("the same words");
   }
@@ -176,6 +183,8 @@ const cases = {
   fetchAndBlock: (desk) => desk("blocked").fetchAndBlock(),
 
   fetchCallAndBlock: (desk) => desk("blocked").fetchCallAndBlock(),
+
+  fetchCallAndWait: (desk) => desk("blocked").fetchCallAndWait(),
 
   blockAmidCalls: (desk, name) => desk("blocked").blockAmidCalls(name),
 

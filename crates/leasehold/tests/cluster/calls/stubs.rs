@@ -132,6 +132,17 @@ async fn a_fetch_survives_a_later_call_and_a_long_block() {
     assert_eq!(app.get("/fetchCallAndBlock").await.ok().json(), "answered");
 }
 
+/// Stock workerd lets the RPC pass too, however short the block.
+#[tokio::test]
+async fn a_long_block_keeps_the_order_of_a_stubs_earlier_calls() {
+    let (_cluster, app) = desks().await;
+    let order = app.get("/fetchCallAndWait").await.ok().json();
+    expected_failure("RPC passed", async {
+        assert_eq!(order, json!(["/fetched", "called", ""]), "the RPC passed")
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn only_a_call_in_a_block_passes_the_fetches_that_the_block_holds_up() {
     let (_cluster, app) = desks().await;
@@ -218,17 +229,29 @@ async fn an_unawaited_fetch_reaches_an_object_from_a_script() {
     }
 }
 
-/// The process can't tell whose client it was, so it lets go of both fetches.
-#[tokio::test]
-async fn an_unawaited_fetch_outlasts_another_client_that_leaves() {
-    let (_cluster, app) = desks().await;
-    until_waiting(&app, 0).await;
+async fn outlasts_another_client(app: &App) {
+    until_waiting(app, 0).await;
     app.get("/post/slowest?1").await.ok();
     let leaving = tokio::time::timeout(Duration::from_millis(500), app.get("/awaitedPost/slowest?2"));
     assert!(leaving.await.is_err());
     assert_eq!(app.get("/hasArrived/slowest?2").await.ok().json(), false, "a call outlived its client");
-    let has_arrived = app.get("/hasArrived/slowest?1").await.ok().json();
-    expected_failure("was dropped", async { assert_eq!(has_arrived, true, "it was dropped") }).await;
+    assert_eq!(app.get("/hasArrived/slowest?1").await.ok().json(), true, "it was dropped");
+}
+
+#[tokio::test]
+async fn an_unawaited_fetch_outlasts_another_client_that_leaves() {
+    let (_cluster, app) = desks().await;
+    outlasts_another_client(&app).await;
+}
+
+/// The glue doesn't see a class's handler answer, so it lets go of both fetches.
+#[tokio::test]
+async fn an_unawaited_fetch_of_a_class_outlasts_another_client_that_leaves() {
+    let (cluster, _) = desks().await;
+    let code = include_str!("stubs.js").replace("export default", "const handlers =")
+        + "export default class extends WorkerEntrypoint { fetch(it) { return handlers.fetch(it, this.env, this.ctx) } }";
+    let app = cluster.deploy(Script::new("class", &code).object("DESKS", "Desk")).await;
+    expected_failure("was dropped", outlasts_another_client(&app)).await;
 }
 
 /// As in stock workerd, that is a race with the handler's answer, which a small body should seldom lose.
