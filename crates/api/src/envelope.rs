@@ -241,12 +241,16 @@ pub fn parse_id<T: FromStr>(text: &str) -> Option<T> {
 
 /// Tenants, functions, buckets and queues are named like the labels of a host name.
 pub fn check_name(what: &str, name: &str) -> Result<()> {
-    let valid = (1..=63).contains(&name.len())
+    check_name_within(what, name, 63)
+}
+
+pub fn check_name_within(what: &str, name: &str, longest: usize) -> Result<()> {
+    let valid = (1..=longest).contains(&name.len())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_'))
         && !name.starts_with('-')
         && !name.ends_with('-');
     ensure(valid, || {
-        let rule = "use 1 to 63 lower-case letters, digits, underscores and inner dashes";
+        let rule = format!("use 1 to {longest} lower-case letters, digits, underscores and inner dashes");
         ApiError::refused(10016, format!("{name:?} can't name a {what}: {rule}"))
     })
 }

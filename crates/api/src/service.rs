@@ -124,6 +124,7 @@ pub enum Naming {
     ByName {
         /// Whether a binding goes on to a new one of the same name, once its own has been deleted.
         follows_name: bool,
+        longest: usize,
     },
 }
 
@@ -212,7 +213,7 @@ pub(crate) mod tests {
         noun: "thing",
         path: "/things",
         codes: (1, 2),
-        naming: Naming::ByName { follows_name: false },
+        naming: Naming::ByName { follows_name: false, longest: 63 },
         provision: None,
         runs: None,
     };

@@ -149,7 +149,7 @@ pub fn bucket_names(
 ) -> BTreeMap<NamespaceId, String> {
     let named = |binding: &Binding| {
         let (kind, id) = binding.platform()?.resource?;
-        let Naming::ByName { follows_name: true } = offers.resource(kind)?.1.naming else { return None };
+        let Naming::ByName { follows_name: true, .. } = offers.resource(kind)?.1.naming else { return None };
         let name = catalog.namespace(id).map(|it| &it.name).or_else(|| latest?.bucket_names.get(&id));
         Some((id, name?.clone()))
     };

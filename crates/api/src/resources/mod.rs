@@ -14,7 +14,7 @@ pub use self::stores::{Described, NewResource};
 use crate::{
     auth::Call,
     change::Draft,
-    envelope::{ApiError, Result, check_name, ensure, parse_id},
+    envelope::{ApiError, Result, check_name_within, ensure, parse_id},
     service::{Naming, ResourceType},
 };
 
@@ -68,7 +68,7 @@ impl ResourceType {
     pub fn check_free(&self, draft: &Draft, name: &str) -> Result<()> {
         let noun = self.noun;
         match self.naming {
-            Naming::ByName { .. } => check_name(noun, &name.to_ascii_lowercase())?,
+            Naming::ByName { longest, .. } => check_name_within(noun, &name.to_ascii_lowercase(), longest)?,
             Naming::ById(_) => ensure((1..=MAX_NAME_BYTES).contains(&name.len()), || {
                 ApiError::invalid(format!("the name of a {noun} must have 1 to {MAX_NAME_BYTES} bytes"))
             })?,

@@ -28,7 +28,7 @@ pub const QUEUES: ResourceType = ResourceType {
     noun: "queue",
     path: "/queues",
     codes: (11000, 11009),
-    naming: Naming::ByName { follows_name: false },
+    naming: Naming::ByName { follows_name: false, longest: 63 },
     provision: Some(|| QueueSettings::default().detail().settings),
     runs: Some(Runs {
         handler: Some(("queue", still_consumed)),

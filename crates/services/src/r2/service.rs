@@ -19,7 +19,7 @@ pub const BUCKETS: ResourceType = ResourceType {
     noun: "R2 bucket",
     path: "/r2/buckets",
     codes: (10006, 10004),
-    naming: Naming::ByName { follows_name: true },
+    naming: Naming::ByName { follows_name: true, longest: 63 },
     provision: Some(Default::default),
     runs: None,
 };

@@ -34,7 +34,7 @@ pub const WORKFLOWS: ResourceType = ResourceType {
     noun: "workflow",
     path: "/workflows",
     codes: (10200, 10201),
-    naming: Naming::ByName { follows_name: true },
+    naming: Naming::ByName { follows_name: true, longest: 64 },
     provision: None,
     runs: Some(Runs { handler: None, orphan, other_class }),
 };
