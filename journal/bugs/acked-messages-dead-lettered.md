@@ -1,11 +1,22 @@
-# Acknowledged messages come again when their batch breaks a limit
+# Acknowledged messages came again when their batch broke a limit
 
-**Found by** a model tester of the storage services, on 2a23c7f. It is open, and no fix has been tried.
+**Found by** a model tester of the storage services, on 2a23c7f.
 
 **How it showed.** A handler charged and acknowledged two messages, and a third passed the CPU limit. Each of the two was charged 8 times, and then went to the dead-letter queue. That is within "at least once", but Cloudflare's manual says that an acknowledged message is not delivered again.
 
-**Cause,** by reading. Acknowledgements leave the process only with the outcome, and a killed process gives none. After `exceededMemory` there is an outcome, but `Runtimes::queue` drops it and runs the whole batch again alone.
+**Cause.** Acknowledgements left the process only with the outcome, and a killed process gives none. After `exceededMemory` there is an outcome, but `Runtimes::queue` dropped it and ran the whole batch again alone.
 
-**Next.** Run the messages of such a batch one at a time, so that only the culprit uses attempts, or have the glue send each acknowledgement as it is made.
+**Fix.** The glue prints each `ack()` and `retry()` as it is made, and the node reads those lines to their end when a process dies. Only the other messages are run again.
 
-**Test.** `a_message_stays_acknowledged_when_its_batch_breaks_a_limit` is expected to fail.
+| Also weighed | Why not |
+| --- | --- |
+| Send each acknowledgement as a request | No request leaves before the code yields, and a loop never does |
+| Run such a batch's messages one at a time | Each would still come a second time |
+
+The test of a service-worker script showed a second bug. workerd prints such a script's `console` as a verbose remark of its own, so the node dropped all of it. Those lines are now read, and logged.
+
+**Cost.** A printed line for each `ack()` or `retry()`, which no log shows. Not timed.
+
+**Left.** A batch whose node dies comes again whole, as "at least once" allows.
+
+**Tests.** The three named `a_message_stays_acknowledged_…`.

@@ -1,6 +1,6 @@
 # Wide or long Workflows used up memory and timers
 
-**Found by** a model tester of Workflows. The last of the four is still open. The tests are in `services::workflows::size`.
+**Found by** a model tester of Workflows. The last of the four is only narrowed. The tests are in `services::workflows::size`.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -12,7 +12,13 @@
 
 100 instances of one batch each build 10,000 rows in a step with no retries. They share a process, pass its limit on memory together, and all fail. With retries they would be spread out, and complete.
 
-No fix was built. What a step will take can't be known before it runs, and a cut attempt must count, or a step with no retries could run twice.
-That leaves giving steps with no retries more processes from the start, whose cost in the node's memory needs measuring.
+They shared the heap that one instance may fill, though their process may take several times that. The shared process now has four times the heap. Suspects' processes keep one, so an instance that fills all four still fails alone.
+The cost is that one instance can use four times its limit unpunished. The test is `steps_with_no_retries_that_are_too_much_for_one_heap_together_all_complete`.
 
-The expected failure is `steps_with_no_retries_that_are_too_much_for_a_process_together_all_complete`.
+**Left.** Past four heaps they still fail. What a step will take can't be known before it runs, and a cut attempt must count, or a step with no retries could run twice.
+That leaves giving such steps more processes from the start. The expected failure is `steps_with_no_retries_that_are_too_much_for_a_process_together_all_complete`.
+
+## The node's own kills failed an instance
+
+A model reader suspected this. A process that the node ended, for its budget or as frozen, counted toward the 20 crashes that fail an instance. Only the first four count now, since they thin the instance's company.
+An attempt that such a kill cuts still counts. The test is `the_nodes_own_kills_stop_counting_against_an_instance`.

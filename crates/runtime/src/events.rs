@@ -14,8 +14,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use crate::{
-    Booking, EventCount, Exit, Gate, Process, Request, Response, RunError, Runtimes, config::Role,
-    pool::Afterwork,
+    Booking, Exit, Gate, Process, Request, Response, RunError, Runtimes, config::Role, pool::Afterwork,
 };
 
 /// Cloudflare's limit on the wall time of these handlers.
@@ -81,6 +80,8 @@ pub struct QueueOutcome {
     pub retries: Vec<Retry>,
     /// Messages that can't be decoded. If there are any, the handler has not run.
     pub unreadable: Vec<String>,
+    /// The messages that are not acknowledged have no outcome of their own.
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -156,7 +157,7 @@ impl Runtimes {
     /// An outcome, good or bad, is the batch's own. After an error it may never have been seen.
     ///
     /// A process that ends doesn't say which of its batches had reached their handlers, nor which
-    /// one ended it. So such a batch is run again in a process of its own, where there is no doubt.
+    /// one ended it. So what such a batch has not acknowledged is run again in a process of its own, where there is no doubt.
     ///
     /// `is_current` is asked each time that a process is ready, since a deploy may have come meanwhile.
     pub async fn queue<F: Future<Output = bool>>(
@@ -166,27 +167,40 @@ impl Runtimes {
         batch: &Batch,
         is_current: impl Fn() -> F,
     ) -> Result<QueueOutcome, RunError> {
-        let event = batch.encode();
+        let mut acks = Vec::new();
         let shared = self.book_for_batch(tenant, version, false).await?;
         go_on_if(is_current().await)?;
-        match run_batch(shared.process(), event.clone()).await {
+        match run_batch(shared.process(), batch, &mut acks).await {
             Ok(Some(result)) if !result.is_the_handlers() => {}
             Err(RunError::Failed(_)) => {}
-            ran => return ran.map(QueueOutcome::from),
+            ran => return ran.map(|result| QueueOutcome::of(result, acks)),
         }
         drop(shared);
 
-        go_on_if(is_current().await)?;
-        let booking = self.book_for_batch(tenant, version, true).await?;
-        go_on_if(is_current().await)?;
-        let process = booking.process();
-        if process.life().in_flight.load(Relaxed) > 1 {
-            return Err(RunError::not_started("another batch is being run alone"));
+        let mut rest = batch.clone();
+        rest.messages.retain(|message| !acks.contains(&message.id));
+        if rest.messages.is_empty() && !acks.is_empty() {
+            return Ok(QueueOutcome::of(None, acks));
         }
-        let cpu_before = process.life().child.cpu_time();
-        match run_batch(process, event).await {
-            Err(RunError::Failed(_)) if is_to_blame(process, cpu_before).await => Ok(QueueOutcome::default()),
-            ran => ran.map(QueueOutcome::from),
+        let run_alone = async {
+            go_on_if(is_current().await)?;
+            let booking = self.book_for_batch(tenant, version, true).await?;
+            go_on_if(is_current().await)?;
+            let process = booking.process();
+            if process.life().in_flight.load(Relaxed) > 1 {
+                return Err(RunError::not_started("another batch is being run alone"));
+            }
+            let cpu_before = process.life().child.cpu_time();
+            match run_batch(process, &rest, &mut acks).await {
+                Err(RunError::Failed(_)) if is_to_blame(process, cpu_before).await => Ok(None),
+                ran => ran,
+            }
+        };
+        match run_alone.await {
+            Err(_) if !acks.is_empty() => {
+                Ok(QueueOutcome { acks, is_partial: true, ..QueueOutcome::default() })
+            }
+            ran => ran.map(|result| QueueOutcome::of(result, acks)),
         }
     }
 
@@ -198,11 +212,15 @@ impl Runtimes {
         (runner, gate): (Incarnation, Arc<dyn Gate>),
         lane: u8,
         request: Request,
-    ) -> Result<(Response, EventCount), RunError> {
+    ) -> Result<(Response, Process), RunError> {
         let role = Role::Workflows { traced: self.pool.is_traced(version).await, runner, lane };
         let booking = self.pool.book(tenant, (version, role), Some(&gate)).await?;
-        let events = booking.process().life().events.clone();
-        Ok((booking.fetch(request).await?, events))
+        let process = booking.process().clone();
+        match booking.fetch(request).await {
+            // It has begun no step, and is not to blame.
+            Err(error) if process.was_ended_by_its_node() => Err(RunError::not_started(error)),
+            answer => Ok((answer?, process)),
+        }
     }
 
     /// Starts an `email` handler, whose questions are the response's body. The message can be used until `answers` ends.
@@ -258,19 +276,25 @@ impl QueueResult {
     fn is_the_handlers(&self) -> bool {
         matches!(self.outcome.as_str(), "ok" | "exception")
     }
+
+    fn has_acked(&self, id: &String) -> bool {
+        self.explicit_acks.contains(id) || self.ack_all && self.retry_messages.iter().all(|it| it.id != *id)
+    }
 }
 
-impl From<Option<QueueResult>> for QueueOutcome {
-    fn from(result: Option<QueueResult>) -> Self {
-        result.map_or_else(Self::default, |result| Self {
+impl QueueOutcome {
+    fn of(result: Option<QueueResult>, acks: Vec<String>) -> Self {
+        let Some(result) = result else { return Self { acks, ..Self::default() } };
+        Self {
             ok: result.outcome == "ok",
             ack_all: result.ack_all,
             retry_all: result.retry_batch.retry,
             retry_all_delay_seconds: result.retry_batch.delay_seconds,
-            acks: result.explicit_acks,
+            acks,
             retries: result.retry_messages,
             unreadable: result.unreadable,
-        })
+            is_partial: false,
+        }
     }
 }
 
@@ -278,15 +302,30 @@ fn go_on_if(is_current: bool) -> Result<(), RunError> {
     is_current.then_some(()).ok_or_else(|| RunError::not_started("its version is no longer the one to run"))
 }
 
-/// `None` if the handler ran out of time.
-async fn run_batch(process: &Process, event: Bytes) -> Result<Option<QueueResult>, RunError> {
-    timeout(EVENT_TIME, process.call("/queue", event)).await.ok().transpose()
+/// `None` if the handler ran out of time. However it ends, what it has acknowledged is added to `acks`.
+async fn run_batch(
+    process: &Process,
+    batch: &Batch,
+    acks: &mut Vec<String>,
+) -> Result<Option<QueueResult>, RunError> {
+    let (verdicts, ids) = (&process.life().verdicts, || batch.messages.iter().map(|it| it.id.clone()));
+    let hearing = verdicts.listen(ids().collect());
+    let ran =
+        timeout(EVENT_TIME, process.call::<QueueResult>("/queue", batch.encode())).await.ok().transpose();
+    if let Err(RunError::Failed(_)) = ran {
+        _ = timeout(EXIT_TIME, async { tokio::join!(process.exited(), verdicts.all_heard.cancelled()) })
+            .await;
+    }
+    match &ran {
+        Ok(Some(result)) => acks.extend(ids().filter(|id| result.has_acked(id))),
+        _ => acks.extend(hearing.acks()),
+    }
+    ran
 }
 
 /// Whether the one batch that a process was running is why it gave no outcome.
 async fn is_to_blame(process: &Process, cpu_before: Duration) -> bool {
     let child = &process.life().child;
-    let _ = timeout(EXIT_TIME, process.exited()).await;
     match process.life().exit.get() {
         Some(Exit::Stopped | Exit::Evicted | Exit::Frozen) => false,
         // From outside. But the kernel may kill a handler for its memory before the watchdog does.

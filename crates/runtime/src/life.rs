@@ -114,6 +114,7 @@ pub(crate) struct Life {
     pub debug_port: OnceLock<Listening>,
     pub afterwork_socket: OnceLock<Arc<Listening>>,
     pub exceptions: OnceLock<Arc<crate::output::Exceptions>>,
+    pub verdicts: Arc<crate::output::Verdicts>,
     /// The first cause wins, so a process that we kill isn't reported as a crash.
     pub exit: OnceLock<Exit>,
     pub exited: CancellationToken,
@@ -183,6 +184,7 @@ impl Life {
             socket: OnceLock::new(),
             debug_port: OnceLock::new(),
             exceptions: OnceLock::new(),
+            verdicts: Arc::default(),
             afterwork_socket: OnceLock::new(),
             exit: OnceLock::new(),
             exited,

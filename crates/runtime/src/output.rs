@@ -3,6 +3,7 @@
 
 mod exceptions;
 mod reports;
+mod verdicts;
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +15,7 @@ use tokio::{
 };
 
 pub use self::reports::{Collector, Point, Report};
-pub(crate) use self::{exceptions::Exceptions, reports::Reports};
+pub(crate) use self::{exceptions::Exceptions, reports::Reports, verdicts::Verdicts};
 use crate::tail::Tails;
 
 /// After this much, reading rests until [`REST`] has passed. A function that prints without end then waits for its
@@ -54,6 +55,14 @@ impl Line {
         if self.source.is_none() {
             reports.collect(version, &Report::Log { level: &self.level, message: &self.message });
         }
+    }
+
+    /// workerd gives what a service-worker script prints as a remark of its own, with no level.
+    fn of_a_script(&self) -> Option<Self> {
+        let json = self.message.strip_prefix("console.log(); message() = ").filter(|_| self.is_verbose())?;
+        let values: Vec<serde_json::Value> = from_javascript(json.as_bytes()).ok()?;
+        let words = values.iter().map(|it| it.as_str().map_or_else(|| it.to_string(), str::to_owned));
+        Some(Self { level: "log".into(), message: Vec::from_iter(words).join(" "), ..Self::default() })
     }
 
     /// Whether workerd prints it only with `--verbose`, which it is given for the sake of stacks.
@@ -129,11 +138,13 @@ impl Output {
         tails: Option<Tails>,
         reports: Arc<Reports>,
         exceptions: Arc<Exceptions>,
+        verdicts: Arc<Verdicts>,
     ) {
         let (mut burst, mut burst_began) = (0, tokio::time::Instant::now());
         while let Some(line) = self.next().await {
+            let line = line.of_a_script().unwrap_or(line);
             exceptions.note(&line);
-            if !line.is_verbose() {
+            if !line.is_verbose() && !verdicts.note(&line) {
                 line.publish(&version, tails.as_ref());
                 line.collect(&version, &reports);
             }
@@ -143,6 +154,7 @@ impl Output {
                 (burst, burst_began) = (0, tokio::time::Instant::now());
             }
         }
+        verdicts.all_heard.cancel();
     }
 
     /// Waits until the process listens on all its sockets. If it ends first, gives what it complained of.

@@ -4,10 +4,12 @@
  * @typedef {{ id: string, timestampMs: number, attempts: number, format: string, length: number }} Message
  * @typedef {{ queue: string, messages: Message[], backlogCount: number, backlogBytes: number, oldestMs: number }} Batch
  * @typedef {{ scheduled(event: object): Promise<object>, queue(...event: unknown[]): Promise<{ outcome: string }> }} Handlers
- * @typedef {{ FUNCTION: Handlers }} Env
+ * @typedef {{ FUNCTION: Handlers, VERDICTS?: Handlers }} Env
  */
 
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+/** Whether verdicts.js has been shown a batch. A failure may have replaced its isolate. */
+let isWatched = false;
 
 /**
  * @param {string} format
@@ -57,8 +59,11 @@ async function queue(bytes, env, self) {
   const metrics = { backlogCount, backlogBytes, oldestMessageTimestamp: oldestMs ? new Date(oldestMs) : undefined };
   const deliver = async () => env.FUNCTION.queue(batch.queue, messages.map(({ make }) => make()), { metrics });
 
+  if (!isWatched) await env.VERDICTS?.queue("__leasehold_verdict", [{ id: "", timestamp: new Date(), attempts: 1, body: "" }]);
+  isWatched = true;
   const delivery = deliver();
   if ((await delivery.catch(() => null))?.outcome === "ok") return delivery;
+  isWatched = false;
   // One message that can't be read fails its batch before the handler runs, just as a handler that throws does.
   const readable = await Promise.all(messages.map(({ make }) => isReadable(make, self)));
   const unreadable = messages.filter((_, index) => !readable[index]).map(({ id }) => id);

@@ -26,13 +26,13 @@ function isConstructor(value) {
 }
 
 /**
- * A handler may be a field of the instance, or come from a getter or a Proxy. This runs at the top level,
- * where a constructor can do no I/O.
+ * A handler may be a field of the instance, or come from a getter or a Proxy. Other fields may need a request, as
+ * a random value does. The node takes no connection from this process, so a constructor's I/O goes nowhere.
  * @param {any} exported
+ * @param {ExecutionContext} context
  */
-function hiddenHandlers(exported) {
+function hiddenHandlers(exported, context) {
   try {
-    const context = { props: {}, exports: {}, waitUntil() {}, passThroughOnException() {} };
     const instance = exported.prototype instanceof WorkerEntrypoint ? new exported(context, env) : exported;
     return ["fetch", "queue", "scheduled"].filter((name) => typeof instance[name] === "function");
   } catch {
@@ -47,8 +47,13 @@ export function describe(module) {
     const prototype = typeof value === "function" ? Object.getOwnPropertyDescriptor(value, "prototype")?.value : undefined;
     // A class that extends nothing is an object class in the older style.
     const class_ = isConstructor(value) && !(prototype instanceof WorkerEntrypoint);
-    const handlers = new Set([...(name === "default" ? hiddenHandlers(value) : []), ...methods(prototype ?? Object(value))]);
-    return [name, { class: class_, handlers: [...handlers] }];
+    return [name, { class: class_, handlers: methods(prototype ?? Object(value)) }];
   });
-  return { fetch: () => Response.json(Object.fromEntries(entries)) };
+  return /** @type {ExportedHandler} */ ({
+    fetch(_, __, context) {
+      const all = Object.fromEntries(entries);
+      if (all.default) all.default.handlers = [...new Set([...hiddenHandlers(module.default, context), ...all.default.handlers])];
+      return Response.json(all);
+    },
+  });
 }

@@ -6,6 +6,10 @@
  */
 const printable = (_, value) => (typeof value === "bigint" ? `${value}n` : value);
 
+/** Marks the lines of verdicts.js, and the batch that it is shown. */
+const VERDICT = "__leasehold_verdict";
+const isOwnLine = (/** @type {TraceLog} */ { message }) => typeof message?.[0] === "string" && message[0].startsWith(VERDICT);
+
 export default {
   /**
    * @param {TraceItem[]} events
@@ -13,7 +17,7 @@ export default {
    */
   async tail(events, env) {
     const post = (/** @type {TraceItem} */ event) =>
-      env.NODE.fetch("http://node/", { method: "POST", body: JSON.stringify(event, printable) });
-    await Promise.all(events.map(post));
+      env.NODE.fetch("http://node/", { method: "POST", body: JSON.stringify({ ...event, logs: event.logs.filter((log) => !isOwnLine(log)) }, printable) });
+    await Promise.all(events.filter(({ event }) => !(event && "queue" in event && event.queue === VERDICT)).map(post));
   },
 };

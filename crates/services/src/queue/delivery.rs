@@ -162,6 +162,8 @@ fn consumer_version(catalog: &Catalog, queue: NamespaceId) -> Option<VersionId> 
 fn verdict(outcome: &QueueOutcome, id: &str) -> Verdict {
     if outcome.acks.iter().any(|acked| acked == id) {
         Verdict::Ack
+    } else if outcome.is_partial {
+        TRY_AGAIN
     } else if let Some(retry) = outcome.retries.iter().find(|retry| retry.id == id) {
         Verdict::Retry { delay_seconds: retry.delay_seconds.or(outcome.retry_all_delay_seconds) }
     } else if outcome.ack_all || (outcome.ok && !outcome.retry_all) {

@@ -25,7 +25,7 @@ use super::{
     in_order::InOrder,
     partition::{Duty, Partition},
     questions::{Question, line, read_question},
-    runner::Room,
+    runner::{Room, SUSPECTS_WEIGHTS},
     settings::{WorkflowSettings, runnable},
     steps::StepName,
 };
@@ -124,7 +124,7 @@ impl Run {
                 self.workflows.runtimes.workflow(&workflow.tenant, version, (self.me, gate), lane, request);
             Ok((talk.await.map_err(Some)?, workflow, version, settings))
         };
-        let ((response, events), workflow, version, settings) = match started.await {
+        let ((response, process), workflow, version, settings) = match started.await {
             Ok(started) => started,
             Err(Some(error @ RunError::Failed(_))) => return Some(Ending::BrokeOff(error.to_string())),
             Err(_) => return self.unfit().await,
@@ -143,11 +143,18 @@ impl Run {
             Some((read_question(reader, &room.tenant.bytes).await, reader))
         });
         // Each step has the function's whole limit on CPU time.
-        let questions = questions.inspect(|_| events.add());
+        let questions = questions.inspect(|_| process.count_event());
         let ending = self.converse(&mut pin!(questions), answers, news, room, standing).await;
         // Once the answers have ended, the driver ends its response, or breaks it off as it stops the run's code.
         _ = node.env.timeout(STEPLESS, tokio::io::copy_buf(&mut reader, &mut tokio::io::sink())).await;
-        ending
+        let is_excused =
+            process.was_ended_by_its_node() && self.duty.crashes >= SUSPECTS_WEIGHTS.len() as u32;
+        drop((reader, process));
+        match ending {
+            // The first few evictions thin its company, as any break does. More would only bring it nearer to failing.
+            Some(Ending::BrokeOff(_)) if is_excused => self.unfit().await,
+            ending => ending,
+        }
     }
 
     async fn unfit(&self) -> Option<Ending> {

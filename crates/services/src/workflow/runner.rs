@@ -31,6 +31,8 @@ pub(super) const NUDGE: &str = "workflow.nudge";
 const WORKFLOW_RUNS: usize = 1024;
 const TENANT_RUNS: usize = 4096;
 const SUSPECTS_RUNS: usize = 256;
+/// For how many of those a run counts, by how often it has broken off.
+pub(super) const SUSPECTS_WEIGHTS: [u32; 4] = [1, 4, 16, 64];
 /// What a tenant's runs may have on their way through a node, to their partitions and back.
 const TENANT_BYTES: usize = 128 << 20;
 /// How many of their steps may wait. These are counted apart, or they could leave no room to hear that their runs are quiet.
@@ -83,7 +85,7 @@ impl Room {
     /// Runs may be innocent alone, and too much for a process's memory together. So the more often one has
     /// broken off, the fewer run beside it.
     pub async fn admit(&self, crashes: u32) -> Option<SemaphorePermit<'_>> {
-        let weight = [1, 4, 16].get(crashes.checked_sub(1)? as usize).unwrap_or(&64);
+        let weight = SUSPECTS_WEIGHTS.iter().take(crashes as usize).next_back()?;
         self.suspects.acquire_many(*weight).await.ok()
     }
 

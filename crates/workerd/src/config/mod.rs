@@ -3,6 +3,7 @@
 mod afterwork;
 mod calls;
 mod encode;
+mod events;
 mod exports;
 mod platform;
 mod script;
@@ -194,7 +195,7 @@ impl Plan<'_> {
         }
         match role {
             Role::Requests { .. } | Role::Objects | Role::Flags => {}
-            Role::Events { .. } => config.add_dispatcher(),
+            Role::Events { .. } => events::wire(&mut worker, &mut config),
             Role::Workflows { lane, .. } => workflows::wire_runs(&mut worker, &mut config, lane)?,
             Role::Mail { .. } => workflows::wire(&mut worker, &mut config, &workflows::MAIL)?,
             Role::Check => exports::describe(&mut worker, &mut config, version),
@@ -243,20 +244,14 @@ impl Config {
 
     fn add_tail(&mut self, function: &mut Worker) {
         let node = Value::Service(self.channel(TAIL));
-        function.tails.push(self.add_glue("tail", include_str!("../../glue/tail.js"), ("NODE", node)));
+        function.tails.push(self.add_glue("tail", include_str!("../../glue/tail.js"), vec![("NODE", node)]));
     }
 
-    fn add_dispatcher(&mut self) {
-        let function = ("FUNCTION", Value::Service(Target::service(FUNCTION)));
-        let dispatcher = self.add_glue("dispatcher", include_str!("../../glue/dispatcher.js"), function);
-        self.serve(dispatcher);
-    }
-
-    /// Adds a worker of our own, with one binding.
-    fn add_glue(&mut self, name: &str, source: &'static str, (binding, value): (&str, Value)) -> Target {
+    /// Adds a worker of our own.
+    fn add_glue(&mut self, name: &str, source: &'static str, bindings: Vec<(&str, Value)>) -> Target {
         let mut worker = Worker::new(Source::Modules(vec![es_module("main.js", source)]), GLUE_DATE);
         worker.flags.push("service_binding_extra_handlers".into());
-        worker.bindings.push((binding.into(), value));
+        worker.bindings.extend(bindings.into_iter().map(|(name, value)| (name.into(), value)));
         self.services.push((name.into(), Service::Worker(worker.into())));
         Target::service(name)
     }

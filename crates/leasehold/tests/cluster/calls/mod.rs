@@ -8,7 +8,7 @@ mod lobbies;
 mod lost_folder;
 mod missed;
 mod odd_guests;
-mod scripts;
+pub mod scripts;
 mod shops;
 mod sockets;
 mod stubs;

@@ -4,7 +4,7 @@ use leasehold_testbed::expected_failure;
 
 use super::*;
 
-pub(super) fn classic(name: &str, code: &str) -> Script {
+pub fn classic(name: &str, code: &str) -> Script {
     Script::new(name, code).set("main_module", json!(null)).set("body_part", json!("index.js"))
 }
 

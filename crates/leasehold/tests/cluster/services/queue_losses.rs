@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_testbed::{Script, client, eventually, expected_failure, reqwest::Method};
+use leasehold_testbed::{Script, client, eventually, reqwest::Method};
 use serde_json::{Value, json};
 
 use super::Shop;
@@ -23,6 +23,11 @@ impl Shop {
         let settings = json!({"max_wait_time_ms": 0, "max_retries": 0, "batch_size": 100});
         let consumer = json!({"script_name": "worker", "settings": settings});
         self.api(Method::POST, &format!("/queues/{}/consumers", self.queue), consumer).await;
+    }
+
+    async fn until_delivered(&self) {
+        let count = async || self.metric("leasehold_queue_messages_delivered_total").await[0];
+        eventually("a batch has an outcome", async || (count().await > 0.0).then_some(())).await;
     }
 
     async fn received(&self, ids: Value) {
@@ -79,33 +84,67 @@ async fn a_message_that_cannot_be_decoded_takes_no_other_with_it() {
     shop.received(json!([0, 1, 2])).await;
 }
 
-/// An open bug. Such a consumer's failures are also taken for a missing handler, and so use no attempt.
+/// The check of a deploy constructs the class, and must let none of its I/O out.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_handler_may_be_a_field_beside_one_that_needs_a_request() {
     let shop = Shop::start(1).await;
     shop.fleet.deploy(shop.worker(CONSUMER)).await;
     shop.consume_with_worker().await;
     let as_field = "import { WorkerEntrypoint } from 'cloudflare:workers';
-      export default class extends WorkerEntrypoint { id = crypto.randomUUID(); queue = () => {}; }";
-    let deployed = shop.account.upload(&client(), &shop.worker(as_field)).await;
-    expected_failure("Queue handler is missing", async { deployed.unwrap() }).await;
+      export default class extends WorkerEntrypoint {
+        id = crypto.randomUUID();
+        noted = this.ctx.waitUntil(this.env.KV.put(`received/${parseInt(this.id, 16)}`, ''));
+        queue = () => this.env.KV.put('received/0', '');
+      }";
+    shop.account.upload(&client(), &shop.worker(as_field)).await.unwrap();
+    shop.run(0, "call", json!(["QUEUE", "send", {}])).await;
+    shop.until_delivered().await;
+    assert_eq!(shop.run(0, "queueAudit", json!([])).await.as_array().unwrap().len(), 2);
 }
 
-/// An open bug: acknowledgements leave a process only with its batch's outcome.
+/// Its first run acknowledges the messages 1 and 3, the last just before it breaks the limit. Each receipt is a run and a message.
+fn breaking(limit: &str, last_ack: &str) -> String {
+    format!(
+        "async function consume(batch, {{ KV }}) {{
+          const run = (await KV.list({{ prefix: 'received/' }})).keys.length ? 2 : 1;
+          for (const {{ body }} of batch.messages) await KV.put(`received/${{run}}${{body}}`, '');
+          if (run === 2) return;
+          const [first, second, third] = batch.messages;
+          first.ack(), second.retry(), second.ack(), {last_ack};
+          for (const all = []; ; ) {limit};
+        }}"
+    )
+}
+
+async fn receives_again(script: impl Fn(&Shop) -> Script, again: &[u32]) {
+    let shop = Shop::start(1).await;
+    shop.account.upload(&client(), &script(&shop)).await.unwrap();
+    shop.run(0, "call", json!(["QUEUE", "sendBatch", ([1, 2, 3, 4].map(|it| json!({"body": it})))])).await;
+    shop.consume_with_worker().await;
+    shop.until_delivered().await;
+    assert_eq!(shop.run(0, "queueAudit", json!([])).await, json!([&[11, 12, 13, 14], again].concat()));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_message_stays_acknowledged_when_its_batch_breaks_a_limit() {
-    let shop = Shop::start(1).await;
-    let code = "export default { async queue({ messages: [message] }, env) {
-      const id = (await env.KV.list({ prefix: 'received/' })).keys.length;
-      await env.KV.put(`received/${id}`, '');
-      message.ack();
-      while (id === 0);
-    } }";
-    shop.fleet.deploy(shop.worker(code).set("limits", json!({"cpu_ms": 500}))).await;
-    shop.consume_with_worker().await;
-    shop.run(0, "call", json!(["QUEUE", "send", {}])).await;
-    let is_settled = async || shop.metric("leasehold_queue_messages_delivered_total").await[0] > 0.0;
-    eventually("the batch has an outcome", async || is_settled().await.then_some(())).await;
-    let received = shop.run(0, "queueAudit", json!([])).await;
-    expected_failure("it came again", async { assert_eq!(received, json!([0]), "it came again") }).await;
+    let code = breaking("", "third.ack()") + "export default { queue: consume }";
+    receives_again(|shop| shop.worker(&code).set("limits", json!({"cpu_ms": 500})), &[22, 24]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_stays_acknowledged_when_its_batch_fills_the_heap() {
+    let code = breaking("all.push(Array(1 << 20).fill(0.5))", "batch.ackAll()");
+    receives_again(|shop| shop.worker(&format!("{code} export default {{ queue: consume }}")), &[22]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_stays_acknowledged_by_a_service_worker_script() {
+    let code =
+        breaking("", "third.ack()") + "addEventListener('queue', (it) => it.waitUntil(consume(it, self)))";
+    let script = |shop: &Shop| {
+        crate::calls::scripts::classic("worker", &code)
+            .binding(json!({"type": "kv_namespace", "name": "KV", "namespace_id": shop.kv}))
+            .set("limits", json!({"cpu_ms": 500}))
+    };
+    receives_again(script, &[22, 24]).await;
 }

@@ -1,6 +1,7 @@
 //! Instances that are wide or long, within the limits.
 
-use leasehold_testbed::{eventually, expected_failure};
+use leasehold_testbed::{Fleet, Launch, api_result, client, eventually, expected_failure, reqwest::Method};
+use serde_json::json;
 
 use super::rig::Flow;
 
@@ -21,7 +22,8 @@ async fn rollbacks_keep_no_results_in_memory_and_are_still_given_them() {
     let run = "const rollback = ({ output, ctx }) => tell(`${output.length} ${parseInt(output) === ctx.step.count}`);
         for (let it = 1; it <= 200; it++) await step.do('page', async () => `${it} `.padEnd(1_000_000, crypto.randomUUID()), { rollback });
         throw new Error('undo');";
-    let flow = Flow::start(1, run).await;
+    // Runs share four heaps.
+    let flow = with_heap("32", run).await;
     flow.create("a").await;
     flow.hears("1000000 true", 1).await;
     flow.ended("a").await;
@@ -45,14 +47,21 @@ async fn questions_that_wait_leave_room_for_those_of_other_instances() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn steps_with_no_retries_that_are_too_much_for_a_process_together_all_complete() {
-    let run = "await step.do('hold', once, async () => {
-            const held = Array.from({ length: 1 << 20 }, Math.random);
-            await untilOpen(id);
-            return held.length;
-        });";
-    let flow = Flow::start(1, run).await;
+/// Thirty instances each hold 8 MB in a step with no retries.
+const HOLDING: &str = "await step.do('hold', once, async () => {
+        const held = Array.from({ length: 1 << 20 }, Math.random);
+        await untilOpen(id);
+        return held.length;
+    });";
+
+async fn with_heap(mb: &str, run: &str) -> Flow {
+    let fleet = Fleet::start(1, 1).await;
+    fleet.account().await;
+    assert!(fleet.run(&["tenant", "limits", "dev", "--memory-mb", mb]).await.status.success());
+    Flow::on(fleet, run).await
+}
+
+async fn all_complete(flow: Flow) {
     let ids = Vec::from_iter((0..30).map(|id| id.to_string()));
     for id in &ids {
         flow.create(id).await;
@@ -61,10 +70,44 @@ async fn steps_with_no_retries_that_are_too_much_for_a_process_together_all_comp
             .await;
     }
     flow.open();
-    let all_complete = async {
-        for id in &ids {
-            flow.output(id).await;
-        }
-    };
-    expected_failure("did not finish", all_complete).await;
+    for id in &ids {
+        flow.output(id).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn steps_with_no_retries_that_are_too_much_for_one_heap_together_all_complete() {
+    all_complete(Flow::start(1, HOLDING).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn steps_with_no_retries_that_are_too_much_for_a_process_together_all_complete() {
+    expected_failure("did not finish", all_complete(with_heap("32", HOLDING).await)).await;
+}
+
+/// The node kills a frozen process, as it does one whose memory it needs.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_nodes_own_kills_stop_counting_against_an_instance() {
+    let run = "await tell('began'); await untilOpen('waiting');";
+    let flow = Flow::on(Fleet::start_with(1, vec![Launch::direct()]).await, run).await;
+    flow.create("a").await;
+    for kills in 1..=5 {
+        flow.hears("began", kills).await;
+        flow.fleet.nodes[0].runtimes().into_iter().for_each(|runtime| runtime.pause());
+    }
+    flow.hears("began", 6).await;
+    assert_eq!(flow.fleet.metric(&flow.fleet.nodes[0], "leasehold_workflow_runs_broken_total").await, 4.0);
+    flow.open();
+    flow.output("a").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_may_have_64_characters() {
+    let flow = Flow::start(1, "").await;
+    for (length, is_taken) in [(64, true), (65, false)] {
+        let path = format!("/workflows/{}", "n".repeat(length));
+        let request = flow.fleet.account().await.request(&client(), Method::PUT, &path);
+        let answer = api_result(request.json(&json!({"script_name": "flow", "class_name": "Flow"}))).await;
+        assert_eq!(answer.is_ok(), is_taken, "{answer:?}");
+    }
 }
