@@ -15,7 +15,7 @@ use serde::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    CLUSTER, IdentityError,
+    CLUSTER, Generation, IdentityError,
     IdentityError::Refused,
     LOG_BUCKETS, Mark, OWNER, SECRET_CHECK,
     anchor::{Anchored, FirstAnchor},
@@ -87,8 +87,9 @@ pub async fn claim(
         return Err(Refused(format!("the log bucket {url} is another cluster's control bucket")));
     }
     if find(control, &entry_key(&url)).await?.is_none() && !is_log_bucket(&bucket).await? {
-        let is_new = bucket.list("logs/").await?.is_empty() && bucket.list("state/").await?.is_empty();
-        if is_new || named().await?.iter().any(|named| [given, &url].contains(&named)) {
+        if is_unused(&bucket, control).await?
+            || named().await?.iter().any(|named| [given, &url].contains(&named))
+        {
             offer_owner(env, control, &bucket).await?;
         } else if !is_log_bucket(&bucket).await? {
             return Err(Refused(format!("the log bucket {url} holds another cluster's files; name another")));
@@ -130,6 +131,16 @@ impl Bucket {
         });
         Ok(urls.collect())
     }
+}
+
+/// A process of the cluster that this one was restored from may have put a few files as the bucket was emptied. They are
+/// outside this one's folder, and unlike a running cluster's they are not both the start of a log and what it was folded to.
+async fn is_unused(bucket: &Bucket, control: &Bucket) -> Result<bool, BucketError> {
+    let (logs, state) = (bucket.list("logs/").await?, bucket.list("state/").await?);
+    if Generation::entered_in(control) == Generation::default() {
+        return Ok(logs.is_empty() && state.is_empty());
+    }
+    Ok(state.is_empty() || !logs.iter().any(|file| file.key.ends_with("/0000000000000000")))
 }
 
 async fn offer_owner(env: &Env, control: &Bucket, bucket: &Bucket) -> Result<(), IdentityError> {

@@ -104,3 +104,17 @@ async fn another_store_under_a_log_buckets_name_is_an_outage_and_not_an_empty_bu
     assert!(matches!(twin.get("logs/1/1").await, Err(BucketError::Unavailable(_))));
     assert_says(twin.list("logs/").await, "another store");
 }
+
+#[tokio::test]
+async fn a_restored_cluster_takes_a_log_bucket_with_stray_files_but_not_one_with_a_clusters() {
+    let (folders, env) = (Folders::new(), Env::system());
+    let (control, mark) = (folders.bucket("control"), Mark::new(&env, &"host:1".into()));
+    control.put(SECRET_CHECK, format!("{}\n", Generation::draw(&env)).into()).await.unwrap();
+    let restored = Process { control: enter(&env, &control).await.unwrap(), mark };
+    for (name, slot, is_taken) in [("emptied", 0x5b, true), ("used", 0, false)] {
+        let log = folders.bucket(name);
+        log.put(&format!("logs/1/{slot:016x}"), "segment".into()).await.unwrap();
+        log.put("state/1/2.0", "pack".into()).await.unwrap();
+        assert_eq!(restored.claim(&log, false).await.is_ok(), is_taken, "{name}");
+    }
+}
