@@ -39,5 +39,5 @@ the first, after some finite wait, so it does in the second, and the request can
 under the heir's 3.75 s it would cut honest uploads to a server that stops reading for that long.
 
 A second model, which wrote none of this, tried to refute that, and could not. A watchdog outside the node could reset its sockets, but is paused with its machine, and can't recall what the receiver has read. Sending every request through a
-second node moves the same race there. A header with the run's attempt helps only a receiver that checks it, and tenants' programs are unchanged. The test, in which the receiver simply read late, could never pass. It is gone, and the limit is among the
+second node moves the same race there. A header with the run's attempt helps only a receiver that checks it, and tenants' programs are unchanged. In `bytes_that_a_paused_run_had_sent`, the receiver simply reads late. That test runs as an expected failure, and the limit is among the
 [assumptions](../../docs/promises.md#clocks).

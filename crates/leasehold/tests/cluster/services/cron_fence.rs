@@ -14,6 +14,7 @@ use leasehold_testbed::{
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::{
+    io::AsyncReadExt,
     net::{TcpListener, TcpSocket, TcpStream},
     time::timeout,
 };
@@ -54,13 +55,18 @@ async fn clogged(fleet: &Fleet) -> (TcpListener, Vec<TcpStream>) {
     (listener, queued)
 }
 
-/// A socket's state, as `/proc/net/tcp` gives it.
+/// States of a socket, as `/proc/net/tcp` gives them.
+const ESTABLISHED: &str = "01";
 const SYN_SENT: &str = "02";
 
 fn is_dialling(node: &Member, to: SocketAddr) -> bool {
+    has_socket(node, to, SYN_SENT)
+}
+
+fn has_socket(node: &Member, to: SocketAddr, state: &str) -> bool {
     let (sockets, files) = (std::fs::read_to_string("/proc/net/tcp").unwrap(), node.open_files());
     sockets.lines().map(|line| line.split_whitespace().collect::<Vec<_>>()).any(|fields| {
-        let is_such = fields[2].ends_with(&format!(":{:04X}", to.port())) && fields[3] == SYN_SENT;
+        let is_such = fields[2].ends_with(&format!(":{:04X}", to.port())) && fields[3] == state;
         is_such && files.contains(&format!("socket:[{}]", fields[9]).into())
     })
 }
@@ -186,4 +192,29 @@ async fn a_run_goes_on_with_no_coordinator_and_a_slow_store() {
     let goes_on =
         async { timeout(Duration::from_secs(15), passes(steps)).await.expect("the run stands still") };
     goes_on.await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bytes_that_a_paused_run_had_sent_do_not_arrive_beside_its_heir() {
+    let fleet = Fleet::start(1, 2).await;
+    let (server, heard) = (TcpListener::bind((fleet.outside, 0)).await.unwrap(), Heard::default());
+    let slow_link = TcpListener::bind((fleet.outside, 0)).await.unwrap();
+    let [quick, slow] = [&server, &slow_link].map(|it| it.local_addr().unwrap());
+    fleet.deploy(Script::new("jobs", JOBS).var("QUICK", format!("http://{quick}"))).await;
+    listen(server, &heard);
+    schedule(&fleet, Script::new("nightly", NIGHTLY).var("SLOW", format!("http://{slow}"))).await;
+
+    let old = eventually("the run has begun", async || Some(heard.lock().first()?.1.clone())).await;
+    let (mut sent, _) = slow_link.accept().await.unwrap();
+    sent.readable().await.unwrap();
+    let runner = fleet.nodes.iter().find(|node| has_socket(node, slow, ESTABLISHED)).unwrap();
+    runner.pause();
+    eventually("the heir is at work", async || heard.lock().iter().any(|it| it.1 != old).then_some(())).await;
+
+    let late = async {
+        let mut request = [0; 256];
+        let length = sent.read(&mut request).await.unwrap_or(0);
+        assert!(!String::from_utf8_lossy(&request[..length]).contains(&old), "the old run's request arrived");
+    };
+    expected_failure("the old run's request arrived", late).await;
 }
