@@ -72,20 +72,21 @@ The leader's own log has the same weakness, and [a record outside it](bugs/lost-
 ## A store that ignores conditions
 
 A sealer writes `-sealed` before its first seal, and reads a slot before it claims it. A node with no lease reads that mark after
-its put is answered, and before it confirms. If the mark isn't there, the put came before any sealer's read. That adds a round trip
+its put is answered, and before it confirms. If the mark still says what the node put there, the put came before any sealer's read. That adds a round trip
 to writes only while a node has no lease. It hides the older broken variants of the fence from the simulation, so those switch it off,
 and so does a second run of the sound seeds, which would otherwise pass with the first fence broken.
 A deposed leader has no such second look.
 
 A store that ignores the condition and also denies a file, at the same moment, defeats both fences. A model tester showed two ways on the tests' store, and that neither lie does it alone.
-We were wrong that nothing could be done, since such a store can't invent a file's content. Neither cure has been built:
+We were wrong that nothing could be done, since such a store can't invent a file's content. There are two cures:
 
 | The store denies | What happens | A cure, and its cost |
 | --- | --- | --- |
 | `-sealed`, to a writer with no lease | It confirms a write over the seal | The writer first creates that file as "open", and confirms only on reading that. A sealer's put already replaces it. One put for each log |
 | The last segment, to the sealer | A seal replaces it, and writes confirmed since the last renewal vanish with no error | The writer puts its log's end in a file that is always there, before it confirms. A second put for each segment, on every write's path |
 
-The first alone would not remove the assumption, and the second would double a node's puts for a store that breaks two guarantees at once. So it is an assumption in the promises.
+At first neither was built, and the promises assumed the case away. [The first is now built](bugs/two-lies-pass-both-fences.md). The second is not, since a put that lands late would wind that file back, and it doubles a node's puts.
+Instead the sealer tests the condition, and wants far more evidence of a store that fails. That leaves a store that ignores the condition only on the slot that it denies.
 
 ## Jurisdictions
 

@@ -42,7 +42,7 @@ waits for it, or after 5 ms.
 Logs are exempt from the gate, and can now show what an object heard of a write that was then lost.
 
 In a quarter of the simulation's seeds, objects tell each other all that they know. An answer then counts as showing what its object has heard, and what each of its writes followed from.
-Of 300 seeds, five caught the first flaw and two the second. None caught a third, in which a settler reads past a gap, so that rule has a unit test instead.
+Of 300 seeds, five caught the first flaw and two the second. None caught a third, in which a settler reads past a gap, so that has a scene of its own, `no_batch_counts_that_follows_a_gap`.
 
 ## Figures
 

@@ -76,7 +76,7 @@ Not built:
 library's pool a put could take a new connection and its look an old one. So the client keeps its own small pool, and closes a connection that missed the anchor.
 
 **Amazon.** Its own address can't lead to another bucket and back, so the way that costs nothing is sound there, and is used. Amazon is also where a second
-round trip would cost most. It has been tried only against a store in memory.
+round trip would cost most. It has been tried only against a store in memory. A bucket there can still be wound back in place, so it gets new anchors too.
 
 ## Old copies
 
@@ -126,7 +126,7 @@ A slip first made a reading good for 5 s, and two coordinators of 100 led in the
 The nodes that we traced woke within 1.4 s of the swap, so the test has them wake 3 s after it or later.
 
 **The first to arrive.** We tried to refute that nothing can be done for a process that meets the copy before any that knows better. Every answer that it gets is one that it would get if the cluster had lost power
-when the copy was made, and then it must go on. The files' dates fit both. A note on its disk would help only on the same machine, and disks are not trusted. So that is an assumption. [A wait](waiting-for-an-objection.md) covers
+when the copy was made, and then it must go on. The files' dates fit both. [A note on its disk](bugs/restart-on-an-old-copy.md) helps a node that restarts on the same machine. The rest is an assumption. [A wait](waiting-for-an-objection.md) covers
 the case in which the others are merely later.
 
 The new gets redrew every simulated run, and the crowd of 40,000 a second in `opening.rs` then missed its 2 s. It misses on 3 of seeds 0 to 8, with or without objections, so
@@ -135,7 +135,7 @@ its one seed had hidden an open bug. That bound is now an expected failure.
 ### A lost anchor
 
 A bucket that lost its newest anchor's file was taken for a copy, for good. But once a series has come round, a copy has that file with an older number, or lacks the others too. So a file that is absent beside
-its two predecessors counts as lost, and is put again within 8 s. One predecessor is not enough, since it may be the put that went astray. A bucket that loses all four is just what an older copy looks like.
+its two predecessors counts as lost, and is put again within 8 s. One predecessor is not enough, since it may be the put that went astray. A bucket that loses all four is just what an older copy looks like, except to a process that finds its [last slot](bugs/young-copy-trusted.md) there. So the leader mends the control bucket, where it logs, with its next anchors.
 
 ## Taking the round trip back
 
@@ -196,10 +196,9 @@ It was tried with boto3 on MinIO of 2025-01 in memory, with each of the four req
 | MinIO's CPU for a slot of 8 KiB, in three runs of 400 on a busy machine | 7.5, 5.5 and 4.3 ms, against 3.9, 2.7 and 2.5 for a put and its look |
 
 So a proxy that changes stores can be defended against, whatever its timing, and a folder that is swapped and put back can't. It is not built. Every put would be four requests that providers bill as puts, two of them in turn,
-which gives up the round trip that the listing won. The fence would also rest on a conditional completion, which we have tried on no other store. Since a fix exists for the likelier form, this stays among the known issues, as well as
-being an assumption in the promises.
+which gives up the round trip that the listing won. The fence would also rest on a conditional completion, which we have tried on no other store. Since a fix exists for the likelier form, a store that comes twice during one write is a known issue, and no assumption.
 
-The cheapest next step is the read-back above, which closes a single visit of either form for one more get. It has not been built or timed.
+The read-back [is built](bugs/store-that-comes-and-goes.md), and closes a single visit of either form.
 
 ## Generations
 
@@ -224,14 +223,25 @@ Release 0.3.0 and a build with the look after each put ran in turn in one rig, o
 
 The virtual machine's cores waited 21 to 240 s for their host in each pair of runs. So these show no change in CPU, give no peak for either build, and don't rule out a worse tail.
 
+## What no design can notice
+
+A process acts on its memory, its disk, the messages that it gets and the store's answers. If those are the same in two histories, so is what it does. The promises assume away just these two cases.
+
+**A copy that lacks nothing.** In one history the store moves, whole, to other machines behind its address, as replicated stores do. In the other the same copy is made, and the original comes back later.
+They are the same until it does. Writes must be confirmed in the first, so they are in the second, and the original lacks them.
+
+**An old copy that nobody present can tell.** In one history the cluster loses power at time T, and some machines never return. In the other it goes on, and the bucket is then replaced by a copy from T, while every process and disk that has seen
+anything later is absent. Those present know nothing from after T in either, and the files and their dates are the same. "Saved" promises service from the bucket alone in the first, so they serve in the second, after whatever
+finite wait the design has. Ours is 3 s. A second store would be one more party that remembers, and the same holds while it is absent or wound back too.
+
 ## What still slips
 
 A model tester stalled a process by diverting one anchor's put, so a new anchor is read back.
 
-- A wrong store that comes and goes between two looks of a process, which are at most 5 s apart, can take the put that is under way as it goes.
+- A wrong store that takes a put and its reading back, but not the look between them.
 - A process that has not used the bucket since a copy was made believes that copy, if [no other objects in time](waiting-for-an-objection.md#what-still-slips).
 - A put that is under way as the original comes back lands there, even if its sender had been working in the copy.
 - If no request fails as the real bucket comes back, those that a cluster founded on the empty one has under way land among the real files. A generation at every first start would close that.
 - A proxy that sends each request of one connection to either of two stores. That is two stores, and can't fence.
 - A process of 0.3.0 confirms writes into whatever it finds.
-- A hint can come from a wrong store for up to 5 s, as a stray 404 can. One of them is the absence of `-sealed`, the second fence on a store that ignores conditions.
+- A hint can come from a wrong store for up to 5 s, as a stray 404 can. One of them is the reading of `-sealed`, the second fence on a store that ignores conditions, which an old copy shows as open.

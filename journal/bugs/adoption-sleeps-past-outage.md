@@ -6,7 +6,7 @@
 
 **Cause.** An adoption backs off to 10 s, which suits a damaged file that an operator must put back. It did the same in an outage.
 
-**Fix.** While the store is unavailable, the pause is at most 1 s.
+**Fix.** While the store is unavailable, the pause is at most 1 s. In one run of the tester's script the objects then answered after 3.3 s.
 
 **Cost.** An heir reads its estate every second in an outage, and while it waits for a file in a newer format.
 

@@ -30,5 +30,5 @@ The tester's script for the tail had stopped firing, since a tenant's objects no
 **Rejected.** Having the sweep spare nodes that it doesn't know would have saved their files, but the objects would still have been served empty. Putting the claim's id in
 slot 0 stops a second winner, but only after its claim has sent new nodes to the wrong address.
 
-**What is left.** If the whole control bucket goes back in time, this record with it, while every node is down, nothing shows it. That takes a store that
+**What is left.** If the whole control bucket goes back in time, this record with it, while every node is down, only [the nodes' disks](restart-on-an-old-copy.md) show it. That takes a store that
 loses what it acknowledged. If nodes are up, they stop the leader, but its term has counted by then, so putting the files back is not enough.

@@ -6,7 +6,7 @@
 
 **Cause.** The loop that folds the log also trimmed it, and waited for the delete. A release waits for the next fold, and so do writers once the tail is long.
 
-**Fix.** Trims have a task of their own, as they do for scribes and for the leader. Each fold tells it how far it may go. To hedge the delete would not help on a store whose deletes are all slow.
+**Fix.** Trims have a task of their own, as they do for scribes and for the leader. Each fold tells it how far it may go. To hedge the delete would not help on a store whose deletes are all slow. In one run of the tester's script the drain's stall fell to 0.4 s.
 
 **Cost.** While a delete is late, the log's folded slots stay in the bucket.
 

@@ -9,4 +9,4 @@ time. That is true of the first fence alone. The second is a mark that a node lo
 
 **Fix.** The change was reverted. Reading the seal's slots again after the lease might mend it, but the gain was [0.2 s at most](../failover-at-peak.md).
 
-**Test.** None is aimed at it. The whole simulation had passed with the bug, and showed it only when another change redrew its seeds.
+**Test.** The whole simulation had passed with the bug, and showed it only when another change redrew its seeds. So `no_log_is_sealed_while_its_lease_runs` now plays that very scene, and must catch the bug as the variant `early-seal`.

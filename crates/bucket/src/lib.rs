@@ -17,7 +17,9 @@ mod store;
 
 pub use buckets::{BucketTag, Buckets};
 pub use hedge::{BYTES_PER_SECOND, first_answer, hedged, read_named};
-pub use identity::{Anchors, Hint, ahead_of_looks, on_answer, with_proof};
+pub use identity::{
+    Anchors, Hint, LandedSlot, Landmark, after_refusal, ahead_of_looks, on_answer, with_proof,
+};
 pub use location::{BucketUrl, OpenError};
 pub use memory::MemoryStore;
 pub use probe::{ProbeError, probe};

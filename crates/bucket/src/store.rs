@@ -8,9 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use leasehold_model::{Env, Tick};
+use leasehold_model::Env;
 
-use crate::{BucketUrl, MemoryStore, first_answer, identity::Entrance};
+use crate::{BucketUrl, LandedSlot, MemoryStore, first_answer, identity::Entrance};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BucketError {
@@ -62,7 +62,7 @@ pub trait Store: Send + Sync + 'static {
     async fn trusted(&self) -> Result<(), BucketError> {
         Ok(())
     }
-    async fn confirm(&self, _key: &str, _content: &Bytes, _sent: Tick) -> Result<(), BucketError> {
+    async fn confirm(&self, _slot: LandedSlot) -> Result<(), BucketError> {
         Ok(())
     }
 }
@@ -186,10 +186,10 @@ impl Bucket {
         self.store.trusted().await
     }
 
-    /// Waits until others may be told of a put that has succeeded, and was first `sent` at that time. That is at once,
-    /// unless the process has been out of touch.
-    pub async fn confirm(&self, key: &str, content: &Bytes, sent: Tick) -> Result<(), BucketError> {
-        self.store.confirm(key, content, sent).await
+    /// Waits until others may be told of a slot. That is at once, unless the process has been out of touch.
+    /// From then on, a store that lacks the slot is a wrong one.
+    pub async fn confirm(&self, slot: LandedSlot) -> Result<(), BucketError> {
+        self.store.confirm(slot).await
     }
 
     /// `env`, with a wall clock that is checked against the store's.

@@ -7,22 +7,31 @@
 //! takeover can't wait. A short stillness may be the store's, and a short silence the network's.
 //! The two together are the leader's, and so is a stillness during which a standby's own puts land.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures::future::{OptionFuture, join_all};
-use leasehold_bucket::{Bucket, BucketError, Hint, persist};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join_all},
+};
+use leasehold_bucket::{Bucket, BucketError, Hint, after_refusal, on_answer, persist};
 use leasehold_control::{
+    EXPIRY,
     term::{self, Claim, Term},
     test_write,
     timing::{HEARTBEAT, LONG_POLL, QUICK_HEARTBEAT},
 };
 use leasehold_log::{Log, ReadError, first_answer, hedged};
-use leasehold_model::{Slot, Tick, flaw, record::Record};
+use leasehold_model::{Slot, Task, Tick, flaw, record::Record};
+use tokio::sync::Notify;
 
 use super::{
     Shared,
     pinger::Pinger,
+    recover::{Recovered, take_over},
     stamp::check_format,
     stored::{Entry, has_begun, log_of},
 };
@@ -33,6 +42,8 @@ const PATIENCE: Duration = Duration::from_millis(1300);
 const PROOFS: u32 = 2;
 /// How many slots a look reads. An idle leader writes about one between looks.
 const NEXT_SLOTS: u64 = 2;
+/// A coordinator's first look makes about ten requests in turn.
+const ROUND_TRIPS_OF_A_LOOK: u32 = 16;
 
 /// What is new in the leader's log.
 #[derive(Default)]
@@ -52,9 +63,14 @@ pub(super) struct Sighting {
     pub at: Tick,
 }
 
+/// A first try at sealing and reading the earlier terms. Anyone may do that, so it can run while the claim is being checked.
+pub(super) type HeadStart = Task<Option<Recovered>>;
+
 pub(super) struct Standby<'a> {
     shared: &'a Shared,
     bucket: &'a Bucket,
+    /// When a look last ended that the store had held up.
+    pub held_up_at: Option<Tick>,
     term: Term,
     /// Whether that term was this coordinator's. If it resigned, the others get the first chance.
     was_mine: bool,
@@ -85,6 +101,7 @@ impl<'a> Standby<'a> {
         Self {
             shared,
             bucket,
+            held_up_at: None,
             term,
             pinger: None,
             short_patience: PATIENCE,
@@ -101,12 +118,25 @@ impl<'a> Standby<'a> {
     }
 
     /// Also gives the last that it saw of the term before.
-    pub async fn win(&mut self) -> (Claim, Option<Sighting>) {
+    pub async fn win(&mut self) -> (Claim, Option<Sighting>, HeadStart) {
         let (env, mut watch) = (&self.shared.env, None);
+        let (mut round_trip, mut timing) = (Duration::ZERO, None);
         loop {
             let began = env.now();
-            let limit = LONG_POLL * (1 << self.empty_terms.min(2));
-            if !matches!(env.timeout(limit, self.look()).await, Ok(Ok(()))) {
+            let limit = (LONG_POLL * (1 << self.empty_terms.min(2))).max(ROUND_TRIPS_OF_A_LOOK * round_trip);
+            // While calls wait, this is not left until the claim.
+            let (bucket, next) = (self.bucket, self.term.next());
+            let begun = OptionFuture::from(self.pinger.is_some().then(|| has_begun(env, bucket, next)));
+            let looked = env.timeout(limit, futures::future::join(self.look(), begun)).await;
+            if env.now() - began > EXPIRY {
+                self.held_up_at = Some(env.now());
+            }
+            let unbegun = matches!(looked, Ok((_, Some(false)))).then_some(next);
+            let timed = std::mem::replace(&mut timing, looked.is_err().then(|| self.time_the_store()));
+            round_trip = round_trip
+                .max(timed.and_then(FutureExt::now_or_never).unwrap_or_default())
+                .min(env.now() - began);
+            if !matches!(looked, Ok((Ok(()), _))) {
                 // A leader can't be blamed for standing still while the store is down.
                 self.still_since = None;
             } else if self.short_looks > 0 && !self.has_resigned {
@@ -114,9 +144,10 @@ impl<'a> Standby<'a> {
             } else if self.is_time(began, env.now() - began)
                 && !self.shared.is_warming.load(Relaxed)
                 && self.trusts_bucket(began)
-                && let (sighting, Some(claim)) = futures::join!(self.checked_sighting(), self.claim())
+                && let (sighting, Some((claim, head_start))) =
+                    futures::join!(self.checked_sighting(), self.claim(unbegun))
             {
-                return (claim, sighting);
+                return (claim, sighting, head_start);
             }
             if self.shared.buckets.trusts_control() {
                 watch = None;
@@ -124,9 +155,19 @@ impl<'a> Standby<'a> {
                 let (own_env, bucket) = (env.clone(), self.bucket.clone());
                 watch = Some(env.task(async move { persist(&own_env, || bucket.trusted()).await }));
             }
-            let pause = if self.pinger.is_some() { QUICK_HEARTBEAT / 2 } else { HEARTBEAT };
+            let pause = if self.pinger.is_some() { QUICK_HEARTBEAT / 5 } else { HEARTBEAT };
             futures::join!(env.sleep(env.jitter(pause) + pause / 4), self.try_store());
         }
+    }
+
+    /// Tells a store that is slow, on which no look would end within the usual limit, from one that is silent.
+    fn time_the_store(&self) -> Task<Duration> {
+        let (env, bucket, key) = (self.shared.env.clone(), self.bucket.clone(), self.term.claim_key());
+        self.shared.env.task(async move {
+            let sent = env.now();
+            _ = Hint::AnyAnswer.of(bucket.get(&key)).await;
+            env.now() - sent
+        })
     }
 
     /// A leader confirms nothing without that, and its log would stand still. A bucket with no term at `looked_at` had no cluster.
@@ -231,7 +272,8 @@ impl<'a> Standby<'a> {
             || still >= PATIENCE * (1 << self.empty_terms.min(5)) + 2 * latency
     }
 
-    async fn claim(&mut self) -> Option<Claim> {
+    /// `unbegun` is a term that has just been seen to have no log.
+    async fn claim(&mut self, unbegun: Option<Term>) -> Option<(Claim, HeadStart)> {
         let Shared { env, config, .. } = self.shared;
         let claim = Claim {
             term: self.term.next(),
@@ -241,7 +283,7 @@ impl<'a> Standby<'a> {
         };
         let (key, bytes) = (claim.term.claim_key(), claim.encode());
         // A term whose claim is lost must not be won again: two leaders would share its log.
-        if has_begun(env, self.bucket, claim.term).await {
+        if unbegun != Some(claim.term) && has_begun(env, self.bucket, claim.term).await {
             if hedged(env, 0, || self.bucket.get(&key)).await.is_err() {
                 tracing::error!(key, "a control file is missing; going by its term's log");
                 self.enter(claim.term, false);
@@ -251,7 +293,7 @@ impl<'a> Standby<'a> {
         // A refusal is no answer: it may be of this claim's own first copy, or a 409 that left the
         // term unclaimed. Moving on from an unclaimed term would leave a gap that nodes can't cross.
         let attempt = async || match self.bucket.create(&key, bytes.clone()).await {
-            Err(BucketError::Exists) => match self.bucket.get(&key).await {
+            Err(BucketError::Exists) => match after_refusal(self.bucket.get(&key)).await {
                 Err(BucketError::NotFound) => {
                     Err(BucketError::Unavailable("a conflict with no winner".into()))
                 }
@@ -259,9 +301,30 @@ impl<'a> Standby<'a> {
             },
             created => created.map(|()| true),
         };
-        let won = hedged(env, 0, attempt).await == Ok(true) || flaw("two-leaders");
+        let (head_start, start) = self.head_start(claim.term);
+        // Only while calls wait, since a seal that lands in a young copy hides what that lacks.
+        let early = self.pinger.is_some().then(|| start.clone());
+        let start_early = move || early.iter().for_each(|start| start());
+        let won = on_answer(start_early, hedged(env, 0, attempt)).await == Ok(true) || flaw("two-leaders");
         // A loser enters the term at its next look, which tells it who won.
-        won.then(|| self.enter(claim.term, true)).map(|()| claim)
+        won.then(|| {
+            start();
+            self.enter(claim.term, true);
+            (claim, head_start)
+        })
+    }
+
+    /// Also gives what starts it.
+    fn head_start(&self, term: Term) -> (HeadStart, impl Fn() + Clone + use<>) {
+        let (env, bucket, warm) =
+            (self.shared.env.clone(), self.bucket.clone(), self.shared.warm.lock().clone());
+        let (seen, start) = (self.last_slot, Arc::new(Notify::new()));
+        let started = start.clone();
+        let task = self.shared.env.task(async move {
+            started.notified().await;
+            take_over(&env, &bucket, term, seen, warm.as_ref()).await.ok()
+        });
+        (task, move || start.notify_one())
     }
 
     fn enter(&mut self, term: Term, is_mine: bool) {

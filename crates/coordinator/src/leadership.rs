@@ -5,6 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use leasehold_bucket::{Anchors, Buckets, persist};
 use leasehold_control::{
+    EXPIRY,
     state::{State, StateVersion},
     term::{Claim, Term},
     timing::{HEARTBEAT, QUICK_HEARTBEAT},
@@ -17,7 +18,7 @@ use tokio::sync::{Notify, watch};
 
 use super::{
     Shared, duties,
-    election::Sighting,
+    election::{HeadStart, Sighting},
     feed::Feed,
     lengths::Lengths,
     reached,
@@ -67,7 +68,14 @@ pub(super) struct Core {
 }
 
 /// Leads a term that was won, until it is sealed or the leader resigns.
-pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighting>) {
+pub(super) async fn lead(
+    shared: &Shared,
+    claim: &Claim,
+    sighting: Option<Sighting>,
+    head_start: HeadStart,
+    held_up_at: Option<Tick>,
+) {
+    let won_at = shared.env.now();
     let (env, bucket, term) = (&shared.env, shared.buckets.control(), claim.term);
     // With this flaw, a standby that lost the claim leads too, from a log of its own.
     let log_term = if flaw("two-leaders") && !is_winner(shared, claim).await { Term(claim.id) } else { term };
@@ -87,7 +95,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
         biased;
         Deposed = show_life(env, &writer) => return,
         () = until(&shared.stopping, |stopping| *stopping) => return,
-        recovered = prepare(shared, term, sighting.map(|seen| seen.slot)) => match recovered {
+        recovered = prepare(shared, term, head_start) => match recovered {
             Some(recovered) => recovered,
             None => return,
         },
@@ -99,6 +107,7 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
     let last_entry = sighting.filter(|seen| matches!(&sealed[..], [log] if log.end() <= seen.slot.next()));
     let mut leader = Leader::new(env.now(), term, state.clone(), resignations, &silences)
         .doubting()
+        .after_slow_store(Some(env.now()).filter(|now| *now - won_at > EXPIRY).or(held_up_at))
         .with_no_renewal_since(last_entry.map(|seen| seen.at))
         .with_rivals(rivals, quorum)
         .with_format(shared.config.reads, shared.config.upgrade_wait)
@@ -153,11 +162,16 @@ pub(super) async fn lead(shared: &Shared, claim: &Claim, sighting: Option<Sighti
 
 /// An unreadable state keeps the term for a while, in case the file is put back. Giving it up at
 /// once would have the coordinators use up a term a second.
-async fn prepare(shared: &Shared, term: Term, seen: Option<Slot>) -> Option<Recovered> {
+async fn prepare(shared: &Shared, term: Term, head_start: HeadStart) -> Option<Recovered> {
     let Shared { env, buckets, .. } = shared;
+    let mut early = head_start.await;
     for attempt in 0..120 {
         let warm = shared.warm.lock().clone();
-        match recover::take_over(env, buckets.control(), term, seen, warm.as_ref()).await {
+        let recovered = match early.take() {
+            Some(recovered) => Ok(recovered),
+            None => recover::take_over(env, buckets.control(), term, None, warm.as_ref()).await,
+        };
+        match recovered {
             Ok(mut recovered) => {
                 // A coordinator of 0.3.0 looks only for the last term's own snapshot.
                 recovered.inheritance.take_if(|_| recovered.state.format() < Format::V0_4);

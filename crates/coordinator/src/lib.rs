@@ -168,14 +168,14 @@ async fn run(shared: Arc<Shared>) {
     let mut standby = Standby::new(&shared);
     loop {
         let warming = shared.env.task(warm::keep(shared.clone()));
-        let (claim, sighting) = tokio::select! {
+        let (claim, sighting, head_start) = tokio::select! {
             biased;
             () = until(&shared.stopping, |stopping| *stopping) => break,
             won = standby.win() => won,
             never = standbys::report(&shared) => never,
         };
         drop(warming);
-        leadership::lead(&shared, &claim, sighting).await;
+        leadership::lead(&shared, &claim, sighting, head_start, standby.held_up_at).await;
     }
     shared.stopped.send_replace(true);
 }

@@ -15,13 +15,15 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use leasehold_bucket::{Backoff, Bucket, BucketUrl};
 use leasehold_control::{
-    Span,
+    Span, Standing,
     settlement::{Settlement, notice_key},
     timing::{HEARTBEAT, LONG_POLL},
     wire::{Handover, Reply, Request},
 };
 use leasehold_log::{first_answer, hedged};
-use leasehold_model::{Address, Env, Epoch, Incarnation, Jurisdiction, ShardId, Transport, record::Record};
+use leasehold_model::{
+    Address, Env, Epoch, Incarnation, Jurisdiction, ShardId, Transport, flaw, record::Record,
+};
 use tokio::sync::Semaphore;
 
 use super::leadership::Leadership;
@@ -85,6 +87,11 @@ pub(super) async fn settle_node(
             }
         }
     };
+    while flaw("early-seal")
+        && leadership.core.lock().leader.state().map.standing(node) != Some(Standing::Expired)
+    {
+        leadership.env.sleep(HEARTBEAT / 10).await;
+    }
     leadership.decide(|leader, now| leader.settled(now, node, &handover));
     let took = leadership.env.now() - began;
     tracing::info!(incarnation = %node, shards = held.len(), ?took, "sealed a node's log");

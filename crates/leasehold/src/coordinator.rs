@@ -36,7 +36,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let metrics = record_metrics()?;
     let admin = arguments.coordinator_admin_listen.map(|at| listen(at, "the operator")).transpose()?;
     let (Process { env, name, buckets, secret, address, peers, credentials, .. }, listener) =
-        arguments.process.start(Role::Coordinator).await?;
+        arguments.process.start(Role::Coordinator, None).await?;
     process::coordinators::register(&env, buckets.control(), &address).await?;
     let enrolled = RosterEntry::coordinator(name, address.clone(), arguments.process.region.clone());
     let registration = Registration::start(&env, buckets.control(), enrolled);

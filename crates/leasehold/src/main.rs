@@ -78,6 +78,8 @@ enum Command {
     Import(data::import::Arguments),
     /// Serve objects again although damage in the bucket has lost their latest writes
     AcceptLoss(data::accept_loss::Arguments),
+    /// Let nodes start on an old copy of the control bucket, although they have seen a later one
+    AcceptCopy(data::accept_copy::Arguments),
     /// Write the cluster file that the other commands take as --cluster
     ClusterFile(cluster_file::Arguments),
     /// Hold connections for the node that started this process
@@ -106,6 +108,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Erase(arguments) => data::erase::run(arguments).await,
         Command::Import(arguments) => data::import::run(arguments).await,
         Command::AcceptLoss(arguments) => data::accept_loss::run(arguments).await,
+        Command::AcceptCopy(arguments) => data::accept_copy::run(arguments).await,
         Command::Annex => Ok(leasehold_annex::serve().await?),
         Command::ClusterFile(arguments) => cluster_file::run(arguments),
     }

@@ -7,16 +7,18 @@
 mod entry;
 #[doc(hidden)]
 pub mod fuzz;
+mod mark;
 mod seal;
 mod search;
 mod writer;
 
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError, Hint};
+use leasehold_bucket::{Bucket, BucketError, Hint, Landmark};
 use leasehold_model::{Env, Slot, flaw};
 
 pub use entry::Entry;
 pub use leasehold_bucket::{first_answer, hedged};
+pub use mark::{Marked, OpenMark};
 pub use seal::SealedLog;
 pub use writer::{Deposed, LogWriter, MAX_WINDOW, Progress};
 
@@ -129,15 +131,19 @@ impl Log {
         self.bucket.delete(files.into_iter().map(|file| file.key).collect()).await.map(|()| true)
     }
 
-    /// A mark is a file beside the slots that says something by being there.
+    /// A mark is a small file beside the slots.
+    fn mark_key(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+
     async fn put_mark(&self, name: &str) {
-        let key = format!("{}{name}", self.prefix);
-        let put = || self.bucket.put(&key, Bytes::from_static(b"\n"));
+        let key = self.mark_key(name);
+        let put = || self.bucket.put(&key, Landmark::SEALED);
         while hedged(&self.env, 0, put).await.is_err() {}
     }
 
     async fn has_mark(&self, name: &str) -> bool {
-        let key = format!("{}{name}", self.prefix);
+        let key = self.mark_key(name);
         hedged(&self.env, 0, || Hint::NotFound.of(self.bucket.get(&key))).await.is_ok()
     }
 

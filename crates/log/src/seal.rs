@@ -10,34 +10,30 @@
 //! the writer can never pass, or shows a segment, from which the sealer goes on. It ends at a segment
 //! that says how far the log was saved. No listing and no "not found" has a part in that verdict.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{Shared, join_all},
+};
 use leasehold_bucket::{Backoff, BucketError, Hint, ahead_of_looks};
-use leasehold_model::{Slot, flaw};
+use leasehold_model::{Slot, Task, flaw};
 
 use crate::{
     Entry, Log, MAX_WINDOW, ReadError, hedged,
+    mark::SEALED,
     search::{SlotContent, is_trimmed, next_signposts},
 };
 
 /// How many slots are sealed at once to begin with.
 const STRIDE: u64 = 4;
-/// Written before any seal, where no put of the writer's can replace it.
-const SEALED: &str = "-sealed";
-/// These break the first fence, which the simulation could not show while the second one held.
-const FENCE_FLAWS: [&str; 10] = [
-    "no-second-mark",
-    "no-seal",
-    "plain-puts",
-    "412-as-success",
-    "confirm-out-of-order",
-    "no-second-look",
-    "seal-collected",
-    "earlier-put",
-    "scribes-unsealed",
-    // No flaw: it shows that the first fence is enough on a store that honours conditions.
-    "first-fence-alone",
-];
+/// How often a store that ignores conditions must deny a slot before a seal is put there.
+const DENIALS: u32 = 10;
+const BETWEEN_DENIALS: Duration = Duration::from_millis(30);
+
+/// One test of the store serves all the slots that are claimed together.
+type Honours = Shared<Task<bool>>;
 
 /// A log that can't grow. The slots below its end are all that its writer ever confirmed, and
 /// perhaps a few more.
@@ -73,17 +69,11 @@ impl Log {
         SealedLog { log: self.clone(), end }
     }
 
-    /// Whether anyone has begun to seal the log. If not, every slot that was saved before this call
-    /// will be below its end, even on a store that has stopped honouring conditions.
-    pub async fn is_being_sealed(&self) -> bool {
-        !FENCE_FLAWS.into_iter().any(flaw) && self.has_mark(SEALED).await
-    }
-
     async fn seal_first_free(&self, mut next: Slot) -> Slot {
         // The stride grows, to overtake a writer that is as quick as we are.
         let mut stride = STRIDE;
         loop {
-            for content in join_all((next.0..next.0 + stride).map(|slot| self.claim(Slot(slot)))).await {
+            for content in self.claim_all((next.0..next.0 + stride).map(Slot)).await {
                 match content {
                     SlotContent::Seal => return next,
                     SlotContent::Segment(_) => next = next.next(),
@@ -97,24 +87,57 @@ impl Log {
     async fn saved_beyond(&self, seal: Slot) -> Slot {
         let (mut from, mut saved) = (seal, Slot(0));
         while !flaw("no-second-look") && !flaw("trusts-listing") {
-            let occupants = join_all(next_signposts(from, 0).map(|slot| self.claim(slot))).await;
+            let occupants = self.claim_all(next_signposts(from, 0)).await;
             let Some(last) = occupants.into_iter().filter_map(SlotContent::segment).max() else { break };
             (from, saved) = (last.slot, saved.max(last.saved_through));
         }
         saved
     }
 
-    /// Puts a seal in the slot if it is free, and says what is there now. It reads first, so that a
-    /// store that ignores the condition has no confirmed segment replaced.
-    async fn claim(&self, slot: Slot) -> SlotContent {
+    fn test_conditions(&self) -> Honours {
+        let log = self.clone();
+        self.env
+            .task(async move { flaw("seals-on-a-denial") || log.are_conditions_honoured().await })
+            .shared()
+    }
+
+    async fn claim_all(&self, slots: impl Iterator<Item = Slot>) -> Vec<SlotContent> {
+        let honours = self.test_conditions();
+        join_all(slots.map(|slot| self.claim(slot, honours.clone()))).await
+    }
+
+    /// Whether the store keeps denying a slot, to reads and in a listing, while it shows the mark beside it.
+    async fn is_surely_free(&self, slot: Slot) -> bool {
+        let (mut denials, mut sights) = (0, 0);
+        while denials < DENIALS || sights < DENIALS / 2 {
+            self.env.sleep(BETWEEN_DENIALS).await;
+            let (content, has_mark) =
+                Hint::AnyAnswer.of(async { futures::join!(self.content(slot), self.has_mark(SEALED)) }).await;
+            if content.is_some() || denials == 4 * DENIALS {
+                return false;
+            }
+            (denials, sights) = (denials + 1, sights + u32::from(has_mark));
+        }
+        let files = hedged(&self.env, 0, || self.bucket.list(&self.prefix)).await.unwrap_or_default();
+        let is_listed = |key: String| files.iter().any(|file| file.key == key);
+        is_listed(self.mark_key(SEALED)) && !is_listed(self.key(slot))
+    }
+
+    /// Puts a seal in the slot if it is free, and says what is there now. On a store that ignores the
+    /// condition, only reads keep that from replacing a confirmed segment.
+    async fn claim(&self, slot: Slot, mut honours: Honours) -> SlotContent {
         let (key, seal, mut backoff) = (self.key(slot), Entry::Seal.encode(slot), Backoff::default());
         let mut is_first_try = true;
         loop {
             if let Some(content) = Hint::NotFound.of(self.content(slot)).await {
                 return content;
             }
+            if !is_first_try {
+                honours = self.test_conditions();
+            }
+            let is_safe = honours.clone().await || Box::pin(self.is_surely_free(slot)).await;
             if flaw("no-seal")
-                || hedged(&self.env, 0, || self.bucket.create(&key, seal.clone())).await.is_ok()
+                || (is_safe && hedged(&self.env, 0, || self.bucket.create(&key, seal.clone())).await.is_ok())
             {
                 return SlotContent::Seal;
             }
@@ -138,7 +161,8 @@ impl SealedLog {
         loop {
             match self.log.payload(slot).await {
                 Err(ReadError::Missing { .. })
-                    if !flaw("trusts-404") && self.log.claim(slot).await.segment().is_some() => {}
+                    if !flaw("trusts-404")
+                        && self.log.claim(slot, self.log.test_conditions()).await.segment().is_some() => {}
                 answer => return answer,
             }
             backoff.wait(&self.log.env).await;

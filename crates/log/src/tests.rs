@@ -144,6 +144,24 @@ async fn save_after_losing(answers: u64) {
     );
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_slot_that_a_late_put_brings_back_is_trimmed_again() {
+    let store = Arc::new(MemoryStore::default());
+    let moody = Arc::new(Moody { inner: store.clone(), dice: 0.into(), silences: 0.into(), lies: false });
+    let log = Log::new(Env::paused(0), Bucket::new(BucketUrl::memory("moody"), moody.clone()), "log");
+    let (writer, key) = (log.writer(1), log.key(Slot(3)));
+    for slot in 0..10 {
+        moody.silences.store((slot == 3).into(), Ordering::Relaxed);
+        writer.saved(writer.append("deleted data".into())).await.unwrap();
+    }
+    let late = store.get(&key, None).await.unwrap();
+    while writer.trim(Slot(8)).await.is_err() {}
+    store.create(&key, late).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(61)).await;
+    while writer.trim(Slot(9)).await.is_err() {}
+    assert_eq!(store.get(&key, None).await, Err(BucketError::NotFound));
+}
+
 fn quiet_log() -> (Bucket, Log) {
     let bucket = Bucket::in_memory();
     (bucket.clone(), Log::new(Env::system(), bucket, "log"))

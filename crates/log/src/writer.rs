@@ -20,18 +20,20 @@ use futures::{
     future::{BoxFuture, try_join_all},
     stream::{self, FuturesUnordered},
 };
-use leasehold_bucket::{BYTES_PER_SECOND, Backoff, BucketError, on_answer, with_proof};
+use leasehold_bucket::{
+    BYTES_PER_SECOND, Backoff, BucketError, LandedSlot, after_refusal, on_answer, with_proof,
+};
 use leasehold_model::{Slot, Tick, flaw};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use self::{
     pace::Pace,
-    sight::{Landmark, Sight},
+    sight::{Neighbour, Sight},
 };
 use crate::{
     Entry, Log, first_answer,
-    search::{SIGNPOST, SIGNPOSTS, signposts_between, trimmed_between},
+    search::{SIGNPOST, SIGNPOSTS, is_trimmed, signposts_between, trimmed_between},
 };
 
 /// No slot is sent this far past the saved prefix. A sealer's stride outgrows it.
@@ -49,6 +51,10 @@ const QUICK_HEDGE_WAITS: &[f64] = &[1.0, 1.0, 1.0, 0.3, 0.3, 4.0, 8.0];
 const SLOW_SLOT: Duration = Duration::from_secs(2);
 /// How long a log that has crawled for that long may seem to stand still. A narrow link has seconds of bytes queued.
 const LONGEST_LULL: Duration = Duration::from_secs(3);
+
+/// A copy of a put is taken to have landed by then, if it ever does. A later one leaves its slot until the log ends.
+const LATEST_LANDING: Duration = Duration::from_secs(60);
+const MOST_REPEATED: usize = 4096;
 
 /// The log was sealed, or another writer took the slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,6 +97,14 @@ struct Sent {
     movement: Option<leasehold_bucket::Progress>,
 }
 
+impl Sent {
+    /// When its checks are overdue, if it has landed.
+    fn checked_by(&self, patience: Duration) -> Option<Tick> {
+        let at = self.answered_at.filter(|_| self.has_landed && self.puts <= 2)?;
+        Some(at + (at - self.first_sent).mul_f64(2.5).clamp(patience, 3 * patience))
+    }
+}
+
 #[derive(Default)]
 struct State {
     saved_through: Slot,
@@ -101,6 +115,8 @@ struct State {
     trimmable: Slot,
     /// `None` until the log is marked as one with signposts.
     trimmed: Option<Slot>,
+    /// Saved slots that were put more than once, and when. A late copy brings such a slot back after its trim.
+    repeated: VecDeque<(Slot, Tick)>,
     pace: Pace,
     sight: Sight,
     crawling_since: Option<Tick>,
@@ -294,9 +310,12 @@ impl LogWriter {
     /// Deletes the slots below `below`, but for signposts, as far as that is safe yet. Slot 0 is kept
     /// for good, so that no rival can start the same log again. After an error, call it again later.
     pub async fn trim(&self, below: Slot) -> Result<(), BucketError> {
-        let (trimmed, below) = {
-            let state = self.0.state.lock();
-            (state.trimmed, below.min(state.trimmable))
+        let (trimmed, below, again) = {
+            let (state, now) = (self.0.state.lock(), self.0.log.env.now());
+            let before = state.trimmed.unwrap_or_default();
+            let due =
+                state.repeated.iter().take_while(|(slot, at)| *slot < before && now - *at > LATEST_LANDING);
+            (state.trimmed, below.min(state.trimmable), Vec::from_iter(due.map(|(slot, _)| *slot)))
         };
         if trimmed.is_none() {
             self.0.log.put_mark(SIGNPOSTS).await;
@@ -308,11 +327,15 @@ impl LogWriter {
             first_answer(&log.env, 0, || log.bucket.put(&key, signpost.clone())).await
         };
         futures::try_join!(
-            log.delete(trimmed_between(before, below)),
+            log.delete(
+                trimmed_between(before, below)
+                    .chain(again.iter().copied().filter(|slot| is_trimmed(*slot, before)))
+            ),
             try_join_all(signposts_between(before, below).map(post))
         )?;
         let mut state = self.0.state.lock();
         state.trimmed = state.trimmed.max(Some(below));
+        state.repeated.retain(|(slot, _)| Some(slot) > again.last());
         Ok(())
     }
 }
@@ -366,18 +389,22 @@ impl Shared {
         let moved_at = state.moved_at() + state.patience(HEDGE_AFTER).saturating_sub(HEDGE_AFTER);
         if outcome == Outcome::Ours {
             state.pace.saved();
-            if let Sent { puts: 1, first_sent, answered_at, bytes, is_seen, .. } = state.sent[index as usize]
-            {
-                state.sight.landmark = Some(Landmark { slot, bytes, sent: first_sent });
-                if let Some(answered_at) = answered_at.filter(|_| !is_seen) {
-                    state.sight.looked(self.log.env.now() - answered_at);
-                }
+            let Sent { first_sent, answered_at, bytes, is_seen, .. } = state.sent[index as usize];
+            state.sight.highest =
+                state.sight.highest.max(Some(Neighbour::new(slot, bytes, first_sent, self.log.env.now())));
+            if let Some(answered_at) = answered_at.filter(|_| !is_seen) {
+                // The look, and the reading back.
+                state.sight.looked((self.log.env.now() - answered_at) / 2);
             }
         }
         if outcome == Outcome::Ours && flaw("confirm-out-of-order") {
             state.sent.iter_mut().take(index as usize).for_each(|sent| sent.outcome = Outcome::Ours);
         }
         while let Some(saved) = state.sent.pop_front_if(|sent| sent.outcome == Outcome::Ours) {
+            if saved.puts > 1 && state.repeated.len() < MOST_REPEATED {
+                let repeated = (state.saved_through, self.log.env.now());
+                state.repeated.push_back(repeated);
+            }
             state.saved_through = state.saved_through.next();
             state.trimmable = saved.saved_through;
             state.last_saved = self.log.env.now();
@@ -408,15 +435,18 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     let patience = HEDGE_AFTER + transfer;
     let movement = leasehold_bucket::Progress::new(env);
     writer.upgrade()?.state.lock().sent_mut(slot)?.movement = Some(movement.clone());
+    // A put that was refused has left the slot in no store.
+    let unrefused = watch::Sender::new(0_u32);
     let send = || {
+        unrefused.send_modify(|puts| *puts += 1);
         let is_first = writer.upgrade().is_some_and(|shared| shared.note_put(slot, bytes.len()));
-        let proof = is_first.then(|| sight::watch_for(&writer, slot, bytes.len())).flatten();
+        let proof = sight::watch_for(&writer, slot, bytes.len(), is_first);
         movement.watch(async {
             let (began, own) = (env.now(), leasehold_bucket::Progress::new(env));
             let (told, answered_at) = (writer.clone(), Arc::new(Mutex::new(None)));
             let noted = answered_at.clone();
             let tell = move || *noted.lock() = told.upgrade().and_then(|shared| shared.note_answer(slot));
-            let attempt = attempt(&log, &key, &bytes, proof.map(FutureExt::boxed));
+            let attempt = attempt(&log, &key, &bytes, proof.map(FutureExt::boxed), &unrefused);
             let answer = own.watch(on_answer(tell, attempt)).await;
             if let Some(shared) = writer.upgrade() {
                 let mut state = shared.state.lock();
@@ -443,7 +473,7 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     let mut early = early.filter(|(after, _)| *after < patience).peekable();
     let (mut overdue_at, mut resends) = (first_sent + patience, 0);
     let (mut backoff, mut reported) = (Backoff::default(), false);
-    loop {
+    let outcome = loop {
         let due = early.peek().map_or(overdue_at, |(after, _)| first_sent + *after);
         let answer = {
             let late = given_up.by_ref().filter(|answer: &Result<_, _>| std::future::ready(answer.is_ok()));
@@ -451,7 +481,10 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
         };
         let answer = match answer {
             Ok(Ok(Outcome::Ours)) => {
-                let mut confirmed = pin!(log.bucket.confirm(&key, &bytes, first_sent));
+                let was_sent_once = *unrefused.borrow() == 1;
+                let (landmark, content) = (log.landmark(slot, &bytes), bytes.clone());
+                let landed = LandedSlot { landmark, content, first_sent, was_sent_once };
+                let mut confirmed = pin!(log.bucket.confirm(landed));
                 Ok(match confirmed.as_mut().now_or_never() {
                     Some(confirmed) => confirmed,
                     None => {
@@ -468,7 +501,7 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
         match answer {
             Ok(Ok(outcome)) => {
                 shared.record(slot, outcome);
-                break;
+                break outcome;
             }
             // The store may turn a copy away because the first is still being written.
             Ok(Err(_)) if resends == 0 && !attempts.is_empty() => continue,
@@ -497,6 +530,14 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
                     }
                     continue;
                 }
+                // The look and the reading back take twice as long as a put.
+                let checked_by =
+                    shared.state.lock().sent_mut(slot).and_then(|sent| sent.checked_by(patience));
+                if let Some(until) = checked_by.filter(|until| *until > env.now()) {
+                    shared.record(slot, Outcome::Pending);
+                    overdue_at = until;
+                    continue;
+                }
                 shared.record(slot, Outcome::Failing);
                 // Attempts on dead connections must not keep a fresh one from being made.
                 if attempts.len() >= waits.len() {
@@ -508,9 +549,19 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
         resends += 1;
         attempts.push(send());
         overdue_at = env.now() + patience.mul_f64(waits[attempts.len().min(waits.len()) - 1]);
-    }
+    };
+    // On a slow store every put gets a copy, and there would be no landmark.
+    let once_refused = async {
+        if outcome == Outcome::Ours && unrefused.subscribe().wait_for(|puts| *puts == 1).await.is_ok() {
+            let shared = writer.upgrade()?;
+            let landmark = &mut shared.state.lock().sight.landmark;
+            *landmark = Some(Neighbour::new(slot, bytes.len(), first_sent, env.now())).max(*landmark);
+        }
+        Some(())
+    };
     // To cancel a request closes its connection, and would hide how slow the store can be.
-    env.timeout(patience, attempts.count()).await.ok().map(drop)
+    let rest = futures::future::join(stream::select(attempts, given_up).count(), once_refused);
+    env.timeout(patience + (env.now() - first_sent).min(LONGEST_LULL), rest).await.ok().map(drop)
 }
 
 async fn attempt(
@@ -518,6 +569,7 @@ async fn attempt(
     key: &str,
     bytes: &Bytes,
     proof: Option<BoxFuture<'static, bool>>,
+    unrefused: &watch::Sender<u32>,
 ) -> Result<Outcome, BucketError> {
     if flaw("plain-puts") {
         return log.bucket.put(key, bytes.clone()).await.map(|()| Outcome::Ours);
@@ -526,7 +578,9 @@ async fn attempt(
         Ok(()) => Ok(Outcome::Ours),
         Err(BucketError::Exists) if flaw("412-as-success") => Ok(Outcome::Ours),
         Err(BucketError::Exists) => {
-            Ok(if log.bucket.get(key).await? == bytes { Outcome::Ours } else { Outcome::Taken })
+            unrefused.send_modify(|puts| *puts -= 1);
+            let stored = after_refusal(log.bucket.get(key)).await?;
+            Ok(if stored == bytes { Outcome::Ours } else { Outcome::Taken })
         }
         Err(error) => Err(error),
     }

@@ -121,6 +121,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
                     link.answered();
                     shared.buckets.hear_of(grant.anchors);
                     shared.buckets.regain_trust(asked_at);
+                    storage.note_grant(asked_at);
                     if !surrendered {
                         storage.extend_lease(until);
                         shared.awaited.send_modify(|it| it.extend(env.lease_now(), grant.catalog, until));

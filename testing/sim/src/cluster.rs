@@ -101,6 +101,10 @@ pub struct Cluster {
     objects: Arc<[(ShardId, ObjectKey)]>,
     processes: Mutex<BTreeMap<ProcessId, Running>>,
     measured: Readings,
+    /// The last node in each seat, whose note is on that seat's disk.
+    disks: Mutex<BTreeMap<usize, Buckets>>,
+    /// By default each node starts on an empty one.
+    pub keeps_disks: Mutex<bool>,
 }
 
 impl Cluster {
@@ -130,6 +134,8 @@ impl Cluster {
             objects: (0..shape.objects).map(object).collect(),
             processes: Mutex::default(),
             measured: Readings::default(),
+            disks: Mutex::default(),
+            keeps_disks: Mutex::default(),
             reads: Mutex::new(if shape.starts_old { Format::V0_3 } else { Format::NEWEST }),
             network,
             shape,
@@ -209,14 +215,22 @@ impl Cluster {
         let transport = Arc::new(Socket { cluster: Arc::downgrade(self), process });
         let host = Host {
             sim: self.sim.clone(),
-            member: Member::new(env.clone(), buckets, transport, config),
+            member: Member::new(env.clone(), buckets.clone(), transport, config),
             objects: self.objects.clone(),
             history: self.history.clone(),
             dawdling: self.shape.dawdling,
             running: Arc::default(),
             env,
         };
-        host.member.join(Gauge { readings: self.measured.clone(), process });
+        let (member, gauge) = (host.member.clone(), Gauge { readings: self.measured.clone(), process });
+        let last = self.disks.lock().insert(seat, buckets.clone()).filter(|_| *self.keeps_disks.lock());
+        match last.and_then(|last| last.note()) {
+            Some(note) => host.env.spawn(async move {
+                buckets.recall(note).await;
+                member.join(gauge);
+            }),
+            None => member.join(gauge),
+        }
         host.env.spawn(host.clone().ring_alarms());
         self.processes.lock().insert(process, Running { seat, role: Role::Node(host), machine });
     }
@@ -288,6 +302,12 @@ impl Cluster {
     pub fn freeze(&self, process: ProcessId) {
         self.network.frozen.lock().insert(process);
         self.sim.kill(process);
+    }
+
+    /// Pauses a process together with its clocks, as a hypervisor can.
+    pub fn stop_time(&self, process: ProcessId, time: Duration) {
+        self.sim.pause(process, 0, time);
+        *self.processes.lock()[&process].machine.lost_time.lock() += time;
     }
 
     pub fn cut(&self, from: Side, to: Side, kind: CutKind, time: Duration) {

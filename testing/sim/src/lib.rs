@@ -37,6 +37,7 @@ pub use clients::Clients;
 pub use cluster::{Cluster, Shape};
 pub use executor::{ProcessId, Sim, Violation, current_step};
 pub use handover::{HAND_OVER_FLAWS, run_hand_over};
+pub use lies::Lie;
 pub use network::{CutKind, Side};
 pub use seeded::{Report, run_seed};
 pub use store::Weather;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use leasehold_bucket::{BucketError, Listed};
 
-use crate::{Cluster, dice::Dice};
+use crate::{Cluster, ProcessId, dice::Dice};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Lie {
@@ -15,6 +15,12 @@ pub enum Lie {
     LateListings(Duration),
     /// A node's segment replaces whatever is in its slot.
     IgnoresConditions,
+    /// So does a seal in a node's log.
+    SealsOverwrite,
+    /// So many reads in a thousand of the slots of nodes' logs are answered "not found".
+    DeniesSlots(u64),
+    /// So are all of one process's reads of the marks beside them.
+    DeniesMarks(ProcessId),
 }
 
 impl Cluster {
@@ -27,6 +33,10 @@ impl Cluster {
     }
 }
 
+fn is_slot(key: &str) -> bool {
+    key.starts_with("logs/") && !key.contains('-')
+}
+
 #[derive(Default)]
 pub struct Lies {
     /// Each is told until its time.
@@ -35,16 +45,8 @@ pub struct Lies {
 }
 
 impl Lies {
-    /// Only a read stands in for a condition that is ignored, so the two never fail in one run.
     pub fn tell(&mut self, lie: Lie, until: Duration) {
-        let clashes = |(other, _): &(Lie, _)| {
-            matches!(
-                (lie, *other),
-                (Lie::NotFound(_), Lie::IgnoresConditions) | (Lie::IgnoresConditions, Lie::NotFound(_))
-            )
-        };
-        let is_unfair = lie == Lie::IgnoresConditions && leasehold_model::flaw("first-fence-alone");
-        if !is_unfair && !self.told.iter().any(clashes) {
+        if lie != Lie::IgnoresConditions || !leasehold_model::flaw("first-fence-alone") {
             self.told.push((lie, until));
         }
     }
@@ -53,16 +55,27 @@ impl Lies {
         self.told.iter().filter(move |(_, until)| now < *until).map(|(lie, _)| *lie)
     }
 
-    pub fn ignores_conditions(&self, now: Duration) -> bool {
-        self.current(now).any(|lie| lie == Lie::IgnoresConditions)
+    pub fn is_told(&self, lie: Lie, now: Duration) -> bool {
+        self.current(now).any(|told| told == lie)
     }
 
     pub fn note_write(&mut self, key: &str, now: Duration) {
         self.written.entry(key.to_owned()).or_insert(now);
     }
 
-    pub fn allow_read(&self, dice: &Dice, now: Duration) -> Result<(), BucketError> {
-        let hides = |lie| matches!(lie, Lie::NotFound(share) if dice.per_mille(share));
+    pub fn allow_read(
+        &self,
+        reader: ProcessId,
+        key: &str,
+        dice: &Dice,
+        now: Duration,
+    ) -> Result<(), BucketError> {
+        let hides = |lie| match lie {
+            Lie::NotFound(share) => dice.per_mille(share),
+            Lie::DeniesSlots(share) => is_slot(key) && dice.per_mille(share),
+            Lie::DeniesMarks(to) => to == reader && key.starts_with("logs/") && !is_slot(key),
+            _ => false,
+        };
         if self.current(now).any(hides) { Err(BucketError::NotFound) } else { Ok(()) }
     }
 
@@ -73,7 +86,7 @@ impl Lies {
                 Lie::LateListings(lag) => {
                     listing.retain(|file| self.written.get(&file.key).is_none_or(|at| *at + lag <= now));
                 }
-                Lie::NotFound(_) | Lie::IgnoresConditions => {}
+                _ => {}
             }
         }
         listing

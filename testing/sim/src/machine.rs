@@ -8,6 +8,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use leasehold_model::{Machine, Tick};
+use parking_lot::Mutex;
 
 use crate::{ProcessId, Sim};
 
@@ -27,23 +28,34 @@ pub struct SimMachine {
     /// Its nanoseconds for each million true ones.
     rate: u128,
     pub wall_skew_ms: AtomicI64,
+    /// How long both its clocks have stood still.
+    pub lost_time: Mutex<Duration>,
 }
 
 impl SimMachine {
     pub fn new(sim: &Sim, process: ProcessId, drifts: bool) -> Self {
         let drift = if drifts { sim.dice.pick(&[0, DRIFT, 2 * DRIFT]) } else { DRIFT };
         let rate = MILLION + u128::from(drift) - u128::from(DRIFT);
-        Self { sim: sim.clone(), process, boot: sim.dice.millis(0..100_000), rate, wall_skew_ms: 0.into() }
+        Self {
+            sim: sim.clone(),
+            process,
+            boot: sim.dice.millis(0..100_000),
+            rate,
+            wall_skew_ms: 0.into(),
+            lost_time: Mutex::default(),
+        }
     }
 }
 
 impl Machine for SimMachine {
     fn now(&self) -> Tick {
-        Tick(self.boot + Duration::from_nanos((self.sim.now().as_nanos() * self.rate / MILLION) as u64))
+        let awake = self.sim.now().saturating_sub(*self.lost_time.lock());
+        Tick(self.boot + Duration::from_nanos((awake.as_nanos() * self.rate / MILLION) as u64))
     }
 
     fn wall_ms(&self) -> u64 {
-        true_wall_ms(&self.sim).saturating_add_signed(self.wall_skew_ms.load(Ordering::Relaxed))
+        (true_wall_ms(&self.sim) - self.lost_time.lock().as_millis() as u64)
+            .saturating_add_signed(self.wall_skew_ms.load(Ordering::Relaxed))
     }
 
     fn sleep(&self, time: Duration) -> BoxFuture<'static, ()> {

@@ -91,6 +91,7 @@ async fn run(sim: Sim, objects_call_each_other: bool) -> Report {
     if objects_call_each_other {
         clients.spread_writes();
     }
+    *cluster.keeps_disks.lock() = dice.per_mille(500);
     upgrade::roll(&cluster).await;
     let (end, tenants) = (sim.now() + TORMENT, Arc::new(Mutex::new(vec![0])));
     sim.spawn(WORLD, deploy(cluster.clone(), tenants.clone(), end));

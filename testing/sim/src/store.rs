@@ -6,7 +6,12 @@ use bytes::Bytes;
 use leasehold_bucket::{BucketError, Listed, MemoryStore, Store, identity::SECRET_CHECK};
 use parking_lot::Mutex;
 
-use crate::{ProcessId, Sim, executor::WORLD, lies::Lies, network::Network};
+use crate::{
+    ProcessId, Sim,
+    executor::WORLD,
+    lies::{Lie, Lies},
+    network::Network,
+};
 
 /// When the store's client gives up on a request, which may land all the same.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -120,6 +125,7 @@ impl StoreClient {
         apply: impl Fn(&MemoryStore) -> Result<T, BucketError> + Send + Sync + 'static,
     ) -> Result<T, BucketError> {
         *self.store.requests.lock() += 1;
+        tracing::trace!(?step, key, "a request");
         let is_create =
             matches!(step, Some(Step::Seal | Step::Segment | Step::Claim | Step::CoordinatorEntry));
         let journey = self.clone().journey(self.spring_traps(step, key), is_create, apply);
@@ -199,9 +205,9 @@ pub fn at_once<T>(request: impl Future<Output = T>) -> T {
 impl Store for StoreClient {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         let (name, step) = (key.to_owned(), key.starts_with("state/").then_some(Step::ReadState));
-        let Self { sim, store, .. } = self.clone();
+        let Self { sim, store, process, .. } = self.clone();
         let get = move |files: &MemoryStore| {
-            store.lies.lock().allow_read(&sim.dice, sim.now())?;
+            store.lies.lock().allow_read(process, &name, &sim.dice, sim.now())?;
             at_once(files.get(&name, range.clone()))
         };
         self.request(step, key, get).await
@@ -224,7 +230,9 @@ impl Store for StoreClient {
         self.store.lies.lock().note_write(key, self.sim.now());
         let (name, Self { sim, store, .. }) = (key.to_owned(), self.clone());
         let create = move |files: &MemoryStore| {
-            let overwrites = step == Step::Segment && store.lies.lock().ignores_conditions(sim.now());
+            let is_told = |lie| store.lies.lock().is_told(lie, sim.now());
+            let overwrites = (step == Step::Segment && is_told(Lie::IgnoresConditions))
+                || (name.starts_with("logs/") && is_told(Lie::SealsOverwrite));
             at_once(if overwrites {
                 files.put(&name, content.clone())
             } else {

@@ -143,11 +143,14 @@ fn a_crowd_that_needs_every_node_has_them_within_two_seconds() {
 #[test]
 #[should_panic(expected = "the spread is slow")]
 fn expected_failure_a_crowd_that_fills_two_thirds_of_the_region() {
-    play(2, async |mut scene| {
-        let course = scene.open(6.0 * CROWD, 1.0).await;
-        assert_eq!(scene.clients.failures(), 0);
-        assert!(course.short_until <= 2.0, "the spread is slow: {course:?}");
-    });
+    // Seeds are searched, since any change to the code changes what a seed does.
+    for seed in 0..24 {
+        play(seed, async |mut scene| {
+            let course = scene.open(6.0 * CROWD, 1.0).await;
+            assert_eq!(scene.clients.failures(), 0);
+            assert!(course.short_until <= 2.0, "the spread is slow: {course:?}");
+        });
+    }
 }
 
 #[test]

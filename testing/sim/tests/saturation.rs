@@ -437,5 +437,9 @@ fn expected_failure_with_no_cpu_to_spare_objects_answer_in_fifteen_seconds_after
 #[test]
 #[should_panic(expected = "a node that only stalled was expired")]
 fn expected_failure_no_node_at_all_is_expired_among_short_stalls() {
-    assert_eq!(most_casualties(&[Ill::Stalls(4000)]), 0, "a node that only stalled was expired");
+    // Seeds are searched, since any change to the code changes what a seed does.
+    for first in (0..10).map(|round| round * SEEDS) {
+        let run = |seed| Sim::run(first + seed, |sim| casualties(sim, &[Ill::Stalls(4000)])).unwrap();
+        assert_eq!(with_each_seed(SEEDS, run), [0; SEEDS as usize], "a node that only stalled was expired");
+    }
 }

@@ -2,13 +2,16 @@
 
 #![cfg(feature = "flaws")]
 
+#[path = "common/caught.rs"]
+mod caught;
 mod common;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use caught::assert_is_caught;
 use common::with_each_seed;
 use leasehold_model::set_flaw;
-use leasehold_sim::{Clients, Cluster, CutKind, Shape, Side, Sim, StandIn, Violation};
+use leasehold_sim::{Clients, Cluster, CutKind, Shape, Side, Sim, StandIn, Violation, Weather};
 use leasehold_storage::Options;
 
 const SEEDS: u64 = 16;
@@ -138,15 +141,6 @@ fn meet_an_old_copy(seed: u64, stranger: Stranger) -> Result<(), Violation> {
 
 fn assert_none_fails(stand_in: StandIn, swap_ms: Range<u64>) {
     with_each_seed(SEEDS, |seed| assert_eq!(run(seed, stand_in, swap_ms.clone()), Ok(()), "seed {seed}"));
-}
-
-/// Seeds are searched, since any change to the code changes what a seed does.
-fn assert_is_caught(flaw: &'static str, run: impl Fn(u64) -> Result<(), Violation>) {
-    let run_with = |flaw, seed| (set_flaw(flaw), run(seed)).1;
-    let caught = (0..500).find_map(|seed| Some((seed, run_with(Some(flaw), seed).err()?)));
-    let (seed, violation) = caught.unwrap_or_else(|| panic!("{flaw} is not caught"));
-    println!("{flaw}: seed {seed}: {}", violation.what);
-    assert_eq!(run_with(None, seed), Ok(()), "seed {seed} fails without {flaw} too");
 }
 
 #[test]
@@ -335,4 +329,90 @@ fn each_cheaper_check_loses_writes() {
     for flaw in ["no-look", "look-beside", "look-after-failure", "no-landmark"] {
         assert_is_caught(flaw, |seed| run(seed, StandIn::Empty, 200..4000));
     }
+}
+
+/// Each visit is shorter than a round trip, and the next comes long after.
+fn flicker(seed: u64) -> Result<(), Violation> {
+    Sim::run(seed, async move |sim: Sim| {
+        let weather = Weather { latency_ms: sim.dice.pick(&[2..6, 15..25]), mishaps: 0 };
+        let cluster =
+            Cluster::start(sim.clone(), Shape { weather: weather.clone(), ..Shape::default() }).await;
+        let clients = Clients::start(&cluster, 50, 800);
+        sim.sleep(Duration::from_secs(4)).await;
+        for _ in 0..8 {
+            sim.sleep(sim.dice.millis(300..400)).await;
+            cluster.swap_store(0, StandIn::Empty, sim.dice.millis(weather.latency_ms.clone()) / 2).await;
+        }
+        sim.sleep(Duration::from_millis(100)).await;
+        restart_everything(&cluster, &clients).await;
+    })
+}
+
+#[test]
+fn no_write_is_lost_to_a_store_that_comes_and_goes_between_two_requests() {
+    with_each_seed(SEEDS, |seed| assert_eq!(flicker(seed), Ok(()), "seed {seed}"));
+    assert_is_caught("no-read-back", flicker);
+}
+
+/// A replica lags by less than an anchor's age, and by more than the time between any node's writes.
+fn fail_over_to_a_replica(seed: u64) -> Result<(), Violation> {
+    Sim::run(seed, async move |sim: Sim| {
+        let weather = Weather { latency_ms: sim.dice.pick(&[2..6, 15..25]), mishaps: 0 };
+        let shape = Shape { nodes: 4, regions: sim.dice.pick(&[1, 2]), weather, ..Shape::default() };
+        let cluster = Cluster::start(sim.clone(), shape).await;
+        let clients = Clients::start(&cluster, 150, 800);
+        sim.sleep(sim.dice.millis(12_000..14_000)).await;
+        let region = sim.dice.within(0..cluster.shape.regions as u64) as usize;
+        cluster
+            .swap_store(region, StandIn::Copy(sim.dice.millis(500..1500)), sim.dice.millis(200..10_000))
+            .await;
+        sim.sleep(sim.dice.millis(0..3000)).await;
+        restart_everything(&cluster, &clients).await;
+    })
+}
+
+#[test]
+fn no_write_is_lost_to_a_copy_that_is_a_second_old() {
+    with_each_seed(SEEDS, |seed| assert_eq!(fail_over_to_a_replica(seed), Ok(()), "seed {seed}"));
+    assert_is_caught("last-slot-unasked", fail_over_to_a_replica);
+}
+
+/// No process lives through the swap, or through the original's return.
+fn restart_on_a_copy(seed: u64) -> Result<(), Violation> {
+    Sim::run(seed, async move |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape::default()).await;
+        *cluster.keeps_disks.lock() = true;
+        let (clients, age) = (Clients::start(&cluster, 50, 800), sim.dice.millis(3000..12_000));
+        sim.sleep(sim.dice.millis(3000..5000)).await;
+        let restart = async {
+            sim.sleep(age).await;
+            [cluster.nodes(), cluster.coordinators()].concat().into_iter().for_each(|it| sim.kill(it));
+            sim.sleep(sim.dice.millis(1..2000)).await;
+            cluster.fill_seats();
+        };
+        futures::join!(cluster.swap_store(0, StandIn::Copy(age), Duration::from_secs(20)), restart);
+        restart_everything(&cluster, &clients).await;
+    })
+}
+
+#[test]
+fn a_cluster_that_restarts_on_a_copy_confirms_nothing_there_if_its_nodes_have_their_disks() {
+    with_each_seed(SEEDS, |seed| assert_eq!(restart_on_a_copy(seed), Ok(()), "seed {seed}"));
+    assert_is_caught("no-note", restart_on_a_copy);
+}
+
+#[test]
+fn a_coordinator_that_starts_on_a_very_slow_store_comes_to_lead() {
+    let run = async |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape::default()).await;
+        cluster.set_weather(&Weather { latency_ms: 1000..5000, mishaps: 0 });
+        cluster.coordinators().into_iter().for_each(|process| sim.kill(process));
+        cluster.fill_seats();
+        let began = sim.now();
+        while cluster.leaders().is_empty() {
+            assert!(sim.now() - began < Duration::from_secs(240), "no coordinator leads");
+            sim.sleep(Duration::from_secs(1)).await;
+        }
+    };
+    with_each_seed(SEEDS, |seed| assert_eq!(Sim::run(seed, run), Ok(()), "seed {seed}"));
 }

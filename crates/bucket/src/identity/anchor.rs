@@ -9,14 +9,17 @@
 //! 3. The put lands in the wrong one.
 //!
 //! Nor will that look alone, since the right store may come back between a put and its look. So the looks before the
-//! request count too, and all must be of one *stretch*, in which the anchor was neither missed nor long unseen.
+//! request count too, and all must be of one *stretch*, in which the anchor was neither missed nor long unseen. A visit
+//! can fall between two looks, so a put is also [read back](read_back).
 //!
 //! The first anchor is the file that told whose the bucket is. Every copy has that, so [newer ones](super::series) follow.
 //!
-//! Amazon's own addresses lead to one bucket for good. That can be emptied, but nothing else stands in for it and goes
-//! again. There a recent look is enough, and the first anchor stays.
+//! Amazon's own addresses lead to one bucket for good. That can be emptied or wound back, but nothing else stands in
+//! for it and goes again. There a recent look is enough.
 
+mod landmark;
 mod objection;
+mod read_back;
 mod watch;
 
 use std::{
@@ -31,10 +34,11 @@ use futures::future::try_join_all;
 use leasehold_model::{Env, Tick, flaw};
 use parking_lot::Mutex;
 
-use self::objection::Objections;
+pub use self::landmark::{LandedSlot, Landmark};
+use self::{landmark::Landmarks, objection::Objections, read_back::Sample};
 use super::{
     Entrance, Hint,
-    manner::{HINT, LOOKS_OWED, ON_ANSWER, is_proven},
+    manner::{HINT, LOOKS_OWED, ON_ANSWER, OWN_PUT, is_proven},
     series::{Anchor, BucketId, Knowledge, Known},
 };
 use crate::{
@@ -51,11 +55,10 @@ pub(super) const LONGEST_UNSEEN: Duration = Duration::from_secs(5);
 const MISSES_IN_A_ROW: u32 = 3;
 /// For a look that can stand by itself, at a store that has just answered another.
 const TRIES: u32 = 4;
+const LEAST_PATIENCE: Duration = Duration::from_millis(150);
 /// A look that its caller runs ahead of gets this long, and so many times as long as its request took.
 const OWED_LOOK_WAIT: Duration = Duration::from_secs(1);
 const OWED_LOOK_ROUND_TRIPS: u32 = 4;
-/// How much of a file is read to see that it is there. It covers a slot's header, which has the checksum of the rest.
-const SAMPLE_BYTES: usize = 1024;
 
 /// The file that says whose a bucket is.
 pub(super) struct FirstAnchor {
@@ -64,11 +67,12 @@ pub(super) struct FirstAnchor {
 }
 
 /// What shows that a store is a wrong one.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Lack {
     First,
     Anchor(Anchor),
-    /// An anchor that another process knows of.
+    Slot(Landmark),
+    /// An anchor or a slot that another process knows of.
     Objected,
 }
 
@@ -76,14 +80,19 @@ struct State {
     stretch: u64,
     seen_at: Tick,
     last_look: Tick,
+    /// How long the last of a look's reads took.
+    round_trip: Duration,
     missing: Option<Lack>,
     /// A request has failed since the anchor was seen, as they do while a store is replaced.
     has_failed: bool,
     /// The last that this process has put, if its series can go on.
     own: Option<Anchor>,
+    /// The same, even if it can't.
+    taken: Option<Anchor>,
     /// The one that it put as it watched the bucket. A coordinator that has just started knows no other.
     watched: Option<Anchor>,
     objections: Objections,
+    landmarks: Landmarks,
 }
 
 pub(super) struct Anchored {
@@ -122,11 +131,14 @@ impl Anchored {
             stretch: 0,
             seen_at: now,
             last_look: now,
+            round_trip: Duration::ZERO,
             missing: None,
             has_failed: false,
             own: None,
+            taken: None,
             watched: None,
             objections: Objections::default(),
+            landmarks: Landmarks::default(),
         };
         let is_irreplaceable = url.is_on_amazon() || flaw("look-after-failure");
         if !is_irreplaceable {
@@ -161,18 +173,27 @@ impl Anchored {
         let gone = |key: &str| {
             format!("{url} is not the bucket that this process was using: its `{key}` is gone or has changed")
         };
-        BucketError::Unavailable(match self.state.lock().missing {
+        BucketError::Unavailable(match &self.state.lock().missing {
             Some(Lack::First) => gone(self.first.key),
             Some(Lack::Anchor(anchor)) => gone(&anchor.key()),
+            Some(Lack::Slot(landmark)) => gone(&landmark.key),
             Some(Lack::Objected) => format!("{url} is not the bucket that other processes were using"),
             None => format!("it is not certain that the answer came from {url}"),
         })
     }
 
     async fn read(&self, key: &str) -> Result<Option<Bytes>, BucketError> {
-        match measured("look", self.store.get(key, None)).await {
+        self.read_part(key, None).await
+    }
+
+    async fn read_part(&self, key: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>, BucketError> {
+        let sent = self.env.now();
+        match measured("look", self.store.get(key, range)).await {
             Err(outage @ BucketError::Unavailable(_)) => Err(outage),
-            answer => Ok(answer.ok()),
+            answer => {
+                self.state.lock().round_trip = self.env.now() - sent;
+                Ok(answer.ok())
+            }
         }
     }
 
@@ -209,16 +230,20 @@ impl Anchored {
         Ok(None)
     }
 
-    /// An anchor that this process knows the store should have, and that it doesn't.
+    /// A file that this process knows the store should have, and that it doesn't.
     async fn lack(&self) -> Result<Option<Lack>, BucketError> {
         let Known { seen, unseen, .. } = self.known(|known| known.clone()).unwrap_or_default();
         let last = seen.or(self.state.lock().watched);
-        let Some((newest, earlier)) = unseen.split_last() else { return self.lack_of(last, true).await };
+        let Some((newest, earlier)) = unseen.split_last() else { return self.lack_of_seen(last, true).await };
         let is_followed = |old: Anchor| unseen.iter().any(|new| new.follows(old));
-        let others = earlier.iter().copied().map(Some).chain([last]);
-        let others = others.map(|old| on_one_connection(self.lack_of(old, !old.is_some_and(is_followed))));
-        let (new, others) = futures::join!(self.lack_of(Some(*newest), true), try_join_all(others));
-        let lack = new?.or(others?.into_iter().flatten().next());
+        let others =
+            earlier.iter().map(|old| on_one_connection(self.lack_of(Some(*old), !is_followed(*old))));
+        let old = on_one_connection(self.lack_of_seen(last, !last.is_some_and(is_followed)));
+        let (new, others, old) = futures::join!(self.lack_of(Some(*newest), true), try_join_all(others), old);
+        let lack = new?.or(others?.into_iter().flatten().next()).or(old?);
+        if lack.is_none() {
+            self.state.lock().landmarks.note_anchor(self.env.now());
+        }
         self.known(|known| {
             if lack.is_none() && known.seen == seen {
                 known.seen = Some(*newest);
@@ -246,10 +271,8 @@ impl Anchored {
             hang_up();
             self.state.lock().stretch += 1;
         }
-        let was_missing = std::mem::replace(&mut self.state.lock().missing, lack).is_some();
-        if let Some(Lack::Anchor(anchor)) = lack {
-            self.object(anchor);
-        }
+        let was_missing = std::mem::replace(&mut self.state.lock().missing, lack.clone()).is_some();
+        lack.into_iter().for_each(|lack| self.object(lack));
         if !was_missing {
             tracing::error!(
                 cause = %self.unsure(),
@@ -278,6 +301,23 @@ impl Anchored {
         }
     }
 
+    /// For a check that any connection will do for. Every write waits for several, so one that is late is soon sent again.
+    async fn promptly<T, F>(&self, check: impl Fn() -> F) -> Result<T, BucketError>
+    where
+        F: Future<Output = Result<T, BucketError>>,
+    {
+        let patience = (2 * self.state.lock().round_trip).max(LEAST_PATIENCE);
+        let again = async {
+            self.env.sleep(patience).await;
+            Box::pin(first_answer(&self.env, 0, || on_one_connection(self.past_blips(&check)))).await
+        };
+        tokio::select! {
+            biased;
+            answer = self.past_blips(&check) => answer,
+            answer = again => answer,
+        }
+    }
+
     /// For a look that was sent in `stretch`.
     fn note_sight(&self, stretch: u64) -> Result<(), BucketError> {
         let (mut state, now) = (self.state.lock(), self.env.now());
@@ -287,6 +327,8 @@ impl Anchored {
             return Err(self.unsure());
         }
         if state.missing.take().is_some() {
+            // Its last objection may have landed here.
+            state.objections.is_wanted = true;
             tracing::info!(bucket = %self.url, "the right bucket is back");
         }
         state.stretch += u64::from(now - state.seen_at > LONGEST_UNSEEN);
@@ -300,12 +342,14 @@ impl Anchored {
         &self,
         request: impl Future<Output = Result<T, BucketError>>,
     ) -> Result<Heard<T>, BucketError> {
-        on_one_connection(self.between_looks(request)).await
+        on_one_connection(self.between_looks(request, None)).await
     }
 
+    /// `written` is what the request puts.
     async fn between_looks<T>(
         &self,
         request: impl Future<Output = Result<T, BucketError>>,
+        written: Option<&Sample>,
     ) -> Result<Heard<T>, BucketError> {
         if flaw("no-look") {
             return Ok(Heard { answer: request.await, is_sure: true });
@@ -341,26 +385,38 @@ impl Anchored {
             // An answer that comes before a timer can ring has had no look meanwhile.
             self.look_aside(|state| state.last_look + LOOK_EVERY < sent);
         }
+        let written = written.filter(|_| answer.is_ok() && !is_spared);
+        self.state.lock().objections.is_wanted |= written.is_some();
         let is_sure = match is_spared {
             true => self.state.lock().stretch == stretch,
-            false => self.owe_look(stretch, sent).is_some() || self.look_after(stretch).await,
+            false => {
+                self.owe_look(stretch, sent, written).is_some() || self.look_after(stretch, written).await
+            }
         };
         Ok(Heard { answer, is_sure })
     }
 
     /// Whether the answer that has just come, to a request that was sent in `stretch`, is the right store's.
-    async fn look_after(&self, stretch: u64) -> bool {
-        self.looking_meanwhile(self.look()).await == Ok(true) && self.state.lock().stretch == stretch
+    async fn look_after(&self, stretch: u64, written: Option<&Sample>) -> bool {
+        let check = async {
+            match (self.look().await?, written) {
+                (true, Some(sample)) => self.reads_back(sample).await,
+                (is_seen, _) => Ok(is_seen),
+            }
+        };
+        self.looking_meanwhile(check).await == Ok(true) && self.state.lock().stretch == stretch
     }
 
     /// Leaves the wait for that look to a caller that [has asked to](super::ahead_of_looks).
     ///
     /// The caller's hedging doesn't cover it there, and a copy would be on another connection. So a late one has failed.
-    fn owe_look(&self, stretch: u64, sent: Tick) -> Option<()> {
+    fn owe_look(&self, stretch: u64, sent: Tick, written: Option<&Sample>) -> Option<()> {
         LOOKS_OWED.try_with(|_| ()).ok()?;
-        let this = self.this.upgrade()?;
+        let (this, written) = (self.this.upgrade()?, written.cloned());
         let limit = OWED_LOOK_WAIT + OWED_LOOK_ROUND_TRIPS * (self.env.now() - sent);
-        let look = async move { this.env.timeout(limit, this.look_after(stretch)).await.unwrap_or(false) };
+        let look = async move {
+            this.env.timeout(limit, this.look_after(stretch, written.as_ref())).await.unwrap_or(false)
+        };
         let look = self.env.task(on_this_connection(look));
         LOOKS_OWED.try_with(|looks| looks.lock().push(look)).ok()
     }
@@ -394,45 +450,30 @@ impl Anchored {
         self.ask(request).await?.if_sure(self)
     }
 
-    /// Sees whether the right store has what was put or read, which spares sending it all again.
-    async fn find(&self, key: &str, range: Option<Range<u64>>, content: &Bytes) -> Result<(), BucketError> {
-        let start = range.as_ref().map_or(0, |range| range.start);
-        let range =
-            if content.len() > SAMPLE_BYTES { Some(start..start + SAMPLE_BYTES as u64) } else { range };
-        match self.past_blips(|| self.surely(measured("look", self.store.get(key, range.clone())))).await {
-            Ok(sample) if sample == content[..content.len().min(SAMPLE_BYTES)] => Ok(()),
-            Err(outage @ BucketError::Unavailable(_)) => Err(outage),
-            _ => Err(self.unsure()),
-        }
-    }
-
-    async fn write(
-        &self,
-        key: &str,
-        content: &Bytes,
-        request: impl Future<Output = Result<(), BucketError>>,
-    ) -> Result<(), BucketError> {
-        match self.ask(request).await? {
-            Heard { answer, is_sure: true } => answer,
-            Heard { answer: Ok(()), .. } => self.find(key, None, content).await,
-            Heard { .. } => Err(self.unsure()),
-        }
-    }
-
     async fn put_anchor(&self) -> Result<(), BucketError> {
         // It is taken, so that its series ends if this fails or is given up.
         let next = self.state.lock().own.take().map_or_else(|| Anchor::first(&self.env), Anchor::next);
-        self.plant(next).await.map(|next| self.take(next))
+        self.plant(next).await?;
+        if self.is_irreplaceable {
+            // That put had no look, and would hide that the bucket has just been wound back.
+            self.look().await?;
+        }
+        self.take(next);
+        Ok(())
     }
 
     async fn plant(&self, anchor: Anchor) -> Result<Anchor, BucketError> {
-        self.surely(measured("put", self.store.put(&anchor.key(), anchor.content()))).await?;
-        // To take one that went astray would stall the cluster for good.
-        self.lead_of(anchor).await?.map(|_| anchor).ok_or_else(|| self.unsure())
+        let (key, content) = (anchor.key(), anchor.content());
+        self.write(&key, &content, measured("put", self.store.put(&key, content.clone()))).await?;
+        Ok(anchor)
     }
 
     fn take(&self, own: Anchor) {
-        self.state.lock().own = Some(own);
+        {
+            let mut state = self.state.lock();
+            (state.own, state.taken) = (Some(own), Some(own));
+            state.landmarks.note_anchor(self.env.now());
+        }
         self.known(|known| known.note_own(self.env.now(), own));
         self.knowledge.trust.note_anchor(self.id, self.env.now());
     }
@@ -442,9 +483,14 @@ impl Anchored {
 impl Store for Anchored {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         match self.ask(self.store.get(key, range.clone())).await? {
-            Heard { answer, is_sure: true } => answer,
-            Heard { answer: Ok(content), .. } => self.find(key, range, &content).await.map(|()| content),
-            Heard { .. } => Err(self.unsure()),
+            Heard { answer: Ok(content), is_sure } if !is_sure || OWN_PUT.try_get().is_ok() => {
+                let sample = Sample::of(key, range, &content);
+                if !is_sure || !self.reads_back(&sample).await? {
+                    self.find(&sample).await?;
+                }
+                Ok(content)
+            }
+            heard => heard.if_sure(self),
         }
     }
 
@@ -476,12 +522,16 @@ impl Store for Anchored {
     }
 
     async fn renew_anchor(&self, age: Duration) -> Result<(), BucketError> {
-        if self.is_irreplaceable || flaw("anchor-stays") {
+        if flaw("anchor-stays") {
             return std::future::pending().await;
         }
         loop {
             let due = self.known(|known| known.since).unwrap_or(self.env.now()) + age;
             if due > self.env.now() {
+                // A process at rest would otherwise need the files of every earlier leader, which nobody puts again.
+                if self.known(|known| known.has_several_series()) == Some(true) {
+                    self.look_aside(|state| state.last_look + LOOK_EVERY < self.env.now());
+                }
                 self.env.sleep_until(due).await;
             } else if self.trusted_since().is_none() {
                 self.until_trusted().await?;
@@ -495,11 +545,14 @@ impl Store for Anchored {
         self.until_trusted().await
     }
 
-    async fn confirm(&self, key: &str, content: &Bytes, sent: Tick) -> Result<(), BucketError> {
-        self.confirm_put(key, content, sent).await
+    async fn confirm(&self, slot: LandedSlot) -> Result<(), BucketError> {
+        self.confirm_put(&Sample::of(&slot.landmark.key, None, &slot.content), slot.first_sent).await?;
+        self.note_saved(slot);
+        Ok(())
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
+        self.state.lock().landmarks.note_deleted(&keys);
         self.surely(self.store.delete(keys)).await
     }
 }

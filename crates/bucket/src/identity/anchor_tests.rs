@@ -19,6 +19,8 @@ struct Address {
     /// Two requests in a row are dropped, out of this many.
     drops_every: Mutex<Option<usize>>,
     loses_next_get: Mutex<bool>,
+    /// Gets wait while this is held.
+    silence: tokio::sync::RwLock<()>,
 }
 
 impl Address {
@@ -61,6 +63,7 @@ impl Store for Address {
         if std::mem::take(&mut *self.loses_next_get.lock()) {
             return std::future::pending().await;
         }
+        drop(self.silence.read().await);
         self.flaky_store()?.get(key, range).await
     }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
@@ -128,8 +131,7 @@ async fn looks_add_no_failures_to_those_of_a_flaky_store() {
 
 #[tokio::test(start_paused = true)]
 async fn a_put_counts_only_if_the_right_store_has_it_whenever_the_stores_are_swapped() {
-    // A visit that no look meets is the one that can't be seen.
-    for (before, visit) in (0..12).flat_map(|before| (2..12).map(move |visit| (before, visit))) {
+    for (before, visit) in (0..12).flat_map(|before| (1..12).map(move |visit| (before, visit))) {
         let (address, bucket) = Address::entered().await;
         *address.route.lock() = [vec![false; before], vec![true; visit], vec![false]].concat();
         for key in (0..12).map(|slot| format!("logs/{slot}")) {
@@ -193,13 +195,29 @@ async fn a_restored_cluster_has_a_folder_of_its_own() {
     assert_eq!(address.real.get(&format!("{generation}logs/1"), None).await.unwrap(), "write");
 }
 
-#[tokio::test(start_paused = true)]
-async fn on_amazon_a_put_is_one_request_and_an_emptied_bucket_is_soon_an_outage() {
+async fn on_amazon() -> (Arc<Address>, Bucket) {
     let (address, _) = Address::entered().await;
     // Only a name: every request goes to the store in memory.
     let url = "s3://shop/p?region=us-east-1&endpoint=https://s3.us-east-1.amazonaws.com".parse().unwrap();
     let bucket = Bucket::new(url, address.clone());
-    let bucket = enter(&Env::paused(0), &bucket).await.unwrap();
+    (address, enter(&Env::paused(0), &bucket).await.unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_amazon_a_bucket_that_is_wound_back_is_an_outage() {
+    let (address, bucket) = on_amazon().await;
+    lead(&bucket);
+    sleep(Duration::from_secs(10)).await;
+    address.copy().await;
+    sleep(Duration::from_secs(10)).await;
+    *address.route.lock() = vec![true];
+    sleep(Duration::from_secs(6)).await;
+    assert!(is_outage(bucket.put("file", "write".into()).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_amazon_a_put_is_one_request_and_an_emptied_bucket_is_soon_an_outage() {
+    let (address, bucket) = on_amazon().await;
     *address.put_time.lock() = Duration::from_millis(20);
     for _ in 0..1000 {
         bucket.put("file", "write".into()).await.unwrap();
@@ -270,42 +288,177 @@ async fn a_process_at_rest_follows_no_leader_into_a_copy() {
     assert!(bucket.create("logs/1", "write".into()).await.is_err(), "the put was confirmed");
 }
 
-/// The promises assume that this doesn't happen. Nothing in the put's answer says where it went.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the put was confirmed")]
-async fn expected_failure_a_store_that_stands_in_for_one_put_is_noticed() {
+async fn a_store_that_stands_in_for_one_put_is_noticed() {
     let (address, bucket) = Address::entered().await;
     *address.route.lock() = vec![true, false];
     assert!(bucket.create("logs/1", "write".into()).await.is_err(), "the put was confirmed");
 }
 
-/// An open bug. The copy has the newest anchor.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the put was confirmed")]
-async fn expected_failure_a_copy_that_lacks_only_the_last_slot_is_noticed() {
+async fn a_store_that_refuses_a_repeated_put_and_shows_the_first_is_noticed() {
     let (address, bucket) = Address::entered().await;
-    lead(&bucket);
-    sleep(Duration::from_millis(20_500)).await;
-    address.copy().await;
-    bucket.create("logs/1", "write".into()).await.unwrap();
-    *address.route.lock() = vec![true];
-    assert!(bucket.create("logs/2", "write".into()).await.is_err(), "the put was confirmed");
+    address.wrong.put("logs/1", "write".into()).await.unwrap();
+    *address.route.lock() = vec![true, true, false];
+    assert_eq!(bucket.create("logs/1", "write".into()).await, Err(BucketError::Exists));
+    assert!(is_outage(after_refusal(bucket.get("logs/1")).await), "the put was confirmed");
 }
 
-/// An open bug. Only running processes remember anchors.
+/// An open bug. Each request that names the new file goes to the wrong store, and each other to the right one.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the put was confirmed")]
-async fn expected_failure_a_bucket_that_goes_back_in_time_while_every_process_is_down_is_noticed() {
-    let ((address, bucket), env) = (Address::entered().await, Env::paused(1));
+async fn expected_failure_a_store_that_stands_in_for_a_put_and_its_reading_back_is_noticed() {
+    let (address, bucket) = Address::entered().await;
+    *address.route.lock() = vec![true, false, true, false];
+    assert!(bucket.create("logs/1", "write".into()).await.is_err(), "the put was confirmed");
+}
+
+/// A leader that has saved `logs/0`, and another process that has long heard from it. No anchor is due for a second.
+async fn two_writers(address: &Arc<Address>, env: &Env) -> (Bucket, Bucket) {
+    let ((_, first), (told, second)) = (writer(address, env, true).await, writer(address, env, true).await);
+    let leader = lead(&first);
+    tokio::spawn(async move {
+        loop {
+            told.hear_of(Some(leader.newest_anchors()));
+            told.regain_trust(told.control().entrance().unwrap().env.now());
+            sleep(Duration::from_millis(300)).await;
+        }
+    });
+    sleep(Duration::from_millis(20_500)).await;
+    save(env, &first, "logs/0").await.unwrap();
+    (first, second)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_lacks_only_the_last_slot_takes_nobodys_write() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (first, second) = two_writers(&address, &env).await;
     address.copy().await;
-    Buckets::new(bucket.clone()).newest_anchors();
-    bucket.create("logs/1", "first".into()).await.unwrap();
+    save(&env, &first, "logs/1").await.unwrap();
+    *address.route.lock() = vec![true];
+    for _ in 0..60 {
+        assert!(is_outage(first.put("file", "write".into()).await), "the put was confirmed");
+        sleep(Duration::from_millis(500)).await;
+        assert!(is_outage(second.put("file", "write".into()).await), "another's put was confirmed");
+    }
+    *address.route.lock() = vec![false];
+    assert_eq!(save(&env, &first, "logs/2").await, Ok(()));
+    assert_eq!(second.put("file", "write".into()).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_clusters_slot_of_the_same_name_is_no_landmark() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (bucket, _) = two_writers(&address, &env).await;
+    address.wrong.put("logs/0", "other".into()).await.unwrap();
+    *address.route.lock() = vec![true];
+    assert!(is_outage(bucket.put("file", "write".into()).await), "the put was confirmed");
+}
+
+/// An open bug. The copy is taken for a store that has lost a put.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_copy_that_lacks_only_the_last_slot_is_refused_for_over_a_minute() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (bucket, _) = two_writers(&address, &env).await;
+    address.copy().await;
+    save(&env, &bucket, "logs/1").await.unwrap();
+    *address.route.lock() = vec![true];
+    for _ in 0..90 {
+        assert!(is_outage(bucket.put("file", "write".into()).await), "the put was confirmed");
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_in_which_a_log_has_been_cleared_away_is_still_the_right_one() {
+    for is_sealed in [false, true] {
+        let ((address, _), env) = (Address::entered().await, Env::paused(1));
+        let (bucket, _) = two_writers(&address, &env).await;
+        save(&env, &bucket, "logs/1").await.unwrap();
+        match is_sealed {
+            true => address.real.put("logs/-sealed", Landmark::SEALED).await.unwrap(),
+            false => address.real.delete(vec!["logs/0".into()]).await.unwrap(),
+        }
+        address.real.delete(vec!["logs/1".into()]).await.unwrap();
+        assert_eq!(bucket.put("file", "write".into()).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_loses_all_its_anchors_while_the_leader_logs_there_is_soon_used_again() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (leader, other) = two_writers(&address, &env).await;
+    other.put("file", "before".into()).await.unwrap();
+    let anchors = address.real.list(ANCHORS).await.unwrap();
+    address.real.delete(anchors.into_iter().map(|file| file.key).collect()).await.unwrap();
+    for slot in 1..40 {
+        assert_eq!(save(&env, &leader, &format!("logs/{slot}")).await, Ok(()));
+        _ = other.put("file", "meanwhile".into()).await;
+        sleep(Duration::from_millis(260)).await;
+    }
+    assert_eq!(other.put("file", "after".into()).await, Ok(()));
+}
+
+/// Returns what a process noted after the copy was made. The address then leads to the copy.
+async fn go_back_in_time(address: &Arc<Address>, env: &Env, earlier: Note) -> Note {
+    let (buckets, bucket) = writer(address, env, true).await;
+    buckets.recall(earlier).await;
+    address.copy().await;
+    buckets.newest_anchors();
     let life = bucket.keep_anchored(env.clone(), Duration::from_secs(2));
     assert!(env.timeout(Duration::from_secs(60), life).await.is_err());
     *address.route.lock() = vec![true];
-    let (buckets, restarted) = writer(&address, &env, true).await;
+    Note::decode(&buckets.note().unwrap().encode()).unwrap()
+}
+
+async fn starts_with(address: &Arc<Address>, env: &Env, note: &Note) -> bool {
+    let (buckets, _) = writer(address, env, true).await;
+    env.timeout(Duration::from_secs(60), buckets.recall(note.clone())).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_goes_back_in_time_while_every_process_is_down_is_noticed() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let note = go_back_in_time(&address, &env, Note::default()).await;
+    let (buckets, diskless) = writer(&address, &env, true).await;
     buckets.withdraw_trust();
-    assert!(save(&env, &restarted, "logs/1").await.is_err(), "the put was confirmed");
+    let (has_started, saved) =
+        tokio::join!(starts_with(&address, &env, &note), save(&env, &diskless, "logs/1"));
+    assert!(!has_started && saved.is_err(), "the put was confirmed");
+    *address.route.lock() = vec![false];
+    assert!(starts_with(&address, &env, &note).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn to_accept_a_copy_voids_only_the_notes_from_before() {
+    let ((address, bucket), env) = (Address::entered().await, Env::paused(1));
+    accept_copy(&env, &bucket).await.unwrap();
+    let note = go_back_in_time(&address, &env, Note::default()).await;
+    assert!(!starts_with(&address, &env, &note).await);
+    let accept = async {
+        sleep(Duration::from_secs(5)).await;
+        accept_copy(&env, &bucket).await.unwrap();
+    };
+    assert!(tokio::join!(starts_with(&address, &env, &note), accept).0);
+    assert!(starts_with(&address, &env, &note).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_ends_on_a_store_that_is_silent_for_six_seconds_at_a_time() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (buckets, bucket) = writer(&address, &env, true).await;
+    buckets.withdraw_trust();
+    tokio::spawn(async move {
+        loop {
+            let silence = address.silence.write().await;
+            sleep(Duration::from_secs(6)).await;
+            drop(silence);
+            sleep(Duration::from_millis(200)).await;
+        }
+    });
+    let watched = env.timeout(Duration::from_secs(60), crate::persist(&env, || bucket.trusted())).await;
+    assert!(watched.is_ok(), "the watch never ended");
 }
 
 #[tokio::test(start_paused = true)]
@@ -397,7 +550,15 @@ async fn writer(address: &Arc<Address>, env: &Env, is_control: bool) -> (Buckets
 async fn save(env: &Env, bucket: &Bucket, key: &str) -> Result<(), BucketError> {
     let sent = env.now();
     bucket.create(key, "write".into()).await?;
-    bucket.confirm(key, &"write".into(), sent).await
+    let landmark = Landmark {
+        key: key.into(),
+        header: "write".into(),
+        first_key: "logs/0".into(),
+        mark_key: "logs/-sealed".into(),
+    };
+    bucket
+        .confirm(LandedSlot { landmark, content: "write".into(), first_sent: sent, was_sent_once: true })
+        .await
 }
 
 #[tokio::test(start_paused = true)]
@@ -469,8 +630,9 @@ async fn only_a_process_that_has_been_out_of_touch_waits() {
         let began = env.now();
         save(&env, &bucket, key).await.map(|()| (env.now() - began).as_secs())
     };
-    for _ in 0..10 {
-        sleep(Duration::from_secs(5)).await;
+    // It gets no anchor, so 3 s is the longest that it may go unheard.
+    for _ in 0..17 {
+        sleep(Duration::from_secs(3)).await;
         buckets.keep_trust(env.now());
     }
     assert_eq!(seconds_to_save("logs/1").await, Ok(0));

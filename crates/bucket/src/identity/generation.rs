@@ -7,9 +7,9 @@
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use leasehold_model::{Env, Tick};
+use leasehold_model::Env;
 
-use crate::{Bucket, BucketError, Listed, Store};
+use crate::{Bucket, BucketError, LandedSlot, Landmark, Listed, Store};
 
 const FOLDER: &str = "generations/";
 
@@ -108,8 +108,10 @@ impl Store for Within {
         self.store.trusted().await
     }
 
-    async fn confirm(&self, key: &str, content: &Bytes, sent: Tick) -> Result<(), BucketError> {
-        self.store.confirm(&self.key(key), content, sent).await
+    async fn confirm(&self, mut slot: LandedSlot) -> Result<(), BucketError> {
+        let Landmark { key, first_key, mark_key, .. } = &mut slot.landmark;
+        [key, first_key, mark_key].into_iter().for_each(|key| key.insert_str(0, &self.folder));
+        self.store.confirm(slot).await
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {

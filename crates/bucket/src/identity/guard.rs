@@ -3,14 +3,13 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use leasehold_model::Tick;
 use parking_lot::Mutex;
 
 use super::{
     Mark,
     log_bucket::{Located, locate},
 };
-use crate::{Bucket, BucketError, BucketUrl, Listed, Store};
+use crate::{Bucket, BucketError, BucketUrl, LandedSlot, Listed, Store};
 
 pub(crate) struct Guarded {
     control: Bucket,
@@ -75,8 +74,8 @@ impl Store for Guarded {
         self.store().await?.trusted().await
     }
 
-    async fn confirm(&self, key: &str, content: &Bytes, sent: Tick) -> Result<(), BucketError> {
-        self.store().await?.confirm(key, content, sent).await
+    async fn confirm(&self, slot: LandedSlot) -> Result<(), BucketError> {
+        self.store().await?.confirm(slot).await
     }
 
     async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {

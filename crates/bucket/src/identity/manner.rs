@@ -14,6 +14,7 @@ pub enum Hint {
 tokio::task_local! {
     pub(super) static HINT: Hint;
     pub(super) static ON_ANSWER: Box<dyn Fn() + Send + Sync>;
+    pub(super) static OWN_PUT: ();
     static PROOF: Mutex<Option<BoxFuture<'static, bool>>>;
     /// Each says whether an answer that has been passed on was the right store's.
     pub(super) static LOOKS_OWED: Mutex<Vec<Task<bool>>>;
@@ -32,6 +33,11 @@ pub fn on_answer<F: Future>(
     request: F,
 ) -> impl Future<Output = F::Output> {
     ON_ANSWER.scope(Box::new(tell), request)
+}
+
+/// For a `get` that finds out whether a refused put has landed after all. What it finds is read back, as a put is.
+pub fn after_refusal<F: Future>(get: F) -> impl Future<Output = F::Output> {
+    OWN_PUT.scope((), get)
 }
 
 /// Spares `put` its look if it succeeds, and `proof` then says that the right store has the file.

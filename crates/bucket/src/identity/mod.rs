@@ -8,7 +8,8 @@
 //! | --- | --- | --- |
 //! | `identity` | The control bucket | A test of the secret, or the folder of a restored cluster's [`Generation`] |
 //! | `anchors/<series>-<0 to 3>` | Any | A rising number, which shows a process that this is still its bucket |
-//! | `anchors/missed-<hash of the bucket's claim>` | An old copy of any | An anchor that a running process misses there |
+//! | `anchors/missed-<hash of the bucket's claim>` | An old copy of any | An anchor or a slot that a running process misses there |
+//! | `anchors/accepted` | The control bucket | A line for each time that the operator has gone on with an old copy |
 //! | `cluster` | The control bucket | The cluster's random id |
 //! | `processes/<hash of an address>` | The control bucket | The mark of the last process to start at that address |
 //! | `log-buckets/<hash of a URL>` | The control bucket | The URL of a log bucket that the cluster has claimed |
@@ -23,11 +24,13 @@ mod guard;
 mod log_bucket;
 mod manner;
 mod mark;
+mod note;
 mod series;
 #[cfg(test)]
 mod tests;
 mod trust;
 
+pub use anchor::{LandedSlot, Landmark};
 use bytes::Bytes;
 pub(crate) use entrance::Entrance;
 pub use entrance::{enter, enter_by};
@@ -35,8 +38,9 @@ pub use generation::Generation;
 pub(crate) use guard::Guarded;
 use leasehold_model::record::Record;
 pub use log_bucket::{claim, is_log_bucket};
-pub use manner::{Hint, ahead_of_looks, on_answer, with_proof};
+pub use manner::{Hint, after_refusal, ahead_of_looks, on_answer, with_proof};
 pub use mark::Mark;
+pub use note::{Note, accept_copy};
 pub use series::Anchors;
 
 use crate::{Bucket, BucketError};
@@ -91,9 +95,9 @@ pub async fn first_writer_wins(bucket: &Bucket, key: &str, content: Bytes) -> Re
         return Ok(stored);
     }
     match bucket.create(key, content.clone()).await {
-        Err(BucketError::Exists) => {
-            find(bucket, key).await?.ok_or(BucketError::Unavailable("a conflict with no winner".into()))
-        }
+        Err(BucketError::Exists) => after_refusal(find(bucket, key))
+            .await?
+            .ok_or(BucketError::Unavailable("a conflict with no winner".into())),
         created => created.map(|()| content),
     }
 }

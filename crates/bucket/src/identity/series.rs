@@ -10,7 +10,7 @@
 //! - It may have landed in an old copy. It is the only one that has, so the next file still shows the copy's age.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -90,11 +90,20 @@ impl Known {
         if knows_none || now - self.since > LONGEST_UNSEEN { now } else { self.caught_up_at }
     }
 
+    /// Oldest first.
+    pub fn all(&self) -> impl Iterator<Item = Anchor> {
+        self.seen.into_iter().chain(self.unseen.iter().copied())
+    }
+
+    pub fn has_several_series(&self) -> bool {
+        self.unseen.last().is_some_and(|newest| self.all().any(|other| other.0 != newest.0))
+    }
+
     pub fn note_own(&mut self, now: Tick, anchor: Anchor) {
         (self.caught_up_at, self.since, self.seen) = (self.behind_at(now), now, Some(anchor));
     }
 
-    fn hear(&mut self, now: Tick, anchor: Anchor) {
+    pub fn hear(&mut self, now: Tick, anchor: Anchor) {
         if self.unseen.iter().chain(&self.last_heard).any(|known| *known == anchor || known.follows(anchor)) {
             return;
         }
@@ -111,7 +120,9 @@ impl Known {
 #[derive(Default)]
 pub(super) struct Knowledge {
     /// It is blank until the process's cluster has something to lose.
-    buckets: Mutex<Option<BTreeMap<BucketId, Known>>>,
+    pub buckets: Mutex<Option<BTreeMap<BucketId, Known>>>,
+    /// The times that the operator is known to have [gone on with a copy](super::accept_copy).
+    pub accepted: Mutex<BTreeSet<String>>,
     heeds_objections: AtomicBool,
     pub trust: Trust,
 }

@@ -96,6 +96,14 @@ impl Leader {
         }
     }
 
+    /// The control bucket held this coordinator up until then, so nodes may still be waiting for slow answers.
+    pub fn after_slow_store(mut self, until: Option<Tick>) -> Self {
+        if let Some(until) = until {
+            self.buckets.entry(None).or_default().reconnecting_until = until + RECONNECTING;
+        }
+        self
+    }
+
     pub(super) fn probe_troubled_buckets(&mut self, now: Tick) {
         let troubled =
             self.leases.iter().filter(|(_, lease)| lease.is_suspect(now) || !lease.health.log_lag.is_zero());

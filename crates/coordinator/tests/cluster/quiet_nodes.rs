@@ -78,7 +78,7 @@ async fn a_jurisdictions_log_is_settled_by_the_one_node_that_still_reaches_the_s
         cluster.kill("n0");
         sleep(Duration::from_secs(6)).await;
         let mark = cluster.buckets.control().get(&format!("logs/{dead}/-sealed")).await;
-        assert!(mark.is_ok(), "the log is not sealed, with seed {seed}");
+        assert!(mark.is_ok_and(|mark| mark == "\n"), "the log is not sealed, with seed {seed}");
     }
 }
 

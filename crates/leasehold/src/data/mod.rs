@@ -3,6 +3,7 @@
 //! `verify`, `export`, `backup` and `restore` work on buckets, and need no cluster. `import` and
 //! `revert` are writes, so they go to each object's owner and through its log like any other.
 
+pub mod accept_copy;
 pub mod accept_loss;
 pub mod backup;
 pub mod erase;

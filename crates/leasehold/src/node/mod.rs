@@ -50,7 +50,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let ports = Ports::bind(&settings)?;
     let locator = Locator::new(settings.proxy_location, &settings.geoip_database, &settings.site)?;
     let _lock = folder::claim(&settings.data, settings.log_bucket.iter().chain([&settings.process.bucket]))?;
-    let (process, peer_listener) = settings.process.start(Role::Node).await?;
+    let notes_in = (!settings.dev).then_some(&*settings.data);
+    let (process, peer_listener) = settings.process.start(Role::Node, notes_in).await?;
     let addresses = ports.addresses(peer_listener.local_addr()?)?;
 
     let service_options = settings.services.options(settings.data.join("services"), &process.secret)?;

@@ -5,6 +5,7 @@ mod admission;
 pub mod coordinators;
 mod identity;
 mod logging;
+mod note;
 mod signals;
 
 use std::{
@@ -96,7 +97,8 @@ pub enum Role {
 }
 
 impl Settings {
-    pub async fn start(&self, role: Role) -> anyhow::Result<(Process, TcpListener)> {
+    /// With a `data` folder, it first waits for the control bucket to be no older than the last process there knew it.
+    pub async fn start(&self, role: Role, data: Option<&Path>) -> anyhow::Result<(Process, TcpListener)> {
         if let Some(parent) = self.parent {
             end_with_parent(parent)?;
         }
@@ -119,6 +121,9 @@ impl Settings {
         probe(&env, &bucket).await?;
         let address = address.as_str().into();
         let bucket = identity::enter(&env, &bucket, &secret).await?;
+        if let Some(data) = data {
+            note::recall_and_keep(&env, &Buckets::new(bucket.clone()), data).await;
+        }
         let mark = Mark::new(&env, &address);
         hedged(&env, 0, || mark.leave_in(&bucket)).await?;
         let admission =

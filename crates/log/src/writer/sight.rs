@@ -2,10 +2,11 @@
 //!
 //! A look for the anchor can only be sent once the put is answered. But a listing that shows the new slot beside a
 //! recent one, which no other store was sent, needs no order: one store has both. So a writer whose store is far lists the
-//! end of its log a little after each put. A listing that is early, late or blank shows nothing, and the look follows.
+//! end of its log a little after each put. A listing that is late or blank shows nothing, and the look follows.
 
 use std::{collections::VecDeque, sync::Weak, time::Duration};
 
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use leasehold_bucket::Listed;
 use leasehold_model::{Slot, Tick, flaw};
 use tokio::sync::oneshot;
@@ -15,20 +16,33 @@ use super::Shared;
 /// A store is far if none of the last few looks took less than this. A listing costs it more than a look does.
 const FAR: Duration = Duration::from_millis(5);
 const LOOKS: usize = 8;
+/// A listing that is this far behind its put's answer, or that came too early, is sent again.
+const LATE: Duration = Duration::from_millis(100);
 /// Any later copy of the bucket has the landmark too, so it may be no older than an anchor.
 const OLDEST_LANDMARK: Duration = Duration::from_secs(2);
+const SLOWEST_LANDMARK: Duration = Duration::from_secs(8);
 
-/// A saved slot whose put was sent just once.
-#[derive(Clone, Copy)]
-pub(super) struct Landmark {
+/// A saved slot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Neighbour {
     pub slot: Slot,
     pub bytes: usize,
-    pub sent: Tick,
+    good_until: Tick,
+}
+
+impl Neighbour {
+    pub fn new(slot: Slot, bytes: usize, sent: Tick, saved: Tick) -> Self {
+        // An anchor takes as long as a slot to put, and as long again to hand on.
+        Self { slot, bytes, good_until: sent + OLDEST_LANDMARK + 2 * SLOWEST_LANDMARK.min(saved - sent) }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Sight {
-    pub landmark: Option<Landmark>,
+    /// The latest that only one store can have.
+    pub landmark: Option<Neighbour>,
+    /// A copy that is a moment old may lack only this one.
+    pub highest: Option<Neighbour>,
     looks: VecDeque<Duration>,
     /// How long after its put a listing is sent.
     lag: Option<Duration>,
@@ -55,37 +69,56 @@ impl Sight {
     }
 }
 
-/// Call it as a slot is first put, and await it once that put has succeeded. It says whether the right store has the slot.
+/// Call it as a slot is put, and await it once that put has succeeded. It says whether the right store has the slot.
+/// Most copies of a put are refused, so only the first is listed before its answer.
 pub(super) fn watch_for(
     writer: &Weak<Shared>,
     slot: Slot,
     bytes: usize,
+    is_first: bool,
 ) -> Option<impl Future<Output = bool> + use<>> {
     let (shared, writer) = (writer.upgrade()?, writer.clone());
     let (log, env) = (shared.log.clone(), shared.log.env.clone());
     let sight = &mut shared.state.lock().sight;
-    let landmark = sight.landmark.filter(|landmark| env.now() - landmark.sent <= OLDEST_LANDMARK)?;
-    let round_trip = sight.round_trip()?;
+    let landmark = sight.landmark.filter(|landmark| env.now() <= landmark.good_until)?;
+    let (round_trip, highest) = (sight.round_trip()?, sight.highest?);
     let before =
         landmark.slot.0.checked_sub(1).map_or(format!("{}0", log.prefix), |slot| log.key(Slot(slot)));
-    let due = env.now() + *sight.lag.get_or_insert(round_trip / 4);
-    let (tell, verdict) = oneshot::channel();
-    // In a task, since to cancel a request closes its connection.
-    env.spawn(async move {
-        log.env.sleep_until(due).await;
-        if !tell.is_closed() {
-            let files = log.bucket.glance(&log.prefix, &before).await.unwrap_or_default();
-            // A seal is shorter than any segment.
-            let has = |slot, bytes| files.contains(&Listed { key: log.key(slot), size: bytes as u64 });
-            _ = tell.send(has(slot, bytes) && (has(landmark.slot, landmark.bytes) || flaw("no-landmark")));
-        }
-    });
+    let (began, due) = (env.now(), env.now() + *sight.lag.get_or_insert(round_trip / 4));
+    let list = move |due| {
+        let ((tell, verdict), log, before) = (oneshot::channel(), log.clone(), before.clone());
+        // In a task, since to cancel a request closes its connection.
+        log.env.clone().spawn(async move {
+            log.env.sleep_until(due).await;
+            if !tell.is_closed() {
+                let files = log.bucket.glance(&log.prefix, &before).await.unwrap_or_default();
+                // A seal is shorter than any segment.
+                let has = |slot, bytes| files.contains(&Listed { key: log.key(slot), size: bytes as u64 });
+                if [landmark, highest].iter().all(|it| has(it.slot, it.bytes)) || flaw("no-landmark") {
+                    _ = tell.send(has(slot, bytes));
+                }
+            }
+        });
+        verdict
+    };
+    let mut verdicts = FuturesUnordered::from_iter(is_first.then(|| list(due)));
     Some(async move {
-        let is_sent = env.now() >= due;
-        let is_seen = is_sent && env.timeout(round_trip, verdict).await.is_ok_and(|seen| seen == Ok(true));
+        let (is_sent, patience) = (env.now() >= due, 3 * round_trip.max(env.now() - began));
+        let first =
+            OptionFuture::from(is_sent.then(|| env.timeout(round_trip.min(LATE), verdicts.next()))).await;
+        let has_failed = !matches!(first, None | Some(Ok(None | Some(Ok(true)))));
+        let is_seen = match first {
+            // Another takes one round trip, where a look and the reading back take two.
+            Some(Ok(None | Some(Ok(false))) | Err(_)) => {
+                verdicts.push(list(env.now()));
+                let is_shown = verdicts.any(|verdict| std::future::ready(verdict == Ok(true)));
+                env.timeout(patience, is_shown).await.unwrap_or(false)
+            }
+            _ => is_sent && !has_failed,
+        };
         if let Some(shared) = writer.upgrade() {
             let mut state = shared.state.lock();
-            state.sight.adjust(round_trip, is_sent && !is_seen);
+            state.sight.adjust(round_trip, has_failed);
             if let Some(sent) = state.sent_mut(slot) {
                 (sent.is_seen, sent.answered_at) = (is_seen, Some(env.now()));
             }

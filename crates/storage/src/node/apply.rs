@@ -53,12 +53,10 @@ struct SealChecks {
 }
 
 impl SealChecks {
-    fn send(&mut self, node: &StorageNode) {
+    fn send(&mut self, node: &Arc<StorageNode>) {
         let check = SealCheck { sent: node.env.now(), saved_through: node.saved.borrow().through };
-        let log = node.writer.log().clone();
-        self.running.push(
-            node.env.task(async move { if log.is_being_sealed().await { Err(Deposed) } else { Ok(check) } }),
-        );
+        let marked = node.clone().check_mark();
+        self.running.push(node.env.task(async move { marked.await.map(|()| check) }));
         self.last_sent = check;
     }
 }
@@ -66,7 +64,7 @@ impl SealChecks {
 impl StorageNode {
     /// Waits until a batch is saved. Without a lease, the store may have let it replace a seal, so
     /// the node looks for the seal's second mark too.
-    async fn confirm(&self, batch: &Sent, checks: &mut SealChecks) -> Result<(), Deposed> {
+    async fn confirm(self: &Arc<Self>, batch: &Sent, checks: &mut SealChecks) -> Result<(), Deposed> {
         let mut saved = self.saved.subscribe();
         let mut until_saved = async || drop(saved.wait_for(|saved| saved.through > batch.number).await);
         if batch.slot.is_none() {

@@ -20,6 +20,7 @@ mod handover;
 mod joint;
 mod losses;
 mod object;
+mod open_mark;
 mod outbox;
 mod pins;
 mod policy;
@@ -93,6 +94,7 @@ struct StorageNode {
     files: Files,
     bucket: Bucket,
     writer: LogWriter,
+    opening: open_mark::Opening,
     standing: watch::Sender<Standing>,
     stopped: watch::Sender<bool>,
     backlog: watch::Sender<Backlog>,

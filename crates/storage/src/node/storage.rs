@@ -122,8 +122,8 @@ impl Drop for Running {
 }
 
 impl Storage {
-    /// Starts with no shards and no lease, and writes nothing until it is used. The coordinator
-    /// must have saved the incarnation by then, or a sweep would take its files for a dead node's.
+    /// Starts with no shards and no lease. The coordinator must have saved
+    /// the incarnation, or a sweep would take its files for a dead node's.
     pub fn start(
         env: Env,
         buckets: Buckets,
@@ -143,6 +143,7 @@ impl Storage {
             incarnation,
             options,
             bucket,
+            opening: Default::default(),
             standing: Default::default(),
             stopped: Default::default(),
             backlog: Default::default(),
@@ -168,6 +169,7 @@ impl Storage {
         node.spawn(courier::carry(node.clone(), to_carry));
         node.spawn(scribe::serve(node.clone()));
         node.spawn(apply::apply(node.clone(), to_apply));
+        node.spawn(super::open_mark::keep(node.clone()));
         node.spawn(fold::fold(node.clone()));
         node.spawn(compact::compact(node.clone(), compact::SMALL_MERGE_BYTES));
         node.spawn(compact::compact(node.clone(), u64::MAX));

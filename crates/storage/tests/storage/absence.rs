@@ -193,10 +193,8 @@ async fn a_store_that_ignores_conditions_loses_no_confirmed_write() {
     assert_whole(&heir, &objects).await;
 }
 
-/// An open bug. The owner takes "not found" to mean that nobody is sealing its log.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the write was confirmed")]
-async fn expected_failure_a_store_that_ignores_conditions_and_denies_files_still_fences() {
+async fn a_store_that_ignores_conditions_and_denies_files_still_fences() {
     let world = World::new();
     let (node, objects) = populate(&world).await;
     let object = node.restored(objects[0].0).await;
@@ -208,6 +206,27 @@ async fn expected_failure_a_store_that_ignores_conditions_and_denies_files_still
     object.commit(put(b"over the seal")).unwrap();
     let answer = timeout(seconds(10), object.gate().pass()).await;
     assert_ne!(answer, Ok(Ok(())), "the write was confirmed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_with_no_lease_confirms_only_by_a_mark_that_it_put_before_a_grant() {
+    let world = World::new();
+    let node = world.owner_of(1);
+    let object = node.restored(place(0, 0)).await;
+    sleep(seconds(1)).await;
+    node.storage.end_lease();
+    // An earlier put of its own lands late, as it could over a sealer's.
+    let late = "open 0000000000000000\n".into();
+    world.store.files.put(&format!("logs/{}/-sealed", node.id), late).await.unwrap();
+
+    object.commit(put(b"in doubt")).unwrap();
+    let is_confirmed = async || timeout(seconds(10), object.gate().pass()).await == Ok(Ok(()));
+    // After the first grant it puts a new mark, which the second shows to have replaced no sealer's.
+    for _ in 0..2 {
+        assert!(!is_confirmed().await, "the write was confirmed");
+        node.storage.note_grant(world.env.now());
+    }
+    assert!(is_confirmed().await);
 }
 
 /// An heir that has read its estate but none of the objects.

@@ -118,7 +118,7 @@ async fn a_lost_adoption_does_not_bring_back_the_old_source() {
     let (node, objects) = populate(&world).await;
     let heir = world.fail_over(&node).await;
     heir.write(objects[0].0, b"newer").await;
-    let adoption = world.keys(&format!("logs/{}/", heir.id)).await.remove(0);
+    let adoption = format!("logs/{}/{:016x}", heir.id, 0);
     flip(&world, &adoption, |length| length - 1).await;
 
     let heir = world.fail_over(&heir).await;

@@ -220,6 +220,12 @@ impl World {
 
     /// It has no lease, and [`Self::roots`] places it in the control bucket.
     pub fn join_logging_to(&self, bucket: Bucket) -> TestNode {
+        let node = self.start(bucket);
+        node.storage.note_grant(Tick(Duration::MAX));
+        node
+    }
+
+    fn start(&self, bucket: Bucket) -> TestNode {
         let id = Incarnation::random(&self.env);
         let storage =
             Storage::start(self.env.clone(), self.buckets.clone(), bucket, id, self.options.clone());
@@ -229,7 +235,7 @@ impl World {
     }
 
     pub fn join(&self) -> TestNode {
-        let node = self.join_unleased();
+        let node = self.start(self.buckets.control().clone());
         node.storage.extend_lease(Tick(Duration::MAX));
         node
     }

@@ -6,13 +6,16 @@
 //!
 //! - An objection that lands in the right store stops nobody, since its anchor is there.
 //! - It counts only while it is being put again, so a cluster can be restarted on the copy.
+//!
+//! In a copy that is too young to lack an anchor, it names a [slot](super::landmark). No other process knows of that,
+//! so all that write there heed it. Slots are trimmed, so whoever finds such an objection to be false deletes it.
 
 use std::time::Duration;
 
 use leasehold_model::{Tick, flaw, record::Record};
 use serde::{Deserialize, Serialize};
 
-use super::{Anchor, Anchored, LONGEST_UNSEEN, LOOK_EVERY, Lack};
+use super::{Anchor, Anchored, LONGEST_UNSEEN, LOOK_EVERY, Lack, Landmark};
 use crate::{BucketError, identity::ANCHORS, s3::on_one_connection, store::measured};
 
 /// The least time between one process's puts of the file, and for how long a reading that finds nothing is good.
@@ -20,9 +23,11 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// A process that lives meets each of its buckets twice in this time, even at rest.
 const NOTICE: Duration = LONGEST_UNSEEN.saturating_mul(2);
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Objection {
-    anchor: Anchor,
+    anchor: Option<Anchor>,
+    #[serde(default)]
+    slot: Option<Landmark>,
     /// Tells each put from the last.
     nonce: u64,
 }
@@ -37,6 +42,8 @@ pub(super) struct Objections {
     /// After this, every look has a reading of its own. One that left it to another could pass before that is answered.
     clear_until: Tick,
     upheld: Option<Upheld>,
+    /// A put has been answered since the last reading.
+    pub is_wanted: bool,
 }
 
 /// An objection whose anchor this process has missed too.
@@ -67,7 +74,12 @@ impl Anchored {
         format!("{ANCHORS}missed-{:016x}", self.id)
     }
 
-    pub(super) fn object(&self, anchor: Anchor) {
+    pub(super) fn object(&self, lack: Lack) {
+        let (anchor, slot) = match lack {
+            Lack::Anchor(anchor) => (Some(anchor), None),
+            Lack::Slot(slot) => (None, Some(slot)),
+            Lack::First | Lack::Objected => return,
+        };
         let Some(this) = self.this.upgrade().filter(|_| !flaw("no-objection") && !flaw("anchors-untold"))
         else {
             return;
@@ -82,40 +94,61 @@ impl Anchored {
         self.env.spawn(on_one_connection(async move {
             // An empty bucket must stay empty, for a restore.
             if matches!(this.lack_of(None, false).await, Ok(None)) {
-                let objection = Objection { anchor, nonce: this.env.random() }.encode();
+                let objection = Objection { anchor, slot, nonce: this.env.random() }.encode();
                 _ = measured("put", this.store.put(&this.objection_key(), objection)).await;
             }
         }));
     }
 
-    /// A process that has long known the newest anchors needs no warning. Nor can one that went into a copy stop it.
-    fn is_reading_due(&self, now: Tick) -> bool {
+    /// A process that has long known the newest anchors needs no warning of one. Nor can one that went into a copy stop it.
+    fn may_be_behind(&self, now: Tick) -> bool {
         let behind_at = self.known(|known| known.behind_at(now)).unwrap_or(now).max(self.opened_at);
-        let may_be_behind = now - behind_at < NOTICE || self.trusted_since().is_none();
-        let state = self.state.lock();
-        matches!(state.missing, Some(Lack::Objected))
-            || (may_be_behind && now >= state.objections.clear_until)
+        now - behind_at < NOTICE
+            || self.trusted_since().is_none()
+            || matches!(self.state.lock().missing, Some(Lack::Objected))
     }
 
     /// Part of every look, though it seldom asks the store.
     pub(super) async fn heed_objection(&self) -> Result<Option<Lack>, BucketError> {
-        let sent = self.env.now();
-        if self.is_irreplaceable || !self.knowledge.heeds_objections() || !self.is_reading_due(sent) {
+        if self.is_irreplaceable || !self.knowledge.heeds_objections() {
             return Ok(None);
         }
-        let key = self.objection_key();
-        if let Some(objection) = self.read(&key).await?.and_then(|file| Objection::decode(&file).ok())
-            && self.lack_of(Some(objection.anchor), true).await?.is_some()
+        let sent = self.env.now();
+        let may_be_behind = self.may_be_behind(sent);
         {
+            let objections = &self.state.lock().objections;
+            if !(may_be_behind || objections.is_wanted) || sent < objections.clear_until {
+                return Ok(None);
+            }
+        }
+        let key = self.objection_key();
+        if let Some(objection) =
+            self.promptly(|| self.read(&key)).await?.and_then(|file| Objection::decode(&file).ok())
+        {
+            let is_true = match (&objection.slot, objection.anchor) {
+                (Some(slot), _) => self.lacks(slot).await?,
+                (None, Some(anchor)) if may_be_behind && !self.has_put(anchor) => {
+                    self.lack_of(Some(anchor), true).await?.is_some()
+                }
+                (None, _) => false,
+            };
             let objections = &mut self.state.lock().objections;
-            if objections.uphold(self.env.now(), objection) {
+            if is_true && objections.uphold(self.env.now(), objection.clone()) {
                 objections.read_afresh();
                 return Ok(Some(Lack::Objected));
             }
-            let store = self.store.clone();
-            self.env.spawn(async move { _ = measured("delete", store.delete(vec![key])).await });
+            if is_true || objection.slot.is_some() {
+                let store = self.store.clone();
+                self.env.spawn(async move { _ = measured("delete", store.delete(vec![key])).await });
+            }
         }
-        self.state.lock().objections.clear_until = sent + PERIOD;
+        let objections = &mut self.state.lock().objections;
+        (objections.clear_until, objections.is_wanted) = (sent + PERIOD, false);
         Ok(None)
+    }
+
+    /// Its own looks then show whether the store is from before that anchor, or has only lost it.
+    fn has_put(&self, anchor: Anchor) -> bool {
+        self.state.lock().taken.is_some_and(|own| own == anchor || own.follows(anchor))
     }
 }

@@ -6,10 +6,9 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use leasehold_model::Tick;
 
-use super::{Anchor, Anchored};
+use super::{Anchor, Anchored, Sample};
 use crate::{BucketError, first_answer, s3::on_one_connection};
 
 /// Every process that has no leader looks for one in the control bucket, and so meets it within 2.6 s.
@@ -18,6 +17,8 @@ pub(super) const IN_CONTROL_BUCKET: Duration = Duration::from_secs(3);
 pub(super) const IN_LOG_BUCKET: Duration = Duration::from_secs(6);
 /// Nobody can object while the store is down, so it must answer throughout.
 const STEP: Duration = Duration::from_millis(500);
+/// A step that takes longer counts for this much. So a silence uses up little of a watch, and a slow store still ends one.
+const LONGEST_STEP: Duration = Duration::from_secs(1);
 
 impl Anchored {
     pub(super) fn trusted_since(&self) -> Option<Tick> {
@@ -40,19 +41,19 @@ impl Anchored {
     async fn watch(&self) -> Result<(), BucketError> {
         let anchor = first_answer(&self.env, 0, || self.plant(Anchor::first(&self.env))).await?;
         tracing::info!(bucket = %self.url, wait = ?self.watch_time, "making sure that the bucket is no old copy");
-        let (stretch, end) = (self.state.lock().stretch, self.env.now() + self.watch_time);
-        let look =
-            || on_one_connection(async { Ok(self.look().await? && self.lead_of(anchor).await?.is_some()) });
-        let mut is_last = false;
-        while !is_last {
-            self.env.sleep(STEP.min(end - self.env.now())).await;
-            is_last = self.env.now() >= end;
+        let look = || {
+            on_one_connection(async {
+                self.look().await?;
+                self.lead_of(anchor).await?.ok_or_else(|| self.unsure())
+            })
+        };
+        let (mut left, mut counted_at) = (self.watch_time, self.env.now());
+        while !left.is_zero() {
+            self.env.sleep_until(counted_at + STEP.min(left)).await;
+            let now = self.env.now();
+            left = left.saturating_sub((now - std::mem::replace(&mut counted_at, now)).min(LONGEST_STEP));
             self.state.lock().objections.read_afresh();
-            let is_same =
-                self.looking_meanwhile(first_answer(&self.env, 0, || self.past_blips(look))).await?;
-            if !is_same || self.state.lock().stretch != stretch {
-                return Err(self.unsure());
-            }
+            self.looking_meanwhile(first_answer(&self.env, 0, || self.past_blips(look))).await?;
         }
         self.take(anchor);
         let seen_at = {
@@ -65,17 +66,12 @@ impl Anchored {
     }
 
     /// A put that was sent before the process trusted the bucket may be in a copy that has since gone.
-    pub(super) async fn confirm_put(
-        &self,
-        key: &str,
-        content: &Bytes,
-        sent: Tick,
-    ) -> Result<(), BucketError> {
+    pub(super) async fn confirm_put(&self, sample: &Sample, sent: Tick) -> Result<(), BucketError> {
         let mut found_after = sent;
         while self.trusted_since().is_none_or(|since| since > found_after) {
             self.until_trusted().await?;
             found_after = self.env.now();
-            Box::pin(first_answer(&self.env, 0, || self.find(key, None, content))).await?;
+            Box::pin(first_answer(&self.env, 0, || self.find(sample))).await?;
         }
         Ok(())
     }

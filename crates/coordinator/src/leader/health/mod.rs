@@ -217,6 +217,10 @@ impl Leader {
             let (standing, verdict) = (self.state.map.standing(node), self.verdict(now, node));
             self.prolong_hold_off(now, node);
             let is_suspect = self.leases[&node].is_suspect(now);
+            if is_suspect && !self.leases[&node].dismissed && flaw("early-seal") {
+                self.leases.entry(node).and_modify(|lease| lease.dismissed = true);
+                self.settle(node);
+            }
             match (standing, verdict) {
                 (_, Verdict::Seal(Symptom::Silent)) => self.expire(now, node, "its lease ran out"),
                 (Some(Standing::Serving), Verdict::Drain(symptom)) if !is_suspect => {

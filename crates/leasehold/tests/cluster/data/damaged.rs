@@ -251,7 +251,10 @@ async fn code_and_values_are_read_past_a_stray_not_found_and_a_read_that_hangs()
         if request.method != "GET" || !["/versions/", "/bodies/"].iter().any(|it| request.path.contains(it)) {
             return Treatment::Pass;
         }
-        match reads.lock().unwrap().entry(request.path.into()).and_modify(|count| *count += 1).or_default() {
+        // Again and again, since each file is first read back by its put.
+        match *reads.lock().unwrap().entry(request.path.into()).and_modify(|count| *count += 1).or_default()
+            % 3
+        {
             0 => Treatment::Forget,
             1 => Treatment::LandInSilence,
             _ => Treatment::Pass,

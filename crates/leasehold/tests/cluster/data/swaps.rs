@@ -8,9 +8,9 @@ use std::{
     },
 };
 
-use leasehold_testbed::{App, Fleet, Launch, Member, Minio, Treatment, eventually};
+use leasehold_testbed::{App, Fleet, Launch, Member, Minio, Treatment, eventually, succeeds};
 
-use super::{lost_bucket::with_log_bucket, notes};
+use super::{backups::offline, copies::kill, lost_bucket::with_log_bucket, notes};
 
 async fn until_logged(member: &Member, words: &str) {
     eventually(words, async || std::fs::read_to_string(&member.log).ok()?.contains(words).then_some(()))
@@ -123,6 +123,27 @@ async fn a_coordinator_that_starts_on_an_old_copy_leads_only_once_the_original_i
     until_logged(&fleet.coordinators[1], "leading").await;
     assert_eq!(fleet.app("notes").get_when_served("/alice").await.json()[0], "before");
     fleet.deploy(notes("more")).await.post("/bob", "after").await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_restarts_on_an_old_copy_serves_only_once_that_is_accepted() {
+    let (mut fleet, copy) = tokio::join!(with_log_bucket(), Minio::start());
+    fleet.deploy(notes("notes")).await.post("/alice", "before").await.ok();
+    make_an_old_copy(&fleet, &copy, Minio::BUCKET, "identity").await;
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    let address = copy.address;
+    fleet.store.treat(move |request| match request.path.starts_with("/logs") {
+        true => Treatment::Pass,
+        false => Treatment::Divert(address),
+    });
+    fleet.nodes[0].restart();
+    until_logged(&fleet.nodes[0], WAITS).await;
+    fleet.add_coordinator(Launch::default()).await;
+    until_logged(&fleet.coordinators[1], "not the bucket that other processes were using").await;
+
+    succeeds(offline(&copy, &["accept-copy"]).await, "Nodes now start");
+    fleet.ready().await;
+    assert_eq!(fleet.app("notes").get_when_served("/alice").await.json()[0], "before");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -70,7 +70,8 @@ impl Kept {
                     return (segments, Some(format!("batch {next} in a shared log: {cause}").into()));
                 }
             }
-            next = next.next();
+            let past_gap = batches.range(next..).next().filter(|_| flaw("reads-past-gap"));
+            next = past_gap.map_or(next.next(), |(number, _)| *number);
         }
         let uncovered = self.damage.into_iter().find(|(bound, _)| *bound > next && !flaw("gap-is-the-end"));
         (segments, uncovered.map(|(_, cause)| cause))
