@@ -12,4 +12,7 @@ process met the copy. It confirmed 4, 5 and 6 again.
 **Cost.** A coordinator that starts while no other leads waits 3 s before it claims a term, so a whole cluster's restart takes that much longer. So does a leader that wakes from a long pause. A node that
 wakes with no leader waits 3 s, or 6 s in a log bucket. A write in a sound cluster makes no more requests. Amazon's own addresses, a first start and `leasehold dev` have no wait.
 
+With no leader, a node can't tell a pause of the store from its own cut, so it watches after each. A model tester paused the store for 6 s in every 8, and no write was confirmed in 42 s, where 0.4.0 stalled for 6.7 s.
+A watch now [outlasts such a pause](no-leader-on-a-very-slow-store.md), and writes are confirmed after every second one: `with_no_coordinator_writes_go_on_between_the_stores_pauses` stalls for 14.5 s.
+
 **Tests.** `a_stranger_that_is_first_to_meet_a_copy_confirms_nothing`, `a_process_that_wakes_on_a_copy_after_a_short_pause`, and the simulation's `a_process_that_is_first_to_meet_a_copy` and `a_cluster_that_starts_on_a_copy_before_anyone_has_objected`.

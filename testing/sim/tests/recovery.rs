@@ -258,6 +258,20 @@ fn a_store_outage_deposes_nobody() {
 }
 
 #[test]
+fn with_no_coordinator_writes_go_on_between_the_stores_pauses() {
+    let stutter = async |it: Arc<Scene>| {
+        it.cluster.coordinators().into_iter().for_each(|process| it.cluster.sim.kill(process));
+        it.wait(10.0).await;
+        for _ in 0..5 {
+            it.cluster.cut_both_ways(Side::Stores, Side::Everything, CutKind::Hold, seconds(6.0));
+            it.wait(8.0).await;
+        }
+        it.cluster.fill_seats();
+    };
+    play("no coordinator, and the store pauses", Shape::default(), stutter).is_within(15.0, 0);
+}
+
+#[test]
 fn adding_nodes_and_restarting_each_in_turn_fails_no_call() {
     let roll = async |it: Arc<Scene>| {
         it.cluster.start_node(3);

@@ -28,6 +28,8 @@ enum Ill {
     Stalls(u64),
     /// The same, and for at least half as many.
     LongStalls(u64),
+    /// One node stalls for almost so long, and the others' stalls begin half way through that.
+    StallsAfterOne(u64),
 }
 
 type Stalls = Vec<(ProcessId, Range<Duration>)>;
@@ -68,6 +70,11 @@ impl Ill {
             }
             Self::Stalls(most) => {
                 drop(futures::future::join_all(nodes.map(|node| stall(node, 0, most))).await)
+            }
+            Self::StallsAfterOne(most) => {
+                sim.pause(cluster.nodes()[0], 0, Duration::from_millis(most - 1));
+                sim.sleep(Duration::from_millis(most / 2)).await;
+                drop(futures::future::join_all(nodes.skip(1).map(|node| stall(node, 0, most))).await)
             }
             Self::LongStalls(most) => {
                 drop(futures::future::join_all(nodes.map(|node| stall(node, most / 2, most))).await)
@@ -437,9 +444,5 @@ fn expected_failure_with_no_cpu_to_spare_objects_answer_in_fifteen_seconds_after
 #[test]
 #[should_panic(expected = "a node that only stalled was expired")]
 fn expected_failure_no_node_at_all_is_expired_among_short_stalls() {
-    // Seeds are searched, since any change to the code changes what a seed does.
-    for first in (0..10).map(|round| round * SEEDS) {
-        let run = |seed| Sim::run(first + seed, |sim| casualties(sim, &[Ill::Stalls(4000)])).unwrap();
-        assert_eq!(with_each_seed(SEEDS, run), [0; SEEDS as usize], "a node that only stalled was expired");
-    }
+    assert_eq!(most_casualties(&[Ill::StallsAfterOne(4000)]), 0, "a node that only stalled was expired");
 }
