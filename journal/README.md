@@ -83,6 +83,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 ## Processes
 
 - [Starting and confining workerd](sandbox.md)
+- [Which of the manual's warnings hide an unsafe default](warnings-and-defaults.md)
 - [Outbound traffic from a process with no network](outbound.md)
 - [Supervising functions](supervising-functions.md)
 - [One pool of processes](one-pool.md)

@@ -34,3 +34,4 @@ Now these are too. And 16 MiB was a needless bound on a disk with gigabytes free
 ## What is left
 
 Restores, facets' clones, and the databases of KV, R2 and queues are not refused. Each of a tenant's processes gets the whole allowance, so several can overshoot it between two looks.
+A model tester filled a disk of 200 MB that way, with eight D1 databases that sorted at once.
