@@ -28,6 +28,8 @@ pub const RESET: &str = "D1 DB reset because a query exceeded its time or memory
                      This query may or may not have been committed.";
 const NO_ROOM: &str =
     "A write was undone, since this account has its share of the node's disk. Reads and deletes go on.";
+const NO_TEMPORARY_ROOM: &str = "A query was undone, since this account has its share of the node's disk. \
+                                 One that sorts or changes fewer rows needs less.";
 
 impl D1 {
     /// The call goes on if its caller leaves, since this is what ends a query that overruns.
@@ -102,6 +104,9 @@ impl D1 {
         let ask = Call::Query { path: format!("/outcome?name={name}"), body: "null".into() };
         match self.exchange(visit, place, ask).await {
             Err(_) if was_refused => Ok(Answer::Refused(NO_ROOM.into())),
+            Ok(Answer::Refused(why)) if was_refused && why.contains("SQLITE_FULL") => {
+                Ok(Answer::Refused(NO_TEMPORARY_ROOM.into()))
+            }
             answer => answer.map_err(|_| Failure::OutcomeUnknown),
         }
     }
@@ -119,7 +124,9 @@ impl D1 {
         let refusals = visit.disk_refusals();
         match self.exchange(visit, place, Call::Query { path, body }).await {
             Err(Failure::OutcomeUnknown) => match self.outcome(visit, place, &name, refusals).await? {
-                Answer::Refused(why) if why.contains("SQLITE_CONSTRAINT") || why == NO_ROOM => {
+                Answer::Refused(why)
+                    if why.contains("SQLITE_CONSTRAINT") || [NO_ROOM, NO_TEMPORARY_ROOM].contains(&&*why) =>
+                {
                     Ok(Answer::Refused(why))
                 }
                 _ => Err(Failure::OutcomeUnknown),

@@ -77,6 +77,9 @@ async fn a_d1_database_that_goes_on_writing_stays_in_its_share_of_a_disk() {
         let error = fill(&app).await;
         assert!(error.contains("its share of the node's disk"), "{error}");
     }
+    let sort = "SELECT count(DISTINCT rowid || hex(value)) FROM heap WHERE rowid <= 15";
+    let error = run(&app, sort).await.unwrap_err();
+    assert!(error.contains("its share of the node's disk"), "{error}");
     assert_eq!(starts().await, before, "a refusal ended the process");
     let megabytes = assert_it_has_a_share(&app).await;
     run(&app, "DELETE FROM heap WHERE rowid <= 5").await.unwrap();
