@@ -11,6 +11,6 @@ The search for a writer of a log bucket that the leader can't reach had the same
 
 **Cost.** Up to 16 small puts and 0.25 s before each further try. While no node passes, the tests are repeated.
 
-**Still open.** The shards can then go to such a node too, and each costs about 3 s. In a region whose bucket is down, they wait for that bucket. Heirs would need the same test, before shards are assigned.
+**Still open.** The shards can then go to such a node too, and each costs about 3 s. [A region whose bucket is down](heir-whose-bucket-is-down.md) is passed by. Heirs would need the same test, before shards are assigned.
 
 **Test.** `a_jurisdictions_log_is_settled_by_the_one_node_that_still_reaches_the_store`. The two expected failures beside it show what is open.

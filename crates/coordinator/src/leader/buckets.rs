@@ -105,10 +105,14 @@ impl Leader {
     }
 
     pub(super) fn probe_troubled_buckets(&mut self, now: Tick) {
-        let troubled =
-            self.leases.iter().filter(|(_, lease)| lease.is_suspect(now) || !lease.health.log_lag.is_zero());
-        for (node, _) in troubled {
+        let may_need_heirs = self.leases.values().any(|lease| lease.is_suspect(now));
+        for (node, lease) in &self.leases {
             let bucket = &self.state.map.nodes[node].log_bucket;
+            // A quiet node doesn't know that its log bucket is down, and as an heir could not even be sealed.
+            let is_in_doubt = bucket.is_some() && (may_need_heirs || self.unanswered_since(*node).is_some());
+            if !is_in_doubt && !lease.is_suspect(now) && lease.health.log_lag.is_zero() {
+                continue;
+            }
             let watch = self.buckets.entry(bucket.clone()).or_default();
             if watch.probing_since.is_none() && now >= watch.next_probe {
                 // A failure from before a time with no probes says nothing about that time.
@@ -117,6 +121,16 @@ impl Leader {
                 self.effects.push(Effect::Probe(bucket.clone()));
             }
         }
+    }
+
+    /// Whether the node has a log bucket of its own that neither the leader nor its writers can write to.
+    pub(super) fn log_bucket_is_down(&self, now: Tick, node: Incarnation) -> bool {
+        self.state.map.nodes[&node].log_bucket.is_some()
+            && self.unanswered_since(node).is_some_and(|since| now - since > STEADY + BRISK)
+    }
+
+    fn unanswered_since(&self, node: Incarnation) -> Option<Tick> {
+        self.watch_of(node).and_then(|watch| watch.failing_since.or(watch.probing_since))
     }
 
     /// When the node's bucket came back from its last outage, if it takes writes now.

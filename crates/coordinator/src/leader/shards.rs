@@ -182,7 +182,8 @@ impl Leader {
 
     fn fleet(&self, now: Tick) -> Fleet<'_> {
         let is_fit = |node| self.leases[&node].is_responsive(now);
-        let is_last_resort = |node| self.verdict(now, node) != Verdict::Well;
+        let is_last_resort =
+            |node| self.verdict(now, node) != Verdict::Well || self.log_bucket_is_down(now, node);
         let (map, weights, usages, group_width) =
             (&self.state.map, &self.weights, &self.usages, self.group_width);
         Fleet::new(

@@ -94,10 +94,9 @@ async fn expected_failure_shards_pass_by_the_quiet_nodes_that_have_lost_the_stor
     }
 }
 
-/// An open bug. The heir can neither adopt them nor be sealed, so they wait for its bucket.
+/// An heir there could neither adopt them nor be sealed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the healthy node does not serve")]
-async fn expected_failure_a_jurisdictions_shards_pass_by_a_region_whose_bucket_is_down() {
+async fn a_jurisdictions_shards_pass_by_a_region_whose_bucket_is_down() {
     for seed in 0..32 {
         let url = BucketUrl::memory("far");
         let (far, is_down) = severable(&Bucket::new(url.clone(), Arc::new(MemoryStore::default())));
