@@ -28,12 +28,15 @@ const CACHE_BYTES: usize = 256 << 20;
 /// More reads of the bucket than these wait.
 const READS_AT_ONCE: usize = 8;
 const STORE_PATIENCE: Duration = Duration::from_secs(20);
+/// While the bucket doesn't answer.
+const ASK_ANOTHER: Duration = Duration::from_secs(1);
 
 /// Other nodes, which may spare this one a read of the bucket.
 #[async_trait::async_trait]
 pub trait Neighbours: Send + Sync + 'static {
     /// What [`Versions::file`] gives on one of them, if it answers promptly.
-    async fn file(&self, id: VersionId) -> Option<Bytes>;
+    /// Each `turn` after the first asks another.
+    async fn file(&self, id: VersionId, turn: usize) -> Option<Bytes>;
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -51,15 +54,18 @@ pub struct Versions {
     bucket: Bucket,
     secret: Secret,
     cache: Arc<LoadingLru<VersionId, Arc<Version>, VersionError>>,
+    /// Keeps nothing. It joins this node's own callers, whose read of the bucket another node may have begun.
+    wanted: Arc<LoadingLru<VersionId, Arc<Version>, VersionError>>,
     neighbours: Option<Arc<dyn Neighbours>>,
     reads: Arc<Semaphore>,
 }
 
 impl Versions {
     pub fn new(bucket: Bucket, secret: &Secret) -> Self {
-        let cache = Arc::new(LoadingLru::new(CACHE_BYTES, |version: &Arc<_>| weight(version)));
+        let [cache, wanted] = [CACHE_BYTES, 0]
+            .map(|bytes| Arc::new(LoadingLru::new(bytes, |version: &Arc<_>| weight(version))));
         let reads = Semaphore::new(READS_AT_ONCE).into();
-        Self { bucket, secret: secret.clone(), cache, neighbours: None, reads }
+        Self { bucket, secret: secret.clone(), cache, wanted, neighbours: None, reads }
     }
 
     pub fn with_neighbours(self, neighbours: impl Neighbours) -> Self {
@@ -85,18 +91,38 @@ impl Versions {
     }
 
     async fn read(&self, id: VersionId) -> Result<Arc<Version>, VersionError> {
-        self.cache.get_or_load(&id, || self.clone().read_nearest(id)).await
+        self.wanted.get_or_load(&id, || self.clone().read_anywhere(id)).await
+    }
+
+    /// This node alone may have lost the store.
+    async fn read_anywhere(self, id: VersionId) -> Result<Arc<Version>, VersionError> {
+        let from_others = async {
+            for turn in 1.. {
+                tokio::time::sleep(ASK_ANOTHER).await;
+                if let Some(version) = self.read_neighbour(id, turn).await {
+                    self.cache.insert(id, version.clone());
+                    return Some(version);
+                }
+            }
+            None
+        };
+        tokio::select! {
+            read = self.cache.get_or_load(&id, || self.clone().read_nearest(id)) => read,
+            Some(version) = from_others => Ok(version),
+        }
     }
 
     async fn read_nearest(self, id: VersionId) -> Result<Arc<Version>, VersionError> {
-        if let Some(neighbours) = &self.neighbours
-            && let Some(file) = neighbours.file(id).await
-            && let Ok(version) = self.decode(id, file).await
-        {
-            counter!("leasehold_runtime_code_reads_total", "from" => "node").increment(1);
-            return Ok(version);
+        match self.read_neighbour(id, 0).await {
+            Some(version) => Ok(version),
+            None => self.read_bucket(id).await,
         }
-        self.read_bucket(id).await
+    }
+
+    async fn read_neighbour(&self, id: VersionId, turn: usize) -> Option<Arc<Version>> {
+        let version = self.decode(id, self.neighbours.as_ref()?.file(id, turn).await?).await.ok()?;
+        counter!("leasehold_runtime_code_reads_total", "from" => "node").increment(1);
+        Some(version)
     }
 
     /// The version as it is stored, for another node.

@@ -1,7 +1,7 @@
 //! Passes functions' code between the nodes of a region, so that the bucket is read once for all.
 //!
 //! Every node ranks them alike for a version, and asks the first. That one keeps the version in its
-//! cache, whether or not it runs it. If it doesn't answer, the bucket does.
+//! cache, whether or not it runs it. If it doesn't answer, the bucket does, or else the next node in rank.
 
 use std::time::Duration;
 
@@ -37,19 +37,21 @@ impl CodePeers {
         Self { member, peers, silent: Shunned::new(SHUNNED) }
     }
 
-    fn of(&self, id: VersionId) -> Option<Address> {
+    fn of(&self, id: VersionId, turn: usize) -> Option<Address> {
         let seed = xxh3_64_with_seed(&id.0, 0);
-        let peer = (self.member.nodes_in_region().into_iter())
-            .filter(|node| !self.silent.has(&node.address))
-            .min_by_key(|node| xxh3_64_with_seed(node.address.0.as_bytes(), seed))?;
+        let mut nodes = self.member.nodes_in_region();
+        nodes.retain(|node| turn > 0 || !self.silent.has(&node.address));
+        let rank = turn.checked_rem(nodes.len())?;
+        let (_, peer, _) =
+            nodes.select_nth_unstable_by_key(rank, |node| xxh3_64_with_seed(node.address.0.as_bytes(), seed));
         (peer.address != *self.member.address()).then(|| peer.address.clone())
     }
 }
 
 #[async_trait::async_trait]
 impl Neighbours for CodePeers {
-    async fn file(&self, id: VersionId) -> Option<Bytes> {
-        let peer = self.of(id)?;
+    async fn file(&self, id: VersionId, turn: usize) -> Option<Bytes> {
+        let peer = self.of(id, turn)?;
         let request = Request::get(format!("{PATH}/{id}")).body(Body::empty()).ok()?;
         let ask = async {
             let response = self.peers.request(&peer, request).await.ok()?;

@@ -4,6 +4,7 @@ mod apps;
 mod bad_input;
 mod bindings;
 mod calls;
+mod code;
 mod conformance;
 mod data;
 mod deploys;
