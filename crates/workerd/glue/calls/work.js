@@ -18,6 +18,8 @@ import { hasOwnTimeouts, runningTag } from "leasehold:ways";
 const PROMISED_FOR_MS = 30_000;
 /** How long Cloudflare keeps an object for one operation. */
 const OUTBOUND_KEEPS_MS = 15 * 60_000;
+/** A timer that is this late has gone with a facet that was reset. */
+const LOST_TIMER_MS = 5000;
 
 const { now } = Date;
 const startTimer = setTimeout.bind(globalThis);
@@ -29,6 +31,8 @@ const anyWorkKeeps = flags?.durable_object_io_tasks_prevent_eviction;
 
 class SealedSet extends Set {}
 sealed(SealedSet.prototype);
+class SealedMap extends Map {}
+sealed(SealedMap.prototype);
 
 /** That of one instance. */
 class Work {
@@ -36,6 +40,8 @@ class Work {
   promised = /** @type {Pending} */ (new SealedSet());
   /** While it is in a block, it can't answer a look. workerd ends one within `PROMISED_FOR_MS`. */
   blocks = /** @type {Pending} */ (new SealedSet());
+  /** When each timer is due, by tag and id. They are counted only where a look can't see them. */
+  timers = /** @type {Map<unknown, number>} */ (new SealedMap());
   wentOut = 0;
   /** When the alarm that is running began, or 0. */
   alarmBegan = 0;
@@ -99,6 +105,53 @@ intercept(sockets, "connect", (...call) => (goOut(), apply(...call)));
 intercept(globalThis, "fetch", (...call) => {
   const [answer, work] = [apply(...call), goOut()];
   return work ? answer.finally(begin(work.promised)) : answer;
+});
+
+function unseenTimers() {
+  const work = running();
+  return work === unnamed || !canLook ? work?.timers : undefined;
+}
+
+/** @param {number} due */
+const mayYetFire = (due) => now() < due + LOST_TIMER_MS;
+
+/**
+ * @param {Work["timers"]} timers
+ * @param {unknown} key
+ * @param {unknown} ms
+ */
+function noteTimer(timers, key, ms) {
+  for (const old of timers.keys()) {
+    if (mayYetFire(timers.get(old) ?? 0)) break;
+    timers.delete(old);
+  }
+  timers.set(key, now() + (Number(ms) || 0));
+}
+
+for (const kind of ["Timeout", "Interval"]) {
+  intercept(globalThis, `set${kind}`, (native, receiver, args) => {
+    const [timers, callback] = [unseenTimers(), args[0]];
+    if (!timers || typeof callback !== "function") return apply(native, receiver, args);
+    args[0] = /** @this {unknown} */ function (/** @type {unknown[]} */ ...values) {
+      timers.delete(key);
+      if (kind === "Interval") noteTimer(timers, key, args[1]);
+      return apply(callback, this, values);
+    };
+    const id = apply(native, receiver, args);
+    const key = `${runningTag()} ${id}`;
+    noteTimer(timers, key, args[1]);
+    return id;
+  });
+  intercept(globalThis, `clear${kind}`, (native, receiver, args) => {
+    apply(native, receiver, args);
+    unseenTimers()?.delete(`${runningTag()} ${args[0]}`);
+  });
+}
+intercept(scheduler, "wait", (native, receiver, args) => {
+  const [waiting, timers] = [apply(native, receiver, args), unseenTimers()];
+  if (!timers) return waiting;
+  noteTimer(timers, waiting, args[0]);
+  return waiting.finally(() => timers.delete(waiting));
 });
 
 /** Each renews the limit on CPU time. The node sees when one arrives, but not when it runs. */
@@ -174,6 +227,7 @@ export async function look(work, { hasFacets, agoMs }, answered) {
   // An unnamed block may be the one that has frozen another object for good.
   if (hasRecent(work.blocks, then) || all.some(({ promised }) => hasRecent(promised, then))) return "promised";
   if (work.poke || work.promised.size > 0 || all.some(({ blocks }) => hasRecent(blocks, now()))) return "background";
+  if (all.some(({ timers }) => timers.values().some(mayYetFire))) return "background";
   return canLook && !hasFacets ? null : "unseen";
 }
 

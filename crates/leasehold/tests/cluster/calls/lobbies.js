@@ -30,6 +30,8 @@ export class Lobby extends DurableObject {
   webSocketMessage(socket, message) {
     if (message === "work") this.ctx.waitUntil(scheduler.wait(5000));
     if (message === "edit") setTimeout(() => this.#tell("saved"), 4000);
+    if (message === "offer") this.ctx.waitUntil(new Promise((resolve) => (this.agree = resolve)).then(() => this.#tell("sold")));
+    if (message === "agree") this.agree?.();
     if (message === "tick") setInterval(() => {}, 1000);
     if (message === "dismiss") this.ctx.waitUntil(scheduler.wait(4000).then(() => socket.close(4000)));
     if (message === "flood") this.isFlooded = true;

@@ -124,3 +124,17 @@ async fn a_deploy_waits_for_the_close_handler_of_a_client_that_lags() {
     fleet.deploy(lobbies(2)).await;
     until(&app, "/notes/notes", json!(["left"])).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn work_that_waits_for_a_sockets_reply_outlasts_a_deploy() {
+    let (fleet, app) = start().await;
+    let mut socket = app.websocket("/a").await;
+    ask(&mut socket, "offer").await;
+    let reply = async {
+        until(&app, "/version", json!(2)).await;
+        sleep(Duration::from_secs(1)).await;
+        ask(&mut socket, "agree").await;
+    };
+    tokio::join!(fleet.deploy(lobbies(2)), reply);
+    until(&app, "/notes/notes", json!(["sold"])).await;
+}

@@ -4,11 +4,13 @@ import { DurableObject, RpcTarget, WorkerEntrypoint } from "cloudflare:workers";
 
 const post = (target, body) => target.fetch("http://chain/follow", { method: "POST", body: JSON.stringify(body) }).then((answer) => answer.json());
 
+const objectNamed = (env, name) => (name.startsWith("desk") ? env.LEDGERS : env.CARTS).getByName(name);
+
 /** A step is a way to hand the rest of the chain on, or something to do first. */
 async function follow(env, id, [step, ...rest]) {
   if (!step) return;
   const [kind, value] = step;
-  const cart = () => env.CARTS.getByName(`${value}`);
+  const cart = () => objectNamed(env, `${value}`);
   const onward = {
     rpc: () => cart().follow(id, rest),
     fetch: () => post(cart(), [id, rest]),
@@ -105,13 +107,13 @@ export default class extends WorkerEntrypoint {
   }
 
   confirmLater(cart, id) {
-    this.ctx.waitUntil(scheduler.wait(3000).then(() => this.env.CARTS.getByName(cart).confirm(id)));
+    this.ctx.waitUntil(scheduler.wait(3000).then(() => objectNamed(this.env, cart).confirm(id)));
   }
 
   /** /METHOD/CART calls a cart, with the arguments in the body. */
   async fetch(request) {
     const [, method, cart] = new URL(request.url).pathname.split("/");
     const values = request.body ? await request.json() : [];
-    return Response.json((await (cart ? this.env.CARTS.getByName(cart) : this)[method](...values)) ?? null);
+    return Response.json((await (cart ? objectNamed(this.env, cart) : this)[method](...values)) ?? null);
   }
 }

@@ -2,7 +2,10 @@
 //!
 //! `LEASEHOLD_SEED` draws other chains.
 
-use std::{cell::Cell, time::Duration};
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
 
 use axum::http::Method;
 use futures::{future::join_all, stream::FuturesUnordered};
@@ -24,8 +27,8 @@ struct Shop {
 struct Order {
     id: u32,
     cart: u32,
-    /// Whether it reaches its cart through another object.
-    is_indirect: bool,
+    /// The object through which it reaches its cart.
+    via: Option<String>,
     chain: Value,
 }
 
@@ -50,14 +53,14 @@ impl Order {
             };
             chain.push(json!([kind, value]));
         }
-        Self { id, cart, is_indirect: dice.random(), chain: chain.into() }
+        Self { id, cart, via: dice.random::<bool>().then(|| lobby(id)), chain: chain.into() }
     }
 
     async fn place(self, app: &App) -> Self {
         let Self { id, cart, chain, .. } = &self;
-        let (path, values) = match self.is_indirect {
-            true => (format!("/orderAt/{}", lobby(*id)), json!([cart, id, chain])),
-            false => (format!("/order/{cart}"), json!([id, chain])),
+        let (path, values) = match &self.via {
+            Some(via) => (format!("/orderAt/{via}"), json!([cart, id, chain])),
+            None => (format!("/order/{cart}"), json!([id, chain])),
         };
         app.post(&path, values.to_string()).await.ok();
         self
@@ -183,34 +186,60 @@ async fn every_order_is_paid_through_deploys_during_a_drain() {
     shop.sell_through(async { tokio::join!(leaver.terminate(), deploys) }).await;
 }
 
+async fn spread(fleet: &Fleet) {
+    let announced = fleet.run(&["sale", "announce", "shop", "--in=1m", "--rate=10000"]).await;
+    assert!(announced.status.success(), "{announced:?}");
+    for node in &fleet.nodes {
+        let opens = async || fleet.metric(node, "leasehold_object_opens_total").await;
+        eventually("every node has objects", async || (opens().await > 1.0).then_some(())).await;
+    }
+}
+
 #[tokio::test]
 async fn every_order_is_paid_while_a_sale_spreads() {
     let shop = Shop::on(Fleet::steady(1, vec![Launch::default(); 3]).await).await;
-    let fleet = &shop.fleet;
+    shop.sell_through(spread(&shop.fleet)).await;
+}
+
+#[tokio::test]
+async fn payments_that_keep_coming_do_not_put_off_a_sale() {
+    let shop = Shop::on(Fleet::steady(1, vec![Launch::default(); 3]).await).await;
+    let draw = |id, _: &mut _| Order { id, cart: id % CARTS, via: None, chain: json!([["wait", 2000]]) };
     let sale = async {
-        let announced = fleet.run(&["sale", "announce", "shop", "--in=1m", "--rate=10000"]).await;
-        assert!(announced.status.success(), "{announced:?}");
-        for node in &fleet.nodes {
-            let opens = async || fleet.metric(node, "leasehold_object_opens_total").await;
-            eventually("every node has objects", async || (opens().await > 1.0).then_some(())).await;
-        }
+        let began = Instant::now();
+        spread(&shop.fleet).await;
+        eprintln!("it spread in {:?}", began.elapsed());
+        assert!(began.elapsed() < Duration::from_secs(15));
     };
-    shop.sell_through(sale).await;
+    shop.sell_these_through(draw, sale).await;
 }
 
 #[tokio::test]
 async fn a_drain_lets_an_alarm_run_that_a_payment_waits_for() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
     let chain = |id| json!([["wait", 500], ["batch", CARTS + id % 7]]);
-    let draw = |id, _: &mut _| Order { id, cart: id % CARTS, is_indirect: false, chain: chain(id) };
+    let draw = |id, _: &mut _| Order { id, cart: id % CARTS, via: None, chain: chain(id) };
     shop.sell_these_through(draw, shop.fleet.nodes[0].terminate()).await;
 }
 
 /// Each payment waits at its cart, or at the lobby that has brought it, for a call that no object makes.
 fn confirmed_by_webhook(id: u32, dice: &mut StdRng) -> Order {
-    let (cart, is_indirect) = (id % CARTS, dice.random());
-    let at = if is_indirect { json!(lobby(id)) } else { json!(cart) };
-    Order { id, cart, is_indirect, chain: json!([["webhook", at]]) }
+    let (cart, via) = (id % CARTS, dice.random::<bool>().then(|| lobby(id)));
+    let at = via.clone().unwrap_or(cart.to_string());
+    Order { id, cart, via, chain: json!([["webhook", at]]) }
+}
+
+/// The desk is of another function, and stays. It is reserved, since it brings the carts new orders.
+#[tokio::test]
+async fn payments_that_wait_for_webhooks_at_an_object_that_brings_orders_outlast_a_deploy() {
+    let shop = Shop::on(Fleet::start(1, 2).await).await;
+    let draw = |id, _: &mut _| Order {
+        id,
+        cart: id % 2,
+        via: Some("desk".into()),
+        chain: json!([["webhook", "desk"]]),
+    };
+    shop.sell_these_through(draw, shop.deploy("shop", 1)).await;
 }
 
 #[tokio::test]
@@ -229,7 +258,7 @@ async fn payments_that_wait_for_webhooks_outlast_a_drain_while_orders_keep_comin
 async fn long_payments_outlast_hand_overs_that_overlap() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
     let chain = |id| json!([["wait", 5000], ["ledger", id % 3], ["wait", 6000], ["rpc", id % CARTS]]);
-    let draw = |id, _: &mut _| Order { id, cart: id % CARTS, is_indirect: false, chain: chain(id) };
+    let draw = |id, _: &mut _| Order { id, cart: id % CARTS, via: None, chain: chain(id) };
     let deploy_after = async |seconds, name| {
         sleep(Duration::from_secs(seconds)).await;
         shop.deploy(name, 1).await;

@@ -136,3 +136,19 @@ async fn work_that_waits_for_a_call_from_outside_outlasts_a_deploy() {
     tokio::join!(shops.redeploy("webhook"), bank);
     assert_eq!(call(&app, "/cart/state").await["state"], "paid");
 }
+
+#[tokio::test]
+async fn sockets_do_not_keep_a_looping_process_through_a_deploy() {
+    let fleet = Fleet::start(1, 1).await;
+    fleet.deploy(witness()).await;
+    let app = fleet.deploy(things(1)).await;
+    let _sockets = join_all((0..20).map(|_| app.websocket("/room/socket"))).await;
+    let deploy = async {
+        sleep(Duration::from_millis(300)).await;
+        let began = Instant::now();
+        fleet.deploy(things(2).again()).await;
+        assert_eq!(app.get_when_served("/room/describe").await.json()["version"], 2);
+        assert!(began.elapsed() < Duration::from_secs(15), "{:?}", began.elapsed());
+    };
+    tokio::join!(app.get("/looper/compute/1e15"), deploy);
+}

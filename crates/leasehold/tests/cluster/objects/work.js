@@ -7,6 +7,11 @@ export class Clerk extends DurableObject {
     this.ctx.waitUntil(scheduler.wait(ms).then(() => this.ctx.storage.kv.put("state", "paid")));
   }
 
+  payLater(ms) {
+    setTimeout(() => this.ctx.storage.kv.put("state", "paid"), ms);
+    clearInterval(setInterval(() => {}, 600_000));
+  }
+
   state() {
     return this.ctx.storage.kv.get("state");
   }
@@ -28,6 +33,8 @@ export class Shop extends DurableObject {
       imported: () => waitUntil(pay()),
       untagged: () => (this.ctx.setHibernatableWebSocketEventTimeout(5000), this.ctx.waitUntil(pay())),
       facet: () => this.clerk().pay(ms),
+      facetTimer: () => this.clerk().payLater(ms),
+      endless: () => void setInterval(() => this.ctx.waitUntil(scheduler.wait(2 * ms)), ms),
       outbound: () => void fetch(`${this.env.BANK}/${ms}`).then((answer) => answer.text()).then(paid),
       call: () => void this.env.SHOPS.getByName("bank").wait(ms).then(paid),
       timer: () => void pay(),
@@ -117,7 +124,7 @@ export class Shop extends DurableObject {
   }
 
   async state() {
-    const state = this.kv.get("way") === "facet" ? await this.clerk().state() : this.kv.get("state");
+    const state = this.kv.get("way")?.startsWith("facet") ? await this.clerk().state() : this.kv.get("state");
     return { state: state ?? "unpaid", life: this.life };
   }
 }

@@ -130,6 +130,42 @@ async fn a_deploy_lets_any_work_finish_that_no_caller_waits_for() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
+#[tokio::test]
+async fn a_deploy_lets_timers_finish_in_a_facet_and_at_an_old_date() {
+    let shops = Shops::start().await;
+    let check = async |way: &str, date| {
+        let script = || shops.script(&way.to_lowercase(), date);
+        let app = shops.fleet.deploy(script()).await;
+        order(&app, way, "5000").await;
+        shops.fleet.deploy(script().again()).await;
+        sleep(Duration::from_secs(7)).await;
+        assert_eq!(state(&app).await["state"], "paid", "{way}");
+    };
+    tokio::join!(check("facetTimer", CURRENT), check("timer", OLD));
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
+}
+
+#[tokio::test]
+async fn a_deploy_ends_though_work_is_promised_for_ever_and_serves_meanwhile() {
+    let shops = Shops::start().await;
+    let app = shops.deploy(&["endless"], CURRENT).await.remove(0).1;
+    let life = order(&app, "endless", "300").await;
+    sleep(Duration::from_secs(1)).await;
+    let visit = async {
+        loop {
+            let began = Instant::now();
+            state(&app).await;
+            assert!(began.elapsed() < Duration::from_secs(15), "{:?}", began.elapsed());
+        }
+    };
+    tokio::select! {
+        () = visit => {}
+        () = shops.redeploy("endless") => {}
+    }
+    assert_ne!(state(&app).await["life"], life);
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 1);
+}
+
 /// Each object is asked about its work for its own sake and for its process's. Among so many, those often meet.
 #[tokio::test]
 async fn a_deploy_lets_the_timers_of_many_objects_finish() {
