@@ -94,7 +94,7 @@ pub struct StartedCall {
     pub visit: Visit,
     pub object: Line,
     caller: Option<Arc<Agent>>,
-    pub is_nested: bool,
+    is_nested: bool,
 }
 
 /// Starts a call on an object of this node. On an error, it has not run.
@@ -122,7 +122,7 @@ async fn try_to_start(
 ) -> Result<Option<StartedCall>, Miss<Failure>> {
     let key = call.key();
     let caller = if call.nested { Caller::Object } else { Caller::Outside };
-    let knock = Knock { caller, agent: call.caller.as_deref(), topic: &|| first.topic(key.namespace) };
+    let knock = Knock { caller, agent: call.caller.as_deref() };
     let mut visit =
         node.objects.enter(call.shard, key, call.name.as_deref(), knock).await.map_err(|refusal| {
             Miss::Failed(match refusal {

@@ -19,8 +19,7 @@ use futures::{
     FutureExt, TryFutureExt,
     future::{MaybeDone, OptionFuture},
 };
-use leasehold_model::{Epoch, NamespaceId};
-use leasehold_objects::handover::Topic;
+use leasehold_model::Epoch;
 use leasehold_runtime::{Agent, Ahead, Awaiting, Gate, Origin};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
@@ -118,11 +117,6 @@ impl Opening {
     /// The question of its `fetch`, if that asks for a WebSocket.
     pub fn upgrade(&self) -> Option<u32> {
         wire::socket::upgrade(&self.batch.frames)
-    }
-
-    /// What it asks of an object of this class.
-    pub fn topic(&self, class: NamespaceId) -> Topic {
-        Topic::of((class, self.upgrade().is_some(), wire::workerd::subject(&self.batch.frames)))
     }
 
     /// The frames, once they may go to the process behind `receiver`, or with no receiver, anywhere.

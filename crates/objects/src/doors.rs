@@ -17,54 +17,17 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use futures::future::OptionFuture;
 use leasehold_model::{Kind, ShardId};
 use leasehold_runtime::Agent;
 use parking_lot::Mutex;
-use tokio::{
-    sync::Notify,
-    time::{sleep, timeout_at},
-};
+use tokio::{sync::Notify, time::timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    Caller,
-    handover::{Sieve, Topic, WORK_LIMIT, lets_in},
-};
-
-/// What decides whether a hand-over holds a call.
-#[derive(Clone, Copy)]
-pub struct Knock<'a> {
-    pub caller: Caller,
-    pub agent: Option<&'a Agent>,
-    /// Asked only of a call that is held for long.
-    pub topic: &'a (dyn Fn() -> Topic + Sync),
-}
-
-impl Knock<'_> {
-    /// For an alarm, or a database's query.
-    pub const OF_NODE: Self = Self { caller: Caller::Outside, agent: None, topic: &|| Topic::of("the node") };
-
-    pub(crate) fn due(&self) -> Option<Instant> {
-        self.agent?.due()
-    }
-
-    pub(crate) fn ask(&self, sieve: &mut Sieve) -> Result<(), Duration> {
-        sieve.admit(tokio::time::Instant::now().into_std(), self.topic)
-    }
-}
-
-/// How a call has got past the door.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Passage {
-    Free,
-    Held,
-    /// It has its turn at the hold's sieve.
-    Sifted,
-}
+use crate::handover::{WORK_LIMIT, lets_in};
 
 pub struct Doors {
     /// For each shard, whether it is in `holds`. Calls to the others take no lock.
@@ -74,8 +37,6 @@ pub struct Doors {
 
 pub struct Hold {
     since: Instant,
-    /// For the work of all its objects together.
-    pub sieve: Arc<Mutex<Sieve>>,
     objects: Mutex<Count>,
     emptied: Notify,
     /// Cancelled under the lock of `objects`.
@@ -119,31 +80,27 @@ impl Doors {
         self.is_held(shard).load(SeqCst).then(|| self.holds.lock().get(&shard).cloned())?
     }
 
-    /// Waits until a call may go to its object.
-    pub async fn pass(&self, shard: ShardId, kind: Kind, knock: Knock<'_>) -> Passage {
-        let mut passage = Passage::Free;
+    /// Waits until a call may go to its object, and says whether it had to.
+    pub async fn pass(&self, shard: ShardId, kind: Kind, caller: Option<&Agent>) -> bool {
+        let mut was_held = false;
         while let Some(hold) = self.hold_on(shard) {
-            let hastened = OptionFuture::from(knock.agent.map(Agent::hastened));
-            if hold.lets_in(kind, knock.due()) {
+            let hastened = OptionFuture::from(caller.map(Agent::hastened));
+            if hold.lets_in(kind, caller.and_then(Agent::due)) {
                 break;
             }
-            let turn = if hold.is_closed() { Err(WORK_LIMIT) } else { knock.ask(&mut hold.sieve.lock()) };
-            let Err(pause) = turn else { return Passage::Sifted };
-            passage = Passage::Held;
+            was_held = true;
             tokio::select! {
                 () = hold.ended.cancelled() => {}
                 Some(()) = hastened => {}
-                () = sleep(pause) => {}
             }
         }
-        passage
+        was_held
     }
 
     pub fn shut(self: &Arc<Self>, shards: Vec<ShardId>) -> Shut {
         let (objects, emptied, closed, ended) = Default::default();
         let since = tokio::time::Instant::now().into_std();
-        let sieve = Arc::new(Mutex::new(Sieve::new(since)));
-        let hold = Arc::new(Hold { since, sieve, objects, emptied, closed, ended });
+        let hold = Arc::new(Hold { since, objects, emptied, closed, ended });
         self.holds.lock().extend(shards.iter().map(|shard| (*shard, hold.clone())));
         shards.iter().for_each(|shard| self.is_held(*shard).store(true, SeqCst));
         Shut { doors: self.clone(), shards, hold }
@@ -166,7 +123,7 @@ impl Hold {
 
     /// Whether an object of this kind may be given a call whose caller is `due` then.
     pub fn lets_in(&self, kind: Kind, due: Option<Instant>) -> bool {
-        !self.is_closed() && (!can_call(kind) || lets_in(self.since, due))
+        !self.is_closed() && (!can_call(kind) || lets_in(self.since + WORK_LIMIT, due))
     }
 
     /// Whether such a call would wait at the door. One that was sent back to a hold that has ended would return at once, for ever.
@@ -184,16 +141,13 @@ impl Hold {
 
     /// Closes it once all its objects rest, or their work has had its time.
     pub async fn close(&self) {
-        let all_rest = |objects: &Count| {
+        let all_rest = self.until(|objects| {
             if objects.working == 0 {
                 self.closed.cancel();
             }
             self.is_closed()
-        };
-        let limit = || tokio::time::Instant::from(self.sieve.lock().renewed() + WORK_LIMIT);
-        while !self.is_closed() && tokio::time::Instant::now() < limit() {
-            _ = timeout_at(limit(), self.until(all_rest)).await;
-        }
+        });
+        _ = timeout_at((self.since + WORK_LIMIT).into(), all_rest).await;
         self.closed.cancel();
     }
 
@@ -252,7 +206,6 @@ mod tests {
     use futures::poll;
 
     use super::*;
-    use crate::handover::LONGEST_WORK;
 
     const SHARD: ShardId = ShardId(7);
 
@@ -279,28 +232,15 @@ mod tests {
         assert_eq!(began.elapsed(), WORK_LIMIT);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn work_whose_time_is_renewed_keeps_it_open_for_longer() {
-        let (shut, began) = (Doors::new().shut(vec![SHARD]), tokio::time::Instant::now());
-        let _cart = shut.hold.stake(Kind::Durable);
-        let renew = async {
-            sleep(WORK_LIMIT / 2).await;
-            shut.hold.sieve.lock().renew(tokio::time::Instant::now().into());
-        };
-        tokio::join!(shut.hold.close(), renew);
-        assert_eq!(began.elapsed(), WORK_LIMIT * 3 / 2);
-    }
-
     #[tokio::test]
     async fn a_held_call_passes_once_its_caller_is_awaited_or_the_hold_has_ended() {
         let (doors, caller) = (Doors::new(), Arc::<Agent>::default());
         let shut = doors.shut(vec![SHARD]);
-        let mut from_object =
-            pin!(doors.pass(SHARD, Kind::Durable, Knock { agent: Some(&caller), ..Knock::OF_NODE }));
-        let mut from_outside = pin!(doors.pass(SHARD, Kind::Durable, Knock::OF_NODE));
-        let _in_no_hurry = caller.await_until(Instant::now() + LONGEST_WORK + WORK_LIMIT);
+        let mut from_object = pin!(doors.pass(SHARD, Kind::Durable, Some(&caller)));
+        let mut from_outside = pin!(doors.pass(SHARD, Kind::Durable, None));
+        let _in_no_hurry = caller.await_until(Instant::now() + WORK_LIMIT * 4);
         assert!(poll!(&mut from_object).is_pending());
-        let _awaiting = caller.await_until(Instant::now() + LONGEST_WORK);
+        let _awaiting = caller.await_until(Instant::now() + WORK_LIMIT);
         assert!(poll!(from_object).is_ready() && poll!(&mut from_outside).is_pending());
         drop(shut);
         assert!(poll!(from_outside).is_ready());

@@ -47,9 +47,8 @@ mod thinning;
 mod timers;
 mod visit;
 
-pub use doors::Knock;
 pub use grant::Busy;
 pub use guests::{Delivery, Guest, Tally, Wire};
 pub use objects::{Objects, Options, StartError};
 pub use pace::Connection;
-pub use visit::{Caller, Refusal, Turn, TurnedAway, Visit};
+pub use visit::{Caller, Knock, Refusal, Turn, TurnedAway, Visit};

@@ -24,9 +24,9 @@ use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Refusal, Visit,
+    Knock, Refusal, Visit,
     disk_shares::DiskShares,
-    doors::{Doors, Knock, Passage, Shut},
+    doors::{Doors, Shut},
     follow,
     grant::{self, Busy, Entry, Grant},
     handover::{LONGEST_STALL, WORK_BEFORE_MOVE, WORK_PATIENCE},
@@ -269,19 +269,20 @@ impl ObjectsNode {
         }
         let mut began = Instant::now();
         loop {
-            let passage = self.doors.pass(shard, key.kind, knock).await;
-            if passage != Passage::Free {
+            if self.doors.pass(shard, key.kind, knock.agent).await {
                 began = Instant::now();
             }
-            let grant = self.grant(shard, key, name, is_for_alarm)?;
-            let visit = grant.visit(name, knock, passage == Passage::Sifted, version);
+            let visit = self.grant(shard, key, name, is_for_alarm)?.visit(name, knock, version);
             // The opening itself goes on.
             let late = |_| Refusal::Unavailable("it is still being opened".into());
             match timeout_at((began + LONGEST_STALL).into(), visit).await.map_err(late)?? {
                 Entry::Admitted(visit) => return Ok(visit),
                 // Whatever sent it back may need this thread to finish.
                 Entry::Again => tokio::task::yield_now().await,
-                Entry::Held => began = Instant::now(),
+                Entry::Reserved(object) => {
+                    Box::pin(object.until_admitted(knock.agent)).await;
+                    began = Instant::now();
+                }
             }
         }
     }

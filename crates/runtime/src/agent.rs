@@ -12,7 +12,6 @@
 //!
 //! An agent that also forwards new orders would then keep the hand-over busy up to its cut. So once a hand-over has let in
 //! a call of its, that agent is *reserved*: it takes no socket message, and only awaited calls, until the hand-over is done.
-//! The work may be waiting for one of the calls that this holds, so after some seconds they get their turns.
 
 use std::{
     collections::BTreeMap,
@@ -25,14 +24,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, futures::Notified},
-    time::timeout,
-};
+use tokio::sync::{Notify, futures::Notified};
 use tokio_util::sync::CancellationToken;
-
-/// How long a reserved process holds a call.
-const HELD_FOR: Duration = Duration::from_secs(8);
 
 /// An object, or a process whose code runs on behalf of objects.
 #[derive(Debug, Default)]
@@ -168,12 +161,9 @@ impl Agent {
     }
 
     pub async fn until_admitted(&self, caller: Option<&Self>) {
-        let admitted = async {
-            while let Err(done) = self.admit(caller) {
-                done.run_until_cancelled(Self::until_awaited(caller)).await;
-            }
-        };
-        _ = timeout(HELD_FOR, admitted).await;
+        while let Err(done) = self.admit(caller) {
+            done.run_until_cancelled(Self::until_awaited(caller)).await;
+        }
     }
 
     fn and_process(&self) -> impl Iterator<Item = &Self> {

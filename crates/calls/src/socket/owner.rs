@@ -9,7 +9,7 @@ use std::{
 use bytes::BytesMut;
 use futures::{FutureExt, future::BoxFuture};
 use leasehold_model::Format;
-use leasehold_objects::{Connection, Delivery, Guest, Tally, Wire, handover::Topic};
+use leasehold_objects::{Connection, Delivery, Guest, Tally, Wire};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -69,13 +69,12 @@ pub async fn host(
     let gone = CancellationToken::new();
     // It is dropped after `object`.
     let _going = gone.clone().drop_guard();
-    let StartedCall { visit, mut object, is_nested, .. } = call;
+    let StartedCall { visit, mut object, .. } = call;
     let counter = Arc::new(Counter {
         switch: node.switches.to(node, visit.process().id(), visit.process().version()),
         request,
         is_stopping: Box::new(visit.watch_stopping()),
         expect_close: Box::new(visit.expect_close()),
-        topic: Topic::of(("a socket's message", is_nested)),
         broken_off: Notify::new(),
         gone,
         // The entry also answers the socket's start.
@@ -123,7 +122,6 @@ struct Counter {
     request: u32,
     is_stopping: Box<dyn Fn() -> bool + Send + Sync>,
     expect_close: Box<dyn Fn() + Send + Sync>,
-    topic: Topic,
     broken_off: Notify,
     gone: CancellationToken,
     state: Mutex<(Tally, Option<Delivery>)>,
@@ -132,24 +130,26 @@ struct Counter {
 impl Counter {
     /// Passes on what the entry sends, until it hangs up. Its answers never wait.
     async fn deliver(&self, entry: &Line, object: &Line, guest: &Guest) -> Failure {
-        let (mut held, is_closed) = (BytesMut::new(), || self.tally().is_closing);
+        let (mut held, mut has_ended) = (BytesMut::new(), false);
         loop {
             let are_all =
                 |text: &str| wire::frames(&held).all(|it| Payload::of(it).is_some_and(|it| it.is_text(text)));
             let mut ready = BytesMut::new();
             tokio::select! {
                 biased;
-                delivery = guest.admit(self.topic, is_closed, are_all), if !held.is_empty() => {
+                delivery = guest.admit(has_ended && self.tally().owes_close, are_all), if !held.is_empty() => {
                     ready = take(&mut held);
                     self.count_inward(&ready, delivery);
                 }
                 batch = entry.receive_as_sent() => match batch {
                     Ok(batch) => for frame in wire::frames(&batch.frames) {
-                        if self.count_answer(frame) { &mut ready } else { &mut held }.extend_from_slice(frame);
+                        let is_answer = self.count_answer(frame);
+                        has_ended |= !is_answer && Payload::of(frame).is_none_or(Payload::is_close);
+                        if is_answer { &mut ready } else { &mut held }.extend_from_slice(frame);
                     },
                     Err(failure) => {
                         // An object that is leaving hears of it in its next process.
-                        guest.admit(self.topic, is_closed, |_| false).await;
+                        guest.admit(self.tally().owes_close, |_| false).await;
                         return failure;
                     }
                 },

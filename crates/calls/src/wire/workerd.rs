@@ -126,16 +126,6 @@ pub fn called_method(call: &[u8]) -> Option<&str> {
     if params.u16(0) == METHOD_PATH { params.only_text(0) } else { params.text(0) }
 }
 
-/// What these frames ask for: an RPC's method, or a `fetch`'s and the words of its path. A part with a digit is taken for an id.
-pub fn subject(bytes: &[u8]) -> Option<(Option<u16>, Vec<&str>)> {
-    if let Ok((_, call)) = call_of(bytes, JS_RPC_CALL) {
-        return Some((None, vec![called_method(call)?]));
-    }
-    let request = params(call_of(bytes, HTTP_REQUEST).ok()?.1)?.child(0)?;
-    let path = request.text(0)?.split(['?', '#']).next()?.split('/').skip(3);
-    Some((Some(request.u16(0)), path.filter(|part| !part.contains(|it: char| it.is_ascii_digit())).collect()))
-}
-
 /// What an event is delivered to within a process.
 #[derive(Clone, Copy)]
 pub enum Recipient<'a> {

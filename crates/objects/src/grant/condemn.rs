@@ -47,7 +47,7 @@ impl Trial {
 impl Grant {
     fn has_time_for_work(&self) -> bool {
         let state = self.state.lock();
-        state.ajar.as_ref().is_some_and(|ajar| ajar.times.as_ref().is_none_or(|it| Instant::now() < it.end))
+        state.ajar.as_ref().is_some_and(|ajar| ajar.limit.is_none_or(|limit| Instant::now() < limit))
     }
 }
 

@@ -2,12 +2,11 @@
 
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
 
-use futures::future::OptionFuture;
 use leasehold_runtime::Order;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Grant, Phase, Placement, Size, State, life::Stay};
-use crate::{doors::Knock, gate::probe, guests::GuestList, intake::Occasion};
+use crate::{doors::Stake, gate::probe, guests::GuestList, intake::Occasion};
 
 /// How often an object with guests is looked at. Those that it expects are given up after a whole round in which none came.
 const ROUND: Duration = Duration::from_secs(4);
@@ -21,38 +20,22 @@ impl State {
 }
 
 impl Grant {
-    /// Waits until a socket's messages may go to `placement`, and counts them as being delivered.
-    pub async fn await_delivery(
-        &self,
-        placement: &Placement,
-        knock: Knock<'_>,
-        is_closed: impl Fn() -> bool,
-    ) {
-        loop {
-            // A socket that its object has closed can't move, so only this process can hear the rest.
-            let (phase_changed, has_turn) = (self.phase_changed.notified(), is_closed());
-            let pause = {
-                let mut state = self.state.lock();
-                let taken = if state.is_served_at(placement) {
-                    state.pass_reservation(placement, knock)
-                } else if state.is_ajar_at(placement) {
-                    state.let_in(knock, has_turn).map(|_| self.note_turnover(&mut state))
-                } else {
-                    Err(None)
-                };
-                match taken {
-                    Ok(()) => return state.deliveries += 1,
-                    Err(pause) => pause,
-                }
-            };
-            tokio::select! {
-                () = phase_changed => {}
-                Some(()) = OptionFuture::from(pause.map(|it| Box::pin(sleep(it)))) => {}
-            }
-        }
+    pub async fn until_served_at(&self, placement: &Placement) {
+        self.until(|state| state.is_served_at(placement)).await;
     }
 
-    fn begin_delivery(&self, placement: &Placement) -> bool {
+    /// For the end of a socket that its object has closed. That can't move, so only this process can hear of it.
+    pub fn begin_last_delivery(&self, placement: &Placement) -> bool {
+        let mut state = self.state.lock();
+        let is_taken = state.is_ajar_at(placement) && state.stake.as_mut().is_none_or(Stake::resume_work);
+        if is_taken {
+            state.deliveries += 1;
+            self.note_turnover(&mut state);
+        }
+        is_taken
+    }
+
+    pub fn begin_delivery(&self, placement: &Placement) -> bool {
         let mut state = self.state.lock();
         let is_served = state.is_served_at(placement);
         state.deliveries += usize::from(is_served);

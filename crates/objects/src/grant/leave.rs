@@ -2,12 +2,9 @@
 
 use std::{
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{
-            AtomicBool, AtomicU64,
-            Ordering::{Relaxed, SeqCst},
-        },
+    sync::atomic::{
+        AtomicBool, AtomicU64,
+        Ordering::{Relaxed, SeqCst},
     },
     time::{Duration, Instant},
 };
@@ -29,7 +26,7 @@ use super::{
 };
 use crate::{
     gate::probe,
-    handover::{Action, Activity, Facts, HandOver, LONGEST_WORK, Sieve, Signs, Task, WORK_LIMIT, Work},
+    handover::{Action, Activity, Facts, HandOver, Signs, Task, WORK_LIMIT, Work},
     intake::Occasion,
     target::Target,
 };
@@ -46,7 +43,6 @@ pub enum Outcome {
 #[derive(Default)]
 struct Progress {
     is_order_waiting: AtomicBool,
-    is_working: AtomicBool,
     /// What the last look found, if it was answered and could tell.
     work: Mutex<Option<Work>>,
     /// The object's turnover when that look was sent. A later call may have left work behind.
@@ -62,13 +58,10 @@ impl Stay<'_> {
         let (mut task, mut needed) = (pin!(Fuse::terminated()), pin!(self.needed().fuse()));
         let (mut _watching, _leaving) = (None, host.crowd.count_leaving());
         let (mut condemning, mut awaiting) = (pin!(Fuse::terminated()), None);
-        let (mut has_stopped_alarms, mut allowed_alarm) = (false, None);
-        let sieve = Arc::new(Mutex::new(Sieve::new(hand_over.since())));
-        let mut counting = pin!(self.count_work(&sieve, || progress.is_working.load(Relaxed)));
+        let mut has_stopped_alarms = false;
         loop {
             let now = Instant::now();
-            let renewed = self.renewable_until().map(|until| until.min(self.sieve(&sieve).lock().renewed()));
-            let facts = self.facts(needed.is_terminated().then_some(now), renewed, &progress);
+            let facts = self.facts(needed.is_terminated().then_some(now), &progress);
             let Some(action) = self.grant.decide(&mut hand_over, now, facts) else { continue };
             let hold = self.grant.held_by();
             let is_awaited = match hand_over.activity() {
@@ -77,21 +70,13 @@ impl Stay<'_> {
                 Activity::Stopping => false,
             };
             let agent = self.agent.get().filter(|_| is_awaited);
-            let due = hand_over.since() + LONGEST_WORK;
-            drop(std::mem::replace(&mut awaiting, agent.map(|agent| agent.await_until(due))));
-            progress.is_working.store(hand_over.activity() == Activity::Working, Relaxed);
+            drop(std::mem::replace(&mut awaiting, agent.map(|agent| agent.await_until(hand_over.limit()))));
             // Alarms that follow each other would never leave a moment with no work, and one would end a rest unseen.
             let may_ring =
                 action == Action::Start(Task::Look) || facts.must_stay && self.object.alarm().is_some();
-            // But work may be waiting for one, as when an alarm writes a batch. workerd chooses when to try it again.
-            allowed_alarm
-                .take_if(|at_ms| facts.work != Work::Promised || Some(*at_ms) != self.object.alarm());
-            if facts.work == Work::Promised && allowed_alarm.is_none() && self.has_turn_for_alarm() {
-                allowed_alarm = self.object.alarm();
-            }
-            let may_be_awaited = facts.has_promised_calls || allowed_alarm.is_some();
+            // But another object's call may be waiting for one, as when an alarm writes a batch.
             let stops_alarms =
-                (may_ring || has_stopped_alarms) && !hand_over.is_optional() && !may_be_awaited;
+                (may_ring || has_stopped_alarms) && !hand_over.is_optional() && !facts.has_promised_calls;
             if std::mem::replace(&mut has_stopped_alarms, stops_alarms) != stops_alarms {
                 let order = if stops_alarms { Order::StopAlarms } else { Order::ResumeAlarms };
                 drop(host.orders.change_grant(order(*self.key())));
@@ -132,7 +117,6 @@ impl Stay<'_> {
                         hand_over.finished(Instant::now(), has_succeeded);
                     }
                     () = &mut condemning => {}
-                    never = &mut counting => match never {},
                     Some(()) = OptionFuture::from(hold.as_ref().map(|hold| hold.closed())), if facts.must_stay => {}
                     () = host.ended(), if !facts.has_ended => {}
                     () = self.grant.attention.notified() => {}
@@ -184,7 +168,7 @@ impl Stay<'_> {
         found.unwrap_or_else(|| if self.grant.calls() == 0 { Work::Background } else { Work::None })
     }
 
-    fn facts(&self, needed_at: Option<Instant>, renewed: Option<Instant>, progress: &Progress) -> Facts {
+    fn facts(&self, needed_at: Option<Instant>, progress: &Progress) -> Facts {
         let (host, key) = (self.host(), self.key());
         let (turnover, hold) = {
             let state = self.grant.state.lock();
@@ -207,7 +191,6 @@ impl Stay<'_> {
         let work = if self.may_finish_work() { self.possible_work(progress) } else { Work::None };
         Facts {
             needed_since: needed_at.map(|now| hold.map_or(now, |(since, _)| since)),
-            renewed,
             has_promised_calls: self.has_promised_calls() && self.may_finish_work(),
             turnover,
             // One that can take no more calls where it is can be opened again for them.

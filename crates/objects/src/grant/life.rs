@@ -5,7 +5,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 use futures::future::OptionFuture;
@@ -93,8 +93,6 @@ pub struct Stay<'a> {
     pub files_to_keep: Mutex<Option<Arc<()>>>,
     /// Set once its process has started.
     pub agent: OnceLock<Arc<Agent>>,
-    /// When it was first seen that its code or its process is being replaced.
-    pub replaced_at: OnceLock<Instant>,
     needs_restore: bool,
     class: String,
     suspect: Option<Suspect>,
@@ -141,7 +139,7 @@ impl<'a> Stay<'a> {
             moved.ok().filter(|has_moved| *has_moved).ok_or(None)?;
             counter!("leasehold_object_files_reused_total").increment(1);
         }
-        let (cut, guests, files_to_keep, agent, replaced_at) = Default::default();
+        let (cut, guests, files_to_keep, agent) = Default::default();
         Ok((
             Self {
                 node,
@@ -152,7 +150,6 @@ impl<'a> Stay<'a> {
                 guests,
                 files_to_keep,
                 agent,
-                replaced_at,
                 needs_restore,
                 class,
                 suspect,

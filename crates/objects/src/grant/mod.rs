@@ -36,14 +36,10 @@ use leasehold_turns::MOST_WAITING;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::finishing::Ajar;
+use self::finishing::{Ajar, STUCK};
 pub use self::{condemn::Trial, life::live, size::Size};
 use crate::{
-    Caller, Refusal, Visit,
-    doors::{Knock, Stake},
-    gate::ObjectGate,
-    guests::Guests,
-    host::Host,
+    Caller, Knock, Refusal, Visit, doors::Stake, gate::ObjectGate, guests::Guests, host::Host,
     queue::CallQueue,
 };
 
@@ -142,8 +138,8 @@ pub enum Entry {
     Admitted(Visit),
     /// This grant has ended, or a move holds the call.
     Again,
-    /// A hand-over holds the call for the sake of work, which may last longer than an opening. Ask again.
-    Held,
+    /// Ask again once this agent, which is the object's, takes the call.
+    Reserved(Arc<Agent>),
 }
 
 /// A caller that has been admitted, and waits for the object.
@@ -196,12 +192,11 @@ impl Grant {
         })
     }
 
-    /// Waits until the object serves. It must run the version that `version` gives, unless a hand-over lets the call in.
+    /// Waits until the object serves. It must run the version that `version` gives, unless the call is awaited.
     pub async fn visit(
         self: Arc<Self>,
         name: Option<&str>,
-        knock: Knock<'_>,
-        has_turn: bool,
+        Knock { caller, agent }: Knock<'_>,
         version: impl Fn() -> Option<VersionId>,
     ) -> Result<Entry, Refusal> {
         match &mut self.state.lock().callers {
@@ -211,47 +206,47 @@ impl Grant {
         let mut ticket = Ticket(Some(self.clone()));
         let visit = loop {
             let phase_changed = self.phase_changed.notified();
-            let hastened = OptionFuture::from(knock.agent.map(Agent::hastened));
-            let pause = {
-                let mut state = self.state.lock();
-                let let_in =
-                    |state: &mut State| version().ok_or(None).and_then(|_| state.let_in(knock, has_turn));
+            let hastened = OptionFuture::from(agent.map(Agent::hastened));
+            {
+                let (mut state, due) = (self.state.lock(), || agent.and_then(Agent::due));
                 let open = match &state.phase {
                     // A killed process can take seconds to go, and this grant ends when it has.
-                    Phase::Serving(at) if !at.process.is_alive() => Err(None),
+                    Phase::Serving(at) if !at.process.is_alive() => None,
                     Phase::Serving(at)
                         if Some(at.host().version.id) == version() && !at.host().runner.is_retired() =>
                     {
-                        let at = at.clone();
-                        state.pass_reservation(&at, knock).map(|()| at)
+                        if at.agent.admit(agent).is_err() {
+                            return Ok(Entry::Reserved(at.agent.clone()));
+                        }
+                        Some(at.clone())
                     }
-                    Phase::Serving(_) => let_in(&mut state).inspect_err(|_| self.begin_leaving(&mut state)),
-                    Phase::Leaving => let_in(&mut state),
+                    Phase::Serving(_) => version().and_then(|_| state.let_in(agent)).or_else(|| {
+                        self.begin_leaving(&mut state);
+                        None
+                    }),
+                    Phase::Leaving => version().and_then(|_| state.let_in(agent)),
                     Phase::Kept => {
                         self.attention.notify_one();
-                        Err(None)
+                        None
                     }
-                    Phase::Opening => Err(None),
+                    Phase::Opening => None,
                     Phase::Ended(refusal) => return refusal.clone().map_or(Ok(Entry::Again), Err),
                 };
-                let keeps_out = |stake: &Stake| stake.hold.keeps_out(self.key.kind, knock.due());
-                match open {
-                    Ok(at) => {
-                        let visit = Visit::new(self.clone(), at, knock.caller, state.in_flight);
-                        (state.in_flight, state.visits, ticket.0) =
-                            (state.in_flight + 1, state.visits + 1, None);
-                        state.promised_calls += usize::from(knock.caller == Caller::Object);
-                        self.note_turnover(&mut state);
-                        break visit;
-                    }
-                    Err(_) if state.stake.as_ref().is_some_and(keeps_out) => return Ok(Entry::Again),
-                    Err(pause) => pause,
+                if let Some(at) = open {
+                    let visit = Visit::new(self.clone(), at, caller, state.in_flight);
+                    (state.in_flight, state.visits, ticket.0) = (state.in_flight + 1, state.visits + 1, None);
+                    state.promised_calls += usize::from(caller == Caller::Object);
+                    self.note_turnover(&mut state);
+                    break visit;
                 }
-            };
+                if state.stake.as_ref().is_some_and(|stake| stake.hold.keeps_out(self.key.kind, due())) {
+                    return Ok(Entry::Again);
+                }
+            }
             tokio::select! {
                 () = phase_changed => {}
                 Some(()) = hastened => {}
-                Some(()) = OptionFuture::from(pause.map(tokio::time::sleep)) => return Ok(Entry::Held),
+                () = tokio::time::sleep(STUCK / 4), if agent.and_then(Agent::due).is_some() => {}
             }
         };
         if let Some(name) = name.filter(|_| !visit.placement().named.load(Relaxed)) {

@@ -6,7 +6,7 @@ use leasehold_model::flaw;
 use leasehold_runtime::{Gate, Order};
 
 use super::{Guests, Stage, Wire};
-use crate::{Objects, Visit, doors::Knock, gate::CallGate, grant::Grant, handover::Topic};
+use crate::{Objects, Visit, gate::CallGate, grant::Grant};
 
 /// The glue is told of ended sockets this many at a time.
 const FORGOTTEN_AT_ONCE: usize = 16;
@@ -110,15 +110,18 @@ impl Guest {
         Arc::new(CallGate::new(self.visit.placement().gate.past_the_cut()))
     }
 
-    /// Waits until the object may be given more. `are_all` says whether all that it will be given is this text.
-    pub async fn admit(
-        &self,
-        topic: Topic,
-        is_closed: impl Fn() -> bool,
-        are_all: impl FnOnce(&str) -> bool,
-    ) -> Delivery {
+    /// Waits until the object may be given more. Once it is leaving, it gets only what `answers_close` of its own.
+    /// `are_all` says whether all that it will be given is this text.
+    pub async fn admit(&self, answers_close: bool, are_all: impl FnOnce(&str) -> bool) -> Delivery {
         let (grant, placement) = (&self.visit.grant, self.visit.placement());
-        grant.await_delivery(placement, Knock { topic: &|| topic, ..Knock::OF_NODE }, is_closed).await;
+        if !(answers_close && grant.begin_last_delivery(placement)) {
+            if placement.agent.reservation().is_some() {
+                Box::pin(placement.agent.until_admitted(None)).await;
+            }
+            while !grant.begin_delivery(placement) {
+                grant.until_served_at(placement).await;
+            }
+        }
         let sleeps_on = placement.guests.state.lock().auto_request.as_deref().is_some_and(are_all);
         let stirred = if sleeps_on { Ok(()) } else { placement.host().intake().stir(&grant.key) };
         stirred.unwrap_or_else(|breach| placement.host().breach(&breach));

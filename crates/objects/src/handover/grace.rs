@@ -43,10 +43,6 @@ impl Grace {
         self.limit = self.limit.min(deadline - (DEADLINE - WORK_LIMIT));
     }
 
-    pub(super) fn renew(&mut self, at: Instant) {
-        self.limit = self.limit.max(at + WORK_LIMIT);
-    }
-
     pub fn limit(&self) -> Instant {
         self.limit
     }

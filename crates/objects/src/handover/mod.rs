@@ -9,14 +9,12 @@
 //! calls are first held ├─ calls and work end ─┤ WORK_LIMIT: cut ├─ revoke, abort ─┤ DEADLINE: kill ─ save, open again ─┤ 15 s
 //! ```
 //!
-//! The waits don't add up: each is a part of the one [`DEADLINE`], which runs from when calls were first held. It starts again
-//! whenever the process shows promised work, for up to [`WORK_PATIENCE`]. Meanwhile a [`Sieve`] lets in what that work may need.
+//! The waits don't add up: each is a part of the one [`DEADLINE`], which runs from when calls were first held.
 
 mod grace;
 mod object;
 mod patience;
 mod retirement;
-mod sieve;
 mod work;
 
 use std::time::{Duration, Instant};
@@ -26,7 +24,6 @@ pub use self::{
     object::{Action, Activity, Facts, HandOver, MOST_ABORTS, Task, pause_after},
     patience::Signs,
     retirement::{Remaining, Retirement, Step},
-    sieve::{Sieve, Topic},
     work::{WORK_BEFORE_MOVE, WORK_PATIENCE, Work},
 };
 
@@ -38,17 +35,15 @@ const REOPENING: Duration = Duration::from_secs(3);
 pub const DEADLINE: Duration = LONGEST_STALL.saturating_sub(REOPENING);
 /// Work that has not ended by then is cut, which leaves the rest of the deadline to the process.
 pub const WORK_LIMIT: Duration = Duration::from_secs(8);
-/// No work outlasts this, however often its time is renewed.
-pub const LONGEST_WORK: Duration = WORK_PATIENCE.saturating_add(WORK_LIMIT);
 /// Hand-overs that begin this close together finish their work together.
 const TOGETHER: Duration = Duration::from_secs(2);
 /// How long calls in flight get to finish, at the least.
 pub const CALL_GRACE: Duration = Duration::from_millis(400);
 
-/// Whether a hand-over that `began` then lets in a call whose caller is `due` then.
+/// Whether a hand-over that cuts work at `limit` lets in a call whose caller is `due` then.
 ///
 /// The earliest hand-over's calls pass every other, so no two wait for each other. A much later one's are held, since they
 /// could keep this one busy up to its cut, and have the time to wait for it.
-pub fn lets_in(began: Instant, due: Option<Instant>) -> bool {
-    due.is_some_and(|due| due <= began + LONGEST_WORK + TOGETHER)
+pub fn lets_in(limit: Instant, due: Option<Instant>) -> bool {
+    due.is_some_and(|due| due <= limit + TOGETHER)
 }

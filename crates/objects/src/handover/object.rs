@@ -43,8 +43,6 @@ pub struct Facts {
     /// When calls were first held, if a move or a deploy waits for the object. Without that no process is
     /// killed for taking its time: the object's callers would have waited for it anyway.
     pub needed_since: Option<Instant>,
-    /// When it, or an object that moves with it, last showed promised work that may have more time.
-    pub renewed: Option<Instant>,
     /// Those in flight.
     pub calls: u32,
     /// Whether any call that is open counts as promised work.
@@ -194,12 +192,7 @@ impl HandOver {
         self.activity
     }
 
-    /// When its calls were first held.
-    pub fn since(&self) -> Instant {
-        self.needed_since.map_or(self.began, |since| since.min(self.began))
-    }
-
-    /// When its work is cut, unless its time is renewed.
+    /// When its work is cut.
     pub fn limit(&self) -> Instant {
         self.grace.limit()
     }
@@ -218,10 +211,6 @@ impl HandOver {
             self.deadline = Some(deadline);
             self.grace.keep_to(deadline);
             self.is_optional = false;
-        }
-        if let Some(at) = facts.renewed.filter(|_| self.activity != Activity::Stopping) {
-            self.grace.renew(at);
-            self.deadline = self.deadline.map(|it| it.max(self.grace.limit() + (DEADLINE - WORK_LIMIT)));
         }
         // A call may have left work behind that no look has seen.
         if std::mem::replace(&mut self.turnover, facts.turnover) != facts.turnover && !flaw("stale-look") {

@@ -5,7 +5,7 @@
 //! | Nobody needs the end: growth, thinning, idleness | As long as it takes | The same |
 //! | No call is held yet: a deploy, a drain, a move, a shortage of memory | [`WORK_PATIENCE`] | The same |
 //! | The same, in a move off a node that is busy | [`WORK_BEFORE_MOVE`] | The same |
-//! | Calls are held | Its own 30 s, within [`LONGEST_WORK`](super::LONGEST_WORK) | [`CALL_GRACE`](super::CALL_GRACE) |
+//! | Calls are held | As long as the slowest call may | [`CALL_GRACE`](super::CALL_GRACE) |
 
 use std::time::Duration;
 

@@ -194,18 +194,6 @@ export function watchBlock(result) {
  */
 const allOf = (work, hasFacets) => (hasFacets || hasOwnTimeouts() ? [work, unnamed] : [work]);
 
-/**
- * How many pieces of its work count as promised.
- * @param {Work} work
- * @param {boolean} hasFacets
- */
-export function countPromised(work, hasFacets) {
-  let count = 0;
-  const oldest = now() - PROMISED_FOR_MS;
-  for (const { promised } of allOf(work, hasFacets)) promised.forEach(({ began }) => (count += began > oldest ? 1 : 0));
-  return count;
-}
-
 const turn = () => new Promise((resolve) => startTimer(resolve, 1));
 
 /** A timer fires only once all that was ready has run, so whatever the first let through has run before the second. */

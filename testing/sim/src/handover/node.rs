@@ -192,7 +192,6 @@ impl Object {
         let resident = &world.process.residents[self.number];
         Facts {
             needed_since: self.needed_since.map(|since| world.origin + since),
-            renewed: None,
             calls: resident.calls_in_flight(),
             has_promised_calls: resident.calls.iter().any(|call| call.is_awaited),
             turnover: 2 * resident.calls_ever - u64::from(resident.calls_in_flight()),

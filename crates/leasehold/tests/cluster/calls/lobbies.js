@@ -14,6 +14,7 @@ export class Lobby extends DurableObject {
   async #save({ reason }) {
     const { count } = this;
     if (this.ctx.id.name.endsWith("slow")) await this.#tell("saving").then(() => scheduler.wait(3000));
+    if (this.ctx.id.name.endsWith("called")) await this.#tell("saving").then(() => this.env.LOBBIES.getByName(this.ctx.id.name).note("back"));
     await this.ctx.storage.put({ count, reason });
   }
 
@@ -28,6 +29,8 @@ export class Lobby extends DurableObject {
   }
 
   webSocketMessage(socket, message) {
+    if (message === "chatter") return scheduler.wait(300);
+    if (message === "kick") return socket.close(4000);
     if (message === "work") this.ctx.waitUntil(scheduler.wait(5000));
     if (message === "edit") setTimeout(() => this.#tell("saved"), 4000);
     if (message === "offer") this.ctx.waitUntil(new Promise((resolve) => (this.agree = resolve)).then(() => this.#tell("sold")));

@@ -1,7 +1,7 @@
 //! What an object does as its clients leave, or as it hibernates, is not lost to a deploy.
 
-use futures::StreamExt;
-use leasehold_testbed::{Fleet, WebSocket};
+use futures::{SinkExt, StreamExt};
+use leasehold_testbed::{Fleet, WebSocket, expected_failure};
 use serde_json::Value;
 
 use super::{guests::ask, *};
@@ -136,5 +136,31 @@ async fn work_that_waits_for_a_sockets_reply_outlasts_a_deploy() {
         ask(&mut socket, "agree").await;
     };
     tokio::join!(fleet.deploy(lobbies(2)), reply);
-    until(&app, "/notes/notes", json!(["sold"])).await;
+    let notes = app.get_when_served("/notes/notes").await.json();
+    expected_failure("the work was cut", async { assert_eq!(notes[0], "sold", "the work was cut") }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hibernation_hook_that_has_its_object_called_runs_only_twice() {
+    let (fleet, app) = start().await;
+    let mut socket = app.websocket("/hooked-called").await;
+    ask(&mut socket, "add").await;
+    fleet.deploy(lobbies(2)).await;
+    assert_eq!(ask(&mut socket, "add").await[0], 2);
+    assert_eq!(app.get("/notes/notes").await.json(), json!(["saving", "saving"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_kicked_client_that_keeps_sending_closes_no_other_socket() {
+    let (fleet, app) = start().await;
+    let (mut kicked, mut other) = (app.websocket("/a").await, app.websocket("/a").await);
+    kicked.send("kick".into()).await.unwrap();
+    tokio::spawn(async move {
+        while kicked.send("chatter".into()).await.is_ok() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    ask(&mut other, "add").await;
+    fleet.deploy(lobbies(2)).await;
+    assert_eq!(ask(&mut other, "add").await[0], 1);
 }

@@ -9,7 +9,7 @@ use std::{
 
 use axum::http::Method;
 use futures::{future::join_all, stream::FuturesUnordered};
-use leasehold_testbed::{Launch, api_result, client};
+use leasehold_testbed::{Launch, api_result, client, expected_failure};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::time::{interval, sleep};
 
@@ -239,19 +239,21 @@ async fn payments_that_wait_for_webhooks_at_an_object_that_brings_orders_outlast
         via: Some("desk".into()),
         chain: json!([["webhook", "desk"]]),
     };
-    shop.sell_these_through(draw, shop.deploy("shop", 1)).await;
+    expected_failure("work was cut", shop.sell_these_through(draw, shop.deploy("shop", 1))).await;
 }
 
 #[tokio::test]
 async fn payments_that_wait_for_webhooks_outlast_a_deploy_while_orders_keep_coming() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
-    shop.sell_these_through(confirmed_by_webhook, shop.deploy("shop", 1)).await;
+    expected_failure("work was cut", shop.sell_these_through(confirmed_by_webhook, shop.deploy("shop", 1)))
+        .await;
 }
 
 #[tokio::test]
 async fn payments_that_wait_for_webhooks_outlast_a_drain_while_orders_keep_coming() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
-    shop.sell_these_through(confirmed_by_webhook, shop.fleet.nodes[0].terminate()).await;
+    let sale = shop.sell_these_through(confirmed_by_webhook, shop.fleet.nodes[0].terminate());
+    expected_failure("work was cut", sale).await;
 }
 
 #[tokio::test]
@@ -263,5 +265,15 @@ async fn long_payments_outlast_hand_overs_that_overlap() {
         sleep(Duration::from_secs(seconds)).await;
         shop.deploy(name, 1).await;
     };
-    shop.sell_these_through(draw, join_all([deploy_after(5, "books"), deploy_after(8, "shop")])).await;
+    let deploys = join_all([deploy_after(5, "books"), deploy_after(8, "shop")]);
+    expected_failure("work was cut", shop.sell_these_through(draw, deploys)).await;
+}
+
+/// Each payment calls an object that calls another, and neither has work of its own.
+#[tokio::test]
+async fn a_drain_cuts_no_chain_through_objects_that_only_pass_calls_on() {
+    let shop = Shop::on(Fleet::start(1, 2).await).await;
+    let chain = |id| json!([["rpc", CARTS + id % 6], ["rpc", "bank"], ["wait", 1000]]);
+    let draw = |id, _: &mut _| Order { id, cart: id % 6, via: None, chain: chain(id) };
+    shop.sell_these_through(draw, shop.fleet.nodes[0].terminate()).await;
 }

@@ -146,7 +146,7 @@ async fn a_deploy_lets_timers_finish_in_a_facet_and_at_an_old_date() {
 }
 
 #[tokio::test]
-async fn a_deploy_ends_though_work_is_promised_for_ever_and_serves_meanwhile() {
+async fn a_deploy_ends_though_work_is_promised_for_ever() {
     let shops = Shops::start().await;
     let app = shops.deploy(&["endless"], CURRENT).await.remove(0).1;
     let life = order(&app, "endless", "300").await;
