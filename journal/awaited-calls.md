@@ -43,7 +43,7 @@ A stateless process can't tell its requests apart. So what objects call through 
 
 ## What is still cut
 
-Each of these is logged.
+Each of these is logged. [A longer wait that let some held calls in](bugs/hand-over-holds-a-webhook.md) lost more than it saved.
 
 - Work that needs over 8 s from when its object's calls were first held. Waiting longer would break the 15 s for which a call may stall.
 - The same 8 s cover waiting for a hand-over that began over 2 s earlier, and the payments of orders that a lobby had already taken. So with those, work of over about 4 s can run out of time.

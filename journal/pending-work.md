@@ -19,7 +19,7 @@ workerd knows. In an object every timer and every I/O is a `waitUntil` task, and
 | Count timers, calls, bindings and streams in the glue | Every call would pay, and the list would never be complete |
 | Resolve, from outside, a promise that the instance awaits | workerd runs the continuation at once if the object has a request, and otherwise keeps it for the next (`startDeleteQueueSignalTask`). So it is workerd's own knowledge, it wakes nothing, and it costs one promise for each instance |
 
-That *look* needs `handle_cross_request_promise_resolution` (2024-10-14), and an instance that the glue has wrapped, which a facet need not be. Forcing the flag on would change what old programs do. There the work is *unseen*.
+That *look* needs `handle_cross_request_promise_resolution` (2024-10-14), and an instance that the glue has wrapped, which a facet need not be. Forcing the flag on would change what old programs do. There the glue [counts timers](bugs/unseen-timers-cut.md), and other work is *unseen*.
 A block keeps the continuation out, so the glue counts blocks.
 
 ## Why one signal is not enough

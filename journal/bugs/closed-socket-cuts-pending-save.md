@@ -6,7 +6,7 @@
 
 **Cause.** An object's timers get 30 s only if it has no socket. PartyServer doesn't answer a Close that has no code, so workerd keeps that socket until it hibernates, and the node counted it.
 
-**Fix.** A hibernatable socket that either side has closed doesn't count.
+**Fix.** A socket [of any kind](closed-plain-socket-cuts-pending-save.md) that its client has closed doesn't count.
 
 **Cost.** Such a move waits for the timer, as it does with no socket.
 

@@ -8,6 +8,6 @@
 
 **Fix.** If a move cuts a call or pending work, [all of that object's sockets close](../../docs/websockets.md#what-closes-at-any-move) with 1012.
 
-**Left.** Background work in a facet, or before date 2024-10-14, can't be seen.
+**Left.** Background work [other than timers](unseen-timers-cut.md) in a facet, or before date 2024-10-14, can't be seen.
 
 **Tests.** `calls::guests::sockets_that_cannot_follow_their_object_close_with_1012`.

@@ -11,6 +11,6 @@ It is told `codeUpdated` if its process is being replaced, and otherwise `system
 
 **Cost.** An old process, or a drain, may wait 10 s for such an object to fall asleep.
 
-**Left.** The hook is best-effort on Cloudflare too. Here it doesn't run if other work is cut, and the sockets then close. A call from another object's promised work may still arrive after it has run.
+**Left.** The hook is best-effort on Cloudflare too. Here it doesn't run if other work is cut, and the sockets then close. It [runs again](call-after-hibernation-hook.md) after a later call.
 
 **Test.** `calls::lobbies::a_deploy_runs_the_hibernation_hook`.

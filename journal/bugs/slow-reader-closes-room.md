@@ -6,14 +6,14 @@
 
 **Cause.** To workerd, a frame that waits to be sent is pending I/O. A look took it for background work, and cut work closes every socket.
 
-**Fix.** When only background work is left and its time is up, the node breaks off the sockets that have frames unanswered or have yet to return. It then looks again for up to 1 s, which their close handlers also get. If that finds nothing, the others follow the object.
+**Fix.** When only background work is left and its time is up, the node breaks off the sockets that have frames unanswered or have yet to return. It then [waits for their close handlers](laggards-close-handler-cut.md), and looks again. If that finds nothing, the others follow the object.
 
 | Also weighed | Why not |
 | --- | --- |
 | Drop a socket once it has lagged for some time | A slow store makes every socket lag. Acting only where all would have closed can't make anything worse |
 | Answer the frames in the client's stead | The whole queue would move to the handlers' process, and could end it |
 
-**Cost.** An object with both a real timer and such a socket stalls 1 s longer.
+**Cost.** An object with both a real timer and such a socket stalls 0.6 s longer.
 
 **An empty message.** We had suspected that one could be lost unseen while it waited for its socket to return, since workerd counts a queue in bytes. By the same reasoning it is pending I/O, and its socket is given up. We have not run that.
 
