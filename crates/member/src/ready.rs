@@ -24,15 +24,6 @@ impl Member {
         *self.shared.wish.borrow() != Intent::Serve
     }
 
-    /// Whether its shards leave for a fault, so that their move stands for a failover.
-    pub fn is_failing(&self) -> bool {
-        let is_sidelined =
-            |(node, _)| self.shared.view.borrow().map.standing(node) == Some(Standing::Sidelined);
-        self.incarnation().is_none_or(is_sidelined)
-            || self.shared.is_hurried.load(Ordering::Relaxed)
-            || !self.shared.defects.borrow().is_empty()
-    }
-
     /// The time since a renewal was granted. A leader that can't save its log is still heard, but grants nothing.
     pub fn unrenewed_for(&self) -> Duration {
         self.shared.link.unanswered_for()

@@ -31,8 +31,6 @@ pub enum Order {
     Abort(ObjectKey),
     /// Fails with the kind of work that the object has pending, if it may have any. It wakes no object.
     Look(Look),
-    /// Fails with the number of pieces of promised work that the object has.
-    CountWork(Look),
     /// Until the object is revoked, its alarms fail without running, and so are left for its next process.
     StopAlarms(ObjectKey),
     /// Takes that back.
@@ -64,7 +62,6 @@ impl Order {
                 return json!({ "do": "count", "namespace": namespace, "id": id, "failed": failed });
             }
             Self::Look(look) => return look.encode("look"),
-            Self::CountWork(look) => return look.encode("weigh"),
             Self::MayStay(look) => return look.encode("stay"),
             Self::ExpectSockets(key, list) => return about_sockets("expect", key, json!(list)),
             Self::ForgetSockets(key, ids) => return about_sockets("forget", key, json!(ids)),

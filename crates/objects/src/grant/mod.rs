@@ -18,7 +18,6 @@ mod kept;
 mod leave;
 mod life;
 mod size;
-#[allow(dead_code, reason = "`count_promised` is left from the sieve")]
 mod work;
 
 use std::{

@@ -78,13 +78,6 @@ impl Grant {
         }
     }
 
-    /// How many pieces of promised work it has, but for blocks, in which no call could reach it.
-    pub(super) async fn count_promised(&self, host: &Host) -> u64 {
-        let count = host.orders.ask(Order::CountWork(self.question(host, Duration::ZERO))).await;
-        let count: u32 = count.err().and_then(|count| count.parse().ok()).unwrap_or(0);
-        u64::from(count) + self.state.lock().promised_calls as u64
-    }
-
     fn question(&self, host: &Host, ago: Duration) -> Look {
         let (has_facets, turnover) = (self.has_facets(), self.state.lock().turnover);
         Look { key: self.key, has_facets, is_retired: host.runner.is_retired(), turnover, ago }
