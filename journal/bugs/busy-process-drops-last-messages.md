@@ -22,4 +22,4 @@ No message was lost, so the test passed. It now checks the time too.
 
 **Left.** Messages can still be lost if that process has no idle moment for 10 s, if the client left in mid-frame and it has none for 1 s, or on a descriptor above 32,767.
 
-**Test.** `a_busy_process_passes_on_the_last_messages_of_clients_that_leave_together`. It failed two runs of three without the fix.
+**Test.** `a_busy_process_passes_on_the_last_messages_of_clients_that_leave_together`. It fails five runs of five on 0.4.0. Its first form paused the processes while the clients left, and on a starved machine that lasted until the node rightly killed them as frozen.

@@ -221,22 +221,18 @@ async fn a_clients_own_ping_is_not_taken_for_the_nodes() {
 
 #[tokio::test]
 async fn a_busy_process_passes_on_the_last_messages_of_clients_that_leave_together() {
-    let (fleet, app) = boxes(1).await;
-    let names = Vec::from_iter((0..400).map(|name| name.to_string()));
-    let sockets =
-        join_all(names.iter().map(async |name| app.websocket(&format!("/socket?name={name}")).await));
-    let (sockets, processes) = (sockets.await, fleet.nodes[0].runtimes());
-    // So that it finds all their messages waiting.
-    processes.iter().for_each(|process| process.pause());
-    for mut socket in sockets {
-        socket.get_mut().write_all(&b"\x81\x81\0\0\0\0x".repeat(3)).await.unwrap();
-    }
-    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    processes.iter().for_each(|process| process.resume());
-    let first = tokio::time::timeout(std::time::Duration::from_secs(9), outcome(&app, "0")).await;
-    first.expect("its close waited for the end of the node's patience");
-    for name in names {
-        assert_eq!(outcome(&app, &name).await, "closed after 3");
+    let (_fleet, app) = boxes(1).await;
+    for round in 0..3 {
+        let names = Vec::from_iter((0..400).map(|name| format!("{round}-{name}")));
+        let sockets = names.iter().map(async |name| app.websocket(&format!("/socket?name={name}")).await);
+        for mut socket in join_all(sockets).await {
+            socket.get_mut().write_all(&b"\x81\x81\0\0\0\0x".repeat(3)).await.unwrap();
+        }
+        let first = tokio::time::timeout(std::time::Duration::from_secs(9), outcome(&app, &names[0])).await;
+        first.expect("its close waited for the end of the node's patience");
+        for name in names {
+            assert_eq!(outcome(&app, &name).await, "closed after 3");
+        }
     }
 }
 
