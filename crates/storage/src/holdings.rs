@@ -143,7 +143,7 @@ impl Holdings {
         }
     }
 
-    fn losses_of(&self, (shard, key): &Place) -> impl Iterator<Item = &Loss> {
+    pub fn losses_of(&self, (shard, key): &Place) -> impl Iterator<Item = &Loss> {
         let losses = &self.manifest.losses;
         let in_shard = losses[losses.partition_point(|loss| loss.shard < *shard)..]
             .iter()

@@ -102,6 +102,12 @@ impl Loss {
     pub fn is_of_index(&self) -> bool {
         *self.cause == *Self::OF_INDEX
     }
+
+    /// For an object that was lost with a segment: whose log that is in.
+    pub fn log(&self) -> Option<Incarnation> {
+        self.object?;
+        self.cause.strip_prefix("logs/")?.split('/').next()?.parse().ok()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -109,6 +109,12 @@ impl StorageNode {
                 let hit = causes.iter().filter(|(shard, _)| part.epochs.contains_key(shard));
                 let bars =
                     hit.map(|(shard, (cause, _))| Loss { shard: *shard, object: None, cause: cause.clone() });
+                if part.losses.iter().any(|loss| loss.log().is_some())
+                    && let Some(Ok(bucket)) =
+                        source.as_ref().map(|it| self.files.buckets.named(it.0.bucket.as_ref()))
+                {
+                    self.spawn(self.clone().await_lost_segments(part.epochs.clone(), bucket));
+                }
                 part.losses.extend(bars);
                 self.take_in(part).await;
             }

@@ -6,6 +6,7 @@
 //! 2. A backup is put back, if there is one, for each object that it has more of than [`Storage::remains`].
 //! 3. [`Storage::accept_losses`] lifts the bars.
 
+mod returning;
 mod salvage;
 
 use std::{
@@ -278,8 +279,7 @@ impl StorageNode {
             return Err(Fault::Damaged("what is left of it is too large to write again".into()));
         }
         let mut change = Change::new();
-        let (_, files) =
-            restore(&self.files, &chain.to_restore().unwrap_or_default(), BTreeMap::new()).await?;
+        let (_, files) = restore(&self.files, &chain.to_restore()?, BTreeMap::new()).await?;
         files.iter().for_each(|(suffix, content)| change.put_file(suffix, content));
         (change.alarm_ms, change.name) = (Some(chain.head().alarm_ms), chain.head().name.clone());
         Ok(change)

@@ -20,6 +20,7 @@ use super::{
 use crate::{
     Fault,
     format::{EarlierSources, Epochs, FileId, LogEnd, Manifest, ShardSet},
+    holdings::Holdings,
     packs::Files,
 };
 
@@ -80,7 +81,7 @@ async fn inherit_from_source(
         // An owner or a backup passed the loss on, and no log can mend it. Only the estate's name may say so.
         barred.clear();
     } else if !lost.is_empty() {
-        match replay_again(files, id, &lost).await {
+        match mend_shards(files, id, &lost).await {
             Ok((found, absent)) => {
                 (mended, faults) = load_indexes(files, found, faults, forgiven).await;
                 unadopted = absent;
@@ -151,17 +152,27 @@ fn inherit_earlier<'a>(
     Box::pin(inherit_or_mend(files, source, shards, forgiven, backed_up))
 }
 
-/// Those of the `lost` shards that the log now accounts for, and apart those that it shows were never adopted.
-async fn replay_again(files: &Files, id: &FileId, lost: &Epochs) -> Result<(Manifest, ShardSet), Fault> {
+/// The epochs at which a settler's estate has these shards, and what its log now has of them.
+pub(super) async fn replay_again(
+    files: &Files,
+    id: &FileId,
+    lost: &Epochs,
+) -> Result<(Epochs, Holdings), Fault> {
     let LogEnd(end) = files.read_copy(id, LogEnd::PART).await?;
     let mut ended = files.read_manifest::<Manifest>(id).await?.epochs;
     if !may_read_log(&ended, lost) {
         return Ok(Default::default());
     }
     ended.retain(|shard, _| lost.contains_key(shard));
+    let home = Home::new(files, &files.buckets.named(id.bucket.as_ref())?, id.incarnation);
+    home.replay_settled(id, end, &ended).await.map(|holdings| (ended, holdings))
+}
+
+/// Those of the `lost` shards that the log now accounts for, and apart those that it shows were never adopted.
+async fn mend_shards(files: &Files, id: &FileId, lost: &Epochs) -> Result<(Manifest, ShardSet), Fault> {
+    let (mut ended, mut holdings) = replay_again(files, id, lost).await?;
     let bucket = files.buckets.named(id.bucket.as_ref())?;
     let home = Home::new(files, &bucket, id.incarnation);
-    let mut holdings = home.replay_settled(id, end, &ended).await?;
     let still_lost = holdings.manifest.lost_shards();
     let unadopted = ended.iter().filter(|(shard, epoch)| !holdings.holds(**shard, **epoch));
     let unadopted = unadopted.map(|(shard, _)| *shard).collect();

@@ -61,7 +61,7 @@ pub async fn settle(
     let manifest = home.without_left(manifest, &sources).await;
     let id = home.new_file();
     let lost = manifest.lost_shards();
-    if !lost.is_empty() {
+    if !lost.is_empty() || manifest.losses.iter().any(|loss| loss.log() == Some(incarnation)) {
         sources.retain(|shard, _| lost.contains_key(shard) && !manifest.has_packs_of(*shard));
         let earlier = sources.into_iter().map(|(shard, source)| (shard, source.map(|EstateId(id)| id)));
         home.files

@@ -25,10 +25,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed};
 use leasehold_model::{Env, Incarnation, ShardId, Slot};
 
-use super::{Assignment, EstateId, Home, SweptBy, Tenure, traces};
+use super::{Assignment, EstateId, Home, SweptBy, Tenure, returned::estates_with_losses, traces};
 use crate::{
     Fault,
-    format::{Checkpoint, FileId, Manifest, STATE_PREFIX},
+    format::{Checkpoint, FileId, Loss, Manifest, STATE_PREFIX},
     packs::Files,
 };
 
@@ -123,12 +123,13 @@ pub async fn sweep<F: Future<Output = Option<Roots>>>(
         last_checkpoint(&files, incarnation, url, unread_logs.get(&incarnation).copied())
     }));
     let checkpoints: BTreeMap<_, _> = stream::iter(reads).buffered(READS_IN_FLIGHT).try_collect().await?;
-    let mut needed = BTreeSet::new();
+    let (mut needed, mut awaited) = (BTreeSet::new(), BTreeSet::new());
     let name = |id: &FileId| (id.incarnation, id.number);
     for checkpoint in checkpoints.values() {
         require_no_lost_shard(&checkpoint.manifest, |_| true)?;
         needed.extend(checkpoint.manifest.layers.iter().map(|layer| name(&layer.pack.id)));
         needed.extend(checkpoint.pinned.iter().map(name));
+        awaited.extend(checkpoint.manifest.losses.iter().filter_map(Loss::log));
     }
 
     let mut sources = BTreeMap::<EstateId, Vec<ShardId>>::new();
@@ -142,12 +143,17 @@ pub async fn sweep<F: Future<Output = Option<Roots>>>(
     }
     let reads = Vec::from_iter(sources.into_iter().map(|(id, shards)| files_of_estate(&files, id, shards)));
     let mut estates = stream::iter(reads).buffered(READS_IN_FLIGHT);
-    while let Some(ids) = estates.try_next().await? {
+    while let Some((ids, logs)) = estates.try_next().await? {
         needed.extend(ids.iter().map(name));
+        awaited.extend(logs);
+    }
+    for (listing, bucket) in &listings {
+        needed.extend(packs_under_logs(&files, bucket, listing, &awaited).await?.iter().map(name));
     }
 
     let is_garbage = |(incarnation, number)| {
         !needed.contains(&(incarnation, number))
+            && !awaited.contains(&incarnation)
             && checkpoints.get(&incarnation).is_none_or(|live| number < live.next_number)
     };
     let (mut swept, mut doomed) = (Swept::default(), Vec::new());
@@ -239,16 +245,36 @@ fn require_no_lost_shard(manifest: &Manifest, counts: impl Fn(&ShardId) -> bool)
     lost.map_or(Ok(()), |loss| Err(SweepError::LossPending(loss.shard, loss.cause.clone())))
 }
 
+/// With the logs in which these shards have lost objects.
 async fn files_of_estate(
     files: &Files,
     id: EstateId,
     shards: Vec<ShardId>,
-) -> Result<Vec<FileId>, SweepError> {
+) -> Result<(Vec<FileId>, Vec<Incarnation>), SweepError> {
     let estate: Manifest = files.read_manifest(&id.0).await?;
     require_no_lost_shard(&estate, |shard| shards.contains(shard))?;
     let layers =
         estate.layers.iter().filter(|layer| shards.iter().any(|shard| layer.shards.contains(*shard)));
-    Ok(layers.map(|layer| FileId::clone(&layer.pack.id)).chain([id.0]).collect())
+    let logs = estate.losses.iter().filter(|loss| shards.contains(&loss.shard)).filter_map(Loss::log);
+    Ok((layers.map(|layer| FileId::clone(&layer.pack.id)).chain([id.0]).collect(), logs.collect()))
+}
+
+/// What a replay of these settled nodes' logs needs, should their [lost segments return](super::returned).
+async fn packs_under_logs(
+    files: &Files,
+    bucket: &Bucket,
+    listing: &[Listed],
+    nodes: &BTreeSet<Incarnation>,
+) -> Result<Vec<FileId>, Fault> {
+    let mut packs = Vec::new();
+    for node in nodes {
+        for number in estates_with_losses(listing, *node) {
+            let read = files.read_manifest(&Home::new(files, bucket, *node).file(number)).await;
+            let estate = read.or_else(|fault| fault.damage().map(|_| Manifest::default()))?;
+            packs.extend(estate.layers.iter().map(|layer| FileId::clone(&layer.pack.id)));
+        }
+    }
+    Ok(packs)
 }
 
 /// A settled incarnation's log goes before its files do, since only they lead a sweep to it.

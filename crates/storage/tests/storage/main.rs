@@ -15,6 +15,7 @@ mod objects;
 mod older_copy;
 mod on_demand;
 mod retiring;
+mod returned;
 mod scribes;
 mod sheets;
 mod world;
