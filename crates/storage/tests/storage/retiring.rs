@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use leasehold_bucket::{Bucket, BucketUrl, Store};
-use leasehold_model::NamespaceId;
+use leasehold_model::{Jurisdiction, NamespaceId, ShardId};
 use leasehold_storage::{Archive, Finding, Portion, Roots, sweep};
 use tokio::time::{sleep, timeout};
 
@@ -111,17 +111,41 @@ async fn a_deleted_namespace_leaves_a_pack_that_another_owner_shares() {
     node.write(place(0, 0), &kept).await;
     node.write(doomed, &secret).await;
     world.hand_over(&node, &heir, &shards(1..2)).await;
-    let is_stored = async || {
-        let mut files = Vec::new();
-        for key in world.keys("state/").await {
-            files.extend(world.store.files.get(&key, None).await.unwrap());
-        }
-        files.windows(secret.len()).any(|window| window == secret)
-    };
-    assert!(is_stored().await);
+    assert!(is_stored(&world, &secret).await);
     heir.storage.forget(doomed.1.namespace);
     sleep(seconds(45)).await;
     world.sweep().await.unwrap();
-    assert!(!is_stored().await);
+    assert!(!is_stored(&world, &secret).await);
     assert_eq!(node.read(place(0, 0)).await, kept);
+}
+
+/// An open bug. Only a node of that jurisdiction may rewrite the pack.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "deleted data stays")]
+async fn expected_failure_a_deleted_namespace_leaves_a_pack_that_a_vacant_jurisdiction_shares() {
+    let (world, inside) = (World::new(), Jurisdiction::Eu.group().shards().next().unwrap());
+    let (node, heir, secret) = (world.join(), world.join(), world.noise(64));
+    world.assign(&node, &[ShardId(0), inside]);
+    let mut doomed = place(0, 0);
+    doomed.1.namespace = NamespaceId([2; 16]);
+    node.write(place(inside.0, 0), b"kept").await;
+    node.write(doomed, &secret).await;
+    // A settler would fold the tail anew.
+    sleep(seconds(5)).await;
+    world.hand_over(&node, &heir, &[ShardId(0)]).await;
+    node.storage.stop();
+    world.bury(&node).await;
+    assert!(is_stored(&world, &secret).await);
+    heir.storage.forget(doomed.1.namespace);
+    sleep(seconds(180)).await;
+    world.sweep().await.unwrap();
+    assert!(!is_stored(&world, &secret).await, "deleted data stays");
+}
+
+async fn is_stored(world: &World, secret: &[u8]) -> bool {
+    let mut files = Vec::new();
+    for key in world.keys("state/").await {
+        files.extend(world.store.files.get(&key, None).await.unwrap());
+    }
+    files.windows(secret.len()).any(|window| window == secret)
 }
