@@ -1,11 +1,13 @@
-# One lost answer fails a large KV or R2 put after 30 s
+# One lost answer failed a large KV or R2 put after 30 s
 
-**Found by** a model tester of the storage core, on 2a23c7f. It is open, and no fix has been tried.
+**Found by** a model tester of the storage core, on 2a23c7f.
 
 **How it showed.** A gateway lost the answer to one put of a body. A KV put of 50 KB waited 30 s and got 503. A small one, whose put is the log's, took 0.5 s.
 
-**Cause,** by reading. The put of a body is not hedged, and its patience equals the client's limit, so it is sent once.
+**Cause.** The put of a body was not hedged, and its patience equalled the client's limit, so it was sent once. So were a deploy's puts of code, assets and the history.
 
-**Next.** Hedge it, with a delay that allows for its size on a narrow link.
+**Fix.** All four are sent again once they have stood still for a second, plus an allowance for their size.
 
-**Test.** `a_large_put_outlasts_one_lost_answer` is expected to fail.
+**Cost.** A second put of the same bytes when the store is slow.
+
+**Test.** `a_large_put_and_a_deploy_outlast_one_lost_answer_for_each_kind_of_file`.

@@ -166,7 +166,9 @@ impl Tables {
         let file = written.encode(written.size, &data);
         drop(data);
         let bucket = self.bucket(written.bucket);
-        self.with_store(|| bucket.put(&name, file.clone())).await.map_err(|_| UploadError::Store)
+        self.with_store(|| bucket.put_hedged(&self.node.env, &name, &file))
+            .await
+            .map_err(|_| UploadError::Store)
     }
 
     pub(super) async fn with_store<T, F>(&self, request: impl FnMut() -> F) -> Result<T, BucketError>

@@ -1,8 +1,18 @@
 //! Uploads and backups over poor links, and backups of bodies that move or are lost.
 
-use std::{io, process::Output, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    process::Output,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use leasehold_testbed::{Fleet, Treatment, eventually, fails, own_ip, reqwest::StatusCode, succeeds, tools};
+use leasehold_testbed::{
+    Fleet, Treatment, eventually, fails, own_ip,
+    reqwest::{Method, StatusCode},
+    succeeds, tools,
+};
 use serde_json::json;
 use tokio::{
     io::{AsyncReadExt, copy},
@@ -11,7 +21,7 @@ use tokio::{
 };
 
 use super::{
-    backups::{offline, stock},
+    backups::{deploy_site, offline, stock},
     bodies::bodies_in,
     copies::{on_bucket, replace_node},
     lost_bucket::with_log_bucket,
@@ -29,6 +39,23 @@ fn back_up_through(fleet: &Fleet, endpoint: &str) -> tokio::process::Command {
 async fn export(fleet: &Fleet, what: &[&str]) -> Output {
     let [out, place] = ["out", "backups"].map(|name| fleet.scratch.join(name));
     offline(&fleet.minio, &[&["export", text(&out), "--backup", text(&place)], what].concat()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_put_and_a_deploy_outlast_one_lost_answer_for_each_kind_of_file() {
+    let shop = Shop::start(1).await;
+    let unhit = Arc::new(Mutex::new(BTreeSet::from(["/bodies/", "/assets/", "/versions/", "/functions/"])));
+    let folders = unhit.clone();
+    shop.fleet.store.treat(move |request| {
+        let is_hit = |folder: &&str| request.method == Method::PUT && request.path.contains(folder);
+        let hit = folders.lock().unwrap().extract_if(.., is_hit).next();
+        hit.map_or(Treatment::Pass, |_| Treatment::LandInSilence)
+    });
+    let value = "x".repeat(50_000);
+    shop.run(0, "call", json!(["KV", "put", "large", value])).await;
+    assert_eq!(shop.run(0, "call", json!(["KV", "get", "large"])).await, value);
+    deploy_site(&shop).await;
+    assert_eq!(*unhit.lock().unwrap(), BTreeSet::new());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,7 +14,6 @@ mod disk_shares;
 mod email;
 mod hyperdrive;
 mod kv;
-mod kv_open_bugs;
 mod odd_values;
 mod queue_backlog;
 mod queue_losses;
