@@ -11,7 +11,7 @@ use axum::{
 };
 use leasehold_control::ChooseError;
 use leasehold_model::{
-    Digest, GroupId, NamespaceId, TenantId,
+    Digest, FunctionId, GroupId, NamespaceId, TenantId,
     catalog::{Catalog, Edit, Hosts, Limits, Route, Tenant, Token, Transaction},
 };
 use serde::{Deserialize, Serialize};
@@ -206,7 +206,12 @@ async fn erase_stray(State(api): State<Api>, Path(id): Path<String>) -> Reply {
     };
     // This node then has every namespace that had been made by now.
     commit(Vec::new()).await?;
-    ensure(api.member.catalog().namespace(id).is_none(), || {
+    let catalog = api.member.catalog();
+    // A function's schedule is stored under the function's id, and the janitors' registers under zero.
+    ensure(id != NamespaceId([0; 16]), || {
+        ApiError::invalid(format!("the namespace {id} is the cluster's own"))
+    })?;
+    ensure(catalog.namespace(id).is_none() && catalog.function(FunctionId(id.0)).is_none(), || {
         ApiError::invalid(format!("the namespace {id} belongs to a tenant"))
     })?;
     commit(vec![Edit::DeleteNamespace(id)]).await?;

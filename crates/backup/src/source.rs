@@ -68,7 +68,7 @@ impl Wanted {
 pub(crate) struct Newest {
     pub seed: Seed,
     pub format: Option<Format>,
-    log_buckets: Vec<BucketUrl>,
+    pub log_buckets: Vec<BucketUrl>,
     /// Those of them that no node uses.
     pub retired: Vec<BucketUrl>,
     began: Option<Instant>,

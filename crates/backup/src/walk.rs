@@ -90,7 +90,7 @@ pub struct Verified {
     /// The log buckets that have no node, each with whether it is still needed. With any problem, all may be.
     pub retired: Vec<(BucketUrl, bool)>,
     /// The namespaces that have data, and are neither in the catalog nor deleted.
-    pub strays: Vec<NamespaceId>,
+    pub strays: BTreeSet<NamespaceId>,
 }
 
 /// Checks everything. Without the secret, a cluster's code is only checked to be there.
@@ -111,9 +111,12 @@ pub async fn verify(
     }
     let retired =
         if problems.is_empty() { source.retired(&walk.led_to.into_inner()).await } else { Vec::new() };
+    let with_bodies = source.namespaces_with_bodies().await;
+    source.refresh_catalog().await?;
     let catalog = source.catalog();
     let lacked = walk.namespaces.into_inner().into_iter().filter(|(kind, id)| catalog.lacks(*kind, *id));
-    let strays = lacked.map(|(_, id)| id).filter(|id| !catalog.is_deleted(*id)).collect();
+    let with_bodies = with_bodies.into_iter().filter(|id| catalog.namespace(*id).is_none());
+    let strays = lacked.map(|(_, id)| id).chain(with_bodies).filter(|id| !catalog.is_deleted(*id)).collect();
     Ok(Verified { problems, retired, strays })
 }
 

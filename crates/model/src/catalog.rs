@@ -125,6 +125,11 @@ impl Catalog {
         kind.is_listed() && self.is_deleted(namespace)
     }
 
+    /// Release 0.4.0 kept this record too, though none of deleted namespaces.
+    pub fn has_deleted_tenant(&self, id: TenantId) -> bool {
+        self.revision(id) > 0 && self.tenant(id).is_none()
+    }
+
     pub fn deleted_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = NamespaceId> {
         self.deleted.since(&earlier.deleted)
     }

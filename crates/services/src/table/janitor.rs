@@ -168,10 +168,12 @@ impl Object for Register {
     fn advance(&mut self, turn: &Turn, jobs: &mut Vec<Self::Job>) -> Result<Option<u64>> {
         if self.check_ms <= turn.now_ms {
             self.check_ms = turn.now_ms + CHECK_EVERY_MS;
-            let entries = turn.rows("SELECT id FROM namespaces", [], |row| row.get(0).map(NamespaceId))?;
+            let entries = turn.rows("SELECT id, tenant FROM namespaces", [], |row| {
+                Ok((NamespaceId(row.get(0)?), TenantId(row.get(1)?)))
+            })?;
             let (mut lists, has_log_buckets) = ([Vec::new(), Vec::new()], has_log_buckets(turn)?);
-            for id in entries {
-                let is_deleted = turn.catalog.is_deleted(id);
+            for (id, tenant) in entries {
+                let is_deleted = turn.catalog.is_deleted(id) || turn.catalog.has_deleted_tenant(tenant);
                 let sql = "SELECT bucket FROM log_buckets WHERE namespace = ?";
                 let buckets =
                     has_log_buckets.then(|| turn.rows(sql, [id.0], |row| row.get(0).map(BucketTag)));
@@ -275,6 +277,17 @@ mod tests {
         register.edit(leasehold_model::catalog::Edit::DeleteNamespace(NAMESPACE));
         register.pass(CHECK_EVERY_MS);
         assert_eq!(register.jobs()[0].namespaces, [(NAMESPACE, Vec::new())]);
+    }
+
+    #[test]
+    fn a_tenant_that_is_gone_loses_its_bodies_but_one_that_is_unknown_keeps_them() {
+        let mut register = Driven::<Register>::new();
+        for (id, tenant) in [(8, TENANT), (9, TenantId([9; 16]))] {
+            register.call(Enter { namespace: NamespaceId([id; 16]), tenant, revision: 0, bucket: None });
+        }
+        register.edit(leasehold_model::catalog::Edit::DeleteTenant(TENANT));
+        register.pass(CHECK_EVERY_MS);
+        assert_eq!(register.jobs()[0].namespaces, [(NamespaceId([8; 16]), Vec::new())]);
     }
 
     #[test]

@@ -13,6 +13,14 @@ use super::{
 };
 use crate::services::Shop;
 
+/// No part of it repeats, so compression leaves it as it is.
+const MESSAGE: &str = "Zq7#vK2!xW9@jP4$";
+
+fn is_stored(fleet: &Fleet, text: &str) -> bool {
+    let files = leasehold_testbed::files_under(&fleet.minio.folder().with_file_name("logs"));
+    files.iter().flat_map(fs::read).any(|file| file.windows(text.len()).any(|it| it == text.as_bytes()))
+}
+
 async fn go_back(fleet: &mut Fleet, snapshot: Snapshot) {
     kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
     snapshot.put_back();
@@ -38,7 +46,7 @@ async fn namespaces_that_an_old_control_bucket_lacks_are_kept_until_they_are_era
     let mut shop = Shop::on(fleet).await;
     shop.fleet.deploy(notes("notes")).await.post("/alice", "since").await.ok();
     stock(&shop, 0..6).await;
-    shop.run(0, "call", json!(["QUEUE", "send", "job"])).await;
+    shop.run(0, "call", json!(["QUEUE", "send", MESSAGE])).await;
     go_back(&mut shop.fleet, snapshot).await;
     assert_eq!(read(&shop.fleet.app("known"), "alice").await, json!(["known"]));
 
@@ -67,11 +75,23 @@ async fn namespaces_that_an_old_control_bucket_lacks_are_kept_until_they_are_era
 
     let live = shop.api(Method::POST, "/storage/kv/namespaces", json!({"title": "live"})).await;
     fails(fleet.run(&["erase", live["id"].as_str().unwrap(), "--yes"]).await, "belongs to a tenant");
+    fails(fleet.run(&["erase", &"0".repeat(32), "--yes"]).await, "the cluster's own");
+    let mut keys = fleet.minio.list().await.into_iter().map(|(key, _)| key);
+    let history = keys.find(|key| key.starts_with("cluster/functions/")).unwrap();
+    fails(fleet.run(&["erase", history.split('/').nth(3).unwrap(), "--yes"]).await, "belongs to a tenant");
+    assert!(is_stored(fleet, MESSAGE));
     for id in &ids {
         succeeds(fleet.run(&["erase", id, "--yes"]).await, "will be erased");
     }
     eventually("their bodies are gone", async || (with_bodies(fleet) == 0).then_some(())).await;
     assert_eq!(strays(fleet).await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_namespace_of_which_only_bodies_are_left_is_named() {
+    let (fleet, id) = (Fleet::start(1, 1).await, "ab".repeat(16));
+    fleet.minio.write(&format!("cluster/bodies/{id}/{id}.0"), b"left".into()).await;
+    assert_eq!(strays(&fleet).await, [id]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
