@@ -74,16 +74,16 @@ async fn deploys(node: &ObjectsNode) {
     }
 }
 
-/// A namespace that is merely absent may be too new for this catalog, so it must be seen to go.
+/// A state from a leader of 0.4.0 lists no deletions, so a namespace that is seen to go counts too.
 fn forget_deleted(storage: &Storage, before: &Catalog, after: &Catalog) {
     (after.tenants_changed_since(before).flat_map(|tenant| before.namespaces_of(tenant)))
         .filter(|namespace| after.namespace(namespace.id).is_none())
-        .for_each(|namespace| storage.forget(namespace.id));
+        .map(|namespace| namespace.id)
+        .chain(after.deleted_since(before))
+        .for_each(|id| storage.forget(id));
 }
 
-/// Forgets what was deleted before its shard came here. Absence is proof of that: the namespace was
-/// made before its objects, and they before the assignment, and a node never has a map that is
-/// newer than its catalog.
+/// Forgets what was deleted before its shard came here.
 async fn inheritances(node: &ObjectsNode) {
     with_each_storage(node, |storage| async move {
         while let Ok(inherited) = storage.inherited().await {

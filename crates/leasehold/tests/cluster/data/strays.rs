@@ -85,6 +85,7 @@ async fn namespaces_that_an_old_control_bucket_lacks_are_kept_until_they_are_era
     }
     eventually("their bodies are gone", async || (with_bodies(fleet) == 0).then_some(())).await;
     assert_eq!(strays(fleet).await, [""; 0]);
+    eventually("so are their objects", async || (!is_stored(fleet, MESSAGE)).then_some(())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
