@@ -27,13 +27,15 @@ const READINGS: u32 = 2;
 /// The same where every shard is lost, so that waiting costs nothing.
 const READINGS_OF_ALL_LOST: u32 = 60;
 
+type Sources = BTreeMap<ShardId, Option<EstateId>>;
+
 /// What the leader knows that helps when some of a dead node's files are lost.
 #[derive(Default)]
 pub struct Known {
     /// Each scribe's last [`Storage::shared_lengths`](crate::Storage::shared_lengths).
     pub shared_lengths: BTreeMap<Incarnation, BTreeMap<u64, Slot>>,
     /// The source with which each of the node's shards was assigned to it.
-    pub sources: BTreeMap<ShardId, Option<EstateId>>,
+    pub sources: Sources,
 }
 
 /// Seals the incarnation's log and writes its estate. `assigned` is what the map says it owns, and
@@ -55,10 +57,9 @@ pub async fn settle(
     let mut home = Home { shared_lengths, ..Home::new(&files, bucket, incarnation) };
     let assigned = Epochs::from_iter(assigned.iter().copied());
     let log = home.log.clone().reaching(reported).seal().await;
-    let mut holdings = replay_until_sure(&mut home, &log, &assigned).await;
+    let mut holdings = replay_until_sure(&mut home, &log, &assigned, &sources).await;
     let (reached, passed) = (holdings.reached, holdings.passed.take());
     let manifest = home.fold(bucket, holdings).await;
-    let manifest = home.without_left(manifest, &sources).await;
     let id = home.new_file();
     let lost = manifest.lost_shards();
     if !lost.is_empty() || manifest.losses.iter().any(|loss| loss.log() == Some(incarnation)) {
@@ -83,21 +84,20 @@ impl Home {
         self.file(SETTLER_NUMBERS | self.files.env.random())
     }
 
-    /// Leaves out the lost shards whose source is an estate of this very epoch, and so has all of them. A leader
+    /// The lost shards whose source is an estate of this very epoch, and so has all of them. A leader
     /// gives such a source if it finds one that its state has missed.
-    async fn without_left(
-        &self,
-        manifest: Manifest,
-        sources: &BTreeMap<ShardId, Option<EstateId>>,
-    ) -> Manifest {
-        let (lost, mut epochs) = (manifest.lost_shards(), manifest.epochs.clone());
+    async fn already_left(&self, manifest: &Manifest, sources: &Sources) -> Epochs {
+        let (lost, mut left) = (manifest.lost_shards(), Epochs::new());
         let source = |shard: &ShardId| sources.get(shard)?.as_ref().filter(|_| lost.contains_key(shard));
         let own = lost.keys().filter_map(source).filter(|id| id.0.incarnation == self.incarnation);
         for id in BTreeSet::from_iter(own) {
-            let left = self.files.read_manifest::<Manifest>(&id.0).await.unwrap_or_default().epochs;
-            epochs.retain(|shard, epoch| source(shard) != Some(id) || left.get(shard) != Some(epoch));
+            let mut ended = self.files.read_manifest::<Manifest>(&id.0).await.unwrap_or_default().epochs;
+            ended.retain(|shard, epoch| {
+                source(shard) == Some(id) && manifest.epochs.get(shard) == Some(epoch)
+            });
+            left.extend(ended);
         }
-        if epochs.len() == manifest.epochs.len() { manifest } else { manifest.narrowed(epochs) }
+        left
     }
 
     /// Writes a replayed tail as a pack.
@@ -109,14 +109,21 @@ impl Home {
     }
 }
 
-async fn replay_until_sure(home: &mut Home, log: &SealedLog, assigned: &Epochs) -> Holdings {
-    if assigned.is_empty() {
-        return Holdings::default();
-    }
-    let incarnation = home.incarnation;
+async fn replay_until_sure(
+    home: &mut Home,
+    log: &SealedLog,
+    assigned: &Epochs,
+    sources: &Sources,
+) -> Holdings {
+    let (incarnation, mut assigned) = (home.incarnation, assigned.clone());
     let (mut suspected, mut readings) = (Vec::new(), 0);
-    loop {
-        let (holdings, losses) = replay_when_readable(home, log, assigned).await;
+    while !assigned.is_empty() {
+        let (holdings, losses) = replay_when_readable(home, log, &assigned).await;
+        let left = home.already_left(&holdings.manifest, sources).await;
+        if !left.is_empty() {
+            assigned.retain(|shard, _| !left.contains_key(shard));
+            continue;
+        }
         let Some(Loss { cause, .. }) = losses.first() else { return holdings };
         readings = if losses == suspected { readings + 1 } else { 1 };
         let are_all_lost = losses.iter().filter(|loss| loss.object.is_none()).count() == assigned.len();
@@ -125,7 +132,7 @@ async fn replay_until_sure(home: &mut Home, log: &SealedLog, assigned: &Epochs) 
             // Only now, since finding what is left takes many reads.
             if are_all_lost {
                 home.keeps_remains = true;
-                return replay_when_readable(home, log, assigned).await.0;
+                return replay_when_readable(home, log, &assigned).await.0;
             }
             return holdings;
         }
@@ -135,6 +142,7 @@ async fn replay_until_sure(home: &mut Home, log: &SealedLog, assigned: &Epochs) 
         suspected = losses;
         home.files.env.sleep(BETWEEN_READINGS).await;
     }
+    Holdings::default()
 }
 
 async fn replay_when_readable(home: &Home, log: &SealedLog, assigned: &Epochs) -> (Holdings, Vec<Loss>) {
