@@ -16,6 +16,8 @@ A model reader listed the manual's promises at 2a23c7f, and found 28 pairs that 
 | A failover takes 5 s, or 4 to 6. A crowd is spread in 3 s, or over 8 | They describe different loads |
 | Order on a passed stub; a service's 503; when a stopping node is unready; when a request is forwarded; which code serves with no store; whom a sale moves | The manual left a detail out, and now has it |
 | An unsupported kind of model throws, unless the operator maps its name | Not settled. The node can't tell a name's kind |
-| Put a file back and the cluster recovers, but not for a tail's segment. No file gets a second content, but claims and vouchers do | Not settled |
+| Put a file back and the cluster recovers, but not for a tail's segment | The system is [fixed](bugs/put-back-segment-mends-no-object.md), but for cases that are listed |
+| `--keep` counts sound backups, or all | Sound ones, as its help now says |
+| No file gets a second content, but claims and vouchers do | Not settled |
 
-The rewrite of the manual had also dropped promises that still hold and have tests. We put back the probe of racing puts, the import of a write-ahead log, and the kinds of Wrangler's config.
+The rewrite of the manual had also dropped promises that still hold and have tests. We put back the probe of racing puts, the import of a write-ahead log, the kinds of Wrangler's config, and that a backup only reads, checks every object, and starts no process until its restore is finished.

@@ -4,10 +4,11 @@
 
 **How it showed.** The segment's objects stayed barred, and the next sweep deleted the whole log. So a store that gave a wrong answer during one failover cost writes that it still had.
 
-**Cause.** Only shards that are lost whole waited for their files. One with a few barred objects was adopted, and nothing looked at the log again.
+**Cause.** Only shards that are lost whole waited for their files. One with a few barred objects was adopted, and nothing looked at the log again. For shared logs, heirs read only the settler's copy.
 
 **Fix.** The cause of each such loss names its log, and outlives moves. While a loss does, the sweep keeps that node's files and the packs that its estate names.
 Each heir replays the log every 10 s, and writes an object that is whole again as one commit, unless it has been replaced or given up meanwhile.
+An heir also reads again the shared slots that the settler found damaged.
 
 | Option | Why not |
 | --- | --- |
@@ -17,5 +18,6 @@ Each heir replays the log every 10 s, and writes an object that is whole again a
 **Cost.** Until the loss is mended or accepted, the dead node's files stay, with any deleted data in them.
 
 **What is left.** An object of over 64 MiB, one whose shard has since left a second log bucket, and one whose heir may not read the dead node's jurisdictions still need an import.
+So does a shard whose batches lay behind a damaged last slot, once living scribes have dropped them.
 
-**Tests.** `returned::*` in `crates/storage`.
+**Tests.** `returned::*` in `crates/storage`, and `a_shared_slot_that_is_put_back_mends_its_shard`. `a_segment_that_is_put_back_mends_a_large_object` is expected to fail.

@@ -145,7 +145,7 @@ impl Home {
             match self.roster(None, end).await? {
                 Some(roster) if !roster.logs.is_empty() => {
                     let kept = self.saved_kept(estate, &roster).await?;
-                    Ok((Some(roster), kept))
+                    Ok((Some(roster), self.with_returned_slots(kept).await?))
                 }
                 _ => Ok(Default::default()),
             }

@@ -75,3 +75,14 @@ async fn a_segment_that_is_put_back_undoes_no_later_write() {
         assert_eq!(heir.read(object).await, b"later");
     }
 }
+
+/// An open bug. A mended object is written as one commit.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays barred")]
+async fn expected_failure_a_segment_that_is_put_back_mends_a_large_object() {
+    let world = World::new();
+    let (heir, key, segment) = lose_a_change(&world, put(&vec![0; 65 << 20])).await;
+    world.store.files.put(&key, segment).await.unwrap();
+    sleep(seconds(60)).await;
+    assert!(heir.try_read(place(0, 0)).await.is_ok(), "it stays barred");
+}

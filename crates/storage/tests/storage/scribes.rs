@@ -96,6 +96,38 @@ async fn one_scribes_copy_makes_up_for_a_damaged_slot_and_with_neither_the_shard
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_shared_slot_that_is_put_back_mends_its_shard() {
+    for from_end in [1, 3] {
+        let (world, owner) = with_scribes().await;
+        write_through_scribes(&world, &owner).await;
+        owner.storage.stop();
+        sleep(Duration::from_millis(100)).await;
+        world.live().iter().for_each(|node| node.storage.stop());
+        let (mut with_data, mut slots) = (world.store.files.list("shared/").await.unwrap(), Vec::new());
+        with_data.retain(|file| file.size > 100);
+        for log in with_data.chunks(with_data.len() / 2) {
+            let key = &log[log.len() - from_end].key;
+            slots.push((key, crate::damage::flip(&world, key, |length| length - 1).await));
+        }
+        let heir = world.fail_over(&owner).await;
+        sleep(seconds(15)).await;
+        assert!(matches!(heir.try_read(place(0, 4)).await, Err(OpenError::Corrupt(_))));
+
+        // With no last slot, the settler could copy nothing.
+        if from_end > 1 {
+            world.store.files.delete(world.keys("shared/").await).await.unwrap();
+        }
+        for (key, slot) in slots {
+            world.store.files.put(key, slot).await.unwrap();
+        }
+        sleep(seconds(15)).await;
+        for number in 0..5 {
+            assert_eq!(heir.read(place(0, number)).await, b"only with scribes");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shard_that_is_mended_has_the_writes_that_scribes_have_dropped_since() {
     let (world, owner) = with_scribes().await;
     write_through_scribes(&world, &owner).await;

@@ -144,8 +144,26 @@ impl Home {
         let saved = saved.max(reported.copied().unwrap_or_default());
         let log = Log::new(env.clone(), bucket.clone(), &id.folder()).reaching(saved);
         let end = if seals { log.seal().await.end() } else { log.current_end().await };
+        let (mut kept, mut reach) = (self.read_below(&log, end).await?, end);
+        // It is written before anything is deleted, so it is read last.
+        let key = id.released_key();
+        if let Ok(mark) = hedged(env, 0, || bucket.get(&key)).await {
+            match Released::from_frame(&mark) {
+                Ok(Released(owners)) => {
+                    let own = owners.into_iter().filter(|(owner, _)| *owner == self.incarnation);
+                    kept.logged = own.map(|(_, logged)| logged).fold(kept.logged, Slot::max);
+                    kept.damage.clear();
+                    reach = Slot(u64::MAX);
+                }
+                Err(cause) => kept.damage.push((Slot(u64::MAX), Fault::undecodable(&key, cause).damage()?)),
+            }
+        }
+        Ok(LogCopy { id, reach, kept })
+    }
+
+    async fn read_below(&self, log: &Log, end: Slot) -> Result<Kept, Fault> {
         let read = |slot| read_slot(log.clone(), Slot(slot));
-        let (mut kept, mut reach) = (Kept::default(), end);
+        let mut kept = Kept::default();
         let account = match read(end.0.saturating_sub(1)).await {
             Ok(last) => last.accounts.into_iter().find(|account| account.owner == self.incarnation),
             Err(fault) => (kept.damage.push((Slot(u64::MAX), fault.damage()?)), None).1,
@@ -165,20 +183,26 @@ impl Home {
                 }
             }
         }
-        // It is written before anything is deleted, so it is read last.
-        let key = id.released_key();
-        if let Ok(mark) = hedged(env, 0, || bucket.get(&key)).await {
-            match Released::from_frame(&mark) {
-                Ok(Released(owners)) => {
-                    let own = owners.into_iter().filter(|(owner, _)| *owner == self.incarnation);
-                    kept.logged = own.map(|(_, logged)| logged).fold(kept.logged, Slot::max);
-                    kept.damage.clear();
-                    reach = Slot(u64::MAX);
+        Ok(kept)
+    }
+
+    /// Adds the slots that a settler found damaged, and that have been put back since.
+    pub(super) async fn with_returned_slots(&self, mut kept: Kept) -> Result<Kept, Fault> {
+        let bucket = self.files.buckets.named(self.bucket.as_ref())?;
+        let named_by = |cause: &str| {
+            let key = cause.split([' ', ':']).next()?;
+            let log = Log::new(self.files.env.clone(), bucket.clone(), &SharedLogId::of(key)?.folder());
+            Some((log, Slot(u64::from_str_radix(key.rsplit('/').next()?, 16).ok()?)))
+        };
+        for (bound, cause) in std::mem::take(&mut kept.damage) {
+            match named_by(&cause) {
+                Some((log, slot)) if read_slot(log.clone(), slot).await.is_ok() => {
+                    kept = kept.merged(self.read_below(&log, slot.next()).await?);
                 }
-                Err(cause) => kept.damage.push((Slot(u64::MAX), Fault::undecodable(&key, cause).damage()?)),
+                _ => kept.damage.push((bound, cause)),
             }
         }
-        Ok(LogCopy { id, reach, kept })
+        Ok(kept)
     }
 }
 
