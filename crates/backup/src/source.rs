@@ -140,7 +140,7 @@ impl Source {
         Ok(Self { archive, control, buckets, newest, backup_files: None })
     }
 
-    pub fn backup(repository: &Repository, Backup { seed, files, .. }: Backup) -> Self {
+    pub fn backup(repository: &Repository, Backup { seed, files, format, .. }: Backup) -> Self {
         let backup_files = BackupFiles::to_read(repository, files);
         let shards = seed.sources.iter().flat_map(|(span, source)| {
             let vacant = |shard| Assignment { shard, epoch: Epoch::default(), source: Some(source.clone()) };
@@ -152,7 +152,7 @@ impl Source {
             archive,
             control: backup_files.bucket(),
             buckets: Buckets::new(backup_files.bucket()),
-            newest: Arc::new(Mutex::new(Newest { seed, ..Newest::default() })),
+            newest: Arc::new(Mutex::new(Newest { seed, format, ..Newest::default() })),
             backup_files: Some(backup_files),
         }
     }

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::{Bucket, BucketUrl, Store};
-use leasehold_model::{Env, Kind, NamespaceId, ObjectKey, ShardId, catalog::Catalog};
+use leasehold_model::{Env, Format, Kind, NamespaceId, ObjectKey, ShardId, catalog::Catalog};
 use leasehold_peer::Secret;
 use leasehold_services::{BodyFile, Layout, StoredPartition};
 use leasehold_storage::{Checked, EstateId, Fault, Finding, ObjectInfo, Portion, Unreachable};
@@ -165,9 +165,14 @@ impl<'a> Walk<'a> {
         }
         let mut problems = self.code().await?;
         let catalog = self.source.catalog();
-        // A deleted object is erased pack by pack, so meanwhile its history may have gaps. A stray may be one that 0.4.0 began to erase.
+        // A deleted object is erased pack by pack, so meanwhile it may look damaged. 0.4.0 lists no deletions.
+        let is_gone = if self.source.newest.lock().format >= Some(Format::V0_5) {
+            Catalog::has_deleted
+        } else {
+            Catalog::lacks
+        };
         findings.retain(|finding| {
-            !matches!(finding, Finding::Object(it) if catalog.lacks(it.object.kind, it.object.namespace))
+            !matches!(finding, Finding::Object(it) if is_gone(&catalog, it.object.kind, it.object.namespace))
         });
         // Every object has been rebuilt without these parts. Their pack may never be rewritten.
         if findings.iter().all(|finding| matches!(finding, Finding::Part(_))) {
@@ -184,6 +189,9 @@ impl<'a> Walk<'a> {
             Problem(match namespace.and_then(|it| Some((catalog.tenant(it.tenant)?, it))) {
                 Some((tenant, namespace)) => {
                     format!("{finding} (tenant {}, {:?})", tenant.name, namespace.name)
+                }
+                None if matches!(finding, Finding::Object(it) if it.object.kind.is_listed()) => {
+                    format!("{finding} (it belongs to no tenant; see `leasehold erase`)")
                 }
                 None => finding.to_string(),
             })

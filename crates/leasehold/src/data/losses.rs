@@ -121,7 +121,7 @@ pub async fn lost_here(State(node): State<Imports>, body: Bytes) -> Reply {
 async fn lost_in(node: &Imports, storage: &Storage, shard: ShardId, keys: Vec<ObjectKey>) -> Reply {
     let catalog = node.member.catalog();
     let mut lost = Vec::new();
-    for key in keys.into_iter().filter(|key| !catalog.lacks(key.kind, key.namespace)) {
+    for key in keys.into_iter().filter(|key| !catalog.has_deleted(key.kind, key.namespace)) {
         let remains = storage.remains(shard, key).await.map_err(ApiError::unavailable)?;
         lost.extend(remains.map(|remains| (key, remains)));
     }

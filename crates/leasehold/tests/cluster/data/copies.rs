@@ -1,6 +1,10 @@
 //! The manual's ways to go on with an old copy of the control bucket.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use leasehold_testbed::{
     Fleet, Launch, Member, Treatment, eventually, expected_failure, fails, printed, succeeds,
@@ -35,16 +39,13 @@ impl Snapshot {
     }
 
     pub fn put_back(self) {
-        let [from, to] = [&self.copy, &self.folder];
-        rustix::fs::renameat_with(
-            rustix::fs::CWD,
-            from,
-            rustix::fs::CWD,
-            to,
-            rustix::fs::RenameFlags::EXCHANGE,
-        )
-        .unwrap();
+        exchange(&self.copy, &self.folder);
     }
+}
+
+pub fn exchange(one: &Path, other: &Path) {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE).unwrap();
 }
 
 pub async fn kill(members: impl Iterator<Item = &Member>) {

@@ -3,12 +3,12 @@
 
 use std::{fs, path::PathBuf, process::Output};
 
-use leasehold_testbed::{Script, client, eventually, fails, printed, succeeds};
+use leasehold_testbed::{Fleet, Launch, Member, Script, client, eventually, fails, printed, succeeds};
 use serde_json::json;
 
 use super::{
     backups::{all, deploy_site, offline, stock, stocked},
-    copies::{Snapshot, kill, on_bucket, replace_node},
+    copies::{Snapshot, exchange, kill, on_bucket, replace_node},
     lost_bucket::with_log_bucket,
     notes, only_child, read, text,
 };
@@ -89,10 +89,20 @@ impl Site {
         read(&fleet.app("notes"), "alice").await;
     }
 
+    /// MinIO keeps a bucket, a prefix and a file alike as folders.
+    fn path(&self, in_store: &str) -> PathBuf {
+        self.shop.fleet.minio.folder().with_file_name(in_store)
+    }
+
+    /// Gives where it is now, and where it was.
+    fn hide(&self, in_store: &str) -> (PathBuf, PathBuf) {
+        let (path, hidden) = (self.path(in_store), self.path(&format!(".{}", rand::random::<u64>())));
+        fs::rename(&path, &hidden).unwrap();
+        (hidden, path)
+    }
+
     fn empty(&self, bucket: &str) {
-        let folder = self.shop.fleet.minio.folder().with_file_name(bucket);
-        fs::rename(folder.join("cluster"), folder.with_file_name(format!(".{}", rand::random::<u64>())))
-            .unwrap();
+        self.hide(&format!("{bucket}/cluster"));
     }
 
     /// At the original's address.
@@ -131,7 +141,7 @@ impl Site {
         }
     }
 
-    async fn accept_loss(&self) {
+    async fn until_settled(&self) {
         let fleet = &self.shop.fleet;
         let is_settled = async || {
             let nodes = fleet.status().await["nodes"].as_array().unwrap().len();
@@ -143,6 +153,10 @@ impl Site {
         };
         eventually("a dead node's log is read", is_read).await;
         eventually("it is settled", async || is_settled().await.then_some(())).await;
+    }
+
+    async fn accept_loss(&self) {
+        self.until_settled().await;
         let accept = ["accept-loss", "--yes", "--backup", text(&self.place)];
         eventually("the loss is accepted", async || self.run(&accept).await.status.success().then_some(()))
             .await;
@@ -200,6 +214,9 @@ on_both!(
     a_lost_log_bucket,
     an_older_log_bucket,
     an_older_copy_of_a_log_bucket_that_the_shards_have_left,
+    a_removed_log_bucket_that_a_loss_leads_back_to,
+    files_and_buckets_that_come_back,
+    a_control_bucket_that_is_moved_by_hand,
     lost_code_and_assets,
     an_old_control_bucket_and_lost_control_files
 );
@@ -223,19 +240,22 @@ async fn revert_export_and_restore(mut site: Site) {
     site.ends_with(count, count).await;
 }
 
-async fn lost_packs(mut site: Site) {
-    let count = site.back_up().await;
-    site.write().await;
-    let fleet = &mut site.shop.fleet;
+pub async fn lose_packs_with_their_node(fleet: &mut Fleet, logs: &str) {
     fleet.living_nodes().next().unwrap().process.terminate().await;
-    let folder = fleet.minio.folder().with_file_name(site.logs);
+    let folder = fleet.minio.folder().with_file_name(logs);
     let is_pack = |file: &PathBuf| {
         text(file).contains("/state/") && fs::read(file).is_ok_and(|it| it.windows(3).any(|it| it == b"LHI"))
     };
     for file in leasehold_testbed::files_under(&folder).into_iter().filter(is_pack) {
         drop(fs::remove_dir_all(file.parent().unwrap()));
     }
-    fleet.add_node(on_bucket(site.logs)).await.ready().await;
+    fleet.add_node(on_bucket(logs)).await.ready().await;
+}
+
+async fn lost_packs(mut site: Site) {
+    let count = site.back_up().await;
+    site.write().await;
+    lose_packs_with_their_node(&mut site.shop.fleet, site.logs).await;
     fails(site.offline(&["verify"]).await, "damaged");
     site.accept_loss().await;
     site.ends_with(count, count).await;
@@ -289,6 +309,83 @@ async fn an_older_copy_of_a_log_bucket_that_the_shards_have_left(mut site: Site)
     site.ends_with(count, count).await;
 }
 
+async fn a_removed_log_bucket_that_a_loss_leads_back_to(mut site: Site) {
+    let (count, retired) = (site.back_up().await, std::mem::replace(&mut site.logs, "newer"));
+    site.shop.fleet.minio.add_bucket(site.logs);
+    site.move_and_write().await;
+    kill(site.shop.fleet.nodes.iter()).await;
+    site.hide(retired);
+    site.empty(site.logs);
+    site.give_up_claim(site.logs).await;
+    site.shop.fleet.add_node(on_bucket(site.logs)).await.ready().await;
+    let accept = ["accept-loss", "--yes", "--backup", text(&site.place)];
+    let asks = async || printed(&site.run(&accept).await).contains("retired and removed").then_some(());
+    site.until_settled().await;
+    eventually("it asks for the bucket", asks).await;
+    site.shop.fleet.minio.add_bucket(retired);
+    site.give_up_claim(retired).await;
+    site.accept_loss().await;
+    site.ends_with(count, count).await;
+}
+
+async fn files_and_buckets_that_come_back(mut site: Site) {
+    let says = async |member: &Member, words: &str| {
+        eventually(words, async || fs::read_to_string(&member.log).ok()?.contains(words).then_some(())).await;
+    };
+    site.shop.fleet.minio.add_bucket("empty");
+    exchange(&site.path("leasehold"), &site.path("empty"));
+    says(site.shop.fleet.nodes.last().unwrap(), "is not the bucket that this process was using").await;
+    exchange(&site.path("leasehold"), &site.path("empty"));
+    site.move_and_write().await;
+
+    site.stop().await;
+    let mut files = site.files("control/").await;
+    files.retain(|key| !key.ends_with("/reached"));
+    let hidden = Vec::from_iter(files.iter().map(|key| site.hide(&format!("leasehold/{key}"))));
+    site.shop.fleet.coordinators[0].restart();
+    says(&site.shop.fleet.coordinators[0], "can't lead").await;
+    for (hidden, path) in hidden {
+        drop(fs::remove_dir_all(&path));
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::rename(hidden, path)).unwrap();
+    }
+    site.shop.fleet.add_node(on_bucket(site.logs)).await.ready().await;
+    let count = site.written;
+    site.ends_with(count, count).await;
+}
+
+async fn a_control_bucket_that_is_moved_by_hand(mut site: Site) {
+    site.shop.fleet.minio.add_bucket("moved");
+    for (from, to) in [("leasehold", "moved"), ("moved", "leasehold")] {
+        site.stop().await;
+        fs::rename(site.path(&format!("{from}/cluster")), site.path(&format!("{to}/cluster"))).unwrap();
+        let there = |launch: Launch| launch.env("LEASEHOLD_BUCKET", format!("s3://{to}/cluster"));
+        let node = site.shop.fleet.add_node(there(on_bucket(site.logs))).await;
+        node.process.ended().await;
+        let refusal = fs::read_to_string(&node.log).unwrap();
+        let named = Vec::from_iter(refusal.rsplit('`').skip(1).step_by(2).take(2));
+        site.hide(&format!("{to}/cluster/{}", named[0]));
+        site.hide(&format!("{}/cluster/{}", site.logs, named[1]));
+        let fleet = &mut site.shop.fleet;
+        fleet.nodes.last_mut().unwrap().restart();
+        let old = fleet.coordinators.last().unwrap().ip;
+        fleet.add_coordinator(there(Launch::default())).await;
+        fleet.ready().await;
+        // It is on a new host, and no node has its old name.
+        let awaited = async || {
+            let said = printed(&fleet.run(&["doctor"]).await);
+            let port =
+                said.split_once(&format!("{old}:"))?.1.split(|it: char| !it.is_ascii_digit()).next()?;
+            Some(format!("{old}:{port}"))
+        };
+        let address = eventually("the checkup names the old coordinator", awaited).await;
+        succeeds(fleet.run(&["declare-dead", &address]).await, "no longer wait");
+        site.holds(site.written).await;
+        site.write().await;
+    }
+    let count = site.written;
+    site.ends_with(count, count).await;
+}
+
 async fn lost_code_and_assets(mut site: Site) {
     for folder in ["functions/", "assets/"] {
         assert!(!site.files(folder).await.is_empty());
@@ -313,6 +410,7 @@ async fn an_old_control_bucket_and_lost_control_files(mut site: Site) {
     site.stop().await;
     snapshot.put_back();
     fails(site.offline(&["verify"]).await, "the control bucket is older");
+    succeeds(site.offline(&["accept-copy"]).await, "Nodes now start");
     site.start_again().await;
     site.holds(site.written).await;
 
@@ -325,6 +423,7 @@ async fn an_old_control_bucket_and_lost_control_files(mut site: Site) {
     for prefix in ["control/reached", "changes/"] {
         site.delete(prefix).await;
     }
+    succeeds(site.offline(&["accept-copy"]).await, "Nodes now start");
     site.start_again().await;
     let count = site.written;
     site.ends_with(count, count).await;

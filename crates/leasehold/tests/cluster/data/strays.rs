@@ -7,9 +7,12 @@ use serde_json::json;
 
 use super::{
     backups::{offline, stock},
+    bodies::bodies_in,
     copies::{Snapshot, kill, on_bucket},
     lost_bucket::with_log_bucket,
-    notes, read, text,
+    notes,
+    procedures::lose_packs_with_their_node,
+    read, text,
 };
 use crate::services::Shop;
 
@@ -86,6 +89,35 @@ async fn namespaces_that_an_old_control_bucket_lacks_are_kept_until_they_are_era
     eventually("their bodies are gone", async || (with_bodies(fleet) == 0).then_some(())).await;
     assert_eq!(strays(fleet).await, [""; 0]);
     eventually("so are their objects", async || (!is_stored(fleet, MESSAGE)).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stray_that_is_damaged_displaces_no_backup_and_is_put_back_from_one() {
+    let fleet = with_log_bucket().await;
+    fleet.deploy(notes("known")).await.post("/alice", "known").await.ok();
+    let snapshot = Snapshot::take(&fleet, "leasehold");
+    let mut shop = Shop::on(fleet).await;
+    shop.run(0, "kvWrite", json!([0])).await;
+    let fleet = &mut shop.fleet;
+    go_back(fleet, snapshot).await;
+    read(&fleet.app("known"), "alice").await;
+    let (ids, [out, place]) = (strays(fleet).await, ["out", "backups"].map(|name| fleet.scratch.join(name)));
+    let backup = ["backup", text(&place), "--keep=1", "--full"];
+    succeeds(offline(&fleet.minio, &backup).await, "Backup 1");
+    bodies_in(fleet, "logs").iter().for_each(|file| fs::remove_dir_all(file).unwrap());
+    fails(offline(&fleet.minio, &backup).await, "belongs to no tenant");
+
+    lose_packs_with_their_node(fleet, "logs").await;
+    let accept =
+        ["accept-loss", "--yes", "--backup", text(&place), "--number=1", "--bucket", &fleet.minio.url()];
+    eventually("the loss is accepted", async || fleet.run(&accept).await.status.success().then_some(()))
+        .await;
+    let mut said = String::new();
+    for id in &ids {
+        said +=
+            &succeeds(offline(&fleet.minio, &["export", text(&out), "--namespace", id]).await, "Exported");
+    }
+    assert!(said.contains("Exported 1 keys"), "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
