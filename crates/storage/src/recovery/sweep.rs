@@ -143,8 +143,10 @@ pub async fn sweep<F: Future<Output = Option<Roots>>>(
     }
     let reads = Vec::from_iter(sources.into_iter().map(|(id, shards)| files_of_estate(&files, id, shards)));
     let mut estates = stream::iter(reads).buffered(READS_IN_FLIGHT);
+    let mut in_transit = Vec::new();
     while let Some((ids, logs)) = estates.try_next().await? {
         needed.extend(ids.iter().map(name));
+        in_transit.extend(ids);
         awaited.extend(logs);
     }
     for (listing, bucket) in &listings {
@@ -160,12 +162,12 @@ pub async fn sweep<F: Future<Output = Option<Roots>>>(
     for (listing, bucket) in listings {
         let mut elsewhere = checkpoints.iter().filter(|(node, _)| homes[*node] != *bucket.url());
         let listed = BTreeSet::from_iter(listing.iter().filter_map(|file| FileId::parse_key(&file.key)));
+        let is_lacked = |id: &FileId| id.bucket.as_ref() == Some(bucket.url()) && !listed.contains(&name(id));
+        let has_lost = |(_, Checkpoint { manifest, .. }): (_, &Checkpoint)| {
+            !manifest.losses.is_empty() || manifest.layers.iter().any(|layer| is_lacked(&layer.pack.id))
+        };
         let may_be_older = bucket.url() != buckets.control().url()
-            && elsewhere.any(|(_, Checkpoint { manifest, .. })| {
-                let mut packs = manifest.layers.iter().map(|layer| &layer.pack.id);
-                !manifest.losses.is_empty()
-                    || packs.any(|id| id.bucket.as_ref() == Some(bucket.url()) && !listed.contains(&name(id)))
-            });
+            && (in_transit.iter().any(is_lacked) || elsewhere.any(has_lost));
         let goes =
             |file @ (writer, _)| is_garbage(file) && (!may_be_older || checkpoints.contains_key(&writer));
         let (garbage, kept): (Vec<_>, Vec<_>) =

@@ -149,3 +149,30 @@ async fn is_stored(world: &World, secret: &[u8]) -> bool {
     }
     files.windows(secret.len()).any(|window| window == secret)
 }
+
+/// No checkpoint shows that, since no heir can adopt the shard.
+#[tokio::test(start_paused = true)]
+async fn a_log_bucket_that_lacks_a_pack_of_an_estate_keeps_its_older_files() {
+    let (mut world, url) = (World::new(), BucketUrl::memory("former"));
+    let former = Bucket::new(url.clone(), std::sync::Arc::new(leasehold_bucket::MemoryStore::default()));
+    world.buckets = world.buckets.clone().with(former.clone());
+    let node = world.join_logging_to(former.clone());
+    world.assign(&node, &shards(0..1));
+    let keys = async || Vec::from_iter(former.list("state/").await.unwrap().into_iter().map(|it| it.key));
+    node.write(place(0, 0), b"copied").await;
+    sleep(seconds(5)).await;
+    let copied = keys().await;
+    node.write(place(0, 0), b"later").await;
+    let heir = world.join();
+    world.hand_over(&node, &heir, &shards(0..1)).await;
+    heir.read(place(0, 0)).await;
+    for gone in [node, heir] {
+        gone.storage.stop();
+        world.bury(&gone).await;
+    }
+    former.delete(keys().await.into_iter().filter(|key| !copied.contains(key)).collect()).await.unwrap();
+
+    let roots = || async { Some(Roots { buckets: vec![url.clone()], ..world.roots() }) };
+    sweep(&world.env, &world.buckets, roots).await.unwrap();
+    assert_eq!(keys().await, copied);
+}
