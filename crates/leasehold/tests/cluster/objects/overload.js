@@ -40,10 +40,11 @@ export default {
   async fetch(request, env, ctx) {
     const [, method, ...numbers] = new URL(request.url).pathname.split("/");
     if (method === "mostOwed") return Response.json(mostOwed);
+    if (method === "owed") return Response.json(owed);
     const [first, count, argument] = numbers.map(Number);
     const call = async (_, i) => {
-      const stub = env.CARTS.getByName(`${first + i}`);
-      if (method === "computeLater") {
+      const stub = env.CARTS.getByName(`${method === "pileLater" ? first : first + i}`);
+      if (method.endsWith("Later")) {
         mostOwed = Math.max(mostOwed, ++owed);
         return ctx.waitUntil(stub.compute(argument).then(() => owed--));
       }
