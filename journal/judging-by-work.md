@@ -45,7 +45,7 @@ The three tests that were expected to fail now pass. The simulation's recovery, 
 
 ## What is left
 
-- A node that can't start processes stays ready, and a request that enters there fails if it needs a new process on that node.
+- A node that can't start processes stays ready [until it is sidelined](bugs/full-node-says-nothing.md).
 - Past the cap, nodes with a defect keep their shards.
 - The simulation has the leader's side and stuttering. The two trials run only on real processes.
 - The rules for long pauses, absence and surfacing, might now be one defect too. We did not try that.

@@ -45,7 +45,8 @@ One run each of a dev build on 8 cores of a very busy machine, with one node, a 
 
 ## What is left
 
-- A process with a socket is never ended for its waste, only killed at 119%.
+- A process with a socket is ended for its waste only [when it is idle and its memory is wanted](bugs/idle-objects-keep-the-budget.md). Counting such memory as free, like that of cold
+  stateless processes, was rejected: a process would be promised its own memory for its next burst of alarms.
 - An eviction ends what an idle object was doing unseen, such as a timer or an outbound connection. So does a move.
 - The node's own memory is outside the account. Its buffers and caches have fixed limits.
 - Client connections, the window between two nodes and reads from the store have no share for each tenant.

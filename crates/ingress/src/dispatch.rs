@@ -53,6 +53,9 @@ impl Ingress {
         for node in nodes {
             if self.forwarder.offer(&self.member, &node.address, target).await {
                 self.homes.note_home(target.function, &node);
+                if self.runtimes.is_locked_out() {
+                    self.member.defer_to_peers();
+                }
                 return Ok(Some(node));
             }
         }

@@ -181,10 +181,12 @@ impl Homes {
         let costs_little = || (is_near || nodes.is_empty()) && self.keep_here(target, runtimes);
         let earns_process = is_near && rate.here >= RATE_FOR_OWN_PROCESS && !rate.has_retries;
         let ran_here = || runtimes.runs_other_version(target.function, target.version);
-        // A process needs a folder for its sockets.
-        if runtimes.has_room() && !member.has_bad_disk() && (earns_process || ran_here() || costs_little()) {
+        let can_start = member.can_start_processes() && !runtimes.is_exhausted_for(target.tenant.id);
+        if runtimes.has_room() && can_start && (earns_process || ran_here() || costs_little()) {
             return Vec::new();
         }
+        let is_able = |node: &Arc<Node>| can_start || !is_here(node);
+        nodes.retain(is_able);
         let rank = rank_for(target);
         nodes.sort_by_cached_key(rank);
         let wanted = (rate.everywhere / RATE_PER_HOME) as usize + 1;
@@ -193,7 +195,9 @@ impl Homes {
         let homes = if may_spread { wanted } else { wanted.min(nodes.len()) };
         if nodes.len() < homes.max(TRIES) {
             let mut others = member.nodes_in_region();
-            others.retain(|other| nodes.iter().all(|node| node.incarnation != other.incarnation));
+            others.retain(|other| {
+                is_able(other) && nodes.iter().all(|node| node.incarnation != other.incarnation)
+            });
             others.sort_by_cached_key(rank);
             nodes.extend(others);
         }

@@ -10,6 +10,7 @@ use axum::{body::Body, extract::State};
 use http::{HeaderMap, Request, StatusCode};
 use leasehold_member::Member;
 use leasehold_model::{Address, FunctionId, VersionId};
+use leasehold_runtime::RunError;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -18,6 +19,8 @@ use crate::{Ingress, envelope::to_header, forward::Forwarder, resolve::Target};
 pub(crate) const READY_PATH: &str = "/ingress/ready";
 const OFFER: &str = "leasehold-offer";
 const STARTING: StatusCode = StatusCode::ACCEPTED;
+/// It can't start this function, though it may well serve others.
+const NO_PROCESS: StatusCode = StatusCode::INSUFFICIENT_STORAGE;
 /// Long enough to connect across regions.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long the other node may wait for its process before it replies, each time that it is asked. The first is
@@ -49,6 +52,7 @@ impl Forwarder {
             let answer = timeout(ASK_TIMEOUT + Duration::from_millis(wait_ms), answer).await;
             match answer.ok().and_then(Result::ok).map(|answer| answer.status()) {
                 Some(STARTING) => {}
+                Some(NO_PROCESS) => return false,
                 Some(status) if status.is_success() => break,
                 _ => {
                     self.shunned.add(node);
@@ -62,28 +66,33 @@ impl Forwarder {
 
 pub(crate) async fn ready(State(ingress): State<Arc<Ingress>>, headers: HeaderMap) -> StatusCode {
     let offer = headers.get(OFFER).and_then(|json| serde_json::from_slice::<Offer>(json.as_bytes()).ok());
-    let is_starting = match offer.filter(|_| ingress.takes_forwarded()) {
-        Some(offer) => {
-            timeout(Duration::from_millis(offer.wait_ms), ingress.prepare_for(offer)).await.is_err()
-        }
-        None => false,
+    let status = match offer.filter(|_| ingress.takes_forwarded()) {
+        Some(offer) => ingress.consider(offer).await,
+        None => StatusCode::OK,
     };
-    match is_starting {
-        // A drain may have ended meanwhile.
-        _ if !ingress.takes_forwarded() => StatusCode::SERVICE_UNAVAILABLE,
-        true => STARTING,
-        false => StatusCode::OK,
-    }
+    // A drain may have ended meanwhile.
+    if ingress.takes_forwarded() { status } else { StatusCode::SERVICE_UNAVAILABLE }
 }
 
 impl Ingress {
-    /// Whatever goes wrong here is left for the request to meet, and to report.
-    async fn prepare_for(&self, Offer { function, version, .. }: Offer) {
+    async fn consider(&self, Offer { function, version, wait_ms }: Offer) -> StatusCode {
+        match timeout(Duration::from_millis(wait_ms), self.prepare(function, version)).await {
+            Ok(Err(RunError::NotStarted(_))) => NO_PROCESS,
+            // Any other failure would be the same everywhere. It is left for the request to meet, and to report.
+            Ok(_) => StatusCode::OK,
+            // By the second asking, idle processes have had time to give way.
+            Err(_) if wait_ms > WAITS_MS[0] && self.runtimes.awaits_room(version) => NO_PROCESS,
+            Err(_) => STARTING,
+        }
+    }
+
+    async fn prepare(&self, function: FunctionId, version: VersionId) -> Result<(), RunError> {
         // A request for an asset needs no process.
         if let Some(target) = self.target_of(function, version)
             && self.runtimes.versions().get(version).await.is_ok_and(|code| code.assets.is_none())
         {
-            _ = self.runtimes.book_at(0, &target.tenant, version).await;
+            self.runtimes.book_at(0, &target.tenant, version).await?;
         }
+        Ok(())
     }
 }

@@ -133,6 +133,8 @@ struct Shared {
     has_left: watch::Sender<bool>,
     /// It has had the map and the catalog, in this incarnation or an earlier one.
     has_joined: AtomicBool,
+    /// See [`Member::defer_to_peers`].
+    deferred_at: Mutex<Option<tokio::time::Instant>>,
     /// The state that it was last sent is in a later release's format.
     is_too_old: AtomicBool,
     pauses: PauseCounter,
@@ -181,6 +183,7 @@ impl Member {
             wish: watch::Sender::new(Intent::Serve),
             has_left: watch::Sender::default(),
             has_joined: AtomicBool::new(false),
+            deferred_at: Mutex::default(),
             is_too_old: AtomicBool::new(false),
             pauses: PauseCounter::default(),
             peers: Peers::default(),

@@ -9,17 +9,31 @@ use std::{sync::atomic::Ordering, time::Duration};
 use leasehold_control::{
     EXPIRY, Standing,
     timing::{RENEW_EVERY, SUSPICION},
-    wire::Intent,
+    wire::{Defect, Intent},
 };
 use leasehold_model::{Incarnation, ShardId};
 use leasehold_storage::Storage;
+use tokio::time::Instant;
 
 use super::{Member, Shared, View};
 
 /// The rounds of pings in which a leader drains a node that has joined on the wrong side of a cut, with time to spare.
 const ROUNDS_TO_A_VERDICT: u32 = 16;
 
+/// How long a node with no memory stays unready once a peer has had some. Its next cold request then asks again.
+const DEFERS_FOR: Duration = Duration::from_secs(10);
+
 impl Member {
+    /// A process needs a folder for its sockets too.
+    pub fn can_start_processes(&self) -> bool {
+        !self.has_bad_disk() && !self.shared.defects.borrow().contains(&Defect::NoStarts)
+    }
+
+    /// Notes that a peer has taken a request, while this node has long had no memory for any process.
+    pub fn defer_to_peers(&self) {
+        *self.shared.deferred_at.lock() = Some(Instant::now());
+    }
+
     pub fn is_draining(&self) -> bool {
         *self.shared.wish.borrow() != Intent::Serve
     }
@@ -48,6 +62,13 @@ impl Member {
         let view = shared.view.borrow().clone();
         if shared.has_lost_a_cut(&view) {
             return Err("cut off from nodes that serve");
+        }
+        // The leader sidelines only a few nodes for a defect, so one that all share leaves the rest ready.
+        if shared.defects.borrow().contains(&Defect::NoStarts) && !is_serving(&view) {
+            return Err("unable to start processes");
+        }
+        if shared.deferred_at.lock().is_some_and(|at| at.elapsed() < DEFERS_FOR) {
+            return Err("out of memory for processes");
         }
         if shared.link.unheard_for() >= EXPIRY {
             if shared.peers.most_neighbours_are_silent() {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use leasehold_model::{NamespaceId, VersionId, catalog::Tenant, version::Version};
-use leasehold_runtime::{Gate, ObjectHost, Purpose, Runtimes, Seat};
+use leasehold_runtime::{Gate, Mark, ObjectHost, Purpose, Runtimes, Seat};
 use leasehold_storage::Storage;
 use tempfile::TempDir;
 use tokio::sync::Notify;
@@ -84,15 +84,18 @@ impl Hosts {
         }
     }
 
-    /// The process that takes a version's objects while it keeps up. It is started if there is none.
+    /// The process that takes a version's objects while it keeps up. If there is none, it is started only in memory that is free.
     pub fn first(
         &self,
         storage: &Storage,
         tenant: &Arc<Tenant>,
         version: &Arc<Version>,
     ) -> io::Result<Arc<Host>> {
-        let first = self.runtimes.first_host(version.id, None);
-        first.map_or_else(|| Ok(self.seat(storage, tenant, version, None)?.host.clone()), Ok)
+        match self.runtimes.first_host(version.id, None) {
+            Some(first) => Ok(first),
+            None if self.runtimes.is_past(Mark::NoWarming) => Err(io::ErrorKind::OutOfMemory.into()),
+            None => Ok(self.seat(storage, tenant, version, None)?.host.clone()),
+        }
     }
 
     pub fn has_place_for_large(&self, version: VersionId) -> bool {

@@ -290,6 +290,15 @@ impl Intake {
             .collect()
     }
 
+    /// All its objects, running or not.
+    pub fn granted(&self) -> Vec<Arc<Grant>> {
+        self.residents
+            .by_key
+            .values()
+            .filter_map(|resident| resident.holding.as_ref()?.grant.upgrade())
+            .collect()
+    }
+
     pub fn timers(&mut self) -> &mut Timers<(NamespaceId, ObjectId)> {
         &mut self.residents.timers
     }

@@ -64,9 +64,15 @@ impl App {
     }
 
     pub async fn websocket(&self, path: &str) -> WebSocket {
+        self.try_websocket(path)
+            .await
+            .unwrap_or_else(|error| panic!("opening a WebSocket at {path}: {error:?}"))
+    }
+
+    pub async fn try_websocket(&self, path: &str) -> tokio_tungstenite::tungstenite::Result<WebSocket> {
         let stream = TcpStream::connect(self.address()).await.expect("connecting to the node");
         let opened = tokio_tungstenite::client_async(format!("ws://{}{path}", self.host), stream).await;
-        opened.unwrap_or_else(|error| panic!("opening a WebSocket at {path}: {error:?}")).0
+        Ok(opened?.0)
     }
 }
 

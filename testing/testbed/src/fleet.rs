@@ -95,6 +95,11 @@ impl Member {
         self.child.announcement::<IgnoredAny>(&self.log.with_extension("json")).await;
     }
 
+    /// What a load balancer is told.
+    pub async fn is_ready(&self) -> bool {
+        crate::Reply::to(client().get(format!("http://{}/ready", self.admin))).await.status.is_success()
+    }
+
     /// Runs its command again, on the same addresses, and doesn't wait for it. It must have ended.
     pub fn restart(&mut self) {
         drop(std::fs::remove_file(self.log.with_extension("json")));

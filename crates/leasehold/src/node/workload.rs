@@ -1,6 +1,6 @@
 //! The node's objects and processes, as its member sees them.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use futures::{
     FutureExt, StreamExt,
@@ -9,7 +9,7 @@ use futures::{
 };
 use leasehold_control::Usage;
 use leasehold_member::{Heirs, Member, Workload};
-use leasehold_model::{ShardId, catalog::Catalog};
+use leasehold_model::ShardId;
 use leasehold_objects::Objects;
 use leasehold_peer::Peers;
 use leasehold_runtime::Runtimes;
@@ -21,7 +21,7 @@ pub struct NodeWorkload {
     peers: Peers,
     runtimes: Runtimes,
     objects: Objects,
-    catalog: watch::Receiver<Arc<Catalog>>,
+    member: Member,
     gauge: Mutex<Gauge>,
     /// Whether the leader may be moving shards away to relieve it, as of its last report.
     is_strained: watch::Sender<bool>,
@@ -34,7 +34,7 @@ impl NodeWorkload {
             peers,
             runtimes,
             objects,
-            catalog: member.watch_catalog(),
+            member: member.clone(),
             gauge,
             is_strained: watch::Sender::default(),
         }
@@ -43,9 +43,11 @@ impl NodeWorkload {
 
 impl Workload for NodeWorkload {
     fn usage(&self) -> Usage {
-        let catalog = self.catalog.borrow().clone();
+        let catalog = self.member.catalog();
         let measured = self.gauge.lock().ok().map(|mut gauge| gauge.read(&catalog));
-        let memory = self.runtimes.memory_pressure();
+        let owns = |group| self.member.owners_of(group).contains(self.member.address());
+        let memory =
+            self.runtimes.memory_pressure(|tenant| catalog.tenant(tenant).is_some_and(|it| owns(it.group)));
         let is_busy = measured.as_ref().is_some_and(|it| it.used() > it.cores / 2.0);
         self.is_strained.send_replace(is_busy || memory > 1.0);
         Usage { memory, measured, ..Usage::default() }

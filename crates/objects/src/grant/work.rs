@@ -119,11 +119,16 @@ impl Host {
     }
 
     /// A call in flight counts, since it may hide other work.
-    pub async fn has_work(&self) -> bool {
+    pub async fn has_working_object(&self) -> bool {
         let looks = self.running().map(|grant| async move {
             grant.calls() > 0 || grant.work(self, Duration::ZERO).await.is_pending()
         });
-        if join_all(looks).await.contains(&true) {
+        join_all(looks).await.contains(&true)
+    }
+
+    /// The same for a process that is retired. After a no, it gets no more.
+    pub async fn has_work(&self) -> bool {
+        if self.has_working_object().await {
             return true;
         }
         // Each object stops taking awaited calls once it has seen the same for itself.

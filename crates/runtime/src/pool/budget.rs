@@ -17,11 +17,13 @@ pub enum Mark {
     Greedy = 4,
     /// Functions get no further processes for their objects, and idle objects make way for new ones.
     Tight = 8,
+    /// No process is started ahead of its first call.
+    NoWarming = 11,
     /// A greedy tenant's objects and cron runs get no more.
     GreedyWait = 13,
     /// Processes that hold few or no objects are stopped.
     Trim = 14,
-    /// Idle stateless processes are stopped, a greedy tenant's first.
+    /// Idle processes are stopped, a greedy tenant's first.
     Evict = 15,
     /// No stateless process starts, but for a modest tenant beside a greedy one.
     Full = 16,
@@ -63,8 +65,11 @@ impl MemoryUse {
 
     /// The most that all processes may use for one more of this tenant's to start.
     pub fn limit_for(&self, tenant: TenantId) -> u64 {
-        let may_overdraw = !self.is_greedy(tenant) && self.any_greedy();
-        if may_overdraw { Mark::NoStarts.of(self.budget) } else { self.budget }
+        if self.is_greedy(tenant) { self.budget } else { self.limit_for_modest() }
+    }
+
+    pub fn limit_for_modest(&self) -> u64 {
+        if self.any_greedy() { Mark::NoStarts.of(self.budget) } else { self.budget }
     }
 
     /// How much more the tenant's objects or cron runs may take, when all processes need `needed` bytes

@@ -35,6 +35,10 @@ pub(super) struct Ledger {
     pub unmeasured: u64,
     /// When a start last gave up waiting for memory.
     pub refused_at: Option<Instant>,
+    /// Since when no tenant has had room for a stateless process.
+    pub full_since: Option<Instant>,
+    /// Whether anything has waited for memory since room was last made.
+    pub is_room_wanted: bool,
     claimed: BytesByTenant,
     claimed_bytes: u64,
     /// Of `claimed`, what has been dropped since the last measuring began.

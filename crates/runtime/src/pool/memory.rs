@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -11,7 +11,7 @@ use leasehold_model::TenantId;
 use metrics::{counter, gauge};
 
 use super::{
-    Pool, SharedCrew,
+    Key, Pool, SharedCrew,
     budget::{Candidate, Mark, MemoryUse, WARM},
     crew::retire_if_idle,
     ledger::{BytesByTenant, Claim},
@@ -19,6 +19,7 @@ use super::{
 };
 use crate::{
     Exit, Process,
+    config::Role,
     life::{Life, NEW_PROCESS_BYTES},
     watchdog::TICK,
 };
@@ -28,8 +29,14 @@ const IN_USE: Duration = Duration::from_secs(30);
 /// A process that has been without objects for less may have been started for some that are on their way.
 const LEAST_EMPTY: Duration = Duration::from_secs(1);
 
-/// A process that may be stopped, with its crew if it is stateless and in one.
+/// A process that may be stopped, with its crew if it is in one.
 type Stoppable = (Arc<Life>, Option<(SharedCrew, Arc<Runner>)>);
+
+pub(super) struct CrowdedOut {
+    tenant: TenantId,
+    last_used: Instant,
+    bytes: u64,
+}
 
 impl Pool {
     pub fn used_bytes(&self) -> u64 {
@@ -57,12 +64,38 @@ impl Pool {
         self.ledger.lock().take_spent()
     }
 
-    /// The memory that all functions in use would take.
-    pub fn wanted_bytes(&self) -> u64 {
+    /// The memory that can't be taken back, and that the functions in use would take if their tenants are at home here.
+    /// A guest's idle process counts for nothing, or a node that stands in for others would never be given their shards.
+    pub fn wanted_bytes(&self, is_at_home: impl Fn(TenantId) -> bool) -> u64 {
+        let staying = self.runners().into_iter().filter(|runner| runner.has_declined_within(IN_USE));
+        let staying = HashSet::<_>::from_iter(staying.filter_map(|runner| runner.started().map(Process::id)));
         let mut lives = self.launcher.lives();
-        lives.retain(|life| TICK * life.idle_ticks.load(Relaxed) < IN_USE);
-        let crowded_out: u64 = self.crowded_out.lock().values().map(|(_, bytes)| bytes).sum();
-        crowded_out + lives.iter().map(|life| life.memory_bytes.load(Relaxed)).sum::<u64>()
+        let running =
+            HashSet::<_>::from_iter(lives.iter().map(|life| (life.version.id, life.hosts_objects())));
+        lives.retain(|life| {
+            let is_in_use = TICK * life.idle_ticks.load(Relaxed) < IN_USE;
+            is_in_use && is_at_home(life.version.tenant)
+                || life.in_flight.load(Relaxed) > 0
+                || staying.contains(&life.id)
+        });
+        let crowded_out = self.crowded_out.lock();
+        let missing = crowded_out.iter().filter(|(key, it)| !running.contains(key) && is_at_home(it.tenant));
+        missing.map(|(_, it)| it.bytes).chain(lives.iter().map(|life| life.memory_bytes.load(Relaxed))).sum()
+    }
+
+    /// How long no tenant has had room for a stateless process.
+    pub fn full_for(&self) -> Duration {
+        self.ledger.lock().full_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Notes whether a start has found room.
+    pub(super) fn note_room(&self, (version, role): Key, tenant: TenantId, is_found: bool) {
+        let (key, mut crowded_out) = ((version, role == Role::Objects), self.crowded_out.lock());
+        match is_found {
+            true => crowded_out.remove(&key),
+            false => crowded_out
+                .insert(key, CrowdedOut { tenant, last_used: Instant::now(), bytes: NEW_PROCESS_BYTES }),
+        };
     }
 
     /// Stops processes until some of the budget is free, so that a cold request needn't wait.
@@ -83,8 +116,22 @@ impl Pool {
         }
         let victims =
             if used + spare > budget { held.make_room(self.candidates(), spare) } else { Vec::new() };
-        for Candidate { process: (life, pooled), bytes, idle, .. } in victims {
+        if std::mem::take(&mut self.ledger.lock().is_room_wanted) && victims.is_empty() {
+            self.give_notice_to_coldest();
+        }
+        for Candidate { process: (life, pooled), tenant, bytes, idle } in victims {
+            let note_use = |last_used| {
+                self.crowded_out
+                    .lock()
+                    .insert((life.version.id, life.hosts_objects()), CrowdedOut { tenant, last_used, bytes });
+            };
             if let Some((crew, runner)) = pooled.filter(|_| idle.is_some()) {
+                if runner.hosts_objects() {
+                    if self.give_notice(&runner) {
+                        note_use(runner.backlog.clear_at());
+                    }
+                    continue;
+                }
                 let mut crew = crew.lock();
                 if !retire_if_idle(&runner, Duration::ZERO) {
                     // Unless it has been given a request, the next round knows whether it is still working.
@@ -96,18 +143,31 @@ impl Pool {
             } else {
                 life.kill(Exit::Evicted);
             }
-            let last_used = Instant::now() - idle.unwrap_or_default();
-            self.crowded_out.lock().insert(life.version.id, (last_used, bytes));
+            note_use(Instant::now() - idle.unwrap_or_default());
             used = used.saturating_sub(bytes);
             counter!("leasehold_runtime_evictions_total").increment(1);
         }
         let mut ledger = self.ledger.lock();
+        let is_full = used + NEW_PROCESS_BYTES > held.limit_for_modest();
+        ledger.full_since = is_full.then(|| ledger.full_since.unwrap_or_else(Instant::now));
         (ledger.measured, ledger.measured_bytes, ledger.cold_bytes) = (held, used, cold_bytes);
         ledger.unmeasured -= now_measured;
         ledger.release(spent);
         self.made_room.notify_waiters();
         gauge!("leasehold_runtime_memory_bytes").set(used as f64);
-        self.crowded_out.lock().retain(|_, (used, _)| used.elapsed() < IN_USE);
+        self.crowded_out.lock().retain(|_, it| it.last_used.elapsed() < IN_USE);
+    }
+
+    /// Objects and cron runs wait well before the budget is full. Cold stateless processes don't count against them, but these do.
+    fn give_notice_to_coldest(&self) {
+        let hosts = self
+            .runners()
+            .into_iter()
+            .filter(|it| it.hosts_objects() && it.started().is_some_and(Process::is_alive));
+        let resting = hosts.filter_map(|runner| Some((runner.rest().filter(|rest| *rest >= WARM)?, runner)));
+        if let Some((_, coldest)) = resting.max_by_key(|(rest, _)| *rest) {
+            self.give_notice(&coldest);
+        }
     }
 
     /// Empty processes for objects go before stateless ones, which a function has fewer of and so uses more often.
@@ -135,11 +195,11 @@ impl Pool {
         }
     }
 
-    /// Processes of objects and cron runs always count as working.
+    /// Cron runs always count as working.
     fn candidates(&self) -> Vec<Candidate<Stoppable>> {
         let mut pooled = HashMap::new();
         for (_, crew) in self.crews() {
-            for runner in crew.lock().runners.iter().filter(|runner| !runner.hosts_objects()) {
+            for runner in &crew.lock().runners {
                 pooled.extend(runner.started().map(|process| (process.id(), (crew.clone(), runner.clone()))));
             }
         }
@@ -148,7 +208,9 @@ impl Pool {
             Candidate {
                 tenant: life.version.tenant,
                 bytes: life.memory_bytes.load(Relaxed),
-                idle: pooled.as_ref().and_then(|(_, runner)| runner.idle_time()),
+                idle: pooled
+                    .as_ref()
+                    .and_then(|(_, it)| if it.hosts_objects() { it.rest() } else { it.idle_time() }),
                 process: (life, pooled),
             }
         };

@@ -12,6 +12,7 @@
 //! | `limits` | Which must be replaced, since their tenant's limits have changed |
 //! | `start` | When a start has its memory and its turn |
 //! | `ledger`, `budget`, `memory` | What memory is in use, and who gives way |
+//! | `notice` | How a process with objects is asked to |
 
 mod afterwork;
 mod budget;
@@ -19,6 +20,7 @@ mod crew;
 mod ledger;
 mod limits;
 mod memory;
+mod notice;
 mod pacing;
 mod reception;
 mod runner;
@@ -28,8 +30,7 @@ mod start;
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Weak},
-    time::Instant,
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
 };
 
 pub use budget::Mark;
@@ -43,7 +44,7 @@ pub use start::HostStart;
 use tokio::sync::Notify;
 
 pub(crate) use self::afterwork::Afterwork;
-use self::{crew::Crew, ledger::Ledger};
+use self::{crew::Crew, ledger::Ledger, memory::CrowdedOut};
 use crate::{Gate, RunError, Versions, config::Role, launcher::Launcher};
 
 type Key = (VersionId, Role);
@@ -61,8 +62,9 @@ pub(crate) struct Pool {
     extras: Mutex<HashMap<TenantId, usize>>,
     ledger: Arc<Mutex<Ledger>>,
     made_room: Notify,
-    /// Versions that are in use and have no process for lack of room: their last use, and their bytes.
-    crowded_out: Mutex<HashMap<VersionId, (Instant, u64)>>,
+    gave_notice: Notify,
+    /// Versions that are in use and have no process for lack of room, and whether it is for their objects.
+    crowded_out: Mutex<HashMap<(VersionId, bool), CrowdedOut>>,
 }
 
 impl Pool {
@@ -76,6 +78,7 @@ impl Pool {
             runners: Mutex::default(),
             extras: Mutex::default(),
             made_room: Notify::new(),
+            gave_notice: Notify::new(),
             crowded_out: Mutex::default(),
         })
     }
@@ -90,6 +93,14 @@ impl Pool {
         let crew = crew.lock();
         let runner = crew.starting().filter(|_| !crew.is_warm())?.clone();
         Some(async move { _ = runner.process.wait().await })
+    }
+
+    /// Whether visitors' requests have no process, and its start is waiting for memory.
+    pub fn awaits_room(&self, version: VersionId) -> bool {
+        self.known_crew((version, Role::VISITORS)).is_some_and(|crew| {
+            let crew = crew.lock();
+            !crew.is_warm() && crew.starting().is_some_and(|runner| runner.awaits_room.load(Relaxed))
+        })
     }
 
     pub fn may_have_afterwork(&self) -> bool {

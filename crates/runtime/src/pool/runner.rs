@@ -9,15 +9,16 @@ use std::{
     any::Any,
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
-use super::{afterwork::Afterwork, reception::Reception, scale::Backlog, seats::Purpose};
+use super::{afterwork::Afterwork, notice::Notice, reception::Reception, scale::Backlog, seats::Purpose};
 use crate::{Process, RunError, config::Role};
 
 pub struct Runner {
@@ -32,6 +33,8 @@ pub struct Runner {
     pub(super) host: OnceLock<Weak<dyn Any + Send + Sync>>,
     pub(super) purpose: OnceLock<Purpose>,
     pub(super) backlog: Backlog,
+    pub(super) awaits_room: AtomicBool,
+    pub(super) notice: Mutex<Notice>,
     pub(super) seats: AtomicUsize,
     pub(super) seats_ever: AtomicUsize,
     calls_ever: AtomicUsize,
@@ -59,6 +62,8 @@ impl Runner {
             host: OnceLock::new(),
             purpose: OnceLock::new(),
             backlog: Backlog::of_new_process(),
+            awaits_room: false.into(),
+            notice: Mutex::default(),
             seats: 0.into(),
             seats_ever: 0.into(),
             calls_ever: 0.into(),

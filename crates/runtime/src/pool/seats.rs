@@ -40,7 +40,7 @@ impl<Host> Drop for Seat<Host> {
 }
 
 impl Runner {
-    fn host<Host: Any + Send + Sync>(&self) -> Option<Arc<Host>> {
+    pub(super) fn host<Host: Any + Send + Sync>(&self) -> Option<Arc<Host>> {
         self.host.get()?.upgrade()?.downcast().ok()
     }
 }

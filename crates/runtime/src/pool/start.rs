@@ -3,12 +3,12 @@
 //! | For | Memory | Turn |
 //! | --- | --- | --- |
 //! | Requests and queue batches, which can run elsewhere or later | Waits for room within the budget | Behind the rest, and may be refused |
-//! | Objects, which can run on no other node | Overdraws, up to [`Mark::NoStarts`] | By tenant |
+//! | Objects, which can run on no other node | Overdraws up to [`Mark::NoStarts`], and waits there | By tenant |
 //! | A cron run | Waits until its whole heap fits | By tenant |
 //! | The check of an upload | None, since it ends at once | By tenant |
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -32,6 +32,10 @@ const ROOM_TIME: Duration = Duration::from_secs(2);
 
 fn no_room() -> RunError {
     RunError::not_started("the node's memory budget is used up")
+}
+
+fn may_overdraw(ledger: &Ledger) -> bool {
+    ledger.used_bytes() <= Mark::NoStarts.of(ledger.measured.budget)
 }
 
 /// Counts a new process's memory until it has been measured.
@@ -59,9 +63,15 @@ impl HostStart {
         objects: ObjectHost,
     ) -> Result<Process, RunError> {
         let gate = Some(objects.gate.clone());
-        let started = match self.memory {
-            Some(_) => self.pool.start_in_turn(tenant, version, Role::Objects, gate, Some(objects)).await,
-            None => Err(no_room()),
+        let (pool, key) = (&self.pool, (version.id, Role::Objects));
+        let memory = match self.memory {
+            Some(memory) => Ok(memory),
+            None => pool.wait_until(ROOM_TIME, may_overdraw, |ledger| pool.count_start(ledger)).await,
+        };
+        pool.note_room(key, tenant.id, memory.is_ok());
+        let started = match memory {
+            Ok(_memory) => pool.start_in_turn(tenant, version, Role::Objects, gate, Some(objects)).await,
+            Err(error) => Err(error),
         };
         _ = self.runner.process.set(started.clone());
         started
@@ -83,10 +93,7 @@ impl Runtimes {
 impl Pool {
     pub(super) fn prepare_for_objects(self: &Arc<Self>, runner: Arc<Runner>) -> HostStart {
         let mut ledger = self.ledger.lock();
-        let fits = ledger.used_bytes() <= Mark::NoStarts.of(ledger.measured.budget);
-        if !fits {
-            ledger.refused_at = Some(Instant::now());
-        }
+        let fits = may_overdraw(&ledger);
         HostStart { pool: self.clone(), runner, memory: fits.then(|| self.count_start(&mut ledger)) }
     }
 
@@ -122,7 +129,7 @@ impl Pool {
         let (pool, tenant, gate, new) =
             (self.clone(), crew.tenant.clone(), crew.gate.clone(), runner.clone());
         tokio::spawn(async move {
-            let started = pool.start_stateless(&tenant, id, role, gate).await.inspect_err(|error| {
+            let started = pool.start_stateless(&tenant, id, &new, gate).await.inspect_err(|error| {
                 counter!("leasehold_runtime_failed_starts_total").increment(1);
                 tracing::warn!(tenant = %tenant.id, version = %id, %error, "a function did not start");
             });
@@ -137,18 +144,17 @@ impl Pool {
         &self,
         tenant: &Tenant,
         id: VersionId,
-        role: Role,
+        runner: &Runner,
         gate: Option<Arc<dyn Gate>>,
     ) -> Result<Arc<Reception>, RunError> {
         let version = self.versions.get(id).await.map_err(RunError::not_started)?;
-        let asked = Instant::now();
+        let role = runner.role;
         // Memory is taken only once the turn has come, or a queue of starts would evict every warm
         // process. It is waited for before, so that no turn is spent on waiting.
+        runner.awaits_room.store(true, Relaxed);
         let room = self.wait_for_room(tenant.id, ROOM_TIME, |_| ()).await;
-        match room {
-            Ok(()) => self.crowded_out.lock().remove(&id),
-            Err(_) => self.crowded_out.lock().insert(id, (asked, NEW_PROCESS_BYTES)),
-        };
+        runner.awaits_room.store(false, Relaxed);
+        self.note_room((id, role), tenant.id, room.is_ok());
         room?;
         let start = async {
             let _memory =
@@ -203,6 +209,7 @@ impl Pool {
                     if fits(&ledger) {
                         return take(&mut ledger);
                     }
+                    ledger.is_room_wanted = true;
                 }
                 self.short_of_room.notify_one();
                 made_room.await;

@@ -149,7 +149,7 @@ async fn idle_functions_make_way_but_working_ones_stay() {
         warm(streaming) && warm(afterwork) && warm(obfuscated) && warm(versions[19]) && !warm(versions[0])
     );
     assert!(!bench.runtimes.has_room());
-    let pressure = bench.runtimes.memory_pressure();
+    let pressure = bench.runtimes.memory_pressure(|_| true);
     assert!((1.5..3.0).contains(&pressure), "22 processes of about 9 MB want {pressure} of the budget");
 }
 

@@ -4,6 +4,12 @@ import { DurableObject } from "cloudflare:workers";
 
 const ROWS = "WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < ?) SELECT count(*) FROM c";
 
+function upgrade(accept) {
+  const [webSocket, ours] = Object.values(new WebSocketPair());
+  accept(ours);
+  return new Response(null, { status: 101, webSocket });
+}
+
 export class Cart extends DurableObject {
   kv = this.ctx.storage.kv;
 
@@ -29,7 +35,20 @@ export class Cart extends DurableObject {
     return this.add();
   }
 
+  tick() {
+    this.timer = setInterval(() => {}, 5000);
+  }
+
+  isTicking() {
+    return this.timer !== undefined;
+  }
+
+  webSocketMessage(socket) {
+    socket.send(`${this.add()}`);
+  }
+
   fetch(request) {
+    if (request.headers.has("upgrade")) return upgrade((socket) => this.ctx.acceptWebSocket(socket));
     return Response.json(this.compute(Number(new URL(request.url).searchParams.get("rows"))));
   }
 }
@@ -41,6 +60,8 @@ export default {
     const [, method, ...numbers] = new URL(request.url).pathname.split("/");
     if (method === "mostOwed") return Response.json(mostOwed);
     if (method === "owed") return Response.json(owed);
+    if (method === "room") return env.CARTS.getByName("room").fetch(request);
+    if (method === "hold") return upgrade((socket) => socket.accept());
     const [first, count, argument] = numbers.map(Number);
     const call = async (_, i) => {
       const stub = env.CARTS.getByName(`${method === "pileLater" ? first : first + i}`);

@@ -1,5 +1,7 @@
 //! More objects than fit in memory, and more calls than an object can serve.
 
+mod reclaiming;
+
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::{future::join_all, stream};
@@ -102,8 +104,7 @@ async fn a_crowd_whose_work_follows_its_answers_is_kept_at_the_door() {
     let statuses: Vec<u16> = requests.map(|reply| reply.status.as_u16()).collect().await;
     assert!(statuses.iter().all(|status| [200, 503].contains(status)), "{statuses:?}");
     let most_owed = app.get_when_served("/mostOwed").await.json().as_u64().unwrap();
-    eprintln!("{most_owed} calls were owed at once");
-    assert!(most_owed < 1500);
+    assert!(most_owed < 1500, "{most_owed} calls were owed at once");
     let promised = 20 * statuses.iter().filter(|status| **status == 200).count() as u64;
     eventually("every call is made", async || (made().await == promised).then_some(())).await;
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_testbed::{Launch, Scratch, expected_failure};
+use leasehold_testbed::{EVERY_NODE, Launch, Minio, Scratch, expected_failure};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use super::*;
@@ -86,6 +86,32 @@ async fn a_loop_that_yields_is_stopped_while_other_objects_are_called() {
     expected_failure("ten times its limit", stopped).await;
 }
 
+/// A limit on forks doesn't bind root. With no room for a stack, a new program can't run either.
+fn allow_starts(family: Vec<leasehold_testbed::Process>, is_allowed: bool) {
+    let usual = getrlimit(Resource::Stack);
+    let current = if is_allowed { usual.current } else { Some(0) };
+    for pid in family.into_iter().filter_map(|it| Pid::from_raw(it.pid.cast_signed())) {
+        // It may have ended meanwhile.
+        _ = prlimit(Some(pid), Resource::Stack, Rlimit { current, ..usual });
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_start_processes_is_not_ready_and_forwards_its_requests() {
+    let fleet = Fleet::empty(Minio::start().await).with_group_width(EVERY_NODE);
+    let fleet = fleet.started(1, vec![Launch::default(); 3]).await;
+    let app = fleet.deploy(shops()).await;
+    let node = &fleet.nodes[2];
+    eventually("it has shards", async || fleet.shards_of(node).await.filter(|shards| *shards >= 64)).await;
+    allow_starts(node.family(), false);
+    let serve = async |via, shop| _ = app.via(via).get_when_served(&format!("/{shop}/count")).await;
+    futures::future::join_all((0..40).map(|shop| serve(0, shop))).await;
+    eventually("it is not ready", async || (!node.is_ready().await).then_some(())).await;
+    serve(2, 0).await;
+    allow_starts(node.family(), true);
+    eventually("it is ready again", async || node.is_ready().await.then_some(())).await;
+}
+
 #[tokio::test]
 async fn a_node_that_cannot_start_processes_gives_up_its_objects() {
     let cluster = Cluster::start(3).await;
@@ -96,19 +122,12 @@ async fn a_node_that_cannot_start_processes_gives_up_its_objects() {
         )
     };
     serve_all().await;
-    // A limit on forks doesn't bind root. With no room for a stack, a new program can't run either.
-    let (node, usual) = (cluster.node(2), getrlimit(Resource::Stack));
-    let limit_stacks = |current| {
-        for pid in node.family().into_iter().filter_map(|it| Pid::from_raw(it.pid.cast_signed())) {
-            // It may have ended meanwhile.
-            _ = prlimit(Some(pid), Resource::Stack, Rlimit { current, ..usual });
-        }
-    };
-    limit_stacks(Some(0));
+    let node = cluster.node(2);
+    allow_starts(node.family(), false);
     node.runtimes().into_iter().for_each(|process| process.kill());
     let is_served = tokio::time::timeout(Duration::from_secs(15), serve_all()).await.is_ok();
 
-    limit_stacks(usual.current);
+    allow_starts(node.family(), true);
     serve_all().await;
     assert!(is_served, "it kept its objects for 15 s");
 }

@@ -13,6 +13,9 @@
 //! | The budget is used up | Vacant places count for nothing, since each use of one leaves some memory behind |
 //! | More alarms are about to fire than there are places | Their process ends first, and the node wakes them in turn |
 //! | The node is short, and a process is mostly vacant or has seen many objects leave | It ends, and its objects are opened in others |
+//! | The pool wants the memory of a process whose objects have nothing to do | It [gives way](giving_way) |
+
+mod giving_way;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -147,6 +150,7 @@ pub async fn take(
                 // While there is room, the choice of a process takes no heed of vacant places.
                 return place(places.reusable > 0 && !runtimes.has_room());
             }
+            runtimes.want_room();
             sleep(WAITING_PAUSE).await;
         }
     };
@@ -172,7 +176,7 @@ pub async fn take(
 }
 
 pub async fn keep(node: &ObjectsNode) {
-    tokio::join!(free_places(node), end_wasteful_processes(node));
+    tokio::join!(free_places(node), end_wasteful_processes(node), giving_way::answer_notices(node));
 }
 
 async fn end_wasteful_processes(node: &ObjectsNode) {

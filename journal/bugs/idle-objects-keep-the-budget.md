@@ -1,0 +1,25 @@
+# Objects with nothing to do kept a node's whole budget
+
+**Found by** a model tester of overload. A region of 100 machines had [stayed down](../three-regions.md) with the same symptom.
+
+**How it showed.** Three ways:
+
+- 42 functions each had one object set an alarm for five minutes later. With no load, every other tenant got 503 for good.
+- After a crowd, a few silent sockets kept its processes, and the tenant's cron trigger never ran.
+- Three small nodes served 30 requests a second. One was away for 20 s, and five minutes later they served 18%.
+
+**Cause.** A process with any object counted as busy, and a near alarm, a socket or a call in the last 36 s keeps an object. Such processes may start up to 125% of the budget, and handlers only up to 100%.
+The node that came back took the others' handlers, reported their memory as its own need, and so was given no shards.
+
+**Fix.** Processes of both kinds stand in one line, the longest idle first. The pool gives one with objects *notice* after a second with no call. Its host winds it down if no object has work, a call or a due alarm,
+and otherwise declines. One with hibernating sockets goes only if its successor will be much smaller. Whatever waits for memory below the budget, as a cron run does, has notice given to the coldest.
+A node's report leaves out the idle processes of tenants whose shards are elsewhere. It now counts those that declined, and object processes that were refused.
+
+**What failed.** The first form asked about work as a retirement does, which also waits for the objects to stop taking calls. So every notice was declined.
+
+**Cost.** On a full node an object can lose its instance after one idle second. A start past 125% is refused after 2 s, not at once.
+
+**Left.** A socket keeps a small process for its object and one for its handler, so very many functions with one silent socket each still fill a node. It then [sends requests elsewhere](full-node-says-nothing.md).
+The run on 100 machines has not been repeated.
+
+**Tests.** In `objects::overload::reclaiming`: `objects_that_sleep_until_an_alarm_keep_nobody_out`, `a_silent_socket_does_not_keep_a_crowds_memory` and `an_object_that_works_with_no_call_keeps_its_process`.
