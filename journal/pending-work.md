@@ -43,7 +43,7 @@ An object that must leave now starts no more alarms, so one that is short ends b
 A move first released all its shards at once, so one tenant's slow `fetch` stalled every tenant in the batch for 8.1 s, where 0.3.0 took 1.0. The hold now gives its shards up in parts, as each group finishes.
 Parts as small as a shard would cut the calls that a payment makes on its tenant's other objects. They are released in turn, since nothing has tested storage with two releases at once.
 
-The wait before the hold took later payments for background work, and went on for 30 s while orders kept coming, so a sale spread in 22 s. It now ends for an object that has been called since, and has promised more.
+The wait before the hold took later payments for background work, and went on for 30 s while orders kept coming, so a sale spread in 22 s. It now ends for an object that has been called since, and has promised more. `payments_that_keep_coming_do_not_put_off_a_sale` allows 15 s.
 
 ## Keeping an object alive
 

@@ -23,4 +23,4 @@ It has restores to a past moment, R2's S3 API, stored logs, usage and quotas, sc
 | A call that may have run is never said not to have | Taken, and [written once for every service](bugs/workflow-created-though-refused.md) |
 | Calls are paced for each process | Taken into [the new hand-over](awaited-calls.md) |
 | A process that has been out of touch waits for an objection | [Taken](bugs/first-to-meet-a-copy.md), and [mended for a very slow store](bugs/no-leader-on-a-very-slow-store.md) |
-| Shards leave ahead of their group | Not taken. It is what cut those chains. A group now leaves only once all its objects rest |
+| Shards leave ahead of their group | Not taken. It is what cut those chains. A group now leaves only once all its objects rest. `a_drain_cuts_no_chain_through_objects_that_only_pass_calls_on` has the same chains |
