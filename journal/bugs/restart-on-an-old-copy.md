@@ -17,4 +17,4 @@ To go back on purpose takes `leasehold accept-copy`. It adds a random line to a 
 **Tests.** `a_bucket_that_goes_back_in_time_while_every_process_is_down_is_noticed`, `on_amazon_a_bucket_that_is_wound_back_is_an_outage`, `data::swaps::a_cluster_that_restarts_on_an_old_copy_serves_only_once_that_is_accepted`,
 and the simulation's `a_cluster_that_restarts_on_a_copy_confirms_nothing_there_if_its_nodes_have_their_disks`, which catches the variant `no-note`.
 
-**What is left.** [No design can notice](../swapped-stores.md#what-no-design-can-notice) the copy while no node that has its disk is running.
+**What is left.** [No design can notice](../swapped-stores.md#what-no-design-can-notice) the copy while no node that has its disk is running. A model tester then found [two](restart-on-a-young-copy.md) [gaps](accept-copy-voids-later-notes.md) in the note.
