@@ -12,4 +12,4 @@
 
 **Cost.** One more copy in memory of a file that came in pieces.
 
-**Test.** `a_backup_finishes_though_no_connection_carries_over_a_megabyte`.
+**Test.** `a_backup_finishes_though_no_connection_carries_over_a_megabyte`. The tester's run at 20 Mbit/s has not been repeated.

@@ -11,8 +11,10 @@
 - The leader has each log bucket mention every other, under `log-buckets/`. A survey returns those, and the control bucket's own claims, which a node makes before it joins. The leader adds the ones that it lacks, and reads them too. `verify`, `backup` and `export` take such a mention as a sign of an old control bucket.
 - If its own survey takes over 1.2 s, the leader also asks a node of that bucket for one. It goes on without a bucket only if none of its nodes can write there. It no longer settles a node whose bucket is unread.
 
-**What no design can notice.** Take a copy that knows no log bucket, and start no node on the one that was added since. Every file and process in reach is then as it would be after a loss of power at the time of the copy, and that cluster must serve.
-The same holds for shards that left the control bucket for a log bucket that is down, unless a lost region is to stop every other at a restart. So the manual has a node started on each log bucket first.
+**What is left.** The leader still misses a log bucket if the copy knows none and no node starts on it, or if shards left the control bucket for one that is down. So the manual has a node started on each log bucket first.
+
+**Wrong guess.** We held that no design could notice either, since all in reach is as after a loss of power. A model tester refuted that, but for a start with no old disk and no `accept-copy`.
+A node's note could hold the log buckets' URLs, and the first leader after `accept-copy` could wait for every bucket. Neither has been tried.
 
 **Cost.** Each term, a read for each pair of log buckets. A survey has one more listing. A restarted cluster whose leader is cut from a bucket with only nodes of 0.4.0 waits for the cut to end.
 
