@@ -134,3 +134,26 @@ The release's suite ran it alone for that reason, and allowed up to 500 ms as a 
 `only_the_call_whose_write_was_refused_is_told_that_it_was_undone` failed once on a busy machine. It sends a write, and an import 20 ms later. The write passes through a function and the import doesn't, so the import can
 come first, and the write is then rightly told that it did not run. The failing run didn't print the error, but its log has no refused write in the last round. We infer that cause: 50 more rounds on two cores didn't show it. The test now asks for ten rounds in the intended order
 out of at most 30, and accepts only that one other error.
+
+## A second reading of the tests that changed after 8b1cc44
+
+A model reader who wrote none of these changes read the changed and removed lines of existing tests, up to ea5182b. It did not run them to judge them. `.config/nextest.toml` is unchanged, and it found no limit in seconds raised.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `a_process_that_has_not_used_a_bucket_since_it_was_copied` | A new coordinator's case no longer has to catch the broken variant. A new case, with one region's nodes, must | As strict on the product. The old case still runs, but would see that flaw in about 1 seed of 300 |
+| The seeded simulation | One more roll of the dice, and half of the runs keep nodes' disks | Every seed is now another run. The checks are the same, and starts on empty disks get half as many runs |
+| `a_busy_process_passes_on_the_last_messages` | Three crowds, in place of one that meets a paused process. It had missed its 9 s on a starved machine | The same checks and limit, but the backlog is no longer certain. Its author saw it fail five runs of five on 0.4.0. It has a limit in seconds, and is in no timed group |
+| `no_node_at_all_is_expired_among_short_stalls` | An expected failure, which now makes one node stall first | It shows the same bug. The passing test of random stalls is unchanged |
+| `a_crowd_that_fills_two_thirds_of_the_region` | An expected failure, which searches 24 seeds | A fix must now pass them all |
+| Three in `objects::chains`, of webhooks and of hand-overs that overlap | Expected failures, since their fix was taken back | They came with that fix. Their symptom is any cut of work, and their check of each payment comes after it, so it doesn't run |
+| `a_stranger_that_is_first_to_meet_a_copy` | It passes, and now has a process that can object | Narrower than the old case, which had none. The promises assume one |
+| `an_intact_object_that_repeats_an_earlier_step`, `steps_with_no_retries_that_are_too_much` | Each is split into what now passes and an expected failure | As strict |
+| `a_tenants_sort_leaves_a_share` | It expects a refusal, and no longer measures the free space | As strict for the same 165 MB, though any server error counts as the refusal |
+| `rollbacks_keep_no_results_in_memory` | A limit of 32 MB, since runs now share four heaps | The same 128 MB |
+| `code_and_values_are_read_past_a_stray_not_found` | The faults repeat, since a put's reading back uses them up | As strict |
+| `stored_alarms_ring_on_time` | Another check of its set-up's packs | The check of the alarms is the same |
+| `a_crowd_whose_work_follows_its_answers` | It passes, and allows 503 | Stricter: it had ignored statuses, and now counts each 200's calls |
+| `faults::restarts`, `a_put_counts_only_if_the_right_store_has_it`, the janitor's register, `services::disk_shares` | A limit of 15 s, shorter swaps, a check after a deletion, and no pause | Stricter |
+
+The rest remove an expected failure's mark, add cases, or follow a changed interface.
