@@ -17,6 +17,8 @@ A node's report leaves out the idle processes of tenants whose shards are elsewh
 
 **What failed.** The first form asked about work as a retirement does, which also waits for the objects to stop taking calls. So every notice was declined.
 
+**Measured.** The tester's three cases passed, in one run each on a busy machine. The three small nodes served 99% before the fault, about two thirds at the worst, and 96% from 45 to 90 s after it.
+
 **Cost.** On a full node an object can lose its instance after one idle second. A start past 125% is refused after 2 s, not at once.
 
 **Left.** A socket keeps a small process for its object and one for its handler, so very many functions with one silent socket each still fill a node. It then [sends requests elsewhere](full-node-says-nothing.md).
