@@ -9,7 +9,7 @@
 **Fix.** A look also asks for the process's last saved slot, until a later anchor comes. One that misses it objects, and every process that writes there heeds that.
 A slot is rightly gone once its log is over, so it counts only while the log's first slot is there and its mark doesn't say "sealed".
 
-**Cost.** The slot takes the anchor's place in a busy process's look. Each process that writes reads the objection's file up to four times a second. A store that loses a node's last slot now stalls all who write there for a minute.
+**Cost.** The slot takes the anchor's place in a busy process's look. Each process that writes reads the objection's file up to four times a second. A store that loses a node's last slot now stalls all who write there for a minute. A model tester measured 53 to 93 s, where 0.4.0 stalled for 0.8 s. That is an open bug: a shorter wait would lose writes to a copy that stays longer.
 
 **What failed.** The simulation showed three faults in the first form.
 

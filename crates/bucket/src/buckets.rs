@@ -32,6 +32,7 @@ impl Buckets {
     #[must_use]
     pub fn for_process(self, mark: Mark) -> Self {
         self.heed_objections();
+        self.expect_a_leader();
         Self { mark: Some(mark), ..self }
     }
 

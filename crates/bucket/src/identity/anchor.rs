@@ -18,6 +18,7 @@
 //! for it and goes again. There a recent look is enough.
 
 mod landmark;
+mod noted;
 mod objection;
 mod read_back;
 mod watch;
@@ -91,6 +92,8 @@ struct State {
     taken: Option<Anchor>,
     /// The one that it put as it watched the bucket. A coordinator that has just started knows no other.
     watched: Option<Anchor>,
+    /// Looks in a row that have failed while it goes by a note.
+    note_failures: u32,
     objections: Objections,
     landmarks: Landmarks,
 }
@@ -137,6 +140,7 @@ impl Anchored {
             own: None,
             taken: None,
             watched: None,
+            note_failures: 0,
             objections: Objections::default(),
             landmarks: Landmarks::default(),
         };
@@ -246,7 +250,7 @@ impl Anchored {
         }
         self.known(|known| {
             if lack.is_none() && known.seen == seen {
-                known.seen = Some(*newest);
+                (known.seen, known.is_noted) = (Some(*newest), false);
                 known.unseen.retain(|anchor| !unseen.contains(anchor));
             }
         });
@@ -262,8 +266,10 @@ impl Anchored {
                 state.last_look = self.env.now();
                 state.stretch
             };
-            let (own, others) =
-                futures::join!(Box::pin(self.lack()), on_one_connection(Box::pin(self.heed_objection())));
+            let (own, others) = futures::join!(
+                Box::pin(self.lack_of_readable()),
+                on_one_connection(Box::pin(self.heed_objection()))
+            );
             lack = own?.or(others?);
             if lack.is_none() {
                 return self.note_sight(stretch).map(|()| misses == 0);

@@ -19,6 +19,8 @@ struct Address {
     /// Two requests in a row are dropped, out of this many.
     drops_every: Mutex<Option<usize>>,
     loses_next_get: Mutex<bool>,
+    /// Gets of these keys fail.
+    rotten: Mutex<Vec<String>>,
     /// Gets wait while this is held.
     silence: tokio::sync::RwLock<()>,
 }
@@ -64,6 +66,9 @@ impl Store for Address {
             return std::future::pending().await;
         }
         drop(self.silence.read().await);
+        if self.rotten.lock().iter().any(|rotten| rotten == key) {
+            return Err(BucketError::Unavailable("rotten".into()));
+        }
         self.flaky_store()?.get(key, range).await
     }
     async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
@@ -431,6 +436,38 @@ async fn a_bucket_that_goes_back_in_time_while_every_process_is_down_is_noticed(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rotten_anchor_stops_no_start() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let note = go_back_in_time(&address, &env, Note::default()).await;
+    *address.route.lock() = vec![false];
+    let anchors = address.real.list(ANCHORS).await.unwrap();
+    *address.rotten.lock() = anchors.into_iter().map(|file| file.key).collect();
+    assert!(starts_with(&address, &env, &note).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_note_from_a_fork_stops_no_process_that_has_a_leader() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let note = go_back_in_time(&address, &env, Note::default()).await;
+    let restart = async {
+        sleep(Duration::from_secs(5)).await;
+        let (buckets, bucket) = writer(&address, &env, true).await;
+        buckets.withdraw_trust();
+        assert_eq!(bucket.get("claim").await, Err(BucketError::NotFound));
+        buckets.regain_trust(env.now());
+        save(&env, &bucket, "logs/1").await
+    };
+    assert_eq!(tokio::join!(starts_with(&address, &env, &note), restart), (false, Ok(())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_at_another_address_has_a_note_of_its_own() {
+    let (address, original) = Address::entered().await;
+    let drill = enter(&Env::paused(1), &Bucket::new(BucketUrl::memory("drill"), address)).await.unwrap();
+    assert_ne!(Buckets::new(original).note_name(), Buckets::new(drill).note_name());
+}
+
+#[tokio::test(start_paused = true)]
 async fn to_accept_a_copy_voids_only_the_notes_from_before() {
     let ((address, bucket), env) = (Address::entered().await, Env::paused(1));
     accept_copy(&env, &bucket).await.unwrap();
@@ -544,6 +581,7 @@ async fn writer(address: &Arc<Address>, env: &Env, is_control: bool) -> (Buckets
         }
     };
     buckets.heed_objections();
+    buckets.expect_a_leader();
     (buckets.clone(), buckets.open(&url).unwrap())
 }
 

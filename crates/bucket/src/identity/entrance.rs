@@ -1,6 +1,6 @@
 //! How a process or a command comes to use a cluster's buckets.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use leasehold_model::{Env, Tick};
@@ -60,6 +60,12 @@ impl Buckets {
     /// From now on, a bucket in which another process misses an anchor is a wrong one. A command may still read such a copy.
     pub fn heed_objections(&self) {
         self.control().entrance().inspect(|entrance| entrance.knowledge.heed_objections());
+    }
+
+    pub(crate) fn expect_a_leader(&self) {
+        self.control()
+            .entrance()
+            .inspect(|entrance| entrance.knowledge.expects_a_leader.store(true, Relaxed));
     }
 
     /// For a process that may lead, and so can't count on being told of anchors before it confirms anything.

@@ -10,6 +10,7 @@ use std::{
 
 use leasehold_model::{Env, flaw, record::Record};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     enter,
@@ -33,9 +34,11 @@ impl Record for Note {
 }
 
 impl Buckets {
-    /// It differs between clusters, so that a visit to another leaves this one's note as it is.
+    /// It differs between clusters, and between copies at different addresses, so that a visit to another leaves this one's note as it is.
     pub fn note_name(&self) -> String {
-        format!("anchors-{:016x}", self.control().entrance().map_or(0, |entrance| entrance.control))
+        let (url, id) =
+            (self.control().url(), self.control().entrance().map_or(0, |entrance| entrance.control));
+        format!("anchors-{:016x}", xxh3_64_with_seed(url.on_store_of(url).to_string().as_bytes(), id))
     }
 
     /// `None` while there is nothing to lose.
@@ -52,7 +55,7 @@ impl Buckets {
         let (env, knowledge, control) = (&entrance.env, &entrance.knowledge, self.control());
         let known = |(bucket, anchors): (BucketId, Vec<Anchor>)| {
             let mut known = Known::default();
-            known.since = env.now();
+            (known.since, known.is_noted) = (env.now(), true);
             anchors.into_iter().for_each(|anchor| known.hear(env.now(), anchor));
             (bucket, known)
         };

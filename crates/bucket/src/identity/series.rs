@@ -77,6 +77,8 @@ pub(super) struct Known {
     /// itself be in a copy.
     pub unseen: Vec<Anchor>,
     last_heard: Option<Anchor>,
+    /// Some are from the last process's [note](super::Note), and this one has yet to see them.
+    pub is_noted: bool,
     /// When the newest was put or heard of.
     pub since: Tick,
     /// When one last came after a long time with none.
@@ -124,6 +126,8 @@ pub(super) struct Knowledge {
     /// The times that the operator is known to have [gone on with a copy](super::accept_copy).
     pub accepted: Mutex<BTreeSet<String>>,
     heeds_objections: AtomicBool,
+    /// A command has none to speak for its bucket.
+    pub expects_a_leader: AtomicBool,
     pub trust: Trust,
 }
 

@@ -10,7 +10,7 @@
 //! In a copy that is too young to lack an anchor, it names a [slot](super::landmark). No other process knows of that,
 //! so all that write there heed it. Slots are trimmed, so whoever finds such an objection to be false deletes it.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use leasehold_model::{Tick, flaw, record::Record};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,9 @@ struct Objection {
     anchor: Option<Anchor>,
     #[serde(default)]
     slot: Option<Landmark>,
+    /// It is from a note, which may have been made in a copy. So it only keeps a cluster from starting.
+    #[serde(default)]
+    is_noted: bool,
     /// Tells each put from the last.
     nonce: u64,
 }
@@ -94,7 +97,9 @@ impl Anchored {
         self.env.spawn(on_one_connection(async move {
             // An empty bucket must stay empty, for a restore.
             if matches!(this.lack_of(None, false).await, Ok(None)) {
-                let objection = Objection { anchor, slot, nonce: this.env.random() }.encode();
+                let objection =
+                    Objection { anchor, slot, is_noted: this.goes_by_note(), nonce: this.env.random() }
+                        .encode();
                 _ = measured("put", this.store.put(&this.objection_key(), objection)).await;
             }
         }));
@@ -106,6 +111,16 @@ impl Anchored {
         now - behind_at < NOTICE
             || self.trusted_since().is_none()
             || matches!(self.state.lock().missing, Some(Lack::Objected))
+    }
+
+    /// Whether it is a command, or has looked for a leader and none has spoken for the bucket.
+    fn awaits_objections(&self) -> bool {
+        if !self.knowledge.expects_a_leader.load(Relaxed) {
+            return true;
+        }
+        self.trusted_since().is_none()
+            && (self.watching.try_lock().is_err()
+                || matches!(self.state.lock().missing, Some(Lack::Objected)))
     }
 
     /// Part of every look, though it seldom asks the store.
@@ -126,6 +141,7 @@ impl Anchored {
             self.promptly(|| self.read(&key)).await?.and_then(|file| Objection::decode(&file).ok())
         {
             let is_true = match (&objection.slot, objection.anchor) {
+                _ if objection.is_noted && !self.awaits_objections() => false,
                 (Some(slot), _) => self.lacks(slot).await?,
                 (None, Some(anchor)) if may_be_behind && !self.has_put(anchor) => {
                     self.lack_of(Some(anchor), true).await?.is_some()

@@ -1,0 +1,40 @@
+//! Gives a note up if the store answers, but never for the files that it names.
+//!
+//! Some stores report a rotten file as an outage, and nobody puts an ended series again.
+
+use super::{Anchored, Known, Lack};
+use crate::BucketError;
+
+const FAILURES_BEFORE_A_TEST: u32 = 8;
+const TESTS: u32 = 4;
+
+impl Anchored {
+    pub(super) fn goes_by_note(&self) -> bool {
+        self.known(|known| known.is_noted) == Some(true)
+    }
+
+    pub(super) async fn lack_of_readable(&self) -> Result<Option<Lack>, BucketError> {
+        let lack = self.lack().await;
+        let is_suspect = lack.is_err() && self.goes_by_note();
+        let failures = {
+            let mut state = self.state.lock();
+            state.note_failures = if is_suspect { state.note_failures.saturating_add(1) } else { 0 };
+            state.note_failures
+        };
+        if failures < FAILURES_BEFORE_A_TEST { lack } else { Box::pin(self.test_note()).await }
+    }
+
+    async fn test_note(&self) -> Result<Option<Lack>, BucketError> {
+        for _ in 0..TESTS {
+            if let Ok(lack) = self.lack().await {
+                return Ok(lack);
+            }
+            if let Some(lack) = self.lack_of(None, false).await? {
+                return Ok(Some(lack));
+            }
+        }
+        tracing::error!(bucket = %self.url, "a file in `anchors/` can't be read; going on without this node's note");
+        self.known(|known| *known = Known::default());
+        Ok(None)
+    }
+}
