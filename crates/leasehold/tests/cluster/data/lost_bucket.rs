@@ -144,7 +144,11 @@ async fn accepting_a_loss_fails_if_it_missed_shards_that_were_between_two_owners
     let mut fleet = Fleet::start(1, 1).await;
     fleet.deploy(notes("notes")).await.post("/alice", "kept").await.ok();
     fleet.nodes[0].process.terminate().await;
-    fleet.store.treat(|request| match request.method == "GET" && request.path.contains("/state/") {
+    // The heir reads its own puts back, so those must pass.
+    let files = fleet.minio.list().await;
+    let (key, _) = files.iter().find(|(key, _)| key.contains("/state/")).unwrap();
+    let left = key.rsplit_once('/').unwrap().0.to_owned();
+    fleet.store.treat(move |request| match request.method == "GET" && request.path.contains(&left) {
         true => Treatment::Reject(StatusCode::SERVICE_UNAVAILABLE),
         false => Treatment::Pass,
     });
