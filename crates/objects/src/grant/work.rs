@@ -102,7 +102,9 @@ impl Grant {
                 || is_called && self.work(at.host(), Duration::ZERO).await == Work::Promised
         };
         for looks in 0.. {
-            match self.work(at.host(), began.elapsed()).await {
+            // A socket's Close that is still being handled hides its object's timers.
+            let hidden = if self.calls() > 0 { Work::Background } else { Work::None };
+            match self.look(at.host(), began.elapsed()).await.unwrap_or(hidden) {
                 Work::Promised => {}
                 Work::Background if !is_in_use().await => {}
                 _ => return,
