@@ -291,7 +291,8 @@ async fn it_serves_no_cache_entry_that_was_deleted_elsewhere() {
     let owner = fleet.nodes[0].ip;
     fleet.store.treat(move |request| {
         let is_for_its_log = request.sender == owner && request.path.contains("/cluster/logs/");
-        if is_for_its_log { Treatment::Reset } else { Treatment::Pass }
+        // It knows the bucket by the start of a slot that it has saved, which tells nothing of a seal.
+        if is_for_its_log && request.range_bytes.is_none() { Treatment::Reset } else { Treatment::Pass }
     });
     delete_on_an_heir(&mut fleet).await;
     assert_eq!(join!(found("/match"), found("/delete")), (json!(0), json!(0)));
