@@ -15,6 +15,10 @@
 
 The test of a service-worker script showed a second bug. workerd prints such a script's `console` as a verbose remark of its own, so the node dropped all of it. Those lines are now read, and logged.
 
+**The first form lost messages,** as a model tester of this fix showed. After `message.retry()` and `batch.ackAll()` the glue printed both, and left it to the node to keep the first. But lines are read apart from outcomes,
+so the second could be the first word of the next attempt. If that attempt's process then died, the message was deleted. Now a line names its attempt, and no word that workerd ignores is printed.
+The test is `a_retried_message_is_not_acknowledged_by_its_earlier_batch`.
+
 **Cost.** A printed line for each `ack()` or `retry()`, which no log shows. Not timed.
 
 **Left.** A batch whose node dies comes again whole, as "at least once" allows.

@@ -309,7 +309,7 @@ async fn run_batch(
     acks: &mut Vec<String>,
 ) -> Result<Option<QueueResult>, RunError> {
     let (verdicts, ids) = (&process.life().verdicts, || batch.messages.iter().map(|it| it.id.clone()));
-    let hearing = verdicts.listen(ids().collect());
+    let hearing = verdicts.listen(&batch.messages);
     let ran =
         timeout(EVENT_TIME, process.call::<QueueResult>("/queue", batch.encode())).await.ok().transpose();
     if let Err(RunError::Failed(_)) = ran {

@@ -9,6 +9,8 @@ const { console: output } = /** @type {any} */ (globalThis);
 const print = output.debug.bind(output);
 const { apply } = Reflect;
 let isWatching = false;
+/** workerd heeds only the first word on a message, so no later one is printed. */
+const decided = new WeakSet();
 
 /**
  * @param {object} sample
@@ -19,7 +21,8 @@ let isWatching = false;
 function printAfter(sample, method, verdict, messagesOf) {
   intercept(sample, method, (native, receiver, args) => {
     apply(native, receiver, args);
-    print(`__leasehold_verdict ${verdict} ${messagesOf(receiver).map(({ id }) => id).join(" ")}`);
+    const messages = messagesOf(receiver).filter((message) => !decided.has(message) && decided.add(message));
+    print(`__leasehold_verdict ${verdict} ${messages.map(({ id, attempts }) => `${id}:${attempts}`).join(" ")}`);
   });
 }
 

@@ -6,6 +6,12 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::Line;
+use crate::events::QueueMessage;
+
+/// A line may be read after its batch's outcome, while the message's next attempt runs.
+fn key_of(message: &QueueMessage) -> String {
+    format!("{}:{}", message.id, message.attempts)
+}
 
 #[derive(Default)]
 pub(crate) struct Verdicts {
@@ -18,13 +24,13 @@ pub(crate) struct Verdicts {
 /// Listens for the messages of one batch.
 pub(crate) struct Hearing<'a> {
     verdicts: &'a Verdicts,
-    ids: Vec<String>,
+    messages: &'a [QueueMessage],
 }
 
 impl Verdicts {
-    pub fn listen(&self, ids: Vec<String>) -> Hearing<'_> {
-        self.said.lock().extend(ids.iter().map(|id| (id.clone(), None)));
-        Hearing { verdicts: self, ids }
+    pub fn listen<'a>(&'a self, messages: &'a [QueueMessage]) -> Hearing<'a> {
+        self.said.lock().extend(messages.iter().map(|it| (key_of(it), None)));
+        Hearing { verdicts: self, messages }
     }
 
     /// False if the line is for the function's log.
@@ -43,13 +49,17 @@ impl Verdicts {
 impl Hearing<'_> {
     pub fn acks(&self) -> Vec<String> {
         let said = self.verdicts.said.lock();
-        self.ids.iter().filter(|id| said.get(*id) == Some(&Some(true))).cloned().collect()
+        self.messages
+            .iter()
+            .filter(|it| said.get(&key_of(it)) == Some(&Some(true)))
+            .map(|it| it.id.clone())
+            .collect()
     }
 }
 
 impl Drop for Hearing<'_> {
     fn drop(&mut self) {
         let mut said = self.verdicts.said.lock();
-        self.ids.iter().for_each(|id| _ = said.remove(id));
+        self.messages.iter().for_each(|it| _ = said.remove(&key_of(it)));
     }
 }

@@ -148,3 +148,22 @@ async fn a_message_stays_acknowledged_by_a_service_worker_script() {
     };
     receives_again(script, &[22, 24]).await;
 }
+
+/// The node rests from reading after all that is printed, so the first attempt's last line comes in the second.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retried_message_is_not_acknowledged_by_its_earlier_batch() {
+    let shop = Shop::start(1).await;
+    let code = "export default { async queue(batch, { KV }) {
+      const run = (await KV.list({ prefix: 'received/' })).keys.length;
+      await KV.put(`received/${run}`, '');
+      while (run === 1);
+      if (run > 0) return;
+      batch.messages[0].retry();
+      for (let line = 0; line < 10; line++) console.log('x'.repeat(210_000));
+      batch.ackAll();
+    } }";
+    shop.fleet.deploy(shop.worker(code).set("limits", json!({"cpu_ms": 500}))).await;
+    shop.consume_with_worker().await;
+    shop.run(0, "call", json!(["QUEUE", "send", {}])).await;
+    shop.received(json!([0, 1, 2])).await;
+}
