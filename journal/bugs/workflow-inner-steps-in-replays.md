@@ -1,6 +1,6 @@
 # What a replay loses of a step inside another
 
-**Found by** a model tester of Workflows. Both are narrowed, and neither can be closed.
+**Found by** a model tester of Workflows. Both bugs are still open, and the second does less harm than it did.
 
 A replay does not call a saved step's callback. Whatever that callback left in memory is gone.
 
@@ -25,16 +25,13 @@ With a replay between the two steps, both make the same calls with the same func
 | Call the saved outer callback again | Its own effects would happen twice |
 | Fail at an inner step that has a skipped namesake | Every program that uses one helper in two steps would fail after a deploy, though it follows the manual |
 
-**Fix.** Both programs now fail with a clear error, where the first would have run a saved step again. As an attempt with inner steps ends, the driver collects garbage, and saves the names of those whose promises are still held.
-A later run that comes to a new step of such a name ends the instance, unless several steps have had that name. An attempt that set a timer is passed over, since a helper for timeouts holds promises that are never used again.
+**An attempt that failed** (bd6e23f0) made both programs fail with a clear error. As an attempt with inner steps ended, the driver collected garbage, and saved the names of those whose promises were still held.
+A later run that came to a new step of such a name ended the instance.
 
-**Cost.** The second program fails after a replay, though it was right. A step with inner steps takes a full collection, which runs share, and waits up to 1 s for it. The tenant's code can see the collector's function.
+It caught the first program. But a model tester then showed four ordinary helpers that it failed too, since a promise that can be reached need never be used again. A rollback's closure held it, or a timeout on `AbortSignal.timeout` or `scheduler.wait`, or a running sibling.
+It also missed a program that keeps the *result*. Failing sound instances is the worse bug, so we took it out. `a_helper_that_two_steps_use_is_not_taken_for_a_shared_step` guards against another such try.
 
-**A wrong guess.** The first form saved no name at all, since the driver's own timers counted as the attempt's.
-
-**Left.** A program that keeps the *result*, or another promise made from it, leaves no trace, and still runs the step again. The expected failure is `an_inner_step_whose_result_two_steps_share_runs_once`.
-
-**Tests.** `an_inner_step_that_two_steps_share_runs_once` and `a_helper_that_two_steps_use_is_not_taken_for_a_shared_step`.
+The expected failures are `an_inner_step_that_two_steps_share_runs_once` and `an_inner_step_whose_result_two_steps_share_runs_once`.
 
 ## An inner step's rollback is lost
 

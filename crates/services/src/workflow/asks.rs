@@ -58,9 +58,6 @@ pub(super) enum Ask {
         step: StepName,
         attempt: u64,
         how: How,
-        /// See [`Outcome::kept`].
-        #[serde(default)]
-        kept: Vec<String>,
     },
     Wait {
         step: StepName,
@@ -195,7 +192,7 @@ impl Instance<'_> {
             },
             Ask::Begin { step, terms } => self.begin_attempt(step, terms, nonce),
             Ask::Write { step, attempt, part, text } => self.write_part(&step, attempt, part, &text),
-            Ask::End { step, attempt, how, kept } => self.end_attempt(&step, attempt, how, kept),
+            Ask::End { step, attempt, how } => self.end_attempt(&step, attempt, how),
             Ask::Wait { step, ms, date, event } => self.wait(step, ms, date, event),
             Ask::Finish(_) | Ask::Fail { .. }
                 if matches!(self.status, Status::Paused | Status::WaitingForPause) =>
@@ -234,9 +231,8 @@ impl Instance<'_> {
         let page = format!("AND number >= ? ORDER BY number LIMIT {PAGE_STEPS}");
         for step in self.select_steps(&page, params![self.number, from])? {
             let outcome = self.outcome_of(&step)?;
-            let texts = outcome
-                .iter()
-                .flat_map(|it| it.value.iter().chain(&it.kept).chain(it.error.iter().map(|it| &it.message)));
+            let texts =
+                outcome.iter().flat_map(|it| it.value.iter().chain(it.error.iter().map(|it| &it.message)));
             bytes += texts.map(String::len).sum::<usize>() + step.name.name.len();
             past.steps.push((step.name.key(), outcome));
             past.next = Some(step.number + 1).filter(|next| *next <= self.steps);

@@ -17,8 +17,6 @@ use crate::countdowns::Countdown;
 const DEFAULT_STEPS: u32 = 10_000;
 /// A longer config is not shown, since every reader of the history parses it.
 const CONFIG_BYTES: usize = 256;
-/// For the names in [`Outcome::kept`]. Further ones are forgotten.
-const KEPT_BYTES: usize = 1024;
 /// A longer value is sent to a run only when it asks for that one.
 pub(super) const SMALL_BYTES: u32 = 16 << 10;
 /// How often a step looks whether a full partition has room again.
@@ -102,9 +100,6 @@ pub(super) struct Outcome {
     pub parts: Option<u32>,
     pub event: Option<Received>,
     pub error: Option<Fault>,
-    /// The own names of the steps inside it whose promises the program has kept beyond its end.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub kept: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -334,13 +329,7 @@ impl Instance<'_> {
         }
     }
 
-    pub fn end_attempt(
-        &mut self,
-        name: &StepName,
-        attempt: u64,
-        how: How,
-        mut kept: Vec<String>,
-    ) -> Result<Answer> {
+    pub fn end_attempt(&mut self, name: &StepName, attempt: u64, how: How) -> Result<Answer> {
         let Some(mut step) = self.step(name)? else { return Ok(Answer::Parked) };
         if step.attempting.is_none() || step.attempts != attempt {
             return Ok(self.outcome_of(&step)?.map_or(Answer::Saved, Answer::Ended));
@@ -350,14 +339,9 @@ impl Instance<'_> {
         {
             return Ok(refusal);
         }
-        let mut kept_bytes = 0;
-        kept.retain(|name| {
-            kept_bytes += name.len() + 1;
-            kept_bytes <= KEPT_BYTES
-        });
         let succeed = |this: &mut Self, step, outcome| {
             this.log_step(&step, "attempt_completed", json!({ "attempt": attempt }))?;
-            this.conclude(step, "step_completed", Outcome { kept, ..outcome })
+            this.conclude(step, "step_completed", outcome)
         };
         let answer = match how {
             How::Returned(value) => succeed(self, step, Outcome { value, ..Outcome::default() })?,

@@ -57,12 +57,7 @@ fn begin(kind: StepKind, count: u32, retries: u64) -> Ask {
 }
 
 fn end(kind: StepKind, count: u32, attempt: u64) -> Ask {
-    Ask::End {
-        step: name(kind, count),
-        attempt,
-        how: How::Returned(Some(attempt.to_string())),
-        kept: Vec::new(),
-    }
+    Ask::End { step: name(kind, count), attempt, how: How::Returned(Some(attempt.to_string())) }
 }
 
 fn wait(ms: u64, event: Option<&str>) -> Ask {

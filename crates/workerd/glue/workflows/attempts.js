@@ -1,6 +1,5 @@
 // One attempt at a step: its settings, its time limit, and what follows from its failure.
 
-import { startOwnTimer } from "./talk.js";
 import { durationMs, errorOf, thrownAs, wholeMs } from "./values.js";
 
 /**
@@ -108,7 +107,7 @@ export class Limits {
   /** @param {number} atMs */
   #wakeAt(atMs) {
     clearTimeout(this.#timer);
-    if (atMs < Infinity) this.#timer = startOwnTimer(() => this.#expire(atMs), atMs - Date.now());
+    if (atMs < Infinity) this.#timer = setTimeout(() => this.#expire(atMs), atMs - Date.now());
     this.#nextMs = atMs;
   }
 

@@ -2,7 +2,7 @@
 // So whatever follows from one outcome has happened before the next comes, and a race has the same winner in every run.
 
 /**
- * @typedef {{ order: number, attempts: number, value?: string, isLarge: boolean, parts?: number, event?: { type: string, sentMs: number }, error?: import("./values.js").Fault, kept?: string[] }} Outcome
+ * @typedef {{ order: number, attempts: number, value?: string, isLarge: boolean, parts?: number, event?: { type: string, sentMs: number }, error?: import("./values.js").Fault }} Outcome
  * @typedef {{ steps: [string, Outcome | null][], next?: number }} Page
  * @typedef {{ read?: () => Promise<string>, resolve: (outcome: Outcome) => void }} Taker `read` gives a value that was too large to come with its outcome.
  * @typedef {{ order: number, number: number, place: number, isAwaited: boolean, isGiven?: boolean, outcome?: Outcome, taker?: Taker }} Saved
@@ -17,9 +17,6 @@ const [GAP_MS, GAP_LOOK_MS, MOST_GAPS] = [3000, 10, 2];
 /** The same while the run has a race open, which would otherwise get another winner. */
 const RACE_GAP_MS = 60_000;
 
-/** @param {string} key It gives a `do`'s name without those of its outer steps. */
-const ownNameOf = (key) => /^do:\d+:(?:[^]*\t)?([^]*)$/.exec(key)?.[1];
-
 export class Past {
   /** @type {Map<string, Saved | null>} Null for a step that has begun and not ended. */
   #steps = new Map();
@@ -32,8 +29,6 @@ export class Past {
   #gaps = 0;
   #raceGaps = 0;
   races = { open: 0 };
-  /** @type {Set<string>} */
-  #kept = new Set();
   #isGiving = false;
   #fetchPage;
   #stir;
@@ -58,19 +53,11 @@ export class Past {
         // A replay skips the inside of a saved step.
         const saved = outcome && { order: outcome.order, number: page + index, place: 0, isAwaited: !key.includes(INSIDE), outcome: length > KEPT_LENGTH ? undefined : outcome };
         this.#steps.set(key, saved);
-        outcome?.kept?.forEach((name) => this.#kept.add(name));
         if (saved) this.#line.push(saved);
       }
       page = next;
     }
     this.#line.sort((a, b) => a.order - b.order).forEach((saved, place) => (saved.place = place));
-    // A name that several steps have had is a helper's.
-    if (this.#kept.size > 0) Map.groupBy(this.#steps.keys(), ownNameOf).forEach((keys, name) => keys.length > 1 && name && this.#kept.delete(name));
-  }
-
-  /** @param {string} name Whether an earlier run kept the promise of an inner step of this name, which this one can't have. */
-  hasLost(name) {
-    return this.#kept.has(name);
   }
 
   /** Waits until the code has been given every outcome that it has asked for. */

@@ -1,7 +1,8 @@
 // The `step` that a workflow's `run()` is given. The node decides what each step does next, and saves it first.
 
+// @ts-expect-error The module is internal to workerd, and has no published types.
+import hooks from "node-internal:async_hooks";
 import { Limits, configOf, failureOf, fatal, faultOf, shownConfig } from "./attempts.js";
-import { Scope, scopes } from "./inner.js";
 import { INSIDE } from "./past.js";
 import { racing } from "./races.js";
 import { decode, durationMs, encode, errorOf, savedStream, thrownAs, toBase64, wholeMs } from "./values.js";
@@ -21,17 +22,21 @@ const REACH_MS = 30_000;
 const [LATE_MS, LATE_FOR_INNER_MS, LATE_LOOK_MS] = [30_000, 600_000, 100];
 export const LOST = { name: "RollbackLost", message: "The step is inside another, which a later run skipped, so its rollback could not be found. Give the rollback to the outer step." };
 
-const sharedFault = (/** @type {string} */ name) =>
-  fatal(`The step "${name}" has run inside another step, and its promise was kept for later. A replay can't restore that, so it would run again. Take it outside other steps, or give each use a name of its own.`);
-
 const keyOf = (/** @type {StepName} */ { kind, count, name }) => `${kind}:${count}:${name}`;
+
+/**
+ * The attempt that code runs in. A replay skips the inside of a saved step, so steps in there are named and counted apart.
+ * All of a step's attempts share `taken`, so a retry joins an inner step that is still running.
+ * @typedef {{ prefix: string, counts: Map<string, number>, taken: Map<string, Promise<import("./past.js").Outcome>> }} Scope
+ * @type {{ getStore(): Scope | undefined, run<T>(scope: Scope, work: () => T): T }}
+ */
+const scopes = new hooks.AsyncLocalStorage();
 
 export class Steps {
   #ask;
   #past;
   #callbacks;
   #limits = new Limits();
-  #isRollingBack = false;
   /** @type {Map<string, number>} */
   #counts = new Map();
   /** @type {Map<string, PromiseWithResolvers<Undo>>} */
@@ -57,13 +62,8 @@ export class Steps {
 
   forUser() {
     return {
-      do: (/** @type {string} */ name, /** @type {any[]} */ ...rest) => {
-        const [scope, [config, callback, options]] = [scopes.getStore(), typeof rest[0] === "function" ? [{}, ...rest] : rest];
-        /** @type {Promise<unknown>} */
-        const promise = this.#do(name, config, callback, options, () => given && scope?.noteSaved(name.toWellFormed(), given));
-        const given = scope && new WeakRef(promise);
-        return promise;
-      },
+      do: (/** @type {string} */ name, /** @type {any[]} */ ...rest) =>
+        typeof rest[0] === "function" ? this.#do(name, {}, rest[0], rest[1]) : this.#do(name, rest[0], rest[1], rest[2]),
       sleep: (/** @type {string} */ name, /** @type {unknown} */ duration) => this.#wait("sleep", name, () => ({ ms: this.#span(duration) })),
       sleepUntil: (/** @type {string} */ name, /** @type {Date | number} */ time) =>
         this.#wait("sleep", name, () => ({ ms: this.#span(+new Date(time) - Date.now()), date: +new Date(time) })),
@@ -150,18 +150,13 @@ export class Steps {
    * @param {string} name
    * @param {unknown} given
    * @param {Callback} callback
-   * @param {{ rollback?: Function, rollbackConfig?: unknown } | undefined} options
-   * @param {() => void} noteSaved
+   * @param {{ rollback?: Function, rollbackConfig?: unknown }} [options]
    */
-  async #do(name, given, callback, options, noteSaved) {
+  async #do(name, given, callback, options) {
     if (typeof callback !== "function") throw thrownAs(fatal(`Step "${name}" requires a callback function`));
     const [config, handler] = [configOf(name, given), options?.rollback];
     const undoConfig = handler && configOf(name, options?.rollbackConfig);
     const step = this.#name("do", name);
-    if (this.#past.hasLost(name.toWellFormed()) && !this.#past.hasBegun(keyOf(step))) {
-      if (this.#isRollingBack) throw errorOf({ ...sharedFault(name), name: "NonRetryableError" });
-      await this.#ask({ abort: sharedFault(name) });
-    }
     /** @type {Promise<import("./past.js").Outcome> | undefined} */
     let ended;
     if (handler) {
@@ -169,7 +164,6 @@ export class Steps {
       this.#undoOf(step).resolve({ handler, config: undoConfig, ctx: { step: { name, count: step.count }, config: shownConfig(config) }, outcome });
     }
     const { value } = await this.#once(step, () => this.#attempts(step, config, callback, !!handler), (outcome) => handler && (ended = outcome));
-    noteSaved();
     return value;
   }
 
@@ -203,12 +197,12 @@ export class Steps {
    */
   async #attempt(step, config, callback, attempt, taken) {
     const context = () => ({ step: { name: step.name.slice(step.name.lastIndexOf(INSIDE) + 1), count: step.count }, attempt, config: shownConfig(config) });
-    const end = async (/** @type {object} */ how, /** @type {string[]} */ kept = []) => (await this.#ask({ end: { step, attempt, how, kept } })).ended;
-    const scope = new Scope(keyOf(step) + INSIDE, taken);
+    const end = async (/** @type {object} */ how) => (await this.#ask({ end: { step, attempt, how } })).ended;
     const limitMs = durationMs(config.timeout);
     try {
       const lateness = () => errorOf({ name: "WorkflowTimeoutError", message: `Execution timed out after ${limitMs}ms` });
       const { result, parts } = await this.#limits.within(limitMs, lateness, async () => {
+        const scope = { prefix: keyOf(step) + INSIDE, counts: new Map(), taken };
         const running = { key: keyOf(step) };
         this.#callbacks.add(running);
         try {
@@ -218,10 +212,9 @@ export class Steps {
           this.#callbacks.delete(running);
         }
       });
-      const kept = await scope.keptNames((ms) => this.#past.pause(ms));
-      if (parts !== undefined) return await end({ streamed: parts }, kept);
+      if (parts !== undefined) return await end({ streamed: parts });
       const value = await this.encodeOrEnd(result, `the step "${step.name}"`);
-      return { ...(await end({ returned: value }, kept)), value };
+      return { ...(await end({ returned: value })), value };
     } catch (error) {
       return end({ threw: await failureOf(config, context(), error, this.#limits) });
     }
@@ -296,7 +289,6 @@ export class Steps {
    * @param {() => Promise<unknown>} cause
    */
   async rollBack(done, cause) {
-    this.#isRollingBack = true;
     const step = { ...done, kind: "rollback" };
     const take = async () => {
       // Only an attempt of its outer step reaches an inner one, and none begins any more.

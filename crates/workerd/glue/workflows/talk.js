@@ -3,8 +3,6 @@
 
 /** The node may end a run that waits only once it has been quiet this long by its own account. A busy process is merely late. */
 const QUIET_MS = 1000;
-/** As it is before inner.js notes its calls. */
-export const startOwnTimer = setTimeout.bind(globalThis);
 
 /**
  * When the node ends the run, no question is answered any more, and the response ends. workerd then drops the run's I/O.
@@ -33,7 +31,7 @@ export function talkThrough(request, beforeEnd) {
   function noteActivity() {
     clearTimeout(quietTimer);
     try {
-      quietTimer = startOwnTimer(() => send(0, { quiet: answered }), QUIET_MS);
+      quietTimer = setTimeout(() => send(0, { quiet: answered }), QUIET_MS);
     } catch {
       // The program has used up its timers, so it is not quiet.
     }

@@ -30,8 +30,6 @@ impl Config {
                 to.set_es_module(text::Reader(&module.source));
             },
         );
-        let mut flags = config.reborrow().init_v8_flags(self.v8_flags.len() as u32);
-        (0..).zip(&self.v8_flags).for_each(|(index, flag)| flags.set(index, flag));
         config.init_logging().set_structured_logging(true);
         capnp::serialize::write_message_to_words(&message)
     }

@@ -10,7 +10,6 @@ pub struct Config {
     /// The name of a unix socket in the process's folder, and what answers HTTP on it.
     pub sockets: Vec<(String, Target)>,
     pub extensions: Vec<Extension>,
-    pub v8_flags: Vec<&'static str>,
 }
 
 pub enum Service {

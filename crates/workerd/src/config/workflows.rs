@@ -14,8 +14,6 @@ pub(super) const ENTRYPOINT: &str = "__leasehold_orders";
 const SHARED_HEAPS: u32 = 4;
 /// workerd takes no more.
 const LARGEST_HEAP_MB: u32 = 3584;
-/// From this compatibility date on, `WeakRef` needs no flag.
-const WEAK_REF_DATE: &str = "2025-05-05";
 
 pub(super) static MAIL: LazyLock<String> = LazyLock::new(|| {
     let errands = include_str!("../../glue/mail/errands.js");
@@ -47,9 +45,6 @@ pub(super) fn wire_runs(worker: &mut Worker, config: &mut Config, lane: u8) -> R
     if lane == 0 {
         worker.memory_mb = worker.memory_mb.saturating_mul(SHARED_HEAPS).min(LARGEST_HEAP_MB);
     }
-    // Both are for `inner.js`.
-    config.v8_flags.push("--expose-gc-as=__leasehold_collect");
-    worker.require_flag("weak_ref", WEAK_REF_DATE);
     wire(worker, config, &WORKFLOWS)
 }
 
