@@ -28,7 +28,6 @@ static WORKFLOWS: LazyLock<String> = LazyLock::new(|| {
         include_str!("../../glue/workflows/attempts.js"),
         include_str!("../../glue/workflows/past.js"),
         include_str!("../../glue/workflows/races.js"),
-        include_str!("../../glue/workflows/inner.js"),
         include_str!("../../glue/workflows/steps.js"),
         include_str!("../../glue/workflows/driver.js"),
     ])
