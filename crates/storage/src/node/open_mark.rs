@@ -31,8 +31,11 @@ impl Storage {
 impl StorageNode {
     async fn until_known_unexpired(&self) {
         let now = self.env.now();
-        if !self.is_leased(&self.standing.borrow()) {
-            drop(self.opening.unexpired_at.subscribe().wait_for(|at| *at > now).await);
+        let (mut standing, mut granted) = (self.standing.subscribe(), self.opening.unexpired_at.subscribe());
+        tokio::select! {
+            biased;
+            _ = standing.wait_for(|standing| self.is_leased(standing)) => {}
+            _ = granted.wait_for(|at| *at > now) => {}
         }
     }
 
