@@ -157,3 +157,16 @@ A model reader who wrote none of these changes read the changed and removed line
 | `faults::restarts`, `a_put_counts_only_if_the_right_store_has_it`, the janitor's register, `services::disk_shares` | A limit of 15 s, shorter swaps, a check after a deletion, and no pause | Stricter |
 
 The rest remove an expected failure's mark, add cases, or follow a changed interface.
+
+## Three tests that the checks of a bucket, or a starved machine, proved wrong
+
+Nobody but their author has read the last two changes.
+
+| Test | Change |
+| --- | --- |
+| `accepting_a_loss_fails_if_it_missed_shards` | Its fault refused every read of state, and so the heir's reading back of its own puts. It now refuses those of the last owner's files |
+| `it_serves_no_cache_entry_that_was_deleted_elsewhere` | Its fault cut a node from its log, whose last slot now also tells it which bucket this is. The node then refused all requests, and the cache went untested. Reads of a slot's first bytes now pass |
+| `a_busy_process_passes_on_the_last_messages` | [It pauses nothing](bugs/busy-process-drops-last-messages.md), and has three times the clients |
+
+One whole run shared the machine with six builds, at a load of up to 235, and 19 tests failed. About half were timeouts, which we did not trace. The short audit saw a stall of 24 s, also untraced.
+`only_the_call_whose_write_was_refused` showed a real bug, which a build from before these changes has too, in 1 run of 8 on starved cores: a refused commit ends its process, by our reading if that process has sent any output during the transaction.

@@ -1,0 +1,10 @@
+# What the fixes to memory, Workflows and imports broke (open)
+
+**Found by** model testers of those fixes. 0.4.0 has none of these. Each cause was read, and not traced. None has a test or an attempt yet.
+
+| How it shows | Cause | Why the fix stays |
+| --- | --- | --- |
+| From 30 s into an outage of the store, a function with `waitUntil(KV.put())` at 20 a second answers 503 on every path | Puts that time out count as the pace of its work | Before, a crowd lost about half the calls behind its 200s |
+| With two full nodes, 52 of 120 requests for warm functions got 503 | A forward to an equally full peer makes a node unready, and it then takes no forwarded request for its own warm functions | Before, such a cluster could stay down for good |
+| Workflow steps that make much garbage ended with their process, in 3 of 13 workloads | The heap is now 512 MB, so V8 collects later, and the process is still killed at 640 MB | It was found too late to test a change. One heap overflowed with fewer instances |
+| Two Wranglers import the same D1 file at once. Both succeed, and it is applied once | The second is taken for a retry of the first | Before, a retry applied the file twice |
