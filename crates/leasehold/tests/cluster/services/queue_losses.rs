@@ -20,7 +20,11 @@ impl Shop {
     }
 
     async fn consume_with_worker(&self) {
-        let settings = json!({"max_wait_time_ms": 0, "max_retries": 0, "batch_size": 100});
+        self.consume_with_retries(0).await;
+    }
+
+    async fn consume_with_retries(&self, retries: u32) {
+        let settings = json!({"max_wait_time_ms": 0, "max_retries": retries, "batch_size": 100});
         let consumer = json!({"script_name": "worker", "settings": settings});
         self.api(Method::POST, &format!("/queues/{}/consumers", self.queue), consumer).await;
     }
@@ -163,7 +167,7 @@ async fn a_retried_message_is_not_acknowledged_by_its_earlier_batch() {
       batch.ackAll();
     } }";
     shop.fleet.deploy(shop.worker(code).set("limits", json!({"cpu_ms": 500}))).await;
-    shop.consume_with_worker().await;
+    shop.consume_with_retries(2).await;
     shop.run(0, "call", json!(["QUEUE", "send", {}])).await;
     shop.received(json!([0, 1, 2])).await;
 }
