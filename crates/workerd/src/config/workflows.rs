@@ -19,7 +19,8 @@ const WEAK_REF_DATE: &str = "2025-05-05";
 
 pub(super) static MAIL: LazyLock<String> = LazyLock::new(|| {
     let errands = include_str!("../../glue/mail/errands.js");
-    let driver = joined(&[TALK, OUTGOING_MAIL, errands, include_str!("../../glue/mail/driver.js")]);
+    let driver =
+        joined(&[WORKFLOW_VALUES, TALK, OUTGOING_MAIL, errands, include_str!("../../glue/mail/driver.js")]);
     format!("import {{ passWorkThrough }} from 'leasehold:watching';{driver}")
 });
 
