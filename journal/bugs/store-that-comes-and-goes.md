@@ -13,7 +13,8 @@ To keep a hand-over that loses its leader within its limit, a standby then seals
 
 **What failed.** On a store where a third of the requests go wrong, a write waited for the slowest of its checks. In `stale.rs`, 52 to 72 checks of 120 then passed, where over 60 must. A check that needs no particular connection is now sent again after two round trips, and 89 to 102 pass.
 
-On a store that takes 1 to 4 s, 3 seeds of 60 stall for over 15 s, and the 12 of `a_store_outage_deposes_nobody` hide that. This is open.
+On a store that takes 1 to 4 s, 3 seeds of 60 stalled for over 15 s, and the test's 12 hid that. Letting a landmark last while the store is slow, and looking during the wait for a listing, left 3 of 96.
+There a put's copy often wins, and it was listed only after its answer. Now every copy is listed ahead, and they share what they see. The longest stall of 120 seeds was then 13.4 s.
 
 **Tests.** `a_store_that_stands_in_for_one_put_is_noticed`, `a_store_that_refuses_a_repeated_put_and_shows_the_first_is_noticed`, and the simulation's `no_write_is_lost_to_a_store_that_comes_and_goes_between_two_requests`, which catches the variant `no-read-back`.
 

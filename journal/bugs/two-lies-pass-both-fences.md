@@ -18,4 +18,4 @@ Sealers of 0.3.0 and 0.4.0 already overwrite the mark, and no release reads anot
 **Tests.** `a_store_that_ignores_conditions_and_denies_files_still_fences`, `an_owner_with_no_lease_confirms_only_by_a_mark_that_it_put_before_a_grant`, and two scenes in the simulation's `fences.rs`, which catch `absent-mark-is-open` and `seals-on-a-denial`.
 The seeded runs used to keep the two lies apart, and no longer do.
 
-**Still open.** A store that honours the condition on the mark, and ignores it only on the slot that it denies. To the sealer that is [a lost last put](../absence.md#a-lost-last-put).
+**Still open.** A store that honours the condition on the mark, and ignores it only on the slot that it denies. To the sealer that is [a lost last put](../absence.md#a-lost-last-put). `a_store_that_overlooks_the_last_slot_in_every_way` is an expected failure.

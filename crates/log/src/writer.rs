@@ -359,12 +359,10 @@ impl Shared {
         Some(until)
     }
 
-    /// Returns whether it is the slot's first.
-    fn note_put(&self, slot: Slot, bytes: usize) -> bool {
-        let mut state = self.state.lock();
-        let Some(sent) = state.sent_mut(slot) else { return false };
-        (sent.bytes, sent.puts) = (bytes, sent.puts.saturating_add(1));
-        sent.puts == 1
+    fn note_put(&self, slot: Slot, bytes: usize) {
+        if let Some(sent) = self.state.lock().sent_mut(slot) {
+            (sent.bytes, sent.puts) = (bytes, sent.puts.saturating_add(1));
+        }
     }
 
     fn note_answer(&self, slot: Slot) -> Option<Tick> {
@@ -437,10 +435,11 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     writer.upgrade()?.state.lock().sent_mut(slot)?.movement = Some(movement.clone());
     // A put that was refused has left the slot in no store.
     let unrefused = watch::Sender::new(0_u32);
+    let is_shown = watch::Sender::new(false);
     let send = || {
         unrefused.send_modify(|puts| *puts += 1);
-        let is_first = writer.upgrade().is_some_and(|shared| shared.note_put(slot, bytes.len()));
-        let proof = sight::watch_for(&writer, slot, bytes.len(), is_first);
+        writer.upgrade().inspect(|shared| shared.note_put(slot, bytes.len()));
+        let proof = sight::watch_for(&writer, slot, bytes.len(), &is_shown);
         movement.watch(async {
             let (began, own) = (env.now(), leasehold_bucket::Progress::new(env));
             let (told, answered_at) = (writer.clone(), Arc::new(Mutex::new(None)));

@@ -380,7 +380,7 @@ impl Anchored {
         };
         let is_recent = self.env.now() - self.state.lock().seen_at <= LONGEST_UNSEEN;
         let is_spared =
-            is_recent && (self.is_irreplaceable || is_hint || (answer.is_ok() && is_proven().await));
+            is_recent && (self.is_irreplaceable || is_hint || (answer.is_ok() && self.is_proven().await));
         if is_spared {
             // An answer that comes before a timer can ring has had no look meanwhile.
             self.look_aside(|state| state.last_look + LOOK_EVERY < sent);
@@ -394,6 +394,14 @@ impl Anchored {
             }
         };
         Ok(Heard { answer, is_sure })
+    }
+
+    async fn is_proven(&self) -> bool {
+        let is_proven = self.looking_meanwhile(is_proven()).await;
+        if is_proven {
+            self.knowledge.trust.keep(Some(self.id), self.env.now());
+        }
+        is_proven
     }
 
     /// Whether the answer that has just come, to a request that was sent in `stretch`, is the right store's.

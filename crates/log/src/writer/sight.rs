@@ -6,10 +6,10 @@
 
 use std::{collections::VecDeque, sync::Weak, time::Duration};
 
-use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use leasehold_bucket::Listed;
 use leasehold_model::{Slot, Tick, flaw};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use super::Shared;
 
@@ -70,22 +70,27 @@ impl Sight {
 }
 
 /// Call it as a slot is put, and await it once that put has succeeded. It says whether the right store has the slot.
-/// Most copies of a put are refused, so only the first is listed before its answer.
+/// The copies of a put share `is_shown`, so one's listing serves whichever succeeds.
 pub(super) fn watch_for(
     writer: &Weak<Shared>,
     slot: Slot,
     bytes: usize,
-    is_first: bool,
+    is_shown: &watch::Sender<bool>,
 ) -> Option<impl Future<Output = bool> + use<>> {
     let (shared, writer) = (writer.upgrade()?, writer.clone());
     let (log, env) = (shared.log.clone(), shared.log.env.clone());
-    let sight = &mut shared.state.lock().sight;
-    let landmark = sight.landmark.filter(|landmark| env.now() <= landmark.good_until)?;
+    let state = &mut *shared.state.lock();
+    // When a store turns slow, it takes that long to give a newer landmark, or a newer anchor.
+    let waited = state.sent.front().map_or(Duration::ZERO, |oldest| env.now() - oldest.first_sent);
+    let sight = &mut state.sight;
+    let landmark = sight.landmark.filter(|it| env.now() <= it.good_until + waited.min(SLOWEST_LANDMARK))?;
     let (round_trip, highest) = (sight.round_trip()?, sight.highest?);
     let before =
         landmark.slot.0.checked_sub(1).map_or(format!("{}0", log.prefix), |slot| log.key(Slot(slot)));
     let (began, due) = (env.now(), env.now() + *sight.lag.get_or_insert(round_trip / 4));
+    let (mut shown, is_shown) = (is_shown.subscribe(), is_shown.clone());
     let list = move |due| {
+        let is_shown = is_shown.clone();
         let ((tell, verdict), log, before) = (oneshot::channel(), log.clone(), before.clone());
         // In a task, since to cancel a request closes its connection.
         log.env.clone().spawn(async move {
@@ -95,26 +100,33 @@ pub(super) fn watch_for(
                 // A seal is shorter than any segment.
                 let has = |slot, bytes| files.contains(&Listed { key: log.key(slot), size: bytes as u64 });
                 if [landmark, highest].iter().all(|it| has(it.slot, it.bytes)) || flaw("no-landmark") {
+                    is_shown.send_modify(|is_shown| *is_shown |= has(slot, bytes));
                     _ = tell.send(has(slot, bytes));
                 }
             }
         });
         verdict
     };
-    let mut verdicts = FuturesUnordered::from_iter(is_first.then(|| list(due)));
+    let mut verdicts = FuturesUnordered::from_iter([list(due)]);
     Some(async move {
         let (is_sent, patience) = (env.now() >= due, 3 * round_trip.max(env.now() - began));
-        let first =
-            OptionFuture::from(is_sent.then(|| env.timeout(round_trip.min(LATE), verdicts.next()))).await;
-        let has_failed = !matches!(first, None | Some(Ok(None | Some(Ok(true)))));
-        let is_seen = match first {
-            // Another takes one round trip, where a look and the reading back take two.
-            Some(Ok(None | Some(Ok(false))) | Err(_)) => {
-                verdicts.push(list(env.now()));
-                let is_shown = verdicts.any(|verdict| std::future::ready(verdict == Ok(true)));
-                env.timeout(patience, is_shown).await.unwrap_or(false)
+        let mut has_failed = false;
+        let own = async {
+            let first = env.timeout(round_trip.min(LATE), verdicts.next()).await;
+            has_failed = !matches!(first, Ok(Some(Ok(true))));
+            if !matches!(first, Ok(Some(Ok(false))) | Err(_)) {
+                return !has_failed;
             }
-            _ => is_sent && !has_failed,
+            // Another takes one round trip, where a look and the reading back take two.
+            verdicts.push(list(env.now()));
+            let is_shown = verdicts.any(|verdict| std::future::ready(verdict == Ok(true)));
+            env.timeout(patience, is_shown).await.unwrap_or(false)
+        };
+        let is_seen = tokio::select! {
+            biased;
+            () = async {}, if !is_sent => false,
+            true = async { shown.wait_for(|is_shown| *is_shown).await.is_ok() } => true,
+            is_seen = own => is_seen,
         };
         if let Some(shared) = writer.upgrade() {
             let mut state = shared.state.lock();

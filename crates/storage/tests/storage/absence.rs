@@ -208,6 +208,21 @@ async fn a_store_that_ignores_conditions_and_denies_files_still_fences() {
     assert_ne!(answer, Ok(Ok(())), "the write was confirmed");
 }
 
+/// An open bug. To the sealer, the store is a sound one that was never sent the slot.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a seal replaced the write")]
+async fn expected_failure_a_store_that_overlooks_the_last_slot_in_every_way_loses_no_write() {
+    let world = World::new();
+    let (node, objects) = populate(&world).await;
+    let (reported, place) = (node.storage.needed_slots(), objects[0].0);
+    node.write(place, b"since the last renewal").await;
+    node.storage.stop();
+    *world.store.overlooked.lock() = world.keys(&format!("logs/{}/0", node.id)).await.pop();
+    let (shards, heir) = (world.bury_as_reported(&node, reported).await, world.join());
+    world.assign(&heir, &shards);
+    assert!(heir.read(place).await == b"since the last renewal", "a seal replaced the write");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_owner_with_no_lease_confirms_only_by_a_mark_that_it_put_before_a_grant() {
     let world = World::new();

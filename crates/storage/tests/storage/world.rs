@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Listed, MemoryStore, Progress, Store};
 use leasehold_model::{
-    Env, Epoch, Format, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick,
+    Env, Epoch, Format, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Slot, Tick,
 };
 use leasehold_storage::{
     Archive, Assignment, BackedUp, Barred, Change, Deposed, Estate, Finding, Known, OpenError, OpenObject,
@@ -53,6 +53,8 @@ pub struct Weather {
     pub hidden: Mutex<Option<&'static str>>,
     /// Creates replace what is there.
     pub unconditional: AtomicBool,
+    /// This key is denied and left out of listings, and a create replaces it.
+    pub overlooked: Mutex<Option<String>>,
     /// Deletes are never answered.
     pub loses_deletes: AtomicBool,
     /// While this is set, it collects all that is read.
@@ -92,6 +94,10 @@ impl Weather {
         }
     }
 
+    fn overlooks(&self, key: &str) -> bool {
+        self.overlooked.lock().as_deref() == Some(key)
+    }
+
     fn count(&self, content: &Bytes) {
         self.writes.fetch_add(1, Relaxed);
         self.written_bytes.fetch_add(content.len() as u64, Relaxed);
@@ -102,7 +108,7 @@ impl Weather {
 impl Store for Weather {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         self.gets.fetch_add(1, Relaxed);
-        if self.hidden.lock().is_some_and(|prefix| key.starts_with(prefix)) {
+        if self.hidden.lock().is_some_and(|prefix| key.starts_with(prefix)) || self.overlooks(key) {
             return self.pass(async { Err(BucketError::NotFound) }).await;
         }
         let bytes = self.pass(self.files.get(key, range)).await?;
@@ -125,7 +131,7 @@ impl Store for Weather {
         {
             return Err(BucketError::Unavailable("cut off".into()));
         }
-        if self.unconditional.load(Relaxed) {
+        if self.unconditional.load(Relaxed) || self.overlooked.lock().take_if(|it| it == key).is_some() {
             return self.pass(self.files.put(key, content)).await;
         }
         let delay = Duration::from_millis(self.slow_answers_ms.load(Relaxed));
@@ -137,7 +143,8 @@ impl Store for Weather {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
-        let listed = self.pass(self.files.list(prefix)).await?;
+        let mut listed = self.pass(self.files.list(prefix)).await?;
+        listed.retain(|file| !self.overlooks(&file.key));
         Ok(if self.blank.load(Relaxed) { Vec::new() } else { listed })
     }
 
@@ -188,6 +195,7 @@ impl World {
             blank: false.into(),
             hidden: None.into(),
             unconditional: false.into(),
+            overlooked: Mutex::default(),
             loses_deletes: false.into(),
             tap: Mutex::default(),
             packet_time: Default::default(),
@@ -302,6 +310,11 @@ impl World {
 
     /// Settles a node, which may still be running, and returns the shards that it owned.
     pub async fn bury(&self, node: &TestNode) -> Vec<ShardId> {
+        self.bury_as_reported(node, node.storage.needed_slots()).await
+    }
+
+    /// `reported` is how long its last renewal said that its log was.
+    pub async fn bury_as_reported(&self, node: &TestNode, reported: Slot) -> Vec<ShardId> {
         let (owned, map) = (self.owned_by(node), self.map.lock().shards.clone());
         let sources = owned.iter().map(|(shard, _)| (*shard, map[shard].1.source.clone()));
         self.record(
@@ -311,7 +324,7 @@ impl World {
                 self.buckets.control(),
                 node.id,
                 &owned,
-                node.storage.needed_slots(),
+                reported,
                 Known { sources: sources.collect(), ..Known::default() },
             )
             .await,
