@@ -123,6 +123,8 @@ async fn lose_last_put(cluster: &Arc<Cluster>) -> Option<()> {
     let (sim, owner) = (&cluster.sim, *cluster.owners(0).first()?);
     cluster.call(owner, 0, Call::Append(u64::MAX)).await?.ok()?;
     tracing::info!(?owner, "the store will lose a last put");
+    // With its disk, the owner would come back and take the store for a copy.
+    *cluster.keeps_disks.lock() = false;
     // Time for a renewal.
     sim.sleep(Duration::from_secs(1)).await;
     let member = cluster.member(owner);

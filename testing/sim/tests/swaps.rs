@@ -378,11 +378,11 @@ fn no_write_is_lost_to_a_copy_that_is_a_second_old() {
 }
 
 /// No process lives through the swap, or through the original's return.
-fn restart_on_a_copy(seed: u64) -> Result<(), Violation> {
+fn restart_on_a_copy(seed: u64, age_ms: Range<u64>) -> Result<(), Violation> {
     Sim::run(seed, async move |sim: Sim| {
         let cluster = Cluster::start(sim.clone(), Shape::default()).await;
         *cluster.keeps_disks.lock() = true;
-        let (clients, age) = (Clients::start(&cluster, 50, 800), sim.dice.millis(3000..12_000));
+        let (clients, age) = (Clients::start(&cluster, 50, 800), sim.dice.millis(age_ms));
         sim.sleep(sim.dice.millis(3000..5000)).await;
         let restart = async {
             sim.sleep(age).await;
@@ -397,8 +397,11 @@ fn restart_on_a_copy(seed: u64) -> Result<(), Violation> {
 
 #[test]
 fn a_cluster_that_restarts_on_a_copy_confirms_nothing_there_if_its_nodes_have_their_disks() {
-    with_each_seed(SEEDS, |seed| assert_eq!(restart_on_a_copy(seed), Ok(()), "seed {seed}"));
-    assert_is_caught("no-note", restart_on_a_copy);
+    for (flaw, age_ms) in [("no-note", 3000..12_000), ("last-slot-unasked", 300..1500)] {
+        let run = |seed| restart_on_a_copy(seed, age_ms.clone());
+        with_each_seed(SEEDS, |seed| assert_eq!(run(seed), Ok(()), "seed {seed}"));
+        assert_is_caught(flaw, run);
+    }
 }
 
 #[test]

@@ -232,6 +232,9 @@ impl Anchored {
 
     /// A file that this process knows the store should have, and that it doesn't.
     async fn lack(&self) -> Result<Option<Lack>, BucketError> {
+        if let Some(lack) = self.lack_of_recalled().await? {
+            return Ok(Some(lack));
+        }
         let Known { seen, unseen, .. } = self.known(|known| known.clone()).unwrap_or_default();
         let last = seen.or(self.state.lock().watched);
         let Some((newest, earlier)) = unseen.split_last() else { return self.lack_of_seen(last, true).await };
@@ -560,7 +563,7 @@ impl Store for Anchored {
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
-        self.state.lock().landmarks.note_deleted(&keys);
+        self.note_deleted(&keys);
         self.surely(self.store.delete(keys)).await
     }
 }

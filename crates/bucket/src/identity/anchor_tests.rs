@@ -445,6 +445,35 @@ async fn to_accept_a_copy_voids_only_the_notes_from_before() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn to_accept_a_bucket_that_is_in_use_voids_no_later_note() {
+    let ((address, bucket), env) = (Address::entered().await, Env::paused(1));
+    let (buckets, running) = writer(&address, &env, true).await;
+    buckets.recall(Note::default()).await;
+    accept_copy(&env, &bucket).await.unwrap();
+    address.copy().await;
+    lead(&running);
+    sleep(Duration::from_secs(20)).await;
+    *address.route.lock() = vec![true];
+    assert!(!starts_with(&address, &env, &buckets.note().unwrap()).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_note_tells_a_copy_that_lacks_its_slot_from_a_log_that_has_been_trimmed() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (bucket, _) = two_writers(&address, &env).await;
+    address.copy().await;
+    save(&env, &bucket, "logs/1").await.unwrap();
+    let note = Buckets::new(bucket.clone()).note().unwrap();
+    save(&env, &bucket, "logs/2").await.unwrap();
+    bucket.delete(vec!["logs/1".into()]).await.unwrap();
+    assert!(starts_with(&address, &env, &note).await);
+    // The last process still runs here, and must not be the one to object.
+    *address.route.lock() = vec![true];
+    let (buckets, _) = writer(&address, &env, true).await;
+    assert!(env.timeout(Duration::from_millis(200), buckets.recall(note)).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_watch_ends_on_a_store_that_is_silent_for_six_seconds_at_a_time() {
     let ((address, _), env) = (Address::entered().await, Env::paused(1));
     let (buckets, bucket) = writer(&address, &env, true).await;

@@ -1,4 +1,4 @@
-//! Carries a process's anchors over its restart, so that a bucket which went back in time meanwhile is noticed.
+//! Carries a process's anchors and landmarks over its restart, so that a bucket which went back in time meanwhile is noticed.
 //!
 //! A note can only make its reader refuse a bucket. Anchors are never deleted, so an old note or none is harmless.
 //! The operator voids every earlier note by adding a line to a file in the copy, which reaches absent nodes too.
@@ -12,7 +12,7 @@ use leasehold_model::{Env, flaw, record::Record};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    enter,
+    ANCHORS, Landmark, enter,
     series::{Anchor, BucketId, Known},
 };
 use crate::{Bucket, BucketError, Buckets, first_answer, read_named};
@@ -24,8 +24,21 @@ const BETWEEN_TRIES: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Note {
     anchors: BTreeMap<BucketId, Vec<Anchor>>,
-    /// The lines that are older than the note.
+    landmarks: BTreeMap<BucketId, Landmark>,
+    /// The lines that its process found as it started.
     accepted: BTreeSet<String>,
+    /// A running process reads no line, so dates tell whether any other is older than the note.
+    pub made_ms: u64,
+}
+
+impl Note {
+    pub fn is_news_after(&self, earlier: &Self) -> bool {
+        *earlier != Self { made_ms: earlier.made_ms, ..self.clone() }
+    }
+}
+
+fn date_of(line: &str) -> Option<u64> {
+    line.split_once(' ')?.0.parse().ok()
 }
 
 impl Record for Note {
@@ -40,10 +53,21 @@ impl Buckets {
 
     /// `None` while there is nothing to lose.
     pub fn note(&self) -> Option<Note> {
-        let knowledge = &self.control().entrance()?.knowledge;
+        let entrance = self.control().entrance()?;
+        let (knowledge, made_ms) = (&entrance.knowledge, entrance.env.wall_ms());
         let all = |(bucket, known): (&BucketId, &Known)| (*bucket, known.all().collect());
         let anchors = knowledge.buckets.lock().as_ref()?.iter().map(all).collect();
-        Some(Note { anchors, accepted: knowledge.accepted.lock().clone() })
+        let landmarks = knowledge.landmarks.borrow().clone();
+        Some(Note { anchors, landmarks, accepted: knowledge.accepted.lock().clone(), made_ms })
+    }
+
+    /// Waits until a slot is saved after this call.
+    pub fn next_landmark(&self) -> impl Future<Output = ()> + use<> {
+        let all = self.control().entrance().map(|entrance| entrance.knowledge.landmarks.subscribe());
+        async move {
+            let Some(mut all) = all else { return std::future::pending().await };
+            _ = all.changed().await;
+        }
     }
 
     /// For a process that starts. It waits, and objects, for as long as the control bucket is older than its last note.
@@ -59,19 +83,33 @@ impl Buckets {
         *knowledge.accepted.lock() = note.accepted;
         *knowledge.buckets.lock() =
             (!note.anchors.is_empty()).then(|| note.anchors.into_iter().map(known).collect());
+        knowledge.landmarks.send_replace(note.landmarks.clone());
+        *knowledge.recalled.lock() = note.landmarks;
+        // A line that is added during the wait is later than the note, whatever the clocks say.
+        let mut made_ms = note.made_ms;
         loop {
             // If the file is there, this asks for no anchor.
             let mut answer = first_answer(env, 0, || control.get_named(ACCEPTED)).await;
             if let Ok(lines) = &answer {
                 for line in String::from_utf8_lossy(lines).lines() {
-                    if knowledge.accepted.lock().insert(line.into()) {
+                    if knowledge.accepted.lock().insert(line.into())
+                        && date_of(line).is_none_or(|at| at >= made_ms)
+                    {
                         *knowledge.buckets.lock() = None;
+                        knowledge.recalled.lock().clear();
+                        knowledge.landmarks.send_modify(BTreeMap::clear);
                     }
                 }
+                made_ms = 0;
                 answer = first_answer(env, 0, || control.get(ACCEPTED)).await;
             }
             if !matches!(answer, Err(BucketError::Unavailable(_))) {
                 return;
+            }
+            let listed =
+                first_answer(env, 0, || control.glance(ANCHORS, &ACCEPTED[..ACCEPTED.len() - 1])).await;
+            if listed.is_ok_and(|files| files.iter().all(|file| file.key != ACCEPTED)) {
+                made_ms = 0;
             }
             env.sleep(BETWEEN_TRIES).await;
         }
@@ -85,6 +123,8 @@ pub async fn accept_copy(env: &Env, control: &Bucket) -> Result<(), BucketError>
         Err(BucketError::NotFound) => Default::default(),
         found => found?,
     };
-    let lines = bytes::Bytes::from([&earlier[..], format!("{:016x}\n", env.random()).as_bytes()].concat());
+    let lines = bytes::Bytes::from(
+        [&earlier[..], format!("{} {:016x}\n", env.wall_ms(), env.random()).as_bytes()].concat(),
+    );
     first_answer(env, 0, || control.put(ACCEPTED, lines.clone())).await
 }

@@ -18,8 +18,9 @@ use bytes::Bytes;
 use leasehold_model::{Env, Tick, flaw};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
-use super::{ANCHORS, anchor::LONGEST_UNSEEN, trust::Trust};
+use super::{ANCHORS, Landmark, anchor::LONGEST_UNSEEN, trust::Trust};
 
 /// A look takes a second request once its anchor's file has been overwritten. With two, late news was enough for that.
 const FILES: u64 = 4;
@@ -123,6 +124,10 @@ pub(super) struct Knowledge {
     pub buckets: Mutex<Option<BTreeMap<BucketId, Known>>>,
     /// The times that the operator is known to have [gone on with a copy](super::accept_copy).
     pub accepted: Mutex<BTreeSet<String>>,
+    /// The last slot that was saved in each bucket, for the next process.
+    pub landmarks: watch::Sender<BTreeMap<BucketId, Landmark>>,
+    /// The last process's, until they have been looked for.
+    pub recalled: Mutex<BTreeMap<BucketId, Landmark>>,
     heeds_objections: AtomicBool,
     pub trust: Trust,
 }

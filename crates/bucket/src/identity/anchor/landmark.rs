@@ -11,7 +11,7 @@ use leasehold_model::{Tick, flaw};
 use serde::{Deserialize, Serialize};
 
 use super::{Anchor, Anchored, Lack};
-use crate::{BucketError, s3::on_one_connection};
+use crate::{BucketError, s3::on_one_connection, store::measured};
 
 /// An anchor that is heard of this long after a slot was saved was put after it.
 const ANCHORS_DELAY: Duration = Duration::from_millis(2500);
@@ -58,12 +58,6 @@ impl Landmarks {
     pub fn note_anchor(&mut self, now: Tick) {
         (self.stand_in, self.anchored_at) = (None, now);
     }
-
-    pub fn note_deleted(&mut self, keys: &[String]) {
-        for landmark in [&mut self.latest, &mut self.stand_in] {
-            landmark.take_if(|landmark| keys.contains(&landmark.key));
-        }
-    }
 }
 
 impl Anchored {
@@ -71,12 +65,39 @@ impl Anchored {
         if self.is_irreplaceable || self.knowledge.is_blank() || flaw("last-slot-unasked") {
             return;
         }
+        self.knowledge.landmarks.send_modify(|all| _ = all.insert(self.id, slot.landmark.clone()));
         let landmarks = &mut self.state.lock().landmarks;
         if slot.was_sent_once && slot.first_sent > landmarks.anchored_at {
             landmarks.stand_in = Some(slot.landmark.clone());
         }
         (landmarks.latest, landmarks.saved_at) = (Some(slot.landmark), self.env.now());
         landmarks.lacked_since = None;
+    }
+
+    pub(super) fn note_deleted(&self, keys: &[String]) {
+        // A log that is erased whole still shows a copy's age to the next process.
+        let is_cut_short = |it: &Landmark| keys.contains(&it.key) && !keys.contains(&it.first_key);
+        self.knowledge.landmarks.send_if_modified(|all| {
+            all.get(&self.id).is_some_and(is_cut_short) && all.remove(&self.id).is_some()
+        });
+        let landmarks = &mut self.state.lock().landmarks;
+        for landmark in [&mut landmarks.latest, &mut landmarks.stand_in] {
+            landmark.take_if(|landmark| keys.contains(&landmark.key));
+        }
+    }
+
+    /// A note may be old, and its slot trimmed. So that counts only if the log is seen to end before it.
+    pub(super) async fn lack_of_recalled(&self) -> Result<Option<Lack>, BucketError> {
+        let Some(slot) = self.knowledge.recalled.lock().get(&self.id).cloned() else { return Ok(None) };
+        if self.lacks(&slot).await? {
+            let log = slot.key.trim_end_matches(|letter| letter != '/');
+            let last = measured("look", self.store.list(log)).await?.into_iter().map(|file| file.key).max();
+            if last.is_some_and(|last| slot.first_key <= last && last < slot.key) {
+                return Ok(Some(Lack::Slot(slot)));
+            }
+        }
+        self.knowledge.recalled.lock().remove(&self.id);
+        Ok(None)
     }
 
     async fn has(&self, Landmark { key, header, .. }: &Landmark) -> Result<bool, BucketError> {
