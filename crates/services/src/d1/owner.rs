@@ -22,6 +22,7 @@ use crate::{
 const QUERY_TIME: Duration = Duration::from_secs(30);
 /// With [`QUERY_TIME`], this is as long as a caller waits.
 const QUEUE_TIME: Duration = Duration::from_secs(15);
+const TIMING_STEP: Duration = Duration::from_millis(100);
 const RESET_TIME: Duration = Duration::from_secs(10);
 const BUSY: &str = "The database is being imported into or exported. This query did not run; try again.";
 pub const RESET: &str = "D1 DB reset because a query exceeded its time or memory limit, or the database moved. \
@@ -190,9 +191,21 @@ impl D1 {
             biased;
             answer = run => return answer,
             () = visit.cut() => {}
-            () = self.node.env.sleep(QUERY_TIME) => {}
+            () = self.until_overrun(visit) => {}
         }
         Err(Failure::OutcomeUnknown)
+    }
+
+    /// Waits for pages don't count. Ending the process would discard those that have come, and the next scan would fare no better.
+    async fn until_overrun(&self, visit: &Visit) {
+        let mut run_time = Duration::ZERO;
+        while run_time < QUERY_TIME {
+            let before = self.node.env.now();
+            self.node.env.sleep(TIMING_STEP).await;
+            if !visit.awaits_pages() {
+                run_time += self.node.env.now() - before;
+            }
+        }
     }
 
     async fn exchange(&self, visit: &Visit, place: Place, call: Call) -> Result<Answer, Failure> {
