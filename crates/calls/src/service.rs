@@ -88,14 +88,10 @@ pub async fn call(
         }
     };
     let booking = node.runtimes.book_behind(Some(requester), depth, &tenant, version).await;
-    let mut booking = booking.map_err(|error| match error {
+    let booking = booking.map_err(|error| match error {
         RunError::Script(complaint) => Failure::failed(complaint),
         error => unavailable(error),
     })?;
-    // A hand-over may be waiting for an object's call.
-    if requester.agent.is_none() && !booking.keep_pace(0).await {
-        return Err(Failure::BACKLOG);
-    }
     booking.process().agent().until_admitted(requester.agent.as_deref()).await;
     let switch = node.switches.to(node, booking.process().id(), booking.process().version());
     let callee = switch.dial(recipient, cf.as_deref(), &mut switch.import(&first.frames).await?, None)?;

@@ -11,7 +11,7 @@ use leasehold_control::Node;
 
 use crate::{
     Ingress,
-    admission::{Lane, OVERLOADED},
+    admission::Lane,
     homes::{Rate, detours},
     listener::Place,
     refusal::Refusal,
@@ -95,10 +95,7 @@ impl Ingress {
             Ok(match routed {
                 Routed::Served(response) => response,
                 Routed::Function(request) => match self.runtimes.book_at(depth, tenant, version).await {
-                    Ok(mut booking) => {
-                        booking.keep_pace(lane.1).await.then_some(()).ok_or(OVERLOADED)?;
-                        booking.fetch(request).await.into_response()
-                    }
+                    Ok(booking) => booking.fetch(request).await.into_response(),
                     Err(error) => error.into_response(),
                 },
             })

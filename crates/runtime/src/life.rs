@@ -23,7 +23,7 @@ use crate::{
     connections::Listening,
     fairness::Fairness,
     probe::Probe,
-    watchdog::{Limits, REQUEST_BYTES, STALL, Sample, TICK, Verdict, Watchdog},
+    watchdog::{Limits, STALL, Sample, TICK, Verdict, Watchdog},
 };
 
 /// What a process is taken to use until it has been measured.
@@ -125,7 +125,6 @@ pub(crate) struct Life {
     pub has_afterwork: AtomicBool,
     pub events: EventCount,
     pub agent: Arc<crate::Agent>,
-    pub arrears: crate::Arrears,
     /// Has a clone for each connection that its bindings and outbound traffic have open.
     pub connections: Arc<()>,
     pub buffers: Buffers,
@@ -190,7 +189,6 @@ impl Life {
             exit: OnceLock::new(),
             exited,
             agent: Arc::default(),
-            arrears: crate::Arrears::default(),
             turns: 0.into(),
             in_flight: 0.into(),
             buffers: Buffers::default(),
@@ -226,13 +224,6 @@ impl Life {
     /// Whether it would have the same limits if it were started now.
     pub fn has_limits_of(&self, tenant: &Tenant) -> bool {
         self.limits == limits(tenant, &self.version, self.role)
-    }
-
-    /// Whether it has used half of the memory at which it would be killed.
-    pub fn is_half_full(&self) -> bool {
-        let for_requests =
-            u64::from(self.in_flight.load(Relaxed)) * REQUEST_BYTES + self.buffers.most_bytes();
-        self.memory_bytes.load(Relaxed) > self.limits.memory_bytes / 2 + for_requests
     }
 
     pub fn kill(&self, why: Exit) {

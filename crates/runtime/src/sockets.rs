@@ -231,13 +231,7 @@ impl Sockets {
             }
             position => {
                 match position.parse().ok().and_then(|n| requester.version.bindings.values().nth(n)) {
-                    Some(binding) => {
-                        // A service's objects have queues too. But R2 takes as long as its bodies do.
-                        let queued =
-                            binding.platform().filter(|it| it.resource.is_some() && it.r#type != "r2_bucket");
-                        let _waiting = queued.map(|_| requester.arrears.add());
-                        self.backend.binding(requester, binding, request).await
-                    }
+                    Some(binding) => self.backend.binding(requester, binding, request).await,
                     None => StatusCode::NOT_FOUND.into_response(),
                 }
             }

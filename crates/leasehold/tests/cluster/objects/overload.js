@@ -59,13 +59,12 @@ export default {
   async fetch(request, env, ctx) {
     const [, method, ...numbers] = new URL(request.url).pathname.split("/");
     if (method === "mostOwed") return Response.json(mostOwed);
-    if (method === "owed") return Response.json(owed);
     if (method === "room") return env.CARTS.getByName("room").fetch(request);
     if (method === "hold") return upgrade((socket) => socket.accept());
     const [first, count, argument] = numbers.map(Number);
     const call = async (_, i) => {
-      const stub = env.CARTS.getByName(`${method === "pileLater" ? first : first + i}`);
-      if (method.endsWith("Later")) {
+      const stub = env.CARTS.getByName(`${first + i}`);
+      if (method === "computeLater") {
         mostOwed = Math.max(mostOwed, ++owed);
         return ctx.waitUntil(stub.compute(argument).then(() => owed--));
       }
