@@ -59,6 +59,7 @@ export default {
   async fetch(request, env, ctx) {
     const [, method, ...numbers] = new URL(request.url).pathname.split("/");
     if (method === "mostOwed") return Response.json(mostOwed);
+    if (method === "owed") return Response.json(owed);
     if (method === "room") return env.CARTS.getByName("room").fetch(request);
     if (method === "hold") return upgrade((socket) => socket.accept());
     const [first, count, argument] = numbers.map(Number);
