@@ -89,10 +89,9 @@ async fn a_version_is_read_from_the_bucket_once_however_many_nodes_run_it() {
     let reads = Arc::new(AtomicUsize::new(0));
     let counted = reads.clone();
     fleet.store.treat(move |request| {
-        counted.fetch_add(
-            (request.method == Method::GET && request.path.contains("/versions/")).into(),
-            Relaxed,
-        );
+        // Whoever puts a file reads its first kilobyte back.
+        let is_read = request.method == Method::GET && request.range_bytes != Some(1024);
+        counted.fetch_add((is_read && request.path.contains("/versions/")).into(), Relaxed);
         Treatment::Pass
     });
     let app = fleet.deploy(unruly("app")).await;
