@@ -299,6 +299,10 @@ impl Intake {
             .collect()
     }
 
+    pub fn awaits_pages(&self) -> bool {
+        self.residents.paging.is_fetching()
+    }
+
     pub fn timers(&mut self) -> &mut Timers<(NamespaceId, ObjectId)> {
         &mut self.residents.timers
     }

@@ -23,6 +23,10 @@ impl Paging {
         Self { answerer, fetching: None }
     }
 
+    pub fn is_fetching(&self) -> bool {
+        self.fetching.as_ref().is_some_and(|task| !task.is_finished())
+    }
+
     /// An instance with no `object` has no grant. It runs no user code, and is ended before a grant takes effect.
     pub fn want(&mut self, object: Option<&Arc<OpenObject>>, file: FileId, pages: Range<u32>) {
         self.fetching = None;

@@ -22,10 +22,12 @@ use crate::{
 const QUERY_TIME: Duration = Duration::from_secs(30);
 /// With [`QUERY_TIME`], this is as long as a caller waits.
 const QUEUE_TIME: Duration = Duration::from_secs(15);
+const TIMING_STEP: Duration = Duration::from_millis(100);
 const RESET_TIME: Duration = Duration::from_secs(10);
 const BUSY: &str = "The database is being imported into or exported. This query did not run; try again.";
 pub const RESET: &str = "D1 DB reset because a query exceeded its time or memory limit, or the database moved. \
                      This query may or may not have been committed.";
+const NOT_KNOWN: &str = "The outcome is not known.";
 const NO_ROOM: &str =
     "A write was undone, since this account has its share of the node's disk. Reads and deletes go on.";
 const NO_TEMPORARY_ROOM: &str = "A query was undone, since this account has its share of the node's disk. \
@@ -104,6 +106,10 @@ impl D1 {
         let ask = Call::Query { path: format!("/outcome?name={name}"), body: "null".into() };
         match self.exchange(visit, place, ask).await {
             Err(_) if was_refused => Ok(Answer::Refused(NO_ROOM.into())),
+            // A process that answers is kept, and with it the pages that a long scan has waited for.
+            Ok(Answer::Refused(why)) if why == NOT_KNOWN => {
+                Ok(Answer::Refused(if was_refused { NO_ROOM } else { RESET }.into()))
+            }
             Ok(Answer::Refused(why)) if was_refused && why.contains("SQLITE_FULL") => {
                 Ok(Answer::Refused(NO_TEMPORARY_ROOM.into()))
             }
@@ -125,7 +131,8 @@ impl D1 {
         match self.exchange(visit, place, Call::Query { path, body }).await {
             Err(Failure::OutcomeUnknown) => match self.outcome(visit, place, &name, refusals).await? {
                 Answer::Refused(why)
-                    if why.contains("SQLITE_CONSTRAINT") || [NO_ROOM, NO_TEMPORARY_ROOM].contains(&&*why) =>
+                    if why.contains("SQLITE_CONSTRAINT")
+                        || [NO_ROOM, NO_TEMPORARY_ROOM, RESET].contains(&&*why) =>
                 {
                     Ok(Answer::Refused(why))
                 }
@@ -190,9 +197,21 @@ impl D1 {
             biased;
             answer = run => return answer,
             () = visit.cut() => {}
-            () = self.node.env.sleep(QUERY_TIME) => {}
+            () = self.until_overrun(visit) => {}
         }
         Err(Failure::OutcomeUnknown)
+    }
+
+    /// Waits for pages don't count. Ending the process would discard those that have come, and the next scan would fare no better.
+    async fn until_overrun(&self, visit: &Visit) {
+        let mut run_time = Duration::ZERO;
+        while run_time < QUERY_TIME {
+            let before = self.node.env.now();
+            self.node.env.sleep(TIMING_STEP).await;
+            if !visit.awaits_pages() {
+                run_time += self.node.env.now() - before;
+            }
+        }
     }
 
     async fn exchange(&self, visit: &Visit, place: Place, call: Call) -> Result<Answer, Failure> {

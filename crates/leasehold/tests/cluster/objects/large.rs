@@ -1,10 +1,12 @@
 //! An object that serves while its pages arrive. The store refuses long reads, so a restore stays
 //! unfinished for as long as a test likes, and only the pages that are asked for come.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use leasehold_testbed::{
-    EVERY_NODE, Member, Minio, Release, Treatment, from_each_release, reqwest::StatusCode, succeeds, tools,
+    EVERY_NODE, Member, Minio, Release, Treatment, api_result, client, from_each_release,
+    reqwest::{Method, StatusCode},
+    succeeds, tools,
 };
 
 use super::*;
@@ -203,4 +205,45 @@ async fn an_object_of_the_last_release_opens_on_demand_and_can_go_back(release: 
         assert!(large.is_arriving().await);
     }
     large.check_all().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_that_waits_long_for_its_pages_does_not_undo_a_databases_restore() {
+    const CODE: &str = "export default { fetch: async (it, env) => Response.json(await env.DB.prepare(await it.text()).raw()) }";
+    const ADD: &str = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 100) INSERT INTO t SELECT randomblob(40000), 1 FROM n";
+    const SCAN: &str = "SELECT sum(one) FROM t";
+    let fleet = Fleet::start(1, 2).await;
+    let create = fleet.account().await.request(&client(), Method::POST, "/d1/database");
+    let id = api_result(create.json(&json!({ "name": "large" }))).await.unwrap()["uuid"].take();
+    let app = fleet
+        .deploy(Script::new("large", CODE).binding(json!({ "type": "d1", "name": "DB", "id": id })))
+        .await;
+    app.post("/", "CREATE TABLE t (bytes, one)").await.ok();
+    for _ in 0..ROWS / 100 {
+        app.post("/", ADD).await.ok();
+    }
+    fleet.store.refuse_long_reads();
+    let mut large = Large { fleet, app, stamps: BTreeMap::new(), writes: 0 };
+    large.end_owner(true).await;
+    large.app.post("/", "SELECT one FROM t WHERE rowid = 1").await.ok();
+    assert!(large.is_arriving().await);
+
+    large.fleet.store.treat(|request| match request.range_bytes {
+        Some(bytes) if bytes > 1 << 20 => Treatment::Reject(StatusCode::SERVICE_UNAVAILABLE),
+        Some(_) if request.path.contains("/state/") => Treatment::Delay(Duration::from_secs(2)),
+        _ => Treatment::Pass,
+    });
+    let heal = async {
+        tokio::time::sleep(Duration::from_secs(33)).await;
+        large.fleet.store.heal();
+    };
+    let (scan, ()) = tokio::join!(large.app.post("/", SCAN), heal);
+    // workerd itself resets an object after so long a turn.
+    assert!(scan.status.is_server_error());
+    large.fleet.store.treat(|request| match request.range_bytes {
+        Some(_) if request.path.contains("/state/") => Treatment::Reject(StatusCode::SERVICE_UNAVAILABLE),
+        _ => Treatment::Pass,
+    });
+    assert_eq!(large.app.post("/", SCAN).await.ok().json(), json!([[ROWS]]));
+    large.assert_no_process_was_reset();
 }

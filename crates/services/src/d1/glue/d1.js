@@ -16,6 +16,8 @@ import { Switches } from "./switches.js";
 
 const BOOKMARK = "x-cf-d1-session-commit-token";
 const LONGEST_ANSWER = 32 << 20;
+/** ../owner.rs looks for these words. */
+const NOT_KNOWN = "The outcome is not known.";
 const TOO_LONG = "The result is larger than 32 MiB. Fetch it in pages.";
 /** How SQLite refuses a row whose foreign key names a table that is yet to be made. */
 const NO_PARENT_TABLE = /^no such table: main\./;
@@ -345,14 +347,14 @@ export class Database {
   }
 
   /**
-   * The answer that was lost in a reset, if it is known. A slow import causes one, and so does a conflict that rolls back.
+   * The answer that was lost in a reset, if it is known. A long turn causes one, and so does a conflict that rolls back.
    * @param {string | null} name
    */
   #outcome(name) {
     const saved = /** @type {{ name: string, result: object } | undefined} */ (this.#storage.kv.get("imported"));
     if (saved?.name === name) return Response.json(saved.result);
     if (failure?.name === name) throw failure.error;
-    return Response.json({}, { status: 404 });
+    throw new Error(NOT_KNOWN);
   }
 
   /** @param {import("./dump.js").Options} options */
