@@ -11,6 +11,7 @@
 //! | `host` | The object host and its workerd |
 //! | `clients`, `history` | Callers, and the check of all that they are told |
 //! | `faults`, `scribes`, `seeded` | Bad luck, and the run: safety throughout, then convergence |
+//! | `scenes` | In runs of their own: bad luck that chance would seldom put together |
 //! | `wound_back` | In runs of its own: an operator who puts back an old copy of the control files |
 //! | `handover` | In runs of its own: one workerd, as its objects leave it |
 
@@ -26,6 +27,7 @@ mod host;
 mod lies;
 mod machine;
 mod network;
+mod scenes;
 mod scribes;
 mod seeded;
 mod store;
@@ -39,6 +41,7 @@ pub use executor::{ProcessId, Sim, Violation, current_step};
 pub use handover::{HAND_OVER_FLAWS, run_hand_over};
 pub use lies::Lie;
 pub use network::{CutKind, Side};
+pub use scenes::Scene;
 pub use seeded::{Report, run_seed};
 pub use store::Weather;
 pub use swaps::StandIn;

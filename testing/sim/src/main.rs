@@ -8,7 +8,7 @@ use std::{
 };
 
 use clap::Parser;
-use leasehold_sim::{FLAWS, Report, current_step, run_seed, run_wound_back};
+use leasehold_sim::{FLAWS, Report, Scene, current_step, run_seed, run_wound_back};
 use parking_lot::Mutex;
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
@@ -28,10 +28,13 @@ struct Arguments {
     /// Put back an old copy of the coordinators' files after the faults
     #[arg(long)]
     wound_back: bool,
+    /// Play one scene in place of the faults that the seed would draw
+    #[arg(long, conflicts_with = "wound_back")]
+    scene: Option<Scene>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, flaw, wound_back } = Arguments::parse();
+    let Arguments { seed, count, threads, flaw, wound_back, scene } = Arguments::parse();
     let flaw = FLAWS.into_iter().map(|(name, _)| name).find(|name| Some(*name) == flaw.as_deref());
     if count.is_none() {
         let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
@@ -45,11 +48,16 @@ fn main() -> ExitCode {
     }
     let (began, count) = (Instant::now(), count.unwrap_or(1));
     let (next, failed, total) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Report::default()));
+    let run = |seed| match scene {
+        Some(scene) => scene.run(seed),
+        None if wound_back => run_wound_back(seed),
+        None => run_seed(seed),
+    };
     let work = || {
         leasehold_model::set_flaw(flaw);
         let offsets = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         for seed in offsets.take_while(|offset| *offset < count).map(|offset| seed.wrapping_add(offset)) {
-            match if wound_back { run_wound_back(seed) } else { run_seed(seed) } {
+            match run(seed) {
                 Ok(report) => add(&mut total.lock(), report),
                 Err(violation) => {
                     failed.fetch_add(1, Ordering::Relaxed);

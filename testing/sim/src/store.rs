@@ -71,6 +71,8 @@ pub struct Traps {
     /// Each springs after letting so many such requests pass.
     pub set: Vec<(Step, u64, Sting)>,
     stalls: Vec<(ProcessId, String, Duration)>,
+    /// Every seal in this folder is held for so long.
+    pub slow_seals: Option<(String, Duration)>,
 }
 
 pub struct SimStore {
@@ -173,7 +175,10 @@ impl StoreClient {
     /// Returns the time until which the request is held.
     fn spring_traps(&self, step: Option<Step>, key: &str) -> Duration {
         let (now, folder) = (self.sim.now(), key.rsplit_once('/').map_or(key, |(folder, _)| folder));
-        let Traps { set, stalls } = &mut *self.store.traps.lock();
+        let Traps { set, stalls, slow_seals } = &mut *self.store.traps.lock();
+        if let Some((_, time)) = slow_seals.as_ref().filter(|it| step == Some(Step::Seal) && it.0 == folder) {
+            return now + *time;
+        }
         set.retain_mut(|(trigger, to_pass, sting)| {
             if Some(*trigger) != step {
                 return true;

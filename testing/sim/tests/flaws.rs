@@ -6,7 +6,7 @@ mod common;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use leasehold_sim::{FLAWS, run_seed};
+use leasehold_sim::{FLAWS, Scene, run_seed};
 use libtest_mimic::{Arguments, Failed, Trial};
 
 const MOST_SEEDS: u64 = 5000;
@@ -14,13 +14,15 @@ const THREADS: usize = 4;
 
 fn is_caught(flaw: &'static str) -> bool {
     let (next, caught) = (AtomicU64::new(0), AtomicBool::new(false));
+    let scene = Scene::against(flaw);
+    let run = |seed| scene.map_or_else(|| run_seed(seed), |scene| scene.run(seed));
     let search = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         for seed in seeds.take_while(|seed| *seed < MOST_SEEDS && !caught.load(Ordering::Relaxed)) {
             leasehold_model::set_flaw(Some(flaw));
-            let Err(violation) = run_seed(seed) else { continue };
+            let Err(violation) = run(seed) else { continue };
             leasehold_model::set_flaw(None);
-            assert_eq!(run_seed(seed).err(), None, "seed {seed} fails without the flaw too");
+            assert_eq!(run(seed).err(), None, "seed {seed} fails without the flaw too");
             println!("{flaw}: seed {seed}: {}", violation.what);
             caught.store(true, Ordering::Relaxed);
         }
@@ -30,8 +32,9 @@ fn is_caught(flaw: &'static str) -> bool {
 }
 
 /// A node without a lease also looks for the seal's second mark, which would hide a broken seal.
-fn seals_alone_keep_every_promise() -> Result<(), Failed> {
-    common::with_each_seed(400, |seed| {
+fn seals_alone_keep_every_promise(first_seed: u64) -> Result<(), Failed> {
+    common::with_each_seed(400, |offset| {
+        let seed = first_seed + offset;
         leasehold_model::set_flaw(Some("first-fence-alone"));
         assert_eq!(run_seed(seed).err(), None, "seed {seed}");
     });
@@ -45,6 +48,9 @@ fn main() {
         Trial::test(format!("is_caught::{flaw}"), search)
     });
     let name = "seals_alone_keep_every_promise_on_a_store_that_honours_conditions";
-    let tests = searches.chain([Trial::test(name, seals_alone_keep_every_promise)]);
+    let tests = searches.chain([
+        Trial::test(name, || seals_alone_keep_every_promise(0)),
+        Trial::test(format!("{name}_in_more_seeds"), || seals_alone_keep_every_promise(400)),
+    ]);
     libtest_mimic::run(&Arguments::from_args(), tests.collect()).exit();
 }

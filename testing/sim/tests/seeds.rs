@@ -1,14 +1,32 @@
-use leasehold_sim::run_seed;
+mod common;
+
+use clap::ValueEnum;
+use common::with_each_seed;
+use leasehold_sim::{Scene, run_seed};
+
+fn hundreds_of_seeds_from(first: u64) {
+    with_each_seed(400, |offset| {
+        let seed = first + offset;
+        assert_eq!(run_seed(seed).err(), None, "cargo xtask sim {seed}");
+    });
+}
 
 #[test]
 fn hundreds_of_seeds_keep_every_promise() {
-    std::thread::scope(|scope| {
-        for seeds in [0..100, 100..200, 200..300, 300..400] {
-            scope.spawn(|| {
-                seeds.for_each(|seed| assert_eq!(run_seed(seed).err(), None, "cargo xtask sim {seed}"))
-            });
-        }
-    });
+    hundreds_of_seeds_from(0);
+}
+
+/// In half of all runs nodes start on empty disks, and in half on their own. So each kind gets about 400.
+#[test]
+fn hundreds_more_keep_every_promise() {
+    hundreds_of_seeds_from(400);
+}
+
+#[test]
+fn every_scene_keeps_every_promise() {
+    for scene in Scene::value_variants() {
+        with_each_seed(32, |seed| assert_eq!(scene.run(seed).err(), None, "seed {seed} of {scene:?}"));
+    }
 }
 
 #[test]

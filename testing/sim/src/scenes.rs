@@ -1,0 +1,125 @@
+//! Runs that are aimed at one defence each. Faults that are drawn one by one reach these in about one
+//! seed of a thousand, since another defence covers for each unless several things go wrong together.
+
+use std::{sync::Arc, time::Duration};
+
+use leasehold_storage::Options;
+
+use crate::{
+    Clients, Cluster, CutKind, Lie, Report, Shape, Side, Sim, Violation, faults::LONGEST, seeded::converge,
+};
+
+/// Long enough for a failover.
+const FAULT: Duration = Duration::from_secs(15);
+/// If a fault ends, a later settler makes up for the first one's mistake.
+const FOR_GOOD: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Scene {
+    /// An owner trims its log past what it has reported, and dies while listings are blank
+    UnlistedLog,
+    /// An owner that is cut from its cluster writes and trims on, while its seals are on their way
+    SlowSeals,
+    /// An owner dies among stray 404s
+    StrayDenials,
+    /// The leader is cut off with an owner and most of the nodes
+    LeaderOnIsland,
+    /// An owner's last writes are only with its scribes, which die and are settled before it is
+    ScribesSettledFirst,
+}
+
+impl Scene {
+    /// The scene that a broken variant needs, if it needs one.
+    pub fn against(flaw: &str) -> Option<Self> {
+        match flaw {
+            "trusts-listing" => Some(Self::UnlistedLog),
+            "no-second-look" => Some(Self::SlowSeals),
+            "trusts-404" => Some(Self::StrayDenials),
+            "early-grant" => Some(Self::LeaderOnIsland),
+            "sweep-asks-nobody" => Some(Self::ScribesSettledFirst),
+            _ => None,
+        }
+    }
+
+    pub fn run(self, seed: u64) -> Result<Report, Violation> {
+        Sim::run(seed, async move |sim: Sim| {
+            let cluster = Cluster::start(sim.clone(), self.shape()).await;
+            // An unsaved write would hold the island's reads up, so there the writes begin later.
+            let writes = if matches!(self, Self::LeaderOnIsland) { 0 } else { 600 };
+            let clients = Clients::start(&cluster, 60, writes);
+            sim.sleep(sim.dice.millis(5000..7000)).await;
+            self.strike(&cluster).await;
+            sim.sleep(LONGEST).await;
+            clients.stop();
+            let terms = converge(&cluster, &[0]).await;
+            Report::of(&cluster, 1, terms)
+        })
+    }
+
+    fn shape(self) -> Shape {
+        let usual = Shape { objects: 2, ..Shape::default() };
+        match self {
+            Self::UnlistedLog | Self::SlowSeals => {
+                let fold_interval = Duration::from_millis(200);
+                Shape { storage: Options { fold_interval, fold_slots: 4, ..Options::default() }, ..usual }
+            }
+            Self::StrayDenials | Self::LeaderOnIsland => usual,
+            Self::ScribesSettledFirst => {
+                let storage = Options { scribes_from: 2, scribes_from_rate: 0, ..Options::default() };
+                Shape { nodes: 6, storage, sweep_every: Duration::from_millis(500), ..usual }
+            }
+        }
+    }
+
+    async fn strike(self, cluster: &Arc<Cluster>) {
+        let (sim, owner) = (&cluster.sim, cluster.owners(0)[0]);
+        let cut = |one, other| cluster.cut_both_ways(Side::One(one), other, CutKind::Drop, FAULT);
+        let (incarnation, _) = cluster.member(owner).incarnation().expect("it owns an object");
+        let slow_seals =
+            |time| cluster.stores[0].traps.lock().slow_seals = Some((format!("logs/{incarnation}"), time));
+        match self {
+            Self::SlowSeals => {
+                slow_seals(sim.dice.millis(600..900));
+                for peers in [Side::Nodes, Side::Coordinators] {
+                    cluster.cut_both_ways(Side::One(owner), peers, CutKind::Drop, FOR_GOOD);
+                }
+                while cluster.owners(0).contains(&owner) {
+                    assert!(sim.now() < Duration::from_secs(120), "the owner is never deposed");
+                    sim.sleep(Duration::from_secs(1)).await;
+                }
+                sim.kill(owner);
+            }
+            Self::UnlistedLog => {
+                cut(owner, Side::Coordinators);
+                sim.sleep(sim.dice.millis(1000..2000)).await;
+                sim.kill(owner);
+                cluster.lie(Lie::BlankListings, FOR_GOOD);
+            }
+            Self::StrayDenials => {
+                sim.kill(owner);
+                cluster.lie(Lie::NotFound(sim.dice.pick(&[50, 300])), FAULT);
+            }
+            Self::LeaderOnIsland => {
+                let (leader, mut others) = (cluster.leaders()[0], cluster.nodes());
+                others.retain(|node| *node != owner);
+                let island = [leader, owner, others.remove(0)];
+                others.extend(cluster.coordinators().into_iter().filter(|it| *it != leader));
+                others.push(cluster.store(0));
+                let writers = Clients::start(cluster, 60, 1000);
+                for process in island {
+                    others.iter().for_each(|other| cut(process, Side::One(*other)));
+                    writers.avoid(process);
+                }
+                sim.sleep(FAULT).await;
+                writers.stop();
+            }
+            Self::ScribesSettledFirst => {
+                let scribes = cluster.scribes_of(owner);
+                cut(owner, Side::Stores);
+                sim.sleep(sim.dice.millis(100..500)).await;
+                slow_seals(sim.dice.millis(4000..8000));
+                scribes.into_iter().chain([owner]).for_each(|node| sim.kill(node));
+            }
+        }
+    }
+}
