@@ -384,19 +384,14 @@ impl Files {
     }
 
     /// Ends the process if there is no room to finish an object's uncommitted edits. A removal can't
-    /// be undone here, and the next poll would commit it without what was to replace it. Nor
-    /// can output be taken back that was sent ahead of its commit.
+    /// be undone here, and the next poll would commit it without what was to replace it.
+    /// Output that was sent ahead of the commit needs no such end: see [`Transactions::conclude`].
     ///
     /// A temporary file has no `name`, and may be any object's.
     pub fn unless_half_done<T>(&self, name: Option<&FileName>, outcome: Result<T>) -> Result<T> {
         outcome.inspect_err(|error| {
             let is_affected = |object: FileName| name.is_none_or(|name| name.root() == object);
-            let mut half_done = self
-                .uncommitted
-                .iter()
-                .chain(self.transactions.held())
-                .copied()
-                .chain(self.postponed.objects());
+            let mut half_done = self.uncommitted.iter().copied().chain(self.postponed.objects());
             if error.is_lack_of_room() && half_done.any(is_affected) {
                 sys::die("replacing an object's files", *error);
             }

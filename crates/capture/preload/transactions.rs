@@ -214,10 +214,6 @@ impl Transactions {
         self.awaited().next().is_some()
     }
 
-    pub fn held(&self) -> &HashSet<FileName> {
-        &self.held
-    }
-
     pub fn hold_output(&mut self, ring: &mut Ring) {
         let writing = self.open.iter().filter(|(_, open)| open.stage == Stage::Writing);
         for object in writing.map(|(database, _)| database.root()).filter(|object| self.held.insert(*object))

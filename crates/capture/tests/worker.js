@@ -30,6 +30,16 @@ class Store extends DurableObject {
     return new Response(readable);
   }
 
+  // The chunk is sent in the write's turn, and the commit comes in the next.
+  tellOfLarge() {
+    const pull = async (controller) => {
+      await scheduler.wait(100);
+      this.fill(3, 1_000_000);
+      controller.enqueue(new Uint8Array(1));
+    };
+    return new ReadableStream({ pull }, { highWaterMark: 0 }).pipeTo(this.env.SINK.connect("sink:1").writable);
+  }
+
   handle() {
     return () => {};
   }

@@ -17,7 +17,7 @@ use leasehold_runtime::Tools;
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::UnixStream,
+    net::{UnixListener, UnixStream},
     process::{Child, Command},
     time::{sleep, timeout},
 };
@@ -28,10 +28,11 @@ const config :Workerd.Config = (
   sockets = [(name = "http", address = "unix:http", http = (), service = "worker")],
   services = [
     (name = "disk", disk = (path = ".", writable = true)),
+    (name = "sink", external = (address = "unix:sink", tcp = ())),
     (name = "worker", worker = (
       modules = [(name = "worker.js", esModule = embed "worker.js")],
       compatibilityDate = "2026-12-01",
-      bindings = [(name = "ROOT", durableObjectNamespace = "Root")],
+      bindings = [(name = "ROOT", durableObjectNamespace = "Root"), (name = "SINK", service = "sink")],
       durableObjectNamespaces = [(className = "Root", uniqueKey = "objects", enableSql = true)],
       durableObjectStorage = (localDisk = "disk"),
     )),
@@ -61,6 +62,7 @@ struct Mirror {
     has_bare_removal: bool,
     is_held: bool,
     undone: usize,
+    undone_while_held: usize,
 }
 
 impl Mirror {
@@ -97,7 +99,10 @@ impl Mirror {
                 alarm_ms.take_if(|_| file == FileId::DATABASE);
             }
             Event::Held(is_held) => assert_ne!(std::mem::replace(&mut self.is_held, is_held), is_held),
-            Event::Undone { .. } => self.undone += 1,
+            Event::Undone { .. } => {
+                self.undone += 1;
+                self.undone_while_held += usize::from(self.is_held);
+            }
             Event::Wanted { .. } => {}
             Event::Alarm(time) => *alarm_ms = time,
             Event::Commit => {
@@ -417,6 +422,17 @@ async fn a_write_with_no_room_fails_and_changes_nothing() {
     assert_eq!(workerd.call("object/large/1").await, "undefined");
     assert!(workerd.call("object/large/3").await.starts_with("error"));
     assert_eq!(workerd.mirror("object").await.commits, 1);
+    workerd.check_against_copy("object", "copy").await;
+}
+
+#[tokio::test]
+async fn a_commit_with_no_room_is_known_as_lost_before_its_output_is_let_go() {
+    let mut workerd = Workerd::start(SMALL_DISK).await;
+    workerd.call("object/put").await;
+    let _sink = UnixListener::bind(workerd.folder.path().join("sink")).unwrap();
+    assert!(workerd.call("object/tellOfLarge").await.starts_with("error"));
+    let mirror = workerd.mirror("object").await;
+    assert_eq!((mirror.undone_while_held, mirror.is_held, mirror.commits), (1, false, 1));
     workerd.check_against_copy("object", "copy").await;
 }
 
