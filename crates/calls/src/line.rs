@@ -142,9 +142,9 @@ struct Mail {
     caller: Option<(Arc<Agent>, Option<Awaiting>)>,
 }
 
-/// Sees each of a line's frames as it is read from a process.
+/// Sees each of a line's frames as it arrives.
 pub trait Tap: Send + Sync {
-    /// Says whether the frame is to be received.
+    /// Says whether the frame is to be received. A refusal also drops any that came with it, but a process's come singly.
     fn see(&self, frame: &[u8]) -> bool;
 }
 
@@ -158,7 +158,7 @@ impl Inbox {
     /// Adds frames without waking the line, so that those of one read travel together.
     pub fn push(&self, frames: &[u8], progress: Progress) -> Result<(), Failure> {
         let Mail { batch, tap, .. } = &mut *self.mail.lock();
-        if tap.as_ref().is_some_and(|tap| !tap.see(frames)) {
+        if tap.as_ref().is_some_and(|tap| !wire::frames(frames).all(|frame| tap.see(frame))) {
             return Ok(());
         }
         if !batch.backlog.admits(batch.frames.len() + frames.len()) {
