@@ -19,7 +19,7 @@
 | Those, and any that was under way at a call of `waitUntil` | Built first. A model tester showed that unrelated work then failed a handler which had caught the error |
 | **Those, and any that fails after the return or at once ends some `waitUntil` work, unless a later forward worked** | Built |
 
-Work that catches the error before the handler returns, and goes on to do something slow, is taken to have dealt with it.
+Work that caught the error before the handler returned was taken to have dealt with it, [which lost mail](caught-forward-loses-mail.md).
 
 Failing the message for any error in `waitUntil` work was also left: a broken counter would then repeat every forward.
 

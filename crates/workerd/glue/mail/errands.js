@@ -6,6 +6,8 @@ import { passWorkThrough } from "leasehold:watching";
 
 /** Cloudflare's time for work that was given to `waitUntil`. */
 const AFTERWORK_MS = 30_000;
+/** A handler that returns within this time of a forward's failure, with no word of it, was not waiting for that forward. */
+const WITHHELD_MS = 5000;
 const [startTimer, stopTimer] = [setTimeout.bind(globalThis), clearTimeout.bind(globalThis)];
 
 /**
@@ -33,6 +35,17 @@ async function afterChains() {
   for (let step = 0; step < 100; step++) await undefined;
 }
 
+/**
+ * @param {Promise<unknown>} promise
+ * @param {number} ms
+ */
+async function waitAtMost(promise, ms) {
+  /** @type {any} */
+  let timer;
+  await Promise.race([promise, new Promise((resolve) => (timer = startTimer(resolve, ms)))]);
+  stopTimer(timer);
+}
+
 export class Errands {
   /** @type {Promise<unknown>[]} */
   #unfinished = [];
@@ -43,11 +56,18 @@ export class Errands {
   /** @type {Set<unknown>} What the work that was given to `waitUntil` threw. */
   #thrown = new Set();
   #hasReturned = false;
+  /** @type {(value?: unknown) => void} */
+  #noteEnd = () => {};
+  #ended = new Promise((resolve) => (this.#noteEnd = resolve));
 
   /** @param {() => unknown} handler */
   async run(handler) {
-    await running.run(this, handler);
-    this.#hasReturned = true;
+    try {
+      await running.run(this, handler);
+      this.#hasReturned = true;
+    } finally {
+      this.#noteEnd();
+    }
   }
 
   /**
@@ -80,6 +100,7 @@ export class Errands {
       for (const failure of earlier) failure.mayBeUnseen = false;
       return receipt;
     } catch (error) {
+      await waitAtMost(this.#ended, WITHHELD_MS);
       const failure = { error: /** @type {Error} */ (error), mayBeUnseen: this.#hasReturned, isSpreading: true };
       this.#failedForwards.push(failure);
       void afterChains().then(() => (failure.isSpreading = false));
@@ -95,10 +116,7 @@ export class Errands {
 
   /** Waits as long as the work may go on. A forward may be the message's only copy, so this throws for one that the handler didn't see fail. */
   async confirm() {
-    /** @type {any} */
-    let timer;
-    await Promise.race([this.finish(), new Promise((resolve) => (timer = startTimer(resolve, AFTERWORK_MS)))]);
-    stopTimer(timer);
+    await waitAtMost(this.finish(), AFTERWORK_MS);
     do {
       await Promise.allSettled(this.#forwarding);
       // workerd reports an uncaught error only after the turn that made it.

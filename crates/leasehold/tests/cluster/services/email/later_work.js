@@ -9,6 +9,13 @@ const handlers = {
   "fails before the return": (message, ctx) => (ctx.waitUntil(message.forward(BAD)), read(message)),
   "fails and is only logged": (message, ctx) => (ctx.waitUntil(message.forward(BAD).catch(console.log)), read(message)),
   "fails with nobody waiting": (message) => (void message.forward(BAD).then(console.log), read(message)),
+  "fails and is reported slowly": (message) => (waitUntil(message.forward(BAD).catch(() => later())), read(message).then(later)),
+  "fails among settled work": (message) => (waitUntil(Promise.allSettled([message.forward(BAD), scheduler.wait(1000)])), read(message)),
+  "fails and is logged with nobody waiting": (message) => (void message.forward(BAD).catch(console.log), read(message)),
+  async "is slow, and only reports it"(message) {
+    message.forward(BAD).catch(console.log);
+    await read(message).then(() => scheduler.wait(6000));
+  },
   "begins and fails after the return": (message, ctx) => ctx.waitUntil(later(() => message.forward(BAD))),
   "fails in imported work": (message) => waitUntil(later(() => waitUntil(later(() => message.forward(BAD))))),
   "fails beside one that works": (message, ctx) => [BAD, GOOD].forEach((to) => ctx.waitUntil(message.forward(to))),
