@@ -29,6 +29,8 @@ impl R2 {
         if path == "usage" && request.method == Method::GET {
             return self.usage(table).await.map(envelope);
         }
+        // Wrangler puts a key in the URL as it is, so a question mark is part of it.
+        let path = request.uri.query().map(|rest| format!("{path}?{rest}")).unwrap_or(path);
         let key = wire::decode_key(path.strip_prefix("objects/").ok_or_else(Error::no_route)?)?;
         match request.method {
             Method::GET => {

@@ -112,3 +112,14 @@ async fn a_cache_match_misses_when_its_node_has_lost_its_folder() {
     sockets.read_dir().unwrap().for_each(|process| drop(std::fs::remove_dir_all(process.unwrap().path())));
     assert_eq!(answer.text().await.unwrap(), "begunmiss");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_question_mark_that_wrangler_does_not_escape_is_part_of_an_r2_key() {
+    let shop = Shop::start(1).await;
+    for key in ["q", "q?", "q?1", "q?2"] {
+        shop.api(Method::PUT, &format!("/r2/buckets/files/objects/{key}"), json!(key)).await;
+    }
+    shop.api(Method::DELETE, "/r2/buckets/files/objects/q?1", json!({})).await;
+    let listed = shop.api(Method::GET, "/r2/buckets/files/objects", json!({})).await;
+    assert_eq!(Vec::from_iter(listed.as_array().unwrap().iter().map(|it| &it["key"])), ["q", "q?", "q?2"]);
+}
