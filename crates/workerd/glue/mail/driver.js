@@ -1,6 +1,7 @@
 // Runs a function's `email` handler for one message. crates/services/src/email/delivery.rs is the other end.
 
 import { talkThrough } from "../workflows/talk.js";
+import { byteStream } from "../workflows/values.js";
 import { Errands } from "./errands.js";
 import { outgoing, receipt } from "./outgoing.js";
 
@@ -11,25 +12,7 @@ import { outgoing, receipt } from "./outgoing.js";
 function streamOf(size, read) {
   let offset = 0;
   const next = () => read(offset).then((piece) => ((offset += piece.length), piece));
-  try {
-    return new ReadableStream({
-      type: "bytes",
-      async pull(controller) {
-        const piece = await next();
-        if (piece.length) controller.enqueue(piece);
-        if (offset < size) return;
-        controller.close();
-        controller.byobRequest?.respond(0);
-      },
-    });
-  } catch {
-    // Dates before 2022-11-30 have no such constructor. This stream reads one piece ahead.
-    const { readable, writable } = new IdentityTransformStream();
-    const writer = writable.getWriter();
-    const write = async () => (offset < size ? void writer.write(await next()).then(write, () => {}) : writer.close().catch(() => {}));
-    void write();
-    return readable;
-  }
+  return byteStream(() => offset < size, next);
 }
 
 /**

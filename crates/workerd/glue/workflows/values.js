@@ -153,12 +153,34 @@ export function decode(text) {
  */
 export function savedStream(parts, read) {
   let part = 0;
-  return new ReadableStream({
-    type: "bytes",
-    async pull(controller) {
-      if (part < parts) return controller.enqueue(fromBase64(await read(++part)));
-      controller.close();
-      controller.byobRequest?.respond(0);
-    },
-  });
+  return byteStream(() => part < parts, async () => fromBase64(await read(++part)));
+}
+
+/**
+ * @param {() => boolean} hasMore
+ * @param {() => Promise<Uint8Array>} next
+ */
+export function byteStream(hasMore, next) {
+  try {
+    return new ReadableStream({
+      type: "bytes",
+      async pull(controller) {
+        const piece = hasMore() ? await next() : undefined;
+        if (piece?.length) controller.enqueue(piece);
+        if (hasMore()) return;
+        controller.close();
+        controller.byobRequest?.respond(0);
+      },
+    });
+  } catch {
+    // Dates before 2022-11-30 have no such constructor. This stream reads one piece ahead.
+    const { readable, writable } = new IdentityTransformStream();
+    const writer = writable.getWriter();
+    const write = async () => {
+      while (hasMore()) await writer.write(await next());
+      await writer.close();
+    };
+    write().catch((error) => writer.abort(error)).catch(() => {});
+    return readable;
+  }
 }

@@ -17,7 +17,8 @@ const LARGEST_HEAP_MB: u32 = 3584;
 
 pub(super) static MAIL: LazyLock<String> = LazyLock::new(|| {
     let errands = include_str!("../../glue/mail/errands.js");
-    let driver = joined(&[TALK, OUTGOING_MAIL, errands, include_str!("../../glue/mail/driver.js")]);
+    let driver =
+        joined(&[WORKFLOW_VALUES, TALK, OUTGOING_MAIL, errands, include_str!("../../glue/mail/driver.js")]);
     format!("import {{ passWorkThrough }} from 'leasehold:watching';{driver}")
 });
 

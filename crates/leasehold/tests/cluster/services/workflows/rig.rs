@@ -38,7 +38,7 @@ impl Flow {
     }
 
     /// `run` is the body of an async function, which has what `rig.js` gives it.
-    fn script(&self, run: &str) -> Script {
+    pub fn script(&self, run: &str) -> Script {
         let (rig, given) = (include_str!("rig.js"), "{ step, tell, untilOpen, payload, id, env, ctx, once }");
         Script::new("flow", &format!("{rig} globalThis.flow = async ({given}) => {{ {run} }};"))
             .var("SERVER", &self.server)

@@ -111,3 +111,16 @@ async fn a_name_may_have_64_characters() {
         assert_eq!(answer.is_ok(), is_taken, "{answer:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_step_whose_date_has_no_stream_constructors_can_return_a_stream() {
+    let run = "const download = (text) => step.do('download', once, async () => new Response(text).body);
+        const text = Array.from({ length: 400_000 }, (_, it) => it).join();
+        await download('never read');
+        return await new Response(await download(text)).text() === text;";
+    let flow = Flow::start(1, "").await;
+    let script = flow.script(run).set("migrations", json!(null));
+    flow.fleet.deploy(script.set("compatibility_date", json!("2022-11-01"))).await;
+    flow.create("a").await;
+    assert_eq!(flow.output("a").await, true);
+}
