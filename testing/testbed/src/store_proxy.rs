@@ -28,6 +28,8 @@ type Rule = Box<dyn Fn(&StoreRequest) -> Treatment + Send + Sync>;
 
 pub struct StoreRequest<'a> {
     pub sender: IpAddr,
+    /// When its connection was opened.
+    pub connected: Instant,
     pub method: &'a Method,
     pub path: &'a str,
     /// It has `If-None-Match`.
@@ -134,8 +136,10 @@ impl StoreProxy {
             (format!("http://{}", listener.local_addr().expect("a bound address")), self.clone());
         let accept = async move {
             while let Ok((stream, _)) = listener.accept().await {
-                let (_, proxy) = (stream.set_nodelay(true), proxy.clone());
-                let service = hyper::service::service_fn(move |request| proxy.clone().serve(sender, request));
+                let (_, proxy, connected) = (stream.set_nodelay(true), proxy.clone(), Instant::now());
+                let service = hyper::service::service_fn(move |request| {
+                    proxy.clone().serve(sender, connected, request)
+                });
                 tokio::spawn(
                     hyper::server::conn::http1::Builder::new()
                         .serve_connection(TokioIo::new(stream), service),
@@ -145,11 +149,17 @@ impl StoreProxy {
         (url, AbortOnDropHandle::new(tokio::spawn(accept)))
     }
 
-    async fn serve(self, sender: IpAddr, request: Request<Incoming>) -> Result<Response<Full<Bytes>>, Error> {
+    async fn serve(
+        self,
+        sender: IpAddr,
+        connected: Instant,
+        request: Request<Incoming>,
+    ) -> Result<Response<Full<Bytes>>, Error> {
         let (head, body) = request.into_parts();
         let conditional = head.headers.contains_key("if-none-match");
         let treatment = self.rule.read()(&StoreRequest {
             sender,
+            connected,
             method: &head.method,
             path: head.uri.path(),
             conditional,

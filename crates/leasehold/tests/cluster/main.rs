@@ -17,6 +17,7 @@ mod isolation;
 mod location;
 mod monitoring;
 mod objects;
+mod open_bugs;
 mod placement;
 mod reports;
 mod services;

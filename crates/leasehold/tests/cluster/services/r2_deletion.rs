@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{SinkExt, channel::mpsc, join};
 use leasehold_testbed::{
-    Account, Fleet, Reply, client, eventually,
+    Account, Fleet, Reply, Script, client, eventually, expected_failure,
     reqwest::{Body, Method},
 };
 use serde_json::json;
@@ -54,11 +54,9 @@ async fn a_put_whose_body_ends_after_the_deletion_fails() {
     assert!(!join!(succeeds(&account, Method::PUT, "files/objects/a", Body::wrap_stream(chunks)), delete).0);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_bucket_takes_puts_after_its_deletion_died_halfway() {
-    let mut fleet = Fleet::start(1, 1).await;
+/// Gives the account by way of the node that is started afterwards.
+async fn delete_halfway(fleet: &mut Fleet) -> Account {
     let account = fleet.account().await;
-    create(&account, "files").await;
     // While its lease lasts, the node gets as far as the commit.
     fleet.coordinators[0].pause();
     let die = async {
@@ -72,5 +70,36 @@ async fn a_bucket_takes_puts_after_its_deletion_died_halfway() {
     let account = fleet.account().await;
     let lists = async || succeeds(&account, Method::GET, "files/objects", "").await.then_some(());
     eventually("the bucket has owners", lists).await;
+    account
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bucket_takes_puts_after_its_deletion_died_halfway() {
+    let mut fleet = Fleet::start(1, 1).await;
+    create(&fleet.account().await, "files").await;
+    let account = delete_halfway(&mut fleet).await;
     assert!(succeeds(&account, Method::PUT, "files/objects/a", "text").await);
+}
+
+/// Only a commit can call the deletion off.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_after_half_a_deletion_needs_no_coordinator() {
+    let mut fleet = Fleet::start(1, 1).await;
+    let account = fleet.account().await;
+    create(&account, "files").await;
+    create(&account, "others").await;
+    let code = "export default { async fetch(request, env) {
+        const put = env[new URL(request.url).pathname.slice(1)].put('a', 'text');
+        return new Response(await put.then(() => 'kept', String));
+    } }";
+    let bucket = |name| json!({"type": "r2_bucket", "name": name, "bucket_name": name});
+    fleet.deploy(Script::new("app", code).binding(bucket("files")).binding(bucket("others"))).await;
+    delete_halfway(&mut fleet).await;
+    let app = fleet.app("app");
+    let is_kept = async || (app.get("/others").await.text() == "kept").then_some(());
+    eventually("another bucket takes a put", is_kept).await;
+    fleet.coordinators[1].destroy();
+    eventually("it takes one with no coordinator", is_kept).await;
+    let told = app.get_when_served("/files").await.text();
+    expected_failure("the bucket is being deleted", async { assert_eq!(told, "kept") }).await;
 }
