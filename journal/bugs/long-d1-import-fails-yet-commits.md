@@ -27,6 +27,7 @@ So an import is now remembered by that digest until a client has been told of it
 
 **Cost.** Four more small writes for an import.
 
-**Left.** A connection that breaks as the last answer is sent counts as told. So does one whose break a proxy hides from the node.
+**Left.** A connection that breaks as the last answer is sent counts as told. So does one whose break a proxy hides from the node. Its retry makes the very requests of a second import that is meant, so no server can serve both.
+The expected failure is `the_retry_of_an_import_whose_last_answer_was_lost_does_not_apply_it_again`. Joining also [caused a bug](overlapping-imports-applied-once.md).
 
 **Test.** `the_retry_of_an_import_whose_client_has_left_does_not_apply_it_again`.

@@ -170,13 +170,13 @@ impl D1 {
         content: Content,
         life: Duration,
     ) -> Result<()> {
-        let entry = Entry {
-            head: head.into(),
-            expires_ms: Some(self.tables.latest_ms().await? + life.as_millis() as u64),
-            ttl_ms: None,
-            content,
-        };
+        let entry = self.entry(head.into(), content, life).await?;
         Ok(self.tables.write(files, vec![(file.to_owned(), Some(entry))]).await?)
+    }
+
+    pub(super) async fn entry(&self, head: Bytes, content: Content, life: Duration) -> Result<Entry> {
+        let expires_ms = Some(self.tables.latest_ms().await? + life.as_millis() as u64);
+        Ok(Entry { head, expires_ms, ttl_ms: None, content })
     }
 }
 

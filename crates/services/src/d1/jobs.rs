@@ -3,7 +3,8 @@
 //! So it is told to poll. The node that began the job saves the outcome beside the job's file, where any node finds it.
 //!
 //! Wrangler calls any failure safe to retry, even a broken connection. So an import is remembered by its file's digest until
-//! a client has been told how it ended, and a retry is told of that one.
+//! a client has been told how it ended, and a retry is told of that one. A retry looks like a second import whose client
+//! is still there, so only one of an import's clients is told that it succeeded.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Answer, Call, D1, api::FILE_LIFE, owner::RESET};
 use crate::{
-    table::{Content, Table},
+    table::{Claim, Content, Table},
     wire::{Error, Result},
 };
 
@@ -32,6 +33,8 @@ const OUTCOME: &[u8] = b"outcome";
 const UNKNOWN: &str =
     "Its outcome was lost. An import may or may not have been committed, so look before you run it again.";
 const COMMITTED: &str = "It was committed. To import the file a second time, run the command again.";
+const TOLD_TO_ANOTHER: &str = "Another command imported the same file at the same time. It was committed once, and that command \
+    was told so. To import the file a second time, run this one again.";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Progress {
@@ -59,20 +62,24 @@ pub struct Job {
     pub file: String,
     /// Of an import's file, as its client gave it. Otherwise it is empty.
     digest: String,
+    /// Tells apart those who have joined an import. It is empty for the one who began it.
+    client: String,
 }
 
 impl Job {
     pub fn new(file: &str, digest: &str) -> Self {
-        Self { file: file.into(), digest: format!("{digest:.64}") }
+        Self { file: file.into(), digest: format!("{digest:.64}"), client: String::new() }
     }
 
     pub fn at(bookmark: &str) -> Result<Self> {
-        let job = bookmark.split_once('-').map(|(file, digest)| Self::new(file, digest));
-        job.ok_or_else(|| Error::bad("That is not the bookmark of an import or an export."))
+        let [file, client, digest] = Vec::from_iter(bookmark.splitn(3, '-'))[..] else {
+            return Err(Error::bad("That is not the bookmark of an import or an export."));
+        };
+        Ok(Self { client: format!("{client:.32}"), ..Self::new(file, digest) })
     }
 
     fn active(&self) -> Progress {
-        Progress::Active(format!("{}-{}", self.file, self.digest))
+        Progress::Active(format!("{}-{}-{}", self.file, self.client, self.digest))
     }
 
     fn progress_key(&self) -> String {
@@ -105,8 +112,35 @@ impl D1 {
             outcome = answered => outcome.unwrap_or_else(|_| Ok(Progress::Failed(UNKNOWN.into()))),
             () = env.sleep(PATIENCE), if may_poll => return Ok(job.active()),
         };
+        match outcome {
+            Ok(outcome) if may_poll => Ok(self.tell(database, job, outcome).await),
+            _ => {
+                self.note_told(database, job).await;
+                outcome
+            }
+        }
+    }
+
+    /// What this client hears of an end. If that can't be settled now, it polls again.
+    async fn tell(&self, database: &Table, job: &Job, outcome: Progress) -> Progress {
+        if matches!(outcome, Progress::Complete(_)) && job.untold_key().is_some() {
+            match self.is_first_to_hear(database, job).await {
+                Ok(true) => {}
+                Ok(false) => return Progress::Failed(TOLD_TO_ANOTHER.into()),
+                Err(_) => {
+                    self.node.env.sleep(LOOK_EVERY).await;
+                    return job.active();
+                }
+            }
+        }
         self.note_told(database, job).await;
         outcome
+    }
+
+    async fn is_first_to_hear(&self, database: &Table, job: &Job) -> Result<bool> {
+        let (key, head) = (format!("{}.told", job.file), format!("told {}", job.client));
+        let entry = self.entry(head.into(), Content::Inline("".into()), FILE_LIFE).await?;
+        Ok(self.tables.call(database, &key, Claim(key.clone(), entry)).await??)
     }
 
     async fn run(&self, database: &Table, job: &Job, call: Call) -> Result<Progress> {
@@ -171,17 +205,16 @@ impl D1 {
             }
         };
         let Ok(outcome) = self.node.env.timeout(PATIENCE, wait).await else { return Ok(job.active()) };
-        self.note_told(database, job).await;
-        Ok(outcome)
+        Ok(self.tell(database, job, outcome).await)
     }
 
     /// What to say instead of taking a file, if an import of it whose client has left may commit or have committed.
     pub(super) async fn earlier_import(&self, database: &Table, digest: &str) -> Result<Option<Progress>> {
         let Some(key) = Job::new("", digest).untold_key() else { return Ok(None) };
         let Some(Progress::Active(bookmark)) = self.noted(database, &key).await? else { return Ok(None) };
-        let job = Job::at(&bookmark)?;
+        let job = Job { client: hex::encode(self.node.env.random_bytes::<8>()), ..Job::at(&bookmark)? };
         let how = match self.progress(database, &job).await? {
-            active @ Progress::Active(_) => return Ok(Some(active)),
+            Progress::Active(_) => return Ok(Some(job.active())),
             Progress::Complete(_) => COMMITTED,
             Progress::Failed(why) if [UNKNOWN, RESET].contains(&&*why) => UNKNOWN,
             Progress::Failed(_) => return Ok(None),

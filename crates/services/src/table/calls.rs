@@ -57,3 +57,22 @@ impl Call for Write {
         Ok(Ok(()))
     }
 }
+
+/// Sets a key unless it is set, and says whether it then has this entry's head. Format 4 brought it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Claim(pub String, pub Entry);
+
+impl Call for Claim {
+    type Object = Partition;
+    type Reply = std::result::Result<bool, Refusal>;
+    const NAME: &'static str = "table.claim";
+    const REPEATABLE: bool = true;
+
+    fn run(self, partition: &mut Partition, turn: &Turn) -> Result<Self::Reply> {
+        let Self(key, entry) = self;
+        Ok(match partition.get(turn, &key, false)? {
+            Some(first) => Ok(first.head == entry.head),
+            None => partition.put(turn, &key, &entry)?.map(|()| true),
+        })
+    }
+}

@@ -34,7 +34,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::budgets::Budgets;
 pub(crate) use self::{
-    calls::{Get, Write},
+    calls::{Claim, Get, Write},
     chunk::Files,
     download::Keep,
     listing::{Item, Query, Scan, after},
@@ -161,6 +161,7 @@ impl Tables {
         (self.janitor.router())
             .merge(partitions.route::<Get>())
             .merge(partitions.route::<Write>())
+            .merge(partitions.route::<Claim>())
             .merge(partitions.route::<Scan>())
             .merge(partitions.route::<reverting::Begin>())
             .merge(partitions.route::<Revert>())

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use leasehold_testbed::{Reply, client, eventually, succeeds};
-use serde_json::json;
+use leasehold_testbed::{Reply, client, eventually, expected_failure, reqwest::Method, succeeds};
+use serde_json::{Value, json};
 
 use super::{Database, Shop};
 
@@ -29,31 +29,79 @@ async fn a_long_import_and_an_export_behind_it_are_polled_to_their_ends() {
     assert!(file.contains("VALUES(100)"), "{file}");
 }
 
+/// All of these files have one digest.
+impl Database<'_> {
+    async fn init(&self) -> Result<Value, String> {
+        self.post("import", json!({"action": "init", "etag": "digest"})).await
+    }
+
+    /// Gives the request that begins its import.
+    async fn upload(&self, file: String) -> Value {
+        let upload = self.init().await.unwrap();
+        Reply::to(client().put(upload["upload_url"].as_str().unwrap()).body(file)).await.ok();
+        json!({"action": "ingest", "filename": upload["filename"], "etag": "digest"})
+    }
+
+    async fn join(&self) -> Value {
+        eventually("a retry joins it", async || self.init().await.ok().filter(|it| it["status"] == "active"))
+            .await
+    }
+}
+
+/// Adds 100, in about 6 s.
+fn slow_deposit(last: &str) -> String {
+    let busy = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT (SELECT iif(unixepoch() < at, 1000000, 1) FROM due))
+        SELECT count(*) FROM n;";
+    format!(
+        "UPDATE account SET balance = balance + 100; CREATE TABLE due AS SELECT unixepoch() + 6 AS at; {} {last}",
+        busy.repeat(1000)
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_imports_of_a_file_that_overlap_only_one_succeeds() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows("CREATE TABLE account AS SELECT 0 AS balance").await;
+    let ingest = db.upload(slow_deposit("DROP TABLE due")).await;
+    let first = async { db.poll("import", db.post("import", ingest).await?).await };
+    let second = async { db.poll("import", db.join().await).await };
+    let (first, second) = tokio::join!(first, second);
+    assert_ne!(first.is_ok(), second.is_ok(), "{first:?} {second:?}");
+    assert!(first.and(second).unwrap_err().contains("It was committed once"));
+    assert_eq!(db.rows("SELECT balance FROM account").await, json!([[100]]));
+    assert!(db.init().await.unwrap()["upload_url"].is_string());
+}
+
+/// The node can't tell an answer that was lost on its way from one that was read.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_retry_of_an_import_whose_last_answer_was_lost_does_not_apply_it_again() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    let ingest = db.upload("CREATE TABLE account AS SELECT 100 AS balance".into()).await;
+    let path = format!("{}/import", db.path);
+    let unread = shop.account.request(&client(), Method::POST, &path).json(&ingest).send().await.unwrap();
+    drop(unread);
+    assert_eq!(db.rows("SELECT balance FROM account").await, json!([[100]]));
+    let is_taken = db.init().await.is_ok_and(|it| it["upload_url"].is_string());
+    expected_failure("taken again", async { assert!(!is_taken, "the file is taken again") }).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_retry_of_an_import_whose_client_has_left_does_not_apply_it_again() {
     let shop = Shop::start(1).await;
     let db = Database::new(&shop, "db").await;
     db.rows("CREATE TABLE account AS SELECT 0 AS balance").await;
-    let init = async || db.post("import", json!({"action": "init", "etag": "digest"})).await;
     let begin_and_leave = async |last: &str| {
-        let upload = init().await.unwrap();
-        let busy = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT (SELECT iif(unixepoch() < at, 1000000, 1) FROM due))
-            SELECT count(*) FROM n;";
-        let file = format!(
-            "UPDATE account SET balance = balance + 100; CREATE TABLE due AS SELECT unixepoch() + 6 AS at; {} {last}",
-            busy.repeat(1000)
-        );
-        Reply::to(client().put(upload["upload_url"].as_str().unwrap()).body(file)).await.ok();
-        let ingest = json!({"action": "ingest", "filename": upload["filename"], "etag": "digest"});
-        let joined = async || init().await.ok().filter(|it| it["status"] == "active");
+        let ingest = db.upload(slow_deposit(last)).await;
         tokio::select! {
             end = db.post("import", ingest) => panic!("a retry was not told of it: {end:?}"),
-            retry = eventually("a retry joins it", joined) => retry,
+            retry = db.join() => retry,
         }
     };
     let after_its_end = async || {
         eventually("it ends", async || {
-            Some(init().await).filter(|it| !it.as_ref().is_ok_and(|it| it["status"] == "active"))
+            Some(db.init().await).filter(|it| !it.as_ref().is_ok_and(|it| it["status"] == "active"))
         })
         .await
     };

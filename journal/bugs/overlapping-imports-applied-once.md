@@ -1,0 +1,18 @@
+# Two imports of one D1 file both succeeded, and it was applied once
+
+**Found by** a model tester of [the fix for retries](long-d1-import-fails-yet-commits.md), which caused it.
+
+**How it showed.** A file adds 100 in 13 s. A second Wrangler ran it 5 s in. Both reported success, and the balance was 100.
+
+**Cause.** The second was taken for a retry, and joined the first. No node knows whether a client that polls is still there.
+
+**Fix.** Each client that joins gets a bookmark of its own. The first to hear of the commit claims it, in one atomic write. Any other is told that the file was committed once, for another command.
+
+| Also weighed | Why not |
+| --- | --- |
+| Refuse a file while it is being imported | A script that retries until it succeeds would then apply it twice |
+| Apply it again if the first client was told | That client may be slow, and be told later |
+
+**Cost.** One more small write for an import, and a new call between nodes, which waits for format 4.
+
+**Test.** `of_two_imports_of_a_file_that_overlap_only_one_succeeds`.
