@@ -99,7 +99,7 @@ fn limits(tenant: &Tenant, version: &Version, role: Role) -> Limits {
     // workerd limits the JavaScript heap, late and loosely. This catches what gets past it.
     // Databases and WebSockets lie outside that heap.
     let beside_heap_mb = if role == Role::Objects { 2048 } else { 256 };
-    let memory_bytes = (3 * u64::from(tenant.limits.memory_mb) + beside_heap_mb) << 20;
+    let memory_bytes = (3 * u64::from(role.heap_mb(tenant)) + beside_heap_mb) << 20;
     Limits { cpu: cpu_limit(tenant, version), memory_bytes }
 }
 
@@ -346,5 +346,24 @@ impl Life {
             Verdict::OverMemory => self.kill(Exit::MemoryLimit),
             Verdict::Frozen => self.kill(Exit::Frozen),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leasehold_model::{FunctionId, GroupId, Incarnation, TenantId, VersionId, version::Code};
+
+    use super::*;
+
+    /// V8 collects later in a larger heap, so what it has yet to free grows with that.
+    #[test]
+    fn a_process_that_runs_share_has_room_beside_its_larger_heap() {
+        let tenant = Tenant::new(TenantId([0; 16]), "tenant", GroupId(0));
+        let version = Version::new(VersionId([0; 16]), tenant.id, FunctionId([0; 16]), Code::None);
+        let limit_mb = |lane| {
+            let role = Role::Workflows { traced: false, runner: Incarnation([0; 8]), lane };
+            limits(&tenant, &version, role).memory_bytes >> 20
+        };
+        assert_eq!([0, 1].map(limit_mb), [3 * 512 + 256, 3 * 128 + 256]);
     }
 }

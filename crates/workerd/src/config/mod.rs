@@ -104,6 +104,18 @@ impl Role {
         if let Self::Requests { depth, .. } = self { depth } else { 0 }
     }
 
+    /// Workflows' runs share a process, and what they fill together is no one run's offence. Suspects have one run's heap.
+    pub fn heap_mb(self, tenant: &Tenant) -> u32 {
+        const SHARED_HEAPS: u32 = 4;
+        /// workerd takes no more.
+        const LARGEST_HEAP_MB: u32 = 3584;
+        let own = tenant.limits.memory_mb;
+        match self {
+            Self::Workflows { lane: 0, .. } => own.saturating_mul(SHARED_HEAPS).min(LARGEST_HEAP_MB),
+            _ => own,
+        }
+    }
+
     pub fn is_traced(self) -> bool {
         matches!(
             self,
@@ -163,7 +175,7 @@ impl Plan<'_> {
         // Our D1 answers the binding's HTTP protocol, which this flag would trade for RPC.
         let flags = version.compatibility_flags.iter().filter(|flag| *flag != "d1_binding_jsrpc");
         worker.flags = flags.cloned().collect();
-        worker.memory_mb = self.tenant.limits.memory_mb;
+        worker.memory_mb = role.heap_mb(self.tenant);
         worker.outbound = Some(config.channel(OUTBOUND));
         worker.cache = Some(config.channel(CACHE));
         for (position, (name, binding)) in version.bindings.iter().enumerate() {
@@ -196,7 +208,7 @@ impl Plan<'_> {
         match role {
             Role::Requests { .. } | Role::Objects | Role::Flags => {}
             Role::Events { .. } => events::wire(&mut worker, &mut config),
-            Role::Workflows { lane, .. } => workflows::wire_runs(&mut worker, &mut config, lane)?,
+            Role::Workflows { .. } => workflows::wire(&mut worker, &mut config, &workflows::WORKFLOWS)?,
             Role::Mail { .. } => workflows::wire(&mut worker, &mut config, &workflows::MAIL)?,
             Role::Check => exports::describe(&mut worker, &mut config, version),
         }

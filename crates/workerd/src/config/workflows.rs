@@ -10,10 +10,6 @@ pub const OUTGOING_MAIL: &str = include_str!("../../glue/mail/outgoing.js");
 const TALK: &str = include_str!("../../glue/workflows/talk.js");
 /// The name under which other processes take the node's orders, which the glue hides from `ctx.exports`.
 pub(super) const ENTRYPOINT: &str = "__leasehold_orders";
-/// Runs that share a process may fill nearly all of its memory with their heaps, which together are no one run's offence.
-const SHARED_HEAPS: u32 = 4;
-/// workerd takes no more.
-const LARGEST_HEAP_MB: u32 = 3584;
 
 pub(super) static MAIL: LazyLock<String> = LazyLock::new(|| {
     let errands = include_str!("../../glue/mail/errands.js");
@@ -22,7 +18,7 @@ pub(super) static MAIL: LazyLock<String> = LazyLock::new(|| {
     format!("import {{ passWorkThrough }} from 'leasehold:watching';{driver}")
 });
 
-static WORKFLOWS: LazyLock<String> = LazyLock::new(|| {
+pub(super) static WORKFLOWS: LazyLock<String> = LazyLock::new(|| {
     joined(&[
         WORKFLOW_VALUES,
         TALK,
@@ -38,14 +34,6 @@ static WORKFLOWS: LazyLock<String> = LazyLock::new(|| {
 pub fn joined(modules: &[&str]) -> String {
     let lines = modules.iter().flat_map(|module| module.split_inclusive('\n'));
     lines.filter(|line| !line.starts_with("import ") || line.contains("\"node-internal:")).collect()
-}
-
-/// Lanes above 0 have the runs that are suspected of ending a process, and only one run's heap.
-pub(super) fn wire_runs(worker: &mut Worker, config: &mut Config, lane: u8) -> Result<(), super::Unfit> {
-    if lane == 0 {
-        worker.memory_mb = worker.memory_mb.saturating_mul(SHARED_HEAPS).min(LARGEST_HEAP_MB);
-    }
-    wire(worker, config, &WORKFLOWS)
 }
 
 /// It must follow the call path's wiring, which adds the entry module.
