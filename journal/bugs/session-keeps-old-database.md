@@ -19,6 +19,9 @@ Closing MySQL sessions at once was simpler, but would have cut commits. A timer 
 Postgres's answer names the command. MySQL's doesn't, so there the node goes by the words of the SQL. A word that only looks like one, or a rollback to a savepoint, closes a session whose login has changed, and its transaction is rolled back.
 The tests are the two named `…_session_that_chains_its_transactions_follows_its_config`.
 
-**Left.** One message that ends a transaction and holds the whole of another runs both in the old database. Only parsing the SQL could part them.
+**Two transactions in one message.** `COMMIT; INSERT …` ran both in the old database, as did two statements before one Postgres `Sync`. We had thought that only a parser could part them. They need no parting:
+such a message now waits for the config to be confirmed, as a new transaction does, and closes its session if the login has changed. It is known by a statement that others follow and whose first word is not a plain one such as `SELECT`, or in MySQL by a word such as `CALL` or `CREATE`.
+A semicolon in a string can only make that say yes, and so does a message that has not all arrived. The cost is that such a transaction is rolled back at a change, where it could have finished.
+The tests are the two named `…_message_runs_no_second_transaction_in_the_old_database`.
 
 **Tests.** `a_postgres_session_that_is_never_idle_follows_its_config` and `a_mysql_session_ends_its_transaction_and_begins_none_in_the_old_database`. `a_keeper_that_is_cut_off_begins_no_transaction` covers the lead, and `a_keeper_with_no_lease_does_not_ask_a_witness_for_each_query` the first form's fault.

@@ -11,6 +11,7 @@ mod postgres;
 mod reading;
 mod routes;
 mod settings;
+mod sql;
 mod times;
 
 use std::{collections::HashMap, io, ops::Deref, pin::pin, sync::Arc};

@@ -117,6 +117,32 @@ export default serving({
     }
   },
 
+  /** Once the config has changed, ends an open transaction and runs another, with no wait between them. */
+  async twoAtOnce(env, form) {
+    const [db, other] = [await client(env), await client(env)];
+    await db.query("begin");
+    const first = await one(other, "select pg_backend_pid()");
+    await db.query("select pg_advisory_lock(1)");
+    while (!(await one(other, "select count(*) = 0 from pg_stat_activity, pg_sleep(0.1) where pid = $1", [first])));
+    const texts = ["commit", "select current_database()"];
+    const batch = (resolve, reject) => ({
+      submit(wire) {
+        for (const text of texts) {
+          wire.parse({ text });
+          wire.bind({});
+          wire.execute({});
+        }
+        wire.sync();
+      },
+      handleCommandComplete() {},
+      handleDataRow: ({ fields }) => resolve(fields[0]),
+      handleError: reject,
+      handleReadyForQuery() {},
+    });
+    const told = form === "batch" ? new Promise((...ends) => db.query(batch(...ends))) : db.query(texts.join(";")).then((it) => it[1].rows[0].current_database);
+    return told.catch(() => "closed");
+  },
+
   /** Leaves a query that outlasts the minute for which a silent server is awaited. */
   async abandon(env) {
     const gone = await client(env);

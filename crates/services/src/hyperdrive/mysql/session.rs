@@ -9,7 +9,7 @@ use super::QUIT;
 use crate::hyperdrive::{
     link::{Follower, pass},
     reading::Reading,
-    times,
+    sql, times,
 };
 
 /// A packet of this length has the rest of its message in the next.
@@ -35,6 +35,9 @@ const FETCH: u8 = 0x1c;
 const LOCKING_WORDS: [&[u8]; 3] = [b"lock", b"call", b"flush"];
 /// The last eight letters of SQL that may end one transaction and begin the next, as `COMMIT AND CHAIN` does. The status hides that.
 const CHAINING_WORDS: [&[u8]; 6] = [b"commit", b"rollback", b"begin", b"nsaction", b"call", b"execute"];
+/// Of one statement that may commit, and then do more.
+const COMMITTING_WORDS: [&[u8]; 9] =
+    [b"call", b"execute", b"create", b"alter", b"drop", b"rename", b"truncate", b"grant", b"revoke"];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Transaction {
@@ -59,6 +62,8 @@ pub struct Session {
     /// An unanswered command has one of [`CHAINING_WORDS`].
     may_chain: bool,
     has_prepared_chain: bool,
+    /// It has prepared a statement for which [`may_outlast_transaction`] holds.
+    has_prepared_commit: bool,
     /// The last letters of the word that the client is sending.
     word: u64,
     upward: Packet,
@@ -97,6 +102,11 @@ fn status_of_ok(body: &[u8]) -> u16 {
     number_at(body, after(after(1)))
 }
 
+/// `sql` is absent until all of it has come.
+fn may_outlast_transaction(sql: Option<&[u8]>) -> bool {
+    sql.is_none_or(|it| sql::may_go_on_after_transaction(it) || sql::has_word(it, &COMMITTING_WORDS))
+}
+
 impl Session {
     pub fn new(reading: Option<Reading>) -> Self {
         Self {
@@ -110,6 +120,7 @@ impl Session {
             may_hold_locks: false,
             may_chain: false,
             has_prepared_chain: false,
+            has_prepared_commit: false,
             word: 0,
             upward: Packet::default(),
             downward: Packet::default(),
@@ -224,8 +235,19 @@ impl Follower for Session {
             let Some((mut packet, number, start)) = Packet::at(from) else { return Ok(()) };
             if let (false, 0, &[command, ..]) = (self.upward.goes_on, number, start) {
                 self.has_quit = from.starts_with(&QUIT);
-                let is_in_transaction = self.is_idle() && self.transaction == Transaction::Open;
-                let may_pass = self.has_quit || std::mem::take(&mut self.has_leave) || is_in_transaction;
+                let may_outlast = || may_outlast_transaction(from.get(5..packet.left));
+                let (is_open, has_leave) = (
+                    self.is_idle() && self.transaction == Transaction::Open,
+                    std::mem::take(&mut self.has_leave),
+                );
+                self.has_prepared_commit |= command == PREPARE && may_outlast();
+                let may_leave = is_open
+                    && self.doubts_config()
+                    && (command == QUERY && may_outlast() || command == EXECUTE && self.has_prepared_commit);
+                if may_leave {
+                    self.transaction = Transaction::Unknown;
+                }
+                let may_pass = self.has_quit || has_leave || is_open && !may_leave;
                 self.is_held = !may_pass && self.doubts_config();
                 if self.has_quit || self.is_held {
                     return Ok(());

@@ -19,6 +19,7 @@ use super::{MOVED, TOO_MUCH, put, statement::Statement};
 use crate::hyperdrive::{
     link::{BACKLOG_BYTES, Follower, malformed, pass},
     reading::Reading,
+    sql,
 };
 
 const LONGEST_STATEMENT: usize = 16 << 20;
@@ -89,6 +90,12 @@ pub struct Session {
     is_in_transaction: bool,
     /// A transaction has ended since the config came into doubt. So one that is open is new, as after `COMMIT AND CHAIN`.
     needs_leave: bool,
+    /// A statement that may end a transaction has been bound since the last `Sync`.
+    may_have_ended: bool,
+    /// The client's next message may run a transaction of its own, and waits for the config to be confirmed.
+    asks_leave: bool,
+    /// It has been, for that message.
+    has_leave: bool,
     /// The bytes left of the message that is passing each way.
     upward_left: usize,
     downward_left: usize,
@@ -132,6 +139,9 @@ impl Session {
             is_held: false,
             is_in_transaction: false,
             needs_leave: false,
+            may_have_ended: false,
+            asks_leave: false,
+            has_leave: false,
             upward_left: 0,
             downward_left: 0,
             hidden: None,
@@ -152,11 +162,12 @@ impl Session {
 
     /// For a session that is done: whether it keeps its connection, and waits for the config to be confirmed.
     pub fn awaits_leave(&self) -> bool {
-        self.is_in_transaction
+        self.is_in_transaction || self.asks_leave
     }
 
     pub fn give_leave(&mut self, reading: Reading) {
         (self.reading, self.needs_leave) = (Some(reading), false);
+        self.has_leave = std::mem::take(&mut self.asks_leave);
     }
 
     fn doubts_config(&self) -> bool {
@@ -176,6 +187,12 @@ impl Session {
     fn is_recalled_before(&self, tag: u8) -> bool {
         let may_begin = !self.needs_sync && matches!(tag, b'P' | b'B' | b'D' | b'C' | b'Q' | b'F');
         may_begin && self.awaits_ready() && self.doubts_config()
+    }
+
+    /// Whether this may begin a transaction with no `ReadyForQuery` since the last. `message` is absent until all of it has come.
+    fn may_begin_unseen(&self, tag: u8, message: Option<&[u8]>) -> bool {
+        let holds_two = || message.is_none_or(|it| sql::may_go_on_after_transaction(&it[5..]));
+        self.may_have_ended && matches!(tag, b'B' | b'Q' | b'F') || tag == b'Q' && holds_two()
     }
 
     fn close(&mut self, name: &[u8], to: &mut BytesMut) {
@@ -306,7 +323,7 @@ impl Session {
 
 impl Follower for Session {
     fn upward(&mut self, from: &mut BytesMut, to: &mut BytesMut) -> io::Result<()> {
-        self.is_held = false;
+        (self.is_held, self.asks_leave) = (false, false);
         while pass(&mut self.upward_left, from, to) && to.len() < BACKLOG_BYTES && !self.is_sated() {
             let Some((tag, length)) = head(from)? else { break };
             if self.due.len() >= MOST_UNANSWERED {
@@ -314,6 +331,11 @@ impl Follower for Session {
             }
             if self.is_recalled_before(tag) {
                 self.is_held = true;
+                break;
+            }
+            let has_leave = std::mem::take(&mut self.has_leave);
+            if !has_leave && self.doubts_config() && self.may_begin_unseen(tag, from.get(..length)) {
+                (self.is_held, self.asks_leave) = (true, true);
                 break;
             }
             if tag == b'P' {
@@ -339,7 +361,12 @@ impl Follower for Session {
                     self.has_quit = true;
                     break;
                 }
-                (b'B', _) => self.before_use(word(body, 1)?, to)?,
+                (b'B', _) => {
+                    let name = word(body, 1)?;
+                    let may_end = self.statements.get(&name).is_none_or(Statement::may_end_transaction);
+                    self.before_use(name, to)?;
+                    self.may_have_ended |= may_end && !self.is_held;
+                }
                 (b'D', [b'S', name @ ..]) => self.before_use(word(name, 0)?, to)?,
                 (b'C', _) => {
                     if let [b'S', name @ ..] = body {
@@ -358,7 +385,7 @@ impl Follower for Session {
                 b'S' | b'Q' | b'F' => {
                     self.due.push_back(Due::Ready { is_for_sync: tag == b'S' });
                     self.batch += 1;
-                    (self.needs_sync, self.is_skipping) = (false, false);
+                    (self.needs_sync, self.is_skipping, self.may_have_ended) = (false, false, false);
                 }
                 // `Flush`, and the parts of a copy.
                 b'H' | b'd' | b'c' | b'f' => {}
@@ -405,6 +432,7 @@ impl Follower for Session {
 
     fn is_done(&self) -> bool {
         let is_between = self.upward_left == 0 && self.downward_left == 0;
-        is_between && self.due.is_empty() && !self.needs_sync && (!self.is_in_transaction || self.needs_leave)
+        let is_answered = self.due.is_empty() && !self.needs_sync;
+        is_between && (self.asks_leave || is_answered && (!self.is_in_transaction || self.needs_leave))
     }
 }

@@ -7,7 +7,7 @@ use leasehold_model::Share;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::put;
-use crate::hyperdrive::link::malformed;
+use crate::hyperdrive::{link::malformed, sql};
 
 /// Types below this have the same number in every database.
 const FIRST_OWN_TYPE: u32 = 10_000;
@@ -46,6 +46,10 @@ impl Statement {
 
     pub fn put_parse(&self, to: &mut BytesMut) {
         put(to, b'P', &[&*self.text, &self.parameters].concat());
+    }
+
+    pub fn may_end_transaction(&self) -> bool {
+        self.text.split(|byte| *byte == 0).nth(1).is_none_or(sql::may_end_transaction)
     }
 
     pub fn leave_database(&mut self) {

@@ -98,6 +98,44 @@ async fn a_mysql_session_that_chains_its_transactions_follows_its_config() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_postgres_message_runs_no_second_transaction_in_the_old_database() {
+    let shop = Shop::open("postgres").await;
+    for form in ["simple", "batch"] {
+        for (database, told) in [("shop", "shop"), ("postgres", "closed")] {
+            shop.move_to("shop").await;
+            eventually("no lock is left", async || {
+                (shop.app.get("/locks").await.ok().json() == 0).then_some(())
+            })
+            .await;
+            let change = async {
+                shop.until_locked().await;
+                shop.move_to(database).await;
+            };
+            let path = format!("/twoAtOnce/{form}");
+            assert_eq!(tokio::join!(shop.app.get(&path), change).0.ok().json(), told, "{form}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mysql_message_runs_no_second_transaction_in_the_old_database() {
+    let shop = Shop::open("mysql").await;
+    let messages = ["commit; insert into sold values (1, 'Ann'); commit", "truncate sold"];
+    for message in messages {
+        shop.till(message, &["begin"]).await.ok();
+    }
+    shop.limit(10).await;
+    for message in messages {
+        shop.till(message, &[message, "begin"]).await.ok();
+    }
+    shop.move_to("information_schema").await;
+    for message in messages {
+        assert_eq!(shop.till(message, &[message]).await.status, 500, "{message}");
+    }
+    assert_eq!(shop.shown("new", "count(*) from shop.sold").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_forgotten_mysql_session_gives_way_unless_it_holds_a_transaction_or_a_lock() {
     let shop = Shop::open("mysql").await;
     shop.till("open", &["begin", "insert into sold values (1, 'Ann')"]).await.ok();
