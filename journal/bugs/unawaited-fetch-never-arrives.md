@@ -15,12 +15,15 @@ fill an object's queue with work that has been retried already. So the node now 
 **It let go of all of them,** so a `fetch` that needed over 1 s was still lost if another client of that process left meanwhile. The glue now wraps a default export's own `fetch`, for the moment in which workerd reads it,
 and so sees each request answered (`glue/calls/answered.js`). An answered request is kept whoever leaves. That costs an async context and a `then` for each request to a function that has objects. We did not time it.
 
-**Left.** The old loss remains where the handler is a class's, an RPC method or a service-worker script's listener, or is inherited, frozen or behind a Proxy.
+**A default export that is a class** is now behind a Proxy that only workerd sees. workerd reads a new instance's `fetch` at once, so the glue's is a getter that removes itself at that read.
+We had believed that the program would see any such wrapper. It costs a Proxy's `construct` and a property that comes and goes for each request, also not timed.
+
+**Left.** The old loss remains where the handler is a named entrypoint's, an RPC method or a service-worker script's listener, or is inherited, frozen or behind a Proxy.
 
 | Way | Why not |
 | --- | --- |
 | Ask workerd | A request that was answered and one that was cancelled are drained alike. Only the reason in their body's error and `request.signal` differ, and the glue has neither the request nor, without a flag, its signal |
-| Wrap those too | workerd looks them up at each call, so the program would see the wrapper |
+| Wrap those too | workerd looks an RPC method up at each call, and a Proxy sees what is put on it. Named classes could be wrapped as the default is, which is not done |
 | The node holds a cancellation back until the body has been read | It would have to do so for a call that has not started, which is the very call that it must drop in an overload |
 
 Cloudflare promises no such `fetch` without `waitUntil`.
@@ -28,4 +31,4 @@ Cloudflare promises no such `fetch` without `waitUntil`.
 **Cost.** A timer and a `waitUntil` for each turn in which a handler makes such fetches, and up to five requests a second to a process whose clients are leaving. An object hears up to 1 s later that a client has left,
 and up to 30 s later that a `fetch` with a body on a passed stub was aborted.
 
-**Tests.** `calls::stubs::a_fetch_that_nobody_awaits_reaches_its_object`, and the three named `an_unawaited_fetch_reaches_an_object_…`. `an_unawaited_fetch_outlasts_another_client_that_leaves` covers the second fix, and `an_unawaited_fetch_of_a_class_outlasts_another_client_that_leaves` is expected to fail.
+**Tests.** `calls::stubs::a_fetch_that_nobody_awaits_reaches_its_object`, and the three named `an_unawaited_fetch_reaches_an_object_…`. `an_unawaited_fetch_outlasts_another_client_that_leaves` covers the second fix, and `an_unawaited_fetch_of_a_class_outlasts_another_client_that_leaves` the third. `an_unawaited_fetch_behind_a_proxy_outlasts_another_client_that_leaves` is expected to fail.

@@ -244,13 +244,30 @@ async fn an_unawaited_fetch_outlasts_another_client_that_leaves() {
     outlasts_another_client(&app).await;
 }
 
-/// The glue doesn't see a class's handler answer, so it lets go of both fetches.
+async fn exporting(cluster: &Cluster, name: &str, default: &str) -> App {
+    let code =
+        include_str!("stubs.js").replace("export default", "const handlers =") + "export default " + default;
+    cluster.deploy(Script::new(name, &code).object("DESKS", "Desk")).await
+}
+
 #[tokio::test]
 async fn an_unawaited_fetch_of_a_class_outlasts_another_client_that_leaves() {
     let (cluster, _) = desks().await;
-    let code = include_str!("stubs.js").replace("export default", "const handlers =")
-        + "export default class extends WorkerEntrypoint { fetch(it) { return handlers.fetch(it, this.env, this.ctx) } }";
-    let app = cluster.deploy(Script::new("class", &code).object("DESKS", "Desk")).await;
+    let method = "class Main extends WorkerEntrypoint {
+        #isUntouched() { return this.constructor === Main && !Object.hasOwn(this, 'fetch') }
+        fetch(it) { return this.#isUntouched() && handlers.fetch(it, this.env, this.ctx) }
+    }";
+    let field = "class extends WorkerEntrypoint { fetch = (it) => handlers.fetch(it, this.env, this.ctx) }";
+    for (name, class) in [("method", method), ("field", field)] {
+        outlasts_another_client(&exporting(&cluster, name, class).await).await;
+    }
+}
+
+/// The glue doesn't see such a handler answer, so it lets go of both fetches.
+#[tokio::test]
+async fn an_unawaited_fetch_behind_a_proxy_outlasts_another_client_that_leaves() {
+    let (cluster, _) = desks().await;
+    let app = exporting(&cluster, "proxy", "new Proxy(handlers, {})").await;
     expected_failure("was dropped", outlasts_another_client(&app)).await;
 }
 
