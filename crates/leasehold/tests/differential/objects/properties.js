@@ -17,7 +17,7 @@ export default {
   },
   pathThroughAStub: ({ ctx }) => outcomes([() => ctx.exports.Desk.probe.answer, () => ctx.exports.Desk.probe.nested.deeper.double(4)]),
   stubAsJson: ({ env, name }) => JSON.stringify(env.PROBES.getByName(name)),
-  methodNamedToJson: ({ env, name }) => env.PROBES.getByName(name).toJSON(),
+  methodNamedToJson: ({ env, name }) => Promise.all([[], ["key"]].map((given) => env.PROBES.getByName(name).toJSON(...given))),
   assignedToAMethod({ env, name }) {
     const { echo } = env.PROBES.getByName(name);
     echo.label = "harmless";
