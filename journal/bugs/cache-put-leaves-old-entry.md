@@ -12,6 +12,8 @@
 | --- | --- |
 | Throw | By its source, workerd takes an error's status and a broken connection for success. A throw would also fail stateless requests whenever a node dies |
 | Wait with no limit | Built first. A model tester showed stateless requests hanging for the whole of a cut, and for as long as a dead node had no coordinator to replace it |
+| The owner serves no hit unless it has heard from every node within 5 s | Only weighed. Every pair of nodes would need heartbeats, and one dead node would empty the whole cache until it was expired |
+| Leave the delete in the bucket, for owners to poll | Only weighed. Every owner would poll for ever, and a node that has lost the store too would leave the same gap |
 
 **Cost.** An awaited `put` for a dead node's entry waits up to 5 s.
 

@@ -230,7 +230,7 @@ impl Cache {
                     None => Some(self.store.ticket(key)),
                 };
                 let Some(ticket) = ticket else { return StatusCode::CONFLICT.into_response() };
-                return self.store.put(tenant, key, ticket, request).await.into_response();
+                self.store.put(tenant, key, ticket, request).await.into_response()
             }
             "PURGE" if self.store.remove(key) => StatusCode::OK.into_response(),
             _ => StatusCode::NOT_FOUND.into_response(),

@@ -31,9 +31,9 @@ impl Cache {
         }
     }
 
-    /// A shard that has no owner has no entries.
+    /// A shard that has no owner has no entries. But a node that is out of touch doesn't know its own heir.
     async fn until_gone(self, tenant: TenantId, shard: ShardId, id: ObjectId) {
-        while self.node.member.owner(shard).is_some() {
+        while !self.node.member.is_caught_up() || self.node.member.owner(shard).is_some() {
             if is_gone(self.ask_owner(tenant, shard, id, bodiless("PURGE")).await)
                 || is_gone(self.ask_through_another(shard, id).await)
             {

@@ -299,6 +299,22 @@ async fn it_serves_no_cache_entry_that_was_deleted_elsewhere() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn its_cache_put_leaves_no_old_entry_on_its_heir() {
+    let (mut fleet, app) = lone_cacher().await;
+    delete_on_an_heir(&mut fleet).await;
+    let heir = fleet.app("cacher").via(1);
+    let found = async |verb| heir.get_when_served(verb).await.json();
+    let is_filled = async || {
+        found("/put").await;
+        (found("/match").await == 32).then_some(())
+    };
+    eventually("the heir has entries", is_filled).await;
+    app.get_when_served("/put").await;
+    fleet.network.heal();
+    eventually("they are gone", async || (found("/match").await == 0).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cache_put_that_was_given_up_undoes_no_later_delete() {
     let fleet = Fleet::empty(Minio::start().await).with_group_width(1);
     let fleet = fleet.started(1, vec![Launch::default(); 3]).await;
