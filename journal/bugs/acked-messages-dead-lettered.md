@@ -17,7 +17,7 @@ The test of a service-worker script showed a second bug. workerd prints such a s
 
 **The first form lost messages,** as a model tester of this fix showed. After `message.retry()` and `batch.ackAll()` the glue printed both, and left it to the node to keep the first. But lines are read apart from outcomes,
 so the second could be the first word of the next attempt. If that attempt's process then died, the message was deleted. Now a line names its attempt, and no word that workerd ignores is printed.
-The test is `a_retried_message_is_not_acknowledged_by_its_earlier_batch`.
+The test is `a_retried_message_is_not_acknowledged_by_its_earlier_batch`. It failed 3 runs of 3 on the first form, and passed 20 of 20 after. 0.4.0 printed no such lines, and passes it.
 
 **Cost.** A printed line for each `ack()` or `retry()`, which no log shows. Not timed.
 

@@ -12,3 +12,4 @@
 
 **Tests.** `calls::shops::a_later_transaction_keeps_the_order_of_a_stubs_calls`, and for the long block `calls::stubs::a_fetch_survives_a_later_call_and_a_long_block`.
 `a_long_block_keeps_the_order_of_a_stubs_earlier_calls` is expected to fail.
+Stock workerd lets the RPC pass there too, however short the block. Holding it for the whole block would hang any block that comes to await it, and the glue can't know that beforehand.
