@@ -142,7 +142,7 @@ A model reader who wrote none of these changes read the changed and removed line
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `a_process_that_has_not_used_a_bucket_since_it_was_copied` | A new coordinator's case no longer has to catch the broken variant. A new case, with one region's nodes, must | As strict on the product. The old case still runs, but would see that flaw in about 1 seed of 300 |
-| The seeded simulation | One more roll of the dice, and half of the runs keep nodes' disks | Every seed is now another run. The checks are the same, and starts on empty disks get half as many runs |
+| The seeded simulation | One more roll of the dice, and half of the runs keep nodes' disks | Every seed is now another run. The checks are the same. Starts on empty disks got half as many runs, so the suite now has twice the seeds |
 | `a_busy_process_passes_on_the_last_messages` | Three crowds, in place of one that meets a paused process. It had missed its 9 s on a starved machine | The same checks and limit, but the backlog is no longer certain. Its author saw it fail five runs of five on 0.4.0. It has a limit in seconds, and is in no timed group |
 | `no_node_at_all_is_expired_among_short_stalls` | An expected failure, which now makes one node stall first | It shows the same bug. The passing test of random stalls is unchanged |
 | `a_crowd_that_fills_two_thirds_of_the_region` | An expected failure, which searches 24 seeds | A fix must now pass them all |
