@@ -15,10 +15,17 @@ and a claim is refused unless it knows of the mark. Callees' processes serve all
 run's among them. A late answer that names no missed change now keeps running work alive (`left_behind` in `member/src/missed.rs`). A store that takes over 5 s still counts as silent,
 and a node that hears no witness for 8 s must stop its processes, since it may have missed a suspension. `a_run_is_not_ended_by_a_very_slow_store_with_no_coordinator` is expected to fail.
 
+**A third cause** came with [reading puts back](store-that-comes-and-goes.md), and CI found it. The test delays answers by 0.6 s, and by 4 s from about 7 s on. The run's first passing began under the lease, so it didn't count as slow.
+It waited for an earlier commit and then for its own proof, at three requests each, and only the next passing asked for the mark, 7.4 s after the coordinator's death. So the mark was saved on the slower store, where the node had also
+[lost its trust](../waiting-for-an-objection.md) in the bucket. A node with no lease and a run that is not marked now times a read of its log every 0.5 s, and asks for the mark once one is answered late.
+The test failed 12 of 26 runs before, at a load of over 100 on 32 cores, and none of 25 after.
+
+We first blamed the lost trust. To keep it through a slow answer would also keep it through a cut of that length, so we left it. Timing a witness in place of the read would have marked a node that hears only its leader.
+
 **A sudden slowness** still stops a run for a while. With the coordinator killed and every answer delayed by 4 s at the same moment, a run that takes a step a second stood for 45 s, took six steps, and stood again (one run,
 on a loaded machine). By reading, it needs one slow proof and then the saving of its mark, and two proofs in a row outlast 30 s. It is only late. Marking a run as soon as a proof is overdue would shorten that,
 but a node that is cut from the store would then make its heir wait 37.5 s, so we left it.
 
 **Tests.** `services::cron_fence::a_run_goes_on_with_no_coordinator_and_a_slow_store`, and `cron::tests::every_heir_of_a_slow_run_knows_that_it_is`.
 
-**Cost.** A slow run is repeated 37.5 s after its node's seal. A schedule has a new table, `slow_runs`, which older builds ignore, as they do the claim's new field. A run still stands while a proof takes over 30 s, or its schedule's owner can't be reached.
+**Cost.** Two reads a second from a node that has a run and no lease. A slow run is repeated 37.5 s after its node's seal. A schedule has a new table, `slow_runs`, which older builds ignore, as they do the claim's new field. A run still stands while a proof takes over 30 s, or its schedule's owner can't be reached.

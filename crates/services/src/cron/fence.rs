@@ -39,7 +39,9 @@ pub(crate) struct Pace {
     /// The runs in progress that are not saved as slow.
     pub brisk_runs: TaskTracker,
     /// Told of each slow passing with no lease.
-    pub is_slow: Notify,
+    is_slow: Notify,
+    /// One run times the store for all.
+    timing: tokio::sync::Mutex<()>,
 }
 
 impl Default for Pace {
@@ -47,7 +49,29 @@ impl Default for Pace {
         let brisk_runs = TaskTracker::new();
         // It still counts, and can now be waited on to be empty.
         brisk_runs.close();
-        Self { brisk_runs, is_slow: Notify::new() }
+        Self { brisk_runs, is_slow: Notify::new(), timing: Default::default() }
+    }
+}
+
+impl Pace {
+    /// Returns once the node has no lease, and its store answers slowly. A node that gets no answer may be cut off, and
+    /// must not make its heir wait.
+    ///
+    /// One read shows that sooner than a passing, which may wait for earlier commits and then for several requests.
+    pub async fn until_slow(&self, env: &Env, storage: &Storage) {
+        let time_reads = async {
+            let _turn = self.timing.lock().await;
+            loop {
+                env.sleep(SLOW_PASS).await;
+                if !storage.is_leased()
+                    && storage.time_a_read().await > Some(SLOW_PASS)
+                    && !storage.is_leased()
+                {
+                    return self.is_slow.notify_waiters();
+                }
+            }
+        };
+        tokio::select! { biased; () = self.is_slow.notified() => {}, () = time_reads => {} }
     }
 }
 

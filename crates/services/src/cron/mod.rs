@@ -133,7 +133,7 @@ impl Crons {
             }
             let brisk = (!is_slow).then(|| self.pace.brisk_runs.token());
             let keep_pace = async {
-                self.pace.is_slow.notified().await;
+                self.pace.until_slow(&self.schedules.node().env, &storage).await;
                 let is_slow = self.insist(&storage, place, MarkSlow { run: run.clone(), by: me }).await;
                 let _brisk = brisk.filter(|_| is_slow != Some(true));
                 std::future::pending().await

@@ -8,9 +8,9 @@ use std::{
 };
 
 use futures::{Stream, stream};
-use leasehold_bucket::{Bucket, Buckets};
+use leasehold_bucket::{Bucket, BucketError, Buckets, Hint};
 use leasehold_model::{
-    Env, Epoch, Format, GroupId, Incarnation, Kind, NamespaceId, ObjectKey, ShardId, Tick,
+    Env, Epoch, Format, GroupId, Incarnation, Kind, NamespaceId, ObjectKey, ShardId, Slot, Tick,
 };
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -251,6 +251,13 @@ impl Storage {
             packs,
             barred_shards,
         }
+    }
+
+    /// How long the log's bucket takes over one request, if it answers.
+    pub async fn time_a_read(&self) -> Option<Duration> {
+        let (sent, key) = (self.node.env.now(), self.node.writer.log().key(Slot(0)));
+        let answer = Hint::AnyAnswer.of(self.node.bucket.get_start(&key, 1)).await;
+        matches!(answer, Ok(_) | Err(BucketError::NotFound)).then(|| self.node.env.now() - sent)
     }
 
     /// For how long the log's puts have been failing. It reads only what the log's writer last noted.

@@ -191,7 +191,7 @@ async fn a_run_goes_on_with_no_coordinator_and_a_slow_store() {
     let steps = slow_down(Duration::from_secs(4)).await;
     let goes_on =
         async { timeout(Duration::from_secs(15), passes(steps)).await.expect("the run stands still") };
-    leasehold_testbed::expected_at_times("the run stands still", goes_on).await;
+    goes_on.await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
