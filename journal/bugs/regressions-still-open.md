@@ -5,5 +5,4 @@
 | How it shows | Cause | Why the fix stays |
 | --- | --- | --- |
 | From 30 s into an outage of the store, a function with `waitUntil(KV.put())` at 20 a second answers 503 on every path | Puts that time out count as the pace of its work | Before, a crowd lost about half the calls behind its 200s |
-| With two full nodes, 52 of 120 requests for warm functions got 503 | A forward to an equally full peer makes a node unready, and it then takes no forwarded request for its own warm functions | Before, such a cluster could stay down for good |
 | With `waitUntil(env.SERVICE.book())`, 7 and 39 of 350 confirmed orders were never booked | Pacing refuses a caller that has already answered | It should not. There was no time to test taking it out |

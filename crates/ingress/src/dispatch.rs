@@ -51,9 +51,9 @@ impl Ingress {
             self.admission.before_forwarding(target.function).await?;
         }
         for node in nodes {
-            if self.forwarder.offer(&self.member, &node.address, target).await {
+            if let Some(taken) = self.forwarder.offer(&self.member, &node.address, target).await {
                 self.homes.note_home(target.function, &node);
-                if self.runtimes.is_locked_out() {
+                if taken.has_room && self.runtimes.is_locked_out() {
                     self.member.defer_to_peers();
                 }
                 return Ok(Some(node));
@@ -67,7 +67,7 @@ impl Ingress {
         for node in detours(&self.member, target) {
             // Waiting for silence also has the node pinged, so that later requests know not to ask it.
             let takes_it = tokio::select! {
-                takes_it = self.forwarder.offer(&self.member, &node.address, target) => takes_it,
+                taken = self.forwarder.offer(&self.member, &node.address, target) => taken.is_some(),
                 () = self.member.until_silent(&node.address) => false,
             };
             if takes_it {

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{body::Body, extract::State};
+use axum::{body::Body, extract::State, response::IntoResponse};
 use http::{HeaderMap, Request, StatusCode};
 use leasehold_member::Member;
 use leasehold_model::{Address, FunctionId, VersionId};
@@ -18,6 +18,8 @@ use crate::{Ingress, envelope::to_header, forward::Forwarder, resolve::Target};
 
 pub(crate) const READY_PATH: &str = "/ingress/ready";
 const OFFER: &str = "leasehold-offer";
+/// On an answer: the node could start other functions too.
+const HAS_ROOM: &str = "leasehold-has-room";
 const STARTING: StatusCode = StatusCode::ACCEPTED;
 /// It can't start this function, though it may well serve others.
 const NO_PROCESS: StatusCode = StatusCode::INSUFFICIENT_STORAGE;
@@ -34,6 +36,10 @@ struct Offer {
     wait_ms: u64,
 }
 
+pub(crate) struct Taken {
+    pub has_room: bool,
+}
+
 impl Forwarder {
     /// Whether the node takes the request. One that is starting the function is asked again, for about two seconds.
     pub async fn offer(
@@ -41,37 +47,41 @@ impl Forwarder {
         member: &Member,
         node: &Address,
         &Target { function, version, .. }: &Target,
-    ) -> bool {
+    ) -> Option<Taken> {
+        let mut has_room = false;
         for wait_ms in WAITS_MS {
             if self.shunned.has(node) || !member.is_answering(node) {
-                return false;
+                return None;
             }
             let offer = to_header(&Offer { function, version, wait_ms }).expect("it is plain text");
             let question = Request::get(READY_PATH).header(OFFER, offer).body(Body::empty());
             let answer = self.peers.request(node, question.expect("the path is valid"));
             let answer = timeout(ASK_TIMEOUT + Duration::from_millis(wait_ms), answer).await;
-            match answer.ok().and_then(Result::ok).map(|answer| answer.status()) {
+            let answer = answer.ok().and_then(Result::ok);
+            has_room = answer.as_ref().is_some_and(|answer| answer.headers().contains_key(HAS_ROOM));
+            match answer.map(|answer| answer.status()) {
                 Some(STARTING) => {}
-                Some(NO_PROCESS) => return false,
+                Some(NO_PROCESS) => return None,
                 Some(status) if status.is_success() => break,
                 _ => {
                     self.shunned.add(node);
-                    return false;
+                    return None;
                 }
             }
         }
-        true
+        Some(Taken { has_room })
     }
 }
 
-pub(crate) async fn ready(State(ingress): State<Arc<Ingress>>, headers: HeaderMap) -> StatusCode {
+pub(crate) async fn ready(State(ingress): State<Arc<Ingress>>, headers: HeaderMap) -> impl IntoResponse {
     let offer = headers.get(OFFER).and_then(|json| serde_json::from_slice::<Offer>(json.as_bytes()).ok());
     let status = match offer.filter(|_| ingress.takes_forwarded()) {
         Some(offer) => ingress.consider(offer).await,
         None => StatusCode::OK,
     };
     // A drain may have ended meanwhile.
-    if ingress.takes_forwarded() { status } else { StatusCode::SERVICE_UNAVAILABLE }
+    let status = if ingress.takes_forwarded() { status } else { StatusCode::SERVICE_UNAVAILABLE };
+    (status, (!ingress.runtimes.is_full()).then_some([(HAS_ROOM, "1")]), ())
 }
 
 impl Ingress {

@@ -29,7 +29,7 @@ impl Member {
         !self.has_bad_disk() && !self.shared.defects.borrow().contains(&Defect::NoStarts)
     }
 
-    /// Notes that a peer has taken a request, while this node has long had no memory for any process.
+    /// Notes that a peer with memory to spare has taken a request, while this node has long had no memory for any process.
     pub fn defer_to_peers(&self) {
         *self.shared.deferred_at.lock() = Some(Instant::now());
     }
@@ -43,12 +43,21 @@ impl Member {
         self.shared.link.unanswered_for()
     }
 
+    /// Whether it can serve the functions that are warm here, as one with no memory for more still can.
     pub fn is_ready(&self) -> bool {
-        self.readiness().is_ok()
+        self.fitness().is_ok()
     }
 
-    /// An error says why requests should go elsewhere.
+    /// An error says why a load balancer should send requests elsewhere.
     pub fn readiness(&self) -> Result<(), &'static str> {
+        self.fitness()?;
+        match self.shared.deferred_at.lock().is_some_and(|at| at.elapsed() < DEFERS_FOR) {
+            true => Err("out of memory for processes"),
+            false => Ok(()),
+        }
+    }
+
+    fn fitness(&self) -> Result<(), &'static str> {
         let shared = &self.shared;
         if self.is_draining() {
             return Err("draining");
@@ -66,9 +75,6 @@ impl Member {
         // The leader sidelines only a few nodes for a defect, so one that all share leaves the rest ready.
         if shared.defects.borrow().contains(&Defect::NoStarts) && !is_serving(&view) {
             return Err("unable to start processes");
-        }
-        if shared.deferred_at.lock().is_some_and(|at| at.elapsed() < DEFERS_FOR) {
-            return Err("out of memory for processes");
         }
         if shared.link.unheard_for() >= EXPIRY {
             if shared.peers.most_neighbours_are_silent() {

@@ -80,16 +80,16 @@ async fn an_heir_warms_processes_only_in_memory_that_is_free() {
     }
 }
 
-/// Opens a socket to one new tenant after another, until the first node can start no more.
-async fn fill_first_node(fleet: &Fleet) -> Vec<WebSocket> {
+/// Opens a socket to one new tenant after another, until a node can start no more.
+async fn fill(fleet: &Fleet, node: usize) -> Vec<(App, WebSocket)> {
     let mut held = Vec::new();
     loop {
-        let tenant = format!("tenant-{}", held.len());
+        let tenant = format!("tenant-{node}-{}", held.len());
         let account = fleet.operator().tenant(&client(), &tenant, None).await.unwrap();
         account.upload(&client(), &carts("held")).await.unwrap();
-        let app = App::new(&format!("held.{tenant}.localhost"), fleet.addresses()).via(0);
+        let app = App::new(&format!("held.{tenant}.localhost"), fleet.addresses()).via(node);
         match app.try_websocket("/hold").await {
-            Ok(socket) => held.push(socket),
+            Ok(socket) => held.push((app, socket)),
             Err(_) => return held,
         }
     }
@@ -98,7 +98,7 @@ async fn fill_first_node(fleet: &Fleet) -> Vec<WebSocket> {
 #[tokio::test]
 async fn a_node_with_no_memory_tells_its_peers_and_its_load_balancer() {
     let fleet = Fleet::steady(1, vec![small(100); 2]).await;
-    let held = fill_first_node(&fleet).await;
+    let held = fill(&fleet, 0).await;
     // Each function has its home on one node or the other.
     for number in 0..24 {
         let app = fleet.deploy(hello(&format!("hello-{number}"))).await;
@@ -114,4 +114,21 @@ async fn a_node_with_no_memory_tells_its_peers_and_its_load_balancer() {
     assert!(fleet.nodes[1].is_ready().await);
     drop(held);
     eventually("it is ready again", async || fleet.nodes[0].is_ready().await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn nodes_that_are_all_full_stay_ready_and_serve_their_warm_functions() {
+    let fleet = Fleet::steady(1, vec![small(100); 2]).await;
+    let (first, second) = tokio::join!(fill(&fleet, 0), fill(&fleet, 1));
+    // A node thinks of deferring to its peers once it has been full for 10 s.
+    sleep(Duration::from_secs(11)).await;
+    for (node, warm_elsewhere) in [(0, &second), (1, &first)] {
+        // It forwards for as long as it remembers a start that found no memory.
+        let (cold, _) = &warm_elsewhere[0];
+        assert!(cold.via(node).try_websocket("/hold").await.is_err());
+        for (app, _) in warm_elsewhere {
+            assert_eq!(call(&app.via(node), "/owed").await, 0);
+        }
+        assert!(fleet.nodes[node].is_ready().await);
+    }
 }
