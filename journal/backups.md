@@ -40,7 +40,7 @@ load. A restored cart may therefore show a hold that its seat map lacks. The win
 ## Pruning and reverting
 
 Deleting old backups races with a run that shares their files. Runs are fenced as logs are: a run fills the empty slots of those
-before it, so a paused one can't finish.
+before it, so a paused one can't finish. A backup goes only if a kept one [descends from it](bugs/started-copy-prunes-backups.md).
 
 Reverting KV or R2 by replacing the 16 partitions would have been a few lines, and wrong: the old rows point at body files whose
 deletion may be under way, and the newer bodies would leak. Each key is uploaded afresh with its stored head instead.

@@ -147,7 +147,7 @@ A model reader who wrote none of these changes read the changed and removed line
 | `no_node_at_all_is_expired_among_short_stalls` | An expected failure, which now makes one node stall first | It shows the same bug. The passing test of random stalls is unchanged |
 | `a_crowd_that_fills_two_thirds_of_the_region` | An expected failure, which searches 24 seeds | A fix must now pass them all |
 | Three in `objects::chains`, of webhooks and of hand-overs that overlap | Expected failures, since their fix was taken back | They came with that fix. Their symptom is any cut of work, and their check of each payment comes after it, so it doesn't run |
-| `a_stranger_that_is_first_to_meet_a_copy` | It passes, and now has a process that can object | Narrower than the old case, which had none. The promises assume one |
+| `a_stranger_that_is_first_to_meet_a_copy` | It passes, and now has a process that can object | Narrower than the old case, whose objector comes too late. That is back as an expected failure, with the put confirmed as a log's is |
 | `an_intact_object_that_repeats_an_earlier_step`, `steps_with_no_retries_that_are_too_much` | Each is split into what now passes and an expected failure | As strict |
 | `a_tenants_sort_leaves_a_share` | It expects a refusal, and no longer measures the free space | As strict for the same 165 MB, though any server error counts as the refusal |
 | `rollbacks_keep_no_results_in_memory` | A limit of 32 MB, since runs now share four heaps | The same 128 MB |

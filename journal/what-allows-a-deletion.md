@@ -20,7 +20,7 @@ This is that reading. Only the rows that link to a bug were shown by a test.
 | A namespace's bodies | `services/table/janitor.rs` | The catalog's list of deleted namespaces. [It had none](bugs/old-control-bucket-erases-namespaces.md) |
 | A namespace's objects | `objects/follow.rs` | The same |
 | Histories, code and assets | `api/sweep.rs` | The tenant's revision is past the history's, and its fence past the upload's start |
-| Old backups | `backup/repository.rs` | Enough later records that list no problem, and [have no less](bugs/old-copy-prunes-backups.md) |
+| Old backups | `backup/repository.rs` | Enough later records that list no problem and [have no less](bugs/old-copy-prunes-backups.md), of which one [descends from it](bugs/started-copy-prunes-backups.md) |
 | Marks, vouchers, notices, probes, objections, the roster | Several | They hold no data |
 
 A tenant's revisions are given out again after the control bucket has gone back. Code that was uploaded since is then swept, if it is still there, like the deploy that was undone.

@@ -19,7 +19,7 @@ After going back the tenant had not reached it, so writes failed. The writer now
 | Keep the catalog in the log buckets too, and bring names and code back | It is a second control bucket. An export gets the data out |
 
 **Cost.** 33 bytes of the state for each deletion, up to 20,000 for a tenant. 0.4.0 skips the field. What 0.4.0 deleted, and had not erased by the upgrade, stays until the operator erases it.
-Until a cluster is in format 4, damage to data that belongs to no tenant is not reported, since what 0.4.0 has half erased looks the same.
+Until a cluster is in format 4, damage to data that belongs to no tenant is [only a doubt](backup-hides-damaged-stray.md), since what 0.4.0 has half erased looks the same.
 
 **It caused two bugs,** which a model tester of the roll found.
 

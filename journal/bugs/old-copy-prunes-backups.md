@@ -17,7 +17,6 @@ A backup notes that it has all of a vacant shard's epoch. The command also heeds
 **Cost.** Two more reads of each estate, in the backups' place. A cluster that goes on with an old copy needs a new place.
 Backups of 0.4.0 note no slots, so against one of those only epochs and revisions count. A copy that is later than every backup is still taken, but it has all that they have.
 
-**What is left.** A model tester of this fix started a cluster on the copy first. That raises every epoch, so its backup passed for later, and pruned the one that had more.
-A backup could note an anchor and the lines of `anchors/accepted`, for the next to require. That has not been tried, and has no test yet.
+A cluster that was [started on the copy first](started-copy-prunes-backups.md) got past this.
 
 **Tests.** `an_old_copy_of_a_bucket_displaces_no_backup_that_has_more` and `an_old_copy_of_a_bucket_displaces_no_backup_of_a_stopped_cluster`.

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Problem, Progress, Repository, patiently,
     repository::{Index, Kept},
+    rot::Rot,
 };
 
 pub(crate) struct BackupFiles {
@@ -22,15 +23,14 @@ pub(crate) struct BackupFiles {
     /// Those of them that are shared only if the cluster still has the same bytes.
     doubted: Index,
     progress: Progress,
+    rot: Option<Rot>,
     /// Storage retries a write for ever, so one that keeps failing is reported here too.
     pub failure: SetOnce<BucketError>,
 }
 
 impl BackupFiles {
     pub fn to_read(repository: &Repository, files: Index) -> Arc<Self> {
-        let backup_files = Self::to_fill(repository, 0, Index::new(), Index::new(), Progress::default());
-        *backup_files.files.lock() = files;
-        backup_files
+        Arc::new(Self { files: files.into(), rot: repository.rot.clone(), ..Self::empty(repository) })
     }
 
     pub fn to_fill(
@@ -40,8 +40,13 @@ impl BackupFiles {
         doubted: Index,
         progress: Progress,
     ) -> Arc<Self> {
-        let (repository, files, failure) = (repository.bucket.clone(), Mutex::default(), SetOnce::new());
-        Arc::new(Self { repository, run, files, shareable, doubted, progress, failure })
+        Arc::new(Self { run, shareable, doubted, progress, ..Self::empty(repository) })
+    }
+
+    fn empty(repository: &Repository) -> Self {
+        let (repository, failure) = (repository.bucket.clone(), SetOnce::new());
+        let (run, files, shareable, doubted, progress, rot) = Default::default();
+        Self { repository, run, files, shareable, doubted, progress, rot, failure }
     }
 
     pub fn bucket(self: &Arc<Self>) -> Bucket {
@@ -77,9 +82,15 @@ fn unsupported<T>() -> Result<T, BucketError> {
 impl Store for BackupFiles {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         let key = self.files.lock().get(key).ok_or(BucketError::NotFound)?.key(key);
-        match range {
-            Some(range) => self.repository.get_range(&key, range).await,
-            None => self.repository.get(&key).await,
+        let read = async {
+            match range {
+                Some(range) => self.repository.get_range(&key, range).await,
+                None => self.repository.get(&key).await,
+            }
+        };
+        match &self.rot {
+            Some(rot) => rot.read(&self.repository, &key, read).await,
+            None => read.await,
         }
     }
 

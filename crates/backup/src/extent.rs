@@ -13,12 +13,14 @@ pub(crate) async fn require_no_step_back(repository: &Repository, new: &Backup) 
     let extent = Extent::of(repository, new).await?;
     for number in repository.numbers().await?.into_iter().rev().filter(|number| *number < new.number) {
         let Some(earlier) = repository.unless_damaged(number).await? else { continue };
+        let lineages = new.lineage.as_ref().zip(earlier.lineage.as_ref());
+        let has_gone_back = lineages.is_some_and(|(now, then)| now.control.has_gone_back_from(&then.control));
         ensure!(
-            !extent.falls_short_of(&Extent::of(repository, &earlier).await?),
+            !has_gone_back && !extent.falls_short_of(&Extent::of(repository, &earlier).await?),
             "the cluster's buckets lack writes or changes that backup {number} has, so one of them is an old copy. No backup \
              was made or deleted. If you have gone on with that copy, give its backups a new place"
         );
-        if earlier.problems.is_empty() {
+        if earlier.is_sound() {
             break;
         }
     }

@@ -13,6 +13,8 @@
 //! | `repository`, `backup_files` | Where backups are kept, and one backup's files |
 //! | `take`, `restore` | The way there, and the way back |
 //! | `extent` | Whether a backup has less than the one before |
+//! | `lineage` | Whether it descends from an earlier one |
+//! | `rot` | Whether an earlier backup's file is rotten, or its store is down |
 //! | `retired` | Whether a log bucket with no node is still needed |
 //! | `put_back` | The way back for only what a running cluster has lost |
 
@@ -23,10 +25,12 @@ mod extent;
 mod format_tests;
 #[doc(hidden)]
 pub mod fuzz;
+mod lineage;
 mod put_back;
 mod repository;
 mod restore;
 mod retired;
+mod rot;
 mod source;
 mod take;
 #[cfg(test)]
@@ -40,7 +44,7 @@ use leasehold_model::Env;
 
 pub use crate::{
     put_back::PutBack,
-    repository::{Backup, Repository},
+    repository::{Backup, Pruned, Repository},
     restore::restore,
     source::{Source, Wanted},
     take::{Options, Taken, take},

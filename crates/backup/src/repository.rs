@@ -28,7 +28,7 @@ use leasehold_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{SECRET_CHECK, patiently};
+use crate::{SECRET_CHECK, lineage::Lineage, patiently, rot::Rot};
 
 const MARK: &[u8] =
     b"Leasehold's backups are kept here. `leasehold restore` makes a cluster's bucket of one.\n";
@@ -67,6 +67,12 @@ pub struct Backup {
     /// The cluster's. Its files may hold anything that this allows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) format: Option<Format>,
+    /// Damage to data of no tenant, while that could be what release 0.4.0 has half erased.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<String>,
+    /// Release 0.4.0 kept none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) lineage: Option<Lineage>,
 }
 
 impl Record for Backup {
@@ -78,6 +84,11 @@ impl Record for Backup {
 }
 
 impl Backup {
+    /// Whether it is known to have all that the cluster had.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.problems.is_empty() && self.doubts.is_empty()
+    }
+
     /// Leaves out the tenants' tokens, any of which may have been revoked since. Returns how many there were.
     pub fn drop_tokens(&mut self) -> usize {
         let hashes = Vec::from_iter(self.seed.catalog.tokens().map(|token| token.hash));
@@ -117,9 +128,40 @@ pub(crate) struct Run {
     pub salvaged: Index,
 }
 
+#[derive(Default)]
+pub struct Pruned {
+    pub deleted: usize,
+    /// The backups that were old enough to go, but from which none that is kept is known to descend.
+    pub spared: Vec<u64>,
+}
+
+/// The backups that stay.
+#[derive(Default)]
+struct Keeping {
+    files: BTreeSet<String>,
+    /// Of the sound ones. One that lacks a region, say, must not push out the last that have it.
+    lineages: Vec<Option<Lineage>>,
+}
+
+impl Keeping {
+    fn add(&mut self, backup: Backup) {
+        self.files.extend(backup.files.iter().map(|(key, file)| file.key(key)));
+        self.lineages.extend(backup.is_sound().then_some(backup.lineage));
+    }
+
+    fn descends_from(&self, backup: &Backup) -> bool {
+        backup
+            .lineage
+            .as_ref()
+            .is_some_and(|then| self.lineages.iter().flatten().any(|now| now.follows(then)))
+    }
+}
+
 #[derive(Clone)]
 pub struct Repository {
     pub(crate) bucket: Bucket,
+    /// Only while a backup is taken, which can copy a file again.
+    pub(crate) rot: Option<Rot>,
 }
 
 fn slot(number: u64) -> String {
@@ -137,7 +179,7 @@ fn number_of(key: &str) -> Option<u64> {
 impl Repository {
     pub async fn open(bucket: Bucket) -> Result<Self> {
         match bucket.get(SECRET_CHECK).await {
-            Ok(mark) if mark == MARK => Ok(Self { bucket }),
+            Ok(mark) if mark == MARK => Ok(Self { bucket, rot: None }),
             Ok(_) => bail!("{} is a cluster's bucket, not a place for backups", bucket.url()),
             Err(BucketError::NotFound) => bail!("`leasehold backup` has never written to {}", bucket.url()),
             Err(outage) => Err(outage).with_context(|| format!("cannot read {}", bucket.url())),
@@ -290,40 +332,49 @@ impl Repository {
         Ok(patiently(|| self.bucket.put(&key, finished.clone())).await?)
     }
 
-    /// Keeps so many whole backups, from `newest` down, with any others between them, and deletes what only older runs need. Returns
-    /// how many backups went.
+    /// Keeps so many sound backups, from `newest` down, with any others between them. It deletes the older ones from which
+    /// a kept one descends, and the files that no kept one needs.
     ///
     /// Later runs share older files only by way of `newest`. If one has pruned that already, nothing here
     /// says which files they need, and the work is left to them.
-    pub(crate) async fn prune(&self, newest: u64, keep: u64) -> Result<usize> {
-        let (mut needed, mut oldest, mut kept) = (BTreeSet::new(), newest + 1, 0);
-        while kept < keep && oldest > 1 {
+    pub(crate) async fn prune(&self, newest: u64, keep: u64) -> Result<Pruned> {
+        let (mut keeping, mut oldest, mut pruned) = (Keeping::default(), newest + 1, Pruned::default());
+        while (keeping.lineages.len() as u64) < keep && oldest > 1 {
             oldest -= 1;
             // Every earlier slot is filled, so one that seems to be missing must not pass for empty.
             let key = slot(oldest);
             let record = patiently(|| self.bucket.get(&key)).await.with_context(|| key.clone())?;
             if !record.is_empty() {
-                let backup =
-                    Backup::decode(&record).with_context(|| format!("cannot read backup {oldest}"))?;
-                needed.extend(backup.files.iter().map(|(key, file)| file.key(key)));
-                // One that lacks a region, say, must not push out the last that have it.
-                kept += u64::from(backup.problems.is_empty());
+                keeping.add(Backup::decode(&record).with_context(|| format!("cannot read backup {oldest}"))?);
             } else if oldest == newest {
-                return Ok(0);
+                return Ok(pruned);
             }
         }
-        let mut old = self.numbers().await?;
-        old.retain(|number| *number < oldest);
-        for key in old.iter().copied().map(slot) {
-            patiently(|| self.bucket.put(&key, Bytes::new())).await?;
+        // A listing may leave out one that must be spared, but a slot that it shows to be empty stays so.
+        let listed = patiently(|| self.bucket.list(BACKUPS)).await?;
+        let sizes = BTreeMap::from_iter(listed.into_iter().map(|file| (file.key, file.size)));
+        for key in (1..oldest).rev().map(slot).filter(|key| sizes.get(key) != Some(&0)) {
+            let record = match patiently(|| self.bucket.get(&key)).await {
+                Err(BucketError::NotFound) if !sizes.contains_key(&key) => continue,
+                record => record.with_context(|| key.clone())?,
+            };
+            match Backup::decode(&record) {
+                Ok(backup) if !keeping.descends_from(&backup) => {
+                    pruned.spared.push(backup.number);
+                    keeping.add(backup);
+                }
+                _ if record.is_empty() => {}
+                // Nothing can be restored from a damaged record.
+                _ => pruned.deleted += patiently(|| self.bucket.put(&key, Bytes::new())).await.map(|()| 1)?,
+            }
         }
         let is_garbage =
-            |key: &String| number_of(key).is_some_and(|run| run <= newest) && !needed.contains(key);
+            |key: &String| number_of(key).is_some_and(|run| run <= newest) && !keeping.files.contains(key);
         let garbage = Vec::from_iter(self.sizes().await?.into_keys().filter(is_garbage));
         for keys in garbage.chunks(1000) {
             patiently(|| self.bucket.delete(keys.to_vec())).await?;
         }
-        Ok(old.len())
+        Ok(pruned)
     }
 
     /// The size of each file that a listing shows.
@@ -350,6 +401,8 @@ mod tests {
             seed: Seed::default(),
             files: files.collect(),
             format: None,
+            doubts: Vec::new(),
+            lineage: Some(Lineage::default()),
         }
     }
 
@@ -367,7 +420,7 @@ mod tests {
         take(&repository, &[("old", 1), ("shared", 1)]).await;
         let paused = repository.begin().await.unwrap().number;
         take(&repository, &[("shared", 1), ("new", 3)]).await;
-        assert_eq!(repository.prune(3, 1).await.unwrap(), 1);
+        assert_eq!(repository.prune(3, 1).await.unwrap().deleted, 1);
         let left = Vec::from_iter(repository.sizes().await.unwrap().into_keys());
         assert_eq!(left, ["files/0000000001/shared", "files/0000000003/new"]);
         assert!(repository.finish(&backup(paused, &[("old", 1)])).await.is_err());
@@ -384,6 +437,21 @@ mod tests {
         }
         repository.prune(5, 2).await.unwrap();
         assert_eq!(repository.numbers().await.unwrap(), [2, 3, 4, 5]);
+    }
+
+    #[tokio::test]
+    async fn a_backup_that_has_no_lineage_is_kept_until_its_record_is_emptied() {
+        let repository = Repository::create(Bucket::in_memory()).await.unwrap();
+        let old = Backup { lineage: None, ..backup(repository.begin().await.unwrap().number, &[("old", 1)]) };
+        repository.bucket.put(&old.files["old"].key("old"), "x".into()).await.unwrap();
+        repository.finish(&old).await.unwrap();
+        take(&repository, &[("second", 2)]).await;
+        take(&repository, &[("third", 3)]).await;
+        let Pruned { deleted, spared } = repository.prune(3, 1).await.unwrap();
+        assert_eq!((deleted, spared, repository.sizes().await.unwrap().len()), (1, vec![1], 2));
+        repository.bucket.put(&slot(1), Bytes::new()).await.unwrap();
+        assert!(repository.prune(3, 1).await.unwrap().spared.is_empty());
+        assert_eq!(repository.sizes().await.unwrap().len(), 1);
     }
 
     #[tokio::test]

@@ -10,10 +10,12 @@ use leasehold_peer::Secret;
 use leasehold_storage::STATE_PREFIX;
 
 use crate::{
-    Backup, Problem, Progress, Repository, SECRET_CHECK, Source,
+    Backup, Problem, Progress, Pruned, Repository, SECRET_CHECK, Source,
     backup_files::BackupFiles,
     extent::require_no_step_back,
+    lineage::Lineage,
     repository::{Index, Run},
+    rot::Rot,
     source::read_file,
     walk::Walk,
 };
@@ -37,8 +39,7 @@ pub struct Taken {
     pub since: Option<u64>,
     /// The files of earlier backups that have gone bad. This one does not use them.
     pub spoiled: Vec<Problem>,
-    /// How many older backups were deleted.
-    pub pruned: usize,
+    pub pruned: Pruned,
 }
 
 /// What is damaged or out of reach is listed in the backup, which has all the rest. Nothing is then pruned.
@@ -51,19 +52,23 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
     let is_right = options.secret.as_ref().is_none_or(|it| it.open(SECRET_CHECK, &secret_check).is_ok());
     ensure!(is_right, "{} belongs to a cluster with another secret", source.control.url());
 
-    let repository = Repository::create(place).await?;
+    let repository = Repository { rot: Some(Rot::default()), ..Repository::create(place).await? };
     repository.admit(&Source::fingerprint_of(&source.control).await?).await?;
     let Run { number, earlier, salvaged: mut shareable } = repository.begin().await?;
     shareable.extend(earlier.iter().flat_map(|it| it.files.clone()));
+    let known = earlier.as_ref().and_then(|it| it.lineage.as_ref());
+    let lineage = Lineage::at_start(&source, known).await?;
+    // A cluster that has gone on from an old copy gives the same names to other files.
+    let full = options.full || known.is_some_and(|then| !lineage.control.follows(&then.control));
     let sizes = repository.sizes().await?;
-    shareable.retain(|key, file| !options.full && sizes.get(&file.key(key)) == Some(&file.size));
+    shareable.retain(|key, file| !full && sizes.get(&file.key(key)) == Some(&file.size));
     let spoiled = drop_spoiled_packs(&repository, &mut shareable, progress).await?;
     // Packs are copied unchecked, so a backup's damage may lie in its own, and the cluster's may have been put right since.
-    let is_flawed = earlier.as_ref().is_some_and(|it| !it.problems.is_empty());
+    let is_flawed = earlier.as_ref().is_some_and(|it| !it.is_sound());
     let doubted = shareable.extract_if(.., |key, _| is_flawed && key.starts_with(STATE_PREFIX)).collect();
     // A file that is copied again may have been damaged since it was checked.
     let earlier =
-        earlier.filter(|it| it.problems.is_empty() && it.files.keys().all(|key| shareable.contains_key(key)));
+        earlier.filter(|it| it.is_sound() && it.files.keys().all(|key| shareable.contains_key(key)));
     let since = earlier.as_ref().map(|it| it.number);
     let backup_files = BackupFiles::to_fill(&repository, number, shareable, doubted, progress.clone());
     backup_files.put(SECRET_CHECK, secret_check).await?;
@@ -92,18 +97,20 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
         note().await;
     }
     let problems = walked?;
+    let lineage = Some(lineage.at_end(&source, walk.log_buckets(), problems.is_empty()).await?);
     let mut seed = source.newest.lock().seed.clone();
     seed.set_sources(walk.sources.into_inner());
     let (problems, files) =
         (problems.iter().map(ToString::to_string).collect(), backup_files.files.lock().clone());
-    let backup = Backup { number, started_ms, problems, seed, files, format: source.newest.lock().format };
+    let (format, doubts) = (source.newest.lock().format, walk.doubts.into_inner());
+    let backup = Backup { number, started_ms, problems, seed, files, format, doubts, lineage };
     require_no_step_back(&repository, &backup).await?;
     repository.finish(&backup).await?;
 
-    let pruned = match options.keep.filter(|_| backup.problems.is_empty()) {
+    let pruned = match options.keep.filter(|_| backup.is_sound()) {
         Some(keep) => (repository.prune(number, keep).await)
             .with_context(|| format!("backup {number} is complete, but older ones could not be pruned"))?,
-        None => 0,
+        None => Pruned::default(),
     };
     Ok(Taken { backup, since, spoiled, pruned })
 }

@@ -23,11 +23,13 @@ struct Failing {
     requests: AtomicI64,
     /// Without one it goes down for good.
     pause: Option<Duration>,
+    /// Reads of the keys that begin so always fail.
+    rotten: Option<&'static str>,
 }
 
 impl Failing {
     fn with(pause: Option<Duration>, requests: i64, bucket: &Bucket) -> Bucket {
-        let store = Self { bucket: bucket.clone(), requests: requests.into(), pause };
+        let store = Self { bucket: bucket.clone(), requests: requests.into(), pause, rotten: None };
         Bucket::new(BucketUrl::memory("failing"), Arc::new(store))
     }
 
@@ -48,6 +50,9 @@ impl Failing {
 #[async_trait::async_trait]
 impl Store for Failing {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        if self.rotten.is_some_and(|rotten| key.starts_with(rotten)) {
+            return Err(BucketError::Unavailable("it is rotten".into()));
+        }
         match range {
             Some(range) => self.bucket().await?.get_range(key, range).await,
             None => self.bucket().await?.get(key).await,
@@ -206,6 +211,20 @@ async fn a_backup_rebuilds_no_unchanged_object_and_shares_no_pack_that_has_gone_
     assert_eq!([rebuilt_and_spoiled().await, rebuilt_and_spoiled().await], [(1, 0), (0, 0)]);
     flip_a_bit_in_each_pack(&place).await;
     assert_eq!([rebuilt_and_spoiled().await, rebuilt_and_spoiled().await], [(1, 1), (0, 0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rotten_backup_stops_no_later_one() {
+    for full in [false, true] {
+        let (control, bucket) = (cluster_with_an_object().await, Bucket::in_memory());
+        back_up(control.clone(), bucket.clone()).await.unwrap();
+        let rotten = Some("files/0000000001/state/");
+        let store = Failing { bucket, requests: i64::MAX.into(), pause: None, rotten };
+        let place = Bucket::new(BucketUrl::memory("rotten"), Arc::new(store));
+        let options = Options { secret: None, full, keep: Some(1) };
+        let Taken { backup, pruned, .. } = take(control, place, options, &Progress::default()).await.unwrap();
+        assert_eq!((backup.problems, pruned.deleted), (Vec::new(), 1));
+    }
 }
 
 async fn restore_into(target: &Bucket, place: &Bucket) -> anyhow::Result<Vec<Problem>> {

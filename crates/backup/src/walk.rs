@@ -83,6 +83,8 @@ pub(crate) struct Walk<'a> {
     pub sources: Mutex<BTreeMap<ShardId, EstateId>>,
     /// Objects that lie wholly in these packs are not rebuilt.
     pub checked: Checked,
+    /// What would be problems, if it were known that release 0.4.0 had not deleted their namespaces.
+    pub doubts: Mutex<Vec<String>>,
 }
 
 pub struct Verified {
@@ -153,7 +155,15 @@ impl<'a> Walk<'a> {
             counts,
             sources,
             checked,
+            doubts: Mutex::default(),
         }
+    }
+
+    /// Those that have nodes, or that it has been led to.
+    pub fn log_buckets(&self) -> Vec<BucketUrl> {
+        let (newest, led_to) = (self.source.newest.lock(), self.led_to.lock());
+        let is_used = |url: &&BucketUrl| led_to.contains(url) || !newest.retired.contains(url);
+        newest.log_buckets.iter().filter(is_used).cloned().collect()
     }
 
     pub async fn run(&self) -> anyhow::Result<Vec<Problem>> {
@@ -166,14 +176,12 @@ impl<'a> Walk<'a> {
         let mut problems = self.code().await?;
         let catalog = self.source.catalog();
         // A deleted object is erased pack by pack, so meanwhile it may look damaged. 0.4.0 lists no deletions.
-        let is_gone = if self.source.newest.lock().format >= Some(Format::V0_5) {
-            Catalog::has_deleted
-        } else {
-            Catalog::lacks
-        };
-        findings.retain(|finding| {
-            !matches!(finding, Finding::Object(it) if is_gone(&catalog, it.object.kind, it.object.namespace))
-        });
+        let is_of = |test: fn(&Catalog, Kind, NamespaceId) -> bool, finding: &Finding| matches!(finding, Finding::Object(it) if test(&catalog, it.object.kind, it.object.namespace));
+        findings.retain(|finding| !is_of(Catalog::has_deleted, finding));
+        if self.source.newest.lock().format < Some(Format::V0_5) {
+            let doubts = findings.extract_if(.., |finding| is_of(Catalog::lacks, finding));
+            self.doubts.lock().extend(doubts.map(|finding| finding.to_string()));
+        }
         // Every object has been rebuilt without these parts. Their pack may never be rewritten.
         if findings.iter().all(|finding| matches!(finding, Finding::Part(_))) {
             findings.clear();

@@ -65,6 +65,10 @@ pub trait Store: Send + Sync + 'static {
     async fn confirm(&self, _slot: LandedSlot) -> Result<(), BucketError> {
         Ok(())
     }
+    /// The store that has the anchors, if it is not this one.
+    async fn top(&self) -> Result<Option<Arc<dyn Store>>, BucketError> {
+        Ok(None)
+    }
 }
 
 /// Waits until a write of so many bytes may begin.
@@ -111,6 +115,11 @@ impl Bucket {
 
     pub fn url(&self) -> &BucketUrl {
         &self.url
+    }
+
+    /// The whole bucket, of which a restored cluster uses one folder.
+    pub(crate) async fn top(&self) -> Result<Self, BucketError> {
+        Ok(self.store.top().await?.map_or_else(|| self.clone(), |top| Self::new(self.url.clone(), top)))
     }
 
     pub(crate) fn into_store(self) -> Arc<dyn Store> {

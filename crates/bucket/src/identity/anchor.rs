@@ -35,6 +35,7 @@ use futures::future::try_join_all;
 use leasehold_model::{Env, Tick, flaw};
 use parking_lot::Mutex;
 
+pub(super) use self::landmark::ANCHORS_DELAY;
 pub use self::landmark::{LandedSlot, Landmark};
 use self::{landmark::Landmarks, objection::Objections, read_back::Sample};
 use super::{
@@ -106,8 +107,8 @@ pub(super) struct Anchored {
     first: FirstAnchor,
     knowledge: Arc<Knowledge>,
     is_irreplaceable: bool,
+    is_control: bool,
     opened_at: Tick,
-    watch_time: Duration,
     /// One watch serves all who wait.
     watching: tokio::sync::Mutex<()>,
     state: Mutex<State>,
@@ -157,7 +158,7 @@ impl Anchored {
             first,
             knowledge: entrance.knowledge.clone(),
             opened_at: now,
-            watch_time: if id == entrance.control { watch::IN_CONTROL_BUCKET } else { watch::IN_LOG_BUCKET },
+            is_control: id == entrance.control,
             watching: Default::default(),
             state: state.into(),
             this: this.clone(),
@@ -236,6 +237,9 @@ impl Anchored {
 
     /// A file that this process knows the store should have, and that it doesn't.
     async fn lack(&self) -> Result<Option<Lack>, BucketError> {
+        if let Some(lack) = Box::pin(self.lack_of_recalled()).await? {
+            return Ok(Some(lack));
+        }
         let Known { seen, unseen, .. } = self.known(|known| known.clone()).unwrap_or_default();
         let last = seen.or(self.state.lock().watched);
         let Some((newest, earlier)) = unseen.split_last() else { return self.lack_of_seen(last, true).await };
@@ -566,7 +570,7 @@ impl Store for Anchored {
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
-        self.state.lock().landmarks.note_deleted(&keys);
+        self.note_deleted(&keys);
         self.surely(self.store.delete(keys)).await
     }
 }

@@ -482,6 +482,106 @@ async fn to_accept_a_copy_voids_only_the_notes_from_before() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_process_that_refuses_a_copy_does_not_hear_that_it_was_accepted() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (buckets, running) = writer(&address, &env, true).await;
+    address.copy().await;
+    buckets.newest_anchors();
+    _ = env
+        .timeout(Duration::from_secs(20), running.keep_anchored(env.clone(), Duration::from_secs(2)))
+        .await;
+    *address.route.lock() = vec![true];
+    accept_copy(&env, &address.clone().enter().await).await.unwrap();
+    _ = env.timeout(Duration::from_secs(20), buckets.read_acceptances()).await;
+    assert!(starts_with(&address, &env, &buckets.note().unwrap()).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_note_tells_a_copy_that_lacks_its_slot_from_a_log_that_has_been_trimmed() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (buckets, bucket) = writer(&address, &env, true).await;
+    buckets.newest_anchors();
+    save(&env, &bucket, "logs/0").await.unwrap();
+    address.copy().await;
+    save(&env, &bucket, "logs/1").await.unwrap();
+    let last = buckets.last_slot();
+    let starts = async || {
+        let (buckets, _) = writer(&address, &env, true).await;
+        buckets.recall_slot(last.clone());
+        env.timeout(Duration::from_secs(600), buckets.recall(Note::default())).await.is_ok()
+    };
+    save(&env, &bucket, "logs/2").await.unwrap();
+    bucket.delete(vec!["logs/1".into()]).await.unwrap();
+    assert!(starts().await);
+    *address.route.lock() = vec![true];
+    assert!(!starts().await);
+    // A leader has gone on there.
+    address.wrong.put("logs/-sealed", Landmark::SEALED).await.unwrap();
+    assert!(starts().await);
+}
+
+/// An open bug. A node notes only its slots in the control bucket.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy was used")]
+async fn expected_failure_a_node_that_restarts_on_a_young_copy_of_its_log_bucket_refuses_it() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (last, bucket) = writer(&address, &env, false).await;
+    last.newest_anchors();
+    save(&env, &bucket, "logs/0").await.unwrap();
+    address.copy().await;
+    save(&env, &bucket, "logs/1").await.unwrap();
+    *address.route.lock() = vec![true];
+    let (next, bucket) = writer(&address, &env, false).await;
+    next.recall_slot(last.last_slot());
+    next.recall(last.note().unwrap()).await;
+    assert!(is_outage(bucket.get("logs/0").await), "the copy was used");
+}
+
+/// An open bug. The note is from a copy that had this address, and its node has never seen a leader in the original.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no process may lead")]
+async fn expected_failure_a_note_from_a_fork_stops_no_cluster_that_has_no_leader() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let note = go_back_in_time(&address, &env, Note::default()).await;
+    let (buckets, bucket) = writer(&address, &env, true).await;
+    buckets.newest_anchors();
+    assert!(
+        env.timeout(Duration::from_secs(60), bucket.keep_anchored(env.clone(), Duration::from_secs(2)))
+            .await
+            .is_err()
+    );
+    let restart = async {
+        let (buckets, bucket) = writer(&address, &env, true).await;
+        buckets.withdraw_trust();
+        bucket.trusted().await
+    };
+    assert!(tokio::join!(starts_with(&address, &env, &note), restart).1.is_ok(), "no process may lead");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_clusters_copy_is_older_however_long_a_cluster_runs_there() {
+    let (address, env) = (Arc::new(Address::default()), Env::paused(1));
+    address.real.put(SECRET_CHECK, format!("{}\n", Generation::draw(&env)).into()).await.unwrap();
+    let age_after_a_term = async || {
+        let bucket = enter(&env, &Bucket::new(BucketUrl::memory("control"), address.clone())).await.unwrap();
+        Buckets::new(bucket.clone()).newest_anchors();
+        _ = env
+            .timeout(
+                Duration::from_secs(20),
+                bucket.clone().keep_anchored(env.clone(), Duration::from_secs(2)),
+            )
+            .await;
+        Age::of(&env, &bucket, &Age::default(), Duration::from_secs(1)).await.unwrap()
+    };
+    let first = age_after_a_term().await;
+    address.copy().await;
+    let second = age_after_a_term().await;
+    *address.route.lock() = vec![true];
+    let in_copy = age_after_a_term().await;
+    assert!(second.follows(&first) && in_copy.follows(&first) && !in_copy.follows(&second));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_watch_ends_on_a_store_that_is_silent_for_six_seconds_at_a_time() {
     let ((address, _), env) = (Address::entered().await, Env::paused(1));
     let (buckets, bucket) = writer(&address, &env, true).await;
@@ -577,7 +677,9 @@ async fn writer(address: &Arc<Address>, env: &Env, is_control: bool) -> (Buckets
     let buckets = match is_control {
         true => Buckets::new(enter_by(env, &store, identity())),
         false => {
-            Buckets::new(enter_by(env, &Bucket::in_memory(), identity())).with_entered(store, identity())
+            let control = Bucket::in_memory();
+            control.put(SECRET_CHECK, identity()).await.unwrap();
+            Buckets::new(enter_by(env, &control, identity())).with_entered(store, identity())
         }
     };
     buckets.heed_objections();
@@ -621,6 +723,17 @@ async fn a_stranger_that_is_first_to_meet_a_copy_confirms_nothing() {
         *address.route.lock() = vec![false];
         assert_eq!(save(&env, &paused, "logs/1").await, Ok(()));
     }
+}
+
+/// An open bug. The one process that knows better meets the store only every 5 s, and the stranger watches for 3.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_stranger_that_is_first_to_meet_a_copy_confirms_nothing_though_no_objection_comes_soon()
+ {
+    let (address, bucket) = Address::entered().await;
+    let paused = stranger(&address).await;
+    swap_for_a_copy(&address, bucket).await;
+    assert!(save(&Env::paused(0), &paused, "logs/1").await.is_err(), "the put was confirmed");
 }
 
 #[tokio::test(start_paused = true)]

@@ -114,6 +114,10 @@ impl Store for Within {
         self.store.confirm(slot).await
     }
 
+    async fn top(&self) -> Result<Option<Arc<dyn Store>>, BucketError> {
+        Ok(Some(self.store.clone()))
+    }
+
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
         self.store.delete(keys.iter().map(|key| self.key(key)).collect()).await
     }

@@ -82,6 +82,10 @@ impl Store for Guarded {
         self.store().await?.glance(prefix, after).await
     }
 
+    async fn top(&self) -> Result<Option<Arc<dyn Store>>, BucketError> {
+        self.store().await?.top().await
+    }
+
     async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
         self.store().await?.delete(keys).await
     }

@@ -19,7 +19,9 @@ use super::{
     IdentityError::Refused,
     LOG_BUCKETS, Mark, OWNER, SECRET_CHECK,
     anchor::{Anchored, FirstAnchor},
-    decode, find, first_writer_wins, read,
+    decode, find, first_writer_wins,
+    note::accepted_in,
+    read,
 };
 use crate::{Bucket, BucketError, BucketUrl, Store, first_answer, persist_for};
 
@@ -40,6 +42,13 @@ struct Owner {
     control: BucketUrl,
     /// The control bucket is on this bucket's store, by whatever address a reader reaches that.
     shares_store: bool,
+}
+
+impl Owner {
+    /// The control bucket, for one who has read this in `bucket`.
+    fn home(&self, bucket: &Bucket) -> BucketUrl {
+        if self.shares_store { self.control.moved_to_store_of(bucket.url()) } else { self.control.clone() }
+    }
 }
 
 impl Record for Owner {
@@ -95,6 +104,7 @@ pub async fn claim(
             return Err(Refused(format!("the log bucket {url} holds another cluster's files; name another")));
         }
     }
+    adopt_id(env, control, &bucket).await?;
     check_owner(control, Some(mark), &url, &bucket, true).await?;
     control.mention(env, &url).await?;
     Ok(Some(url))
@@ -141,6 +151,22 @@ async fn is_unused(bucket: &Bucket, control: &Bucket) -> Result<bool, BucketErro
         return Ok(logs.is_empty() && state.is_empty());
     }
     Ok(state.is_empty() || !logs.iter().any(|file| file.key.ends_with("/0000000000000000")))
+}
+
+/// A copy from before the cluster's first claim has no id. Once it has been accepted, it takes that of a log bucket which
+/// names its address. A cluster that was founded or restored there since has no code, or no files in that log bucket.
+async fn adopt_id(env: &Env, control: &Bucket, bucket: &Bucket) -> Result<(), IdentityError> {
+    if find(control, CLUSTER).await?.is_some() || accepted_in(env, control).await?.is_empty() {
+        return Ok(());
+    }
+    let Some(owner) = read::<Owner>(bucket, OWNER).await? else { return Ok(()) };
+    if owner.home(bucket).is_same_as(control.url())
+        && !control.list("versions/").await?.is_empty()
+        && !folder_in(bucket, control).list("state/").await?.is_empty()
+    {
+        first_writer_wins(control, CLUSTER, owner.cluster.encode()).await?;
+    }
+    Ok(())
 }
 
 async fn offer_owner(env: &Env, control: &Bucket, bucket: &Bucket) -> Result<(), IdentityError> {
@@ -216,7 +242,7 @@ async fn check_owner(
     if Some(&owner.cluster) != cluster.as_ref() {
         return Err(Refused(format!("the log bucket {url} belongs to the cluster of {}", owner.control)));
     }
-    let home = if owner.shares_store { owner.control.moved_to_store_of(bucket.url()) } else { owner.control };
+    let home = owner.home(bucket);
     let Some(mark) = mark.filter(|_| !home.is_same_as(control.url())) else { return Ok(file) };
     let advice = format!(
         "the log bucket {url} belongs to the control bucket {home}, and {} is a copy of that. Use `leasehold \

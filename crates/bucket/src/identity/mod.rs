@@ -15,9 +15,11 @@
 //! | `log-buckets/<hash of a URL>` | The control bucket | The URL of a log bucket that the cluster has claimed |
 //! | `owner` | A log bucket | Its cluster's id, and where that cluster's control bucket is |
 
+mod age;
 mod anchor;
 #[cfg(test)]
 mod anchor_tests;
+mod claims;
 mod entrance;
 mod generation;
 mod guard;
@@ -30,6 +32,7 @@ mod series;
 mod tests;
 mod trust;
 
+pub use age::Age;
 pub use anchor::{LandedSlot, Landmark};
 use bytes::Bytes;
 pub(crate) use entrance::Entrance;
@@ -40,7 +43,7 @@ use leasehold_model::record::Record;
 pub use log_bucket::{claim, is_log_bucket};
 pub use manner::{Hint, after_refusal, ahead_of_looks, on_answer, with_proof};
 pub use mark::Mark;
-pub use note::{Note, accept_copy};
+pub use note::{LastSlot, Note, Saves, accept_copy};
 pub use series::Anchors;
 
 use crate::{Bucket, BucketError};

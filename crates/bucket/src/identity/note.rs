@@ -1,22 +1,27 @@
-//! Carries a process's anchors over its restart, so that a bucket which went back in time meanwhile is noticed.
+//! Carries a process's anchors and its last slot over its restart, so that a bucket which went back in time meanwhile is noticed.
 //!
 //! A note can only make its reader refuse a bucket. Anchors are never deleted, so an old note or none is harmless.
 //! The operator voids every earlier note by adding a line to a file in the copy, which reaches absent nodes too.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
-use leasehold_model::{Env, flaw, record::Record};
+use leasehold_model::{Env, Tick, flaw, record::Record};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
+    Hint, Landmark,
+    anchor::ANCHORS_DELAY,
+    claims::Claims,
     enter,
     series::{Anchor, BucketId, Known},
 };
-use crate::{Bucket, BucketError, Buckets, first_answer, read_named};
+use crate::{Bucket, BucketError, Buckets, first_answer, persist, read_named};
 
 const ACCEPTED: &str = "anchors/accepted";
 const BETWEEN_TRIES: Duration = Duration::from_millis(250);
@@ -27,10 +32,40 @@ pub struct Note {
     anchors: BTreeMap<BucketId, Vec<Anchor>>,
     /// The lines that are older than the note.
     accepted: BTreeSet<String>,
+    #[serde(default)]
+    claims: Claims,
 }
 
 impl Record for Note {
     const MAGIC: [u8; 4] = *b"LHin";
+}
+
+/// The part of a note that changes with each write: a slot in the control bucket, while no anchor is later.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LastSlot {
+    pub(super) slot: Option<Landmark>,
+    accepted: BTreeSet<String>,
+}
+
+impl Record for LastSlot {
+    const MAGIC: [u8; 4] = *b"LHis";
+}
+
+/// Tells of the slots that this process saves, in any bucket.
+pub struct Saves(Option<watch::Receiver<Option<(Landmark, Tick)>>>);
+
+impl Saves {
+    /// Waits until there has been one since the last call.
+    pub async fn next(&mut self) {
+        let Some(saves) = &mut self.0 else { return std::future::pending().await };
+        if saves.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+}
+
+fn lines_of(file: &[u8]) -> BTreeSet<String> {
+    String::from_utf8_lossy(file).lines().map(Into::into).collect()
 }
 
 impl Buckets {
@@ -45,8 +80,43 @@ impl Buckets {
     pub fn note(&self) -> Option<Note> {
         let knowledge = &self.control().entrance()?.knowledge;
         let all = |(bucket, known): (&BucketId, &Known)| (*bucket, known.all().collect());
-        let anchors = knowledge.buckets.lock().as_ref()?.iter().map(all).collect();
-        Some(Note { anchors, accepted: knowledge.accepted.lock().clone() })
+        let anchors = knowledge.buckets.lock().as_ref().map(|known| known.iter().map(all).collect());
+        let (accepted, claims) = (knowledge.accepted.lock().clone(), knowledge.claims.lock().clone());
+        let is_blank = anchors.is_none() && accepted.is_empty();
+        (!is_blank).then(|| Note { anchors: anchors.unwrap_or_default(), accepted, claims })
+    }
+
+    pub fn last_slot(&self) -> LastSlot {
+        let Some(entrance) = self.control().entrance() else { return LastSlot::default() };
+        let knowledge = &entrance.knowledge;
+        let anchored_at = knowledge.of(entrance.control, entrance.env.now(), |known| known.since);
+        let last = knowledge.last_slot.borrow().clone();
+        let last = last.filter(|(_, saved_at)| anchored_at.is_none_or(|at| at <= *saved_at + ANCHORS_DELAY));
+        LastSlot { slot: last.map(|(slot, _)| slot), accepted: knowledge.accepted.lock().clone() }
+    }
+
+    pub fn saves(&self) -> Saves {
+        Saves(self.control().entrance().map(|entrance| entrance.knowledge.last_slot.subscribe()))
+    }
+
+    /// For a process that runs. It reads no line in a copy that it refuses, so its note stays void there.
+    pub async fn read_acceptances(&self) {
+        let Some(entrance) = self.control().entrance() else { return };
+        let read = || first_answer(&entrance.env, 0, || Hint::NotFound.of(self.control().get(ACCEPTED)));
+        let answer = persist(&entrance.env, read).await;
+        entrance.knowledge.accepted.lock().extend(answer.iter().flat_map(|file| lines_of(file)));
+    }
+
+    /// Has [`Self::recall`] put no more objections, for a bucket that a cluster has been seen to run on.
+    pub fn give_way(&self) {
+        self.control().entrance().inspect(|it| it.knowledge.is_outvoted.store(true, Relaxed));
+    }
+
+    /// Comes before [`Self::recall`], which then waits for this slot too.
+    pub fn recall_slot(&self, last: LastSlot) {
+        let Some(entrance) = self.control().entrance() else { return };
+        entrance.knowledge.last_slot.send_replace(last.slot.clone().map(|slot| (slot, entrance.env.now())));
+        *entrance.knowledge.recalled.lock() = last;
     }
 
     /// For a process that starts. It waits, and objects, for as long as the control bucket is older than its last note.
@@ -60,24 +130,42 @@ impl Buckets {
             (bucket, known)
         };
         *knowledge.accepted.lock() = note.accepted;
-        *knowledge.buckets.lock() =
-            (!note.anchors.is_empty()).then(|| note.anchors.into_iter().map(known).collect());
+        let has_anchors = !note.anchors.is_empty();
+        *knowledge.buckets.lock() = has_anchors.then(|| note.anchors.into_iter().map(known).collect());
+        let mut is_void = false;
         loop {
             // If the file is there, this asks for no anchor.
             let mut answer = first_answer(env, 0, || control.get_named(ACCEPTED)).await;
-            if let Ok(lines) = &answer {
-                for line in String::from_utf8_lossy(lines).lines() {
-                    if knowledge.accepted.lock().insert(line.into()) {
-                        *knowledge.buckets.lock() = None;
-                    }
+            if let Ok(lines) = answer.as_deref().map(lines_of) {
+                if !lines.is_subset(&knowledge.recalled.lock().accepted) {
+                    knowledge.recalled.lock().slot = None;
+                    knowledge.last_slot.send_replace(None);
                 }
+                if !lines.is_subset(&knowledge.accepted.lock()) {
+                    (*knowledge.buckets.lock(), is_void) = (None, true);
+                }
+                knowledge.accepted.lock().extend(lines);
                 answer = first_answer(env, 0, || control.get(ACCEPTED)).await;
             }
             if !matches!(answer, Err(BucketError::Unavailable(_))) {
-                return;
+                break;
             }
             env.sleep(BETWEEN_TRIES).await;
         }
+        knowledge.is_outvoted.store(false, Relaxed);
+        if is_void && has_anchors {
+            _ = persist(env, || note.claims.put_back(env, control)).await;
+            tracing::info!(bucket = %control.url(), "going on with an accepted copy");
+        } else {
+            *knowledge.claims.lock() = note.claims;
+        }
+    }
+}
+
+pub(super) async fn accepted_in(env: &Env, bucket: &Bucket) -> Result<BTreeSet<String>, BucketError> {
+    match first_answer(env, 0, || bucket.get(ACCEPTED)).await {
+        Err(BucketError::NotFound) => Ok(BTreeSet::new()),
+        found => found.map(|file| lines_of(&file)),
     }
 }
 

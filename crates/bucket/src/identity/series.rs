@@ -18,8 +18,9 @@ use bytes::Bytes;
 use leasehold_model::{Env, Tick, flaw};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
-use super::{ANCHORS, anchor::LONGEST_UNSEEN, trust::Trust};
+use super::{ANCHORS, Landmark, LastSlot, anchor::LONGEST_UNSEEN, claims::Claims, trust::Trust};
 
 /// A look takes a second request once its anchor's file has been overwritten. With two, late news was enough for that.
 const FILES: u64 = 4;
@@ -58,7 +59,17 @@ impl Anchor {
 
     /// How many numbers its file has moved on by. `None` if the file is from before it.
     pub fn lead_of(self, file: &[u8]) -> Option<u64> {
-        str::from_utf8(file).ok()?.trim().parse::<u64>().ok()?.checked_sub(self.1)
+        Self::number_in(file)?.checked_sub(self.1)
+    }
+
+    pub fn number_in(file: &[u8]) -> Option<u64> {
+        str::from_utf8(file).ok()?.trim().parse().ok()
+    }
+
+    /// The folder has other files too.
+    pub fn is_key(key: &str) -> bool {
+        let name = key.strip_prefix(ANCHORS).and_then(|name| name.split_once('-'));
+        name.is_some_and(|(series, _)| u64::from_str_radix(series, 16).is_ok())
     }
 }
 
@@ -125,6 +136,13 @@ pub(super) struct Knowledge {
     pub buckets: Mutex<Option<BTreeMap<BucketId, Known>>>,
     /// The times that the operator is known to have [gone on with a copy](super::accept_copy).
     pub accepted: Mutex<BTreeSet<String>>,
+    /// The last slot that was saved in the control bucket, and when. Its readers hear of those in any bucket.
+    pub last_slot: watch::Sender<Option<(Landmark, Tick)>>,
+    /// The last process's, until it has been found.
+    pub recalled: Mutex<LastSlot>,
+    pub claims: Mutex<Claims>,
+    /// It waits for another bucket, but lets others use this one.
+    pub is_outvoted: AtomicBool,
     heeds_objections: AtomicBool,
     /// A command has none to speak for its bucket.
     pub expects_a_leader: AtomicBool,

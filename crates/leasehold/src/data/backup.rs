@@ -46,8 +46,20 @@ pub async fn take(Take { to, bucket, keep, full, secret }: Take) -> anyhow::Resu
         copied(),
         megabytes(backup.size())
     );
-    if pruned > 0 {
-        println!("Older backups deleted: {pruned}.");
+    for doubt in &backup.doubts {
+        println!(
+            "{doubt} (it belongs to no tenant, and may be half erased. No backup is deleted until that is over; \
+             see `leasehold erase`)"
+        );
+    }
+    if pruned.deleted > 0 {
+        println!("Older backups deleted: {}.", pruned.deleted);
+    }
+    for number in pruned.spared {
+        println!(
+            "Backup {number} is kept, since nothing shows that a later one descends from it. To let it go, empty the \
+             file `backups/{number:010}`."
+        );
     }
     anyhow::ensure!(
         backup.problems.is_empty(),

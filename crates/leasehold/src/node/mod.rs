@@ -34,7 +34,7 @@ use leasehold_services::Services;
 pub use settings::Arguments;
 
 use self::{backend::Bindings, ports::Ports, workload::NodeWorkload};
-use crate::process::{Process, Role, admin_router, record_metrics, stop_signal};
+use crate::process::{Process, Role, admin_router, follow_acceptances, record_metrics, stop_signal};
 
 const ASSET_CACHE_BYTES: u64 = 128 << 20;
 /// How long requests in progress may take once the node has handed its shards over.
@@ -64,6 +64,9 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     tokio::spawn(runtimes::stop_barred_tenants(member.clone(), runtimes.clone()));
     tokio::spawn(old_code::stop_while_left_behind(member.clone(), runtimes.clone()));
     tokio::spawn(sales::keep_warm(process.env.clone(), member.clone(), runtimes.clone(), objects.clone()));
+    if notes_in.is_some() {
+        tokio::spawn(follow_acceptances(process.env.clone(), process.buckets.clone(), member.clone()));
+    }
     let registration =
         Registration::start(&process.env, process.buckets.control(), RosterEntry::node(member.config()));
     let Process { env, buckets, secret, peers, credentials, .. } = process;

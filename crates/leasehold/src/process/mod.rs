@@ -22,6 +22,7 @@ use leasehold_bucket::{BucketUrl, Buckets, hedged, identity::Mark, probe};
 use leasehold_model::{Address, Env};
 use leasehold_peer::{Credentials, Peers, Secret};
 pub use logging::{LogFormat, finish_logging, start_logging};
+pub use note::follow_acceptances;
 use serde::{Deserialize, Serialize};
 pub use signals::{end_with_parent, stop_signal};
 use tokio::net::{TcpListener, TcpSocket};
@@ -120,9 +121,9 @@ impl Settings {
         let (env, secret, bucket) = (Env::system(), parse_secret(&self.secret)?, self.bucket.open()?);
         probe(&env, &bucket).await?;
         let address = address.as_str().into();
-        let bucket = identity::enter(&env, &bucket, &secret).await?;
+        let (unchecked, bucket) = (&bucket, identity::enter(&env, &bucket, &secret).await?);
         if let Some(data) = data {
-            note::recall_and_keep(&env, &Buckets::new(bucket.clone()), data).await;
+            note::recall_and_keep(&env, &Buckets::new(bucket.clone()), unchecked, data).await;
         }
         let mark = Mark::new(&env, &address);
         hedged(&env, 0, || mark.leave_in(&bucket)).await?;

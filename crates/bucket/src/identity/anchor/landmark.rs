@@ -14,7 +14,7 @@ use super::{Anchor, Anchored, Lack};
 use crate::{BucketError, s3::on_one_connection};
 
 /// An anchor that is heard of this long after a slot was saved was put after it.
-const ANCHORS_DELAY: Duration = Duration::from_millis(2500);
+pub(crate) const ANCHORS_DELAY: Duration = Duration::from_millis(2500);
 /// A store that has every anchor, and lacks a slot for this long, is taken to have lost that put. Nothing tells it from a
 /// young copy, and otherwise one lost put would stop everyone who writes there for good.
 const LONGEST_LACK: Duration = Duration::from_secs(60);
@@ -58,17 +58,17 @@ impl Landmarks {
     pub fn note_anchor(&mut self, now: Tick) {
         (self.stand_in, self.anchored_at) = (None, now);
     }
-
-    pub fn note_deleted(&mut self, keys: &[String]) {
-        for landmark in [&mut self.latest, &mut self.stand_in] {
-            landmark.take_if(|landmark| keys.contains(&landmark.key));
-        }
-    }
 }
 
 impl Anchored {
     pub(super) fn note_saved(&self, slot: LandedSlot) {
-        if self.is_irreplaceable || self.knowledge.is_blank() || flaw("last-slot-unasked") {
+        let is_needless = self.is_irreplaceable || self.knowledge.is_blank() || flaw("last-slot-unasked");
+        self.knowledge.last_slot.send_modify(|last| {
+            if self.is_control && !is_needless {
+                *last = Some((slot.landmark.clone(), self.env.now()));
+            }
+        });
+        if is_needless {
             return;
         }
         let landmarks = &mut self.state.lock().landmarks;
@@ -77,6 +77,16 @@ impl Anchored {
         }
         (landmarks.latest, landmarks.saved_at) = (Some(slot.landmark), self.env.now());
         landmarks.lacked_since = None;
+    }
+
+    pub(super) fn note_deleted(&self, keys: &[String]) {
+        // A log that is erased whole still shows a copy's age to the next process.
+        let is_cut_short = |it: &Landmark| keys.contains(&it.key) && !keys.contains(&it.first_key);
+        self.knowledge.last_slot.send_if_modified(|last| last.take_if(|(it, _)| is_cut_short(it)).is_some());
+        let landmarks = &mut self.state.lock().landmarks;
+        for landmark in [&mut landmarks.latest, &mut landmarks.stand_in] {
+            landmark.take_if(|landmark| keys.contains(&landmark.key));
+        }
     }
 
     async fn has(&self, Landmark { key, header, .. }: &Landmark) -> Result<bool, BucketError> {

@@ -1,16 +1,34 @@
-//! Gives a note up if the store answers, but never for the files that it names.
+//! Looks for the slot that a note names, and gives a note up if the store answers, but never for the files that it names.
 //!
 //! Some stores report a rotten file as an outage, and nobody puts an ended series again.
 
-use super::{Anchored, Known, Lack};
-use crate::BucketError;
+use super::{Anchored, Known, Lack, Landmark};
+use crate::{BucketError, store::measured};
 
 const FAILURES_BEFORE_A_TEST: u32 = 8;
 const TESTS: u32 = 4;
 
 impl Anchored {
     pub(super) fn goes_by_note(&self) -> bool {
-        self.known(|known| known.is_noted) == Some(true)
+        self.known(|known| known.is_noted) == Some(true) || self.recalled_slot().is_some()
+    }
+
+    fn recalled_slot(&self) -> Option<Landmark> {
+        self.knowledge.recalled.lock().slot.clone().filter(|_| self.is_control)
+    }
+
+    /// The note may be old, and its slot trimmed. So that counts only if the log is seen to end before it.
+    pub(super) async fn lack_of_recalled(&self) -> Result<Option<Lack>, BucketError> {
+        let Some(slot) = self.recalled_slot() else { return Ok(None) };
+        if self.lacks(&slot).await? {
+            let log = slot.key.trim_end_matches(|letter| letter != '/');
+            let last = measured("look", self.store.list(log)).await?.into_iter().map(|file| file.key).max();
+            if last.is_some_and(|last| slot.first_key <= last && last < slot.key) {
+                return Ok(Some(Lack::Slot(slot)));
+            }
+        }
+        self.knowledge.recalled.lock().slot = None;
+        Ok(None)
     }
 
     pub(super) async fn lack_of_readable(&self) -> Result<Option<Lack>, BucketError> {
@@ -35,6 +53,7 @@ impl Anchored {
         }
         tracing::error!(bucket = %self.url, "a file in `anchors/` can't be read; going on without this node's note");
         self.known(|known| *known = Known::default());
+        self.knowledge.recalled.lock().slot = None;
         Ok(None)
     }
 }

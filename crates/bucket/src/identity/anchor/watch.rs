@@ -12,9 +12,9 @@ use super::{Anchor, Anchored, Sample};
 use crate::{BucketError, first_answer, s3::on_one_connection};
 
 /// Every process that has no leader looks for one in the control bucket, and so meets it within 2.6 s.
-pub(super) const IN_CONTROL_BUCKET: Duration = Duration::from_secs(3);
+const IN_CONTROL_BUCKET: Duration = Duration::from_secs(3);
 /// A node at rest that has no leader meets its log bucket every 5 s.
-pub(super) const IN_LOG_BUCKET: Duration = Duration::from_secs(6);
+const IN_LOG_BUCKET: Duration = Duration::from_secs(6);
 /// Nobody can object while the store is down, so it must answer throughout.
 const STEP: Duration = Duration::from_millis(500);
 /// A step that takes longer counts for this much. So a silence uses up little of a watch, and a slow store still ends one.
@@ -40,14 +40,15 @@ impl Anchored {
 
     async fn watch(&self) -> Result<(), BucketError> {
         let anchor = first_answer(&self.env, 0, || self.plant(Anchor::first(&self.env))).await?;
-        tracing::info!(bucket = %self.url, wait = ?self.watch_time, "making sure that the bucket is no old copy");
+        let wait = if self.is_control { IN_CONTROL_BUCKET } else { IN_LOG_BUCKET };
+        tracing::info!(bucket = %self.url, ?wait, "making sure that the bucket is no old copy");
         let look = || {
             on_one_connection(async {
                 self.look().await?;
                 self.lead_of(anchor).await?.ok_or_else(|| self.unsure())
             })
         };
-        let (mut left, mut counted_at) = (self.watch_time, self.env.now());
+        let (mut left, mut counted_at) = (wait, self.env.now());
         while !left.is_zero() {
             self.env.sleep_until(counted_at + STEP.min(left)).await;
             let now = self.env.now();

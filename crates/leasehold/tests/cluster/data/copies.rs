@@ -3,18 +3,23 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Output},
+    time::Duration,
 };
 
+use leasehold_bucket::identity::Note;
+use leasehold_model::record::Record;
 use leasehold_testbed::{
-    Fleet, Launch, Member, Treatment, eventually, expected_failure, fails, printed, succeeds,
+    App, Fleet, Launch, Member, Treatment, eventually, expected_failure, fails, printed, succeeds,
 };
 use serde_json::json;
 
 use super::{
     backups::{all, offline, stock, stocked},
     lost_bucket::with_log_bucket,
-    notes, read, text,
+    notes, read,
+    swaps::{WAITS, until_logged},
+    text,
 };
 use crate::services::Shop;
 
@@ -40,6 +45,13 @@ impl Snapshot {
 
     pub fn put_back(self) {
         exchange(&self.copy, &self.folder);
+    }
+
+    /// As if it had been taken since the last anchor.
+    fn put_back_as_young(self, fleet: &Fleet) {
+        let anchors = Self::take(fleet, "leasehold/cluster/anchors");
+        self.put_back();
+        anchors.put_back();
     }
 }
 
@@ -154,6 +166,166 @@ async fn an_old_copy_of_a_bucket_displaces_no_backup_that_has_more() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_copy_of_a_bucket_displaces_no_backup_of_a_stopped_cluster() {
     back_up_an_old_copy(true).await;
+}
+
+/// A cluster with one note, and a copy of its bucket that lacks the second. The copy has each of the leader's anchor files.
+async fn with_a_copy() -> (Fleet, Snapshot) {
+    let fleet = Fleet::start(1, 1).await;
+    fleet.deploy(notes("notes")).await.post("/alice", "copied").await.ok();
+    let is_fourth = |(key, _): &(String, _)| key.contains("/anchors/") && key.ends_with("-3");
+    eventually("anchors are put", async || fleet.minio.list().await.into_iter().find(is_fourth)).await;
+    let snapshot = Snapshot::take(&fleet, "leasehold");
+    fleet.app("notes").post("/alice", "later").await.ok();
+    (fleet, snapshot)
+}
+
+async fn back_up(fleet: &Fleet) -> Output {
+    offline(&fleet.minio, &["backup", text(&fleet.scratch.join("backups")), "--keep=1"]).await
+}
+
+/// Returns what the next backup said.
+async fn go_on_with_the_copy(mut fleet: Fleet) -> String {
+    fleet.replenish(1, 1).await;
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["copied"]));
+    let said = [back_up(&fleet).await, back_up(&fleet).await].map(|it| printed(&it)).concat();
+    let [out, place] = ["out", "backups"].map(|it| fleet.scratch.join(it));
+    let export =
+        ["export", text(&out), "--backup", text(&place), "--number=1", "--namespace=Notes", "--name=alice"];
+    assert!(
+        offline(&fleet.minio, &export).await.status.success(),
+        "the backup that has more is gone: {said}"
+    );
+    assert_eq!(super::rows(&out), ["copied", "later"]);
+    said
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_has_started_on_an_old_copy_displaces_no_backup_that_has_more() {
+    let (fleet, snapshot) = with_a_copy().await;
+    succeeds(back_up(&fleet).await, "Backup 1");
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    snapshot.put_back();
+    go_on_with_the_copy(fleet).await;
+}
+
+async fn back_up_and_go_back_a_moment() -> Fleet {
+    let (fleet, snapshot) = with_a_copy().await;
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    succeeds(back_up(&fleet).await, "Backup 1");
+    snapshot.put_back_as_young(&fleet);
+    fleet
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_before_a_copy_was_accepted_is_kept() {
+    let fleet = back_up_and_go_back_a_moment().await;
+    succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
+    let said = go_on_with_the_copy(fleet).await;
+    assert!(said.contains("Backup 1 is kept") && said.contains("Older backups deleted: 1"), "{said}");
+}
+
+/// No anchor is later than the last writes of a stopped cluster, and the new nodes have no note.
+#[tokio::test(flavor = "multi_thread")]
+async fn expected_failure_a_stopped_clusters_backup_outlasts_a_start_on_a_young_copy() {
+    let fleet = back_up_and_go_back_a_moment().await;
+    expected_failure("the backup that has more is gone", async { drop(go_on_with_the_copy(fleet).await) })
+        .await;
+}
+
+async fn refuses_to_start(fleet: &mut Fleet) {
+    fleet.nodes[0].restart();
+    until_logged(&fleet.nodes[0], WAITS).await;
+    fleet.add_coordinator(Launch::default()).await;
+    until_logged(&fleet.coordinators[1], "not the bucket that other processes were using").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_restarts_on_a_young_copy_serves_only_once_that_is_accepted() {
+    let (mut fleet, snapshot) = with_a_copy().await;
+    for _ in 0..10 {
+        fleet.app("notes").post("/alice", "more").await.ok();
+    }
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    snapshot.put_back_as_young(&fleet);
+    refuses_to_start(&mut fleet).await;
+    succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
+    fleet.ready().await;
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["copied"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn to_accept_a_bucket_that_is_in_use_voids_no_later_note() {
+    let mut fleet = Fleet::start(1, 1).await;
+    let app = fleet.deploy(notes("notes")).await;
+    succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
+    let snapshot = Snapshot::take(&fleet, "leasehold");
+    // It is long enough for the node to read the line, and for anchors that the copy lacks.
+    for _ in 0..40 {
+        app.post("/alice", "later").await.ok();
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    snapshot.put_back();
+    refuses_to_start(&mut fleet).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_seen_a_cluster_run_on_another_branch_lets_it_start_again() {
+    let (mut fleet, snapshot) = with_a_copy().await;
+    // The first node's note gets anchors that the copy lacks.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    snapshot.put_back();
+    fleet.replenish(1, 1).await;
+    fleet.nodes[0].restart();
+    until_logged(&fleet.nodes[0], "a cluster runs on a bucket").await;
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    fleet.nodes[..2].iter_mut().for_each(Member::restart);
+    until_logged(&fleet.nodes[0], WAITS).await;
+    fleet.add_coordinator(Launch::default()).await.ready().await;
+    let app = App::new("notes.dev.localhost", vec![fleet.nodes[1].address]);
+    assert_eq!(read(&app, "alice").await, json!(["copied"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nodes_note_leads_an_accepted_copy_to_its_first_log_bucket() {
+    let mut fleet = Fleet::start(1, 1).await;
+    fleet.deploy(notes("notes")).await;
+    let snapshot = Snapshot::take(&fleet, "leasehold");
+    fleet.minio.add_bucket("later");
+    fleet.add_node(on_bucket("later")).await.ready().await;
+    let has_claim = async || {
+        let files = fs::read_dir(&fleet.nodes[0].data_dir).unwrap().flat_map(|it| fs::read(it?.path()));
+        files.flat_map(|file| Note::decode(&file)).find(|note| format!("{note:?}").contains("log-buckets/"))
+    };
+    eventually("the node has noted the log bucket", has_claim).await;
+    fleet.nodes[0].process.terminate().await;
+    fleet.app("notes").post("/alice", "after").await.ok();
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    snapshot.put_back();
+    succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
+    fleet.nodes[0].restart();
+    until_logged(&fleet.nodes[0], "going on with an accepted copy").await;
+    fleet.replenish(1, 1).await;
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["after"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_node_on_the_first_log_bucket_leads_an_accepted_copy_there() {
+    let mut fleet = Fleet::start(1, 1).await;
+    fleet.deploy(notes("notes")).await;
+    let snapshot = Snapshot::take(&fleet, "leasehold");
+    fleet.minio.add_bucket("later");
+    replace_node(&mut fleet, on_bucket("later")).await;
+    fleet.app("notes").post("/alice", "after").await.ok();
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    snapshot.put_back();
+    until_logged(fleet.add_node(on_bucket("later")).await, "belongs to the cluster of").await;
+    fleet.nodes[2].process.ended().await;
+    succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
+    until_logged(fleet.add_node(on_bucket("later")).await, "found the leader").await;
+    fleet.replenish(1, 1).await;
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["after"]));
 }
 
 /// All that any running process can read is as it would be after a loss of power at the time of the copy.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use leasehold_testbed::{Fleet, eventually, fails, reqwest::Method, succeeds};
+use leasehold_testbed::{Fleet, Minio, Release, eventually, fails, reqwest::Method, succeeds};
 use serde_json::json;
 
 use super::{
@@ -118,6 +118,27 @@ async fn a_stray_that_is_damaged_displaces_no_backup_and_is_put_back_from_one() 
             &succeeds(offline(&fleet.minio, &["export", text(&out), "--namespace", id]).await, "Exported");
     }
     assert!(said.contains("Exported 1 keys"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_stray_displaces_no_backup_of_a_cluster_in_the_last_releases_format() {
+    let mut fleet = Fleet::empty(Minio::start().await);
+    fleet.binary = Release::V0_4.program();
+    fleet.minio.add_bucket("logs");
+    let fleet = fleet.started(1, vec![on_bucket("logs")]).await;
+    fleet.deploy(notes("known")).await.post("/alice", "known").await.ok();
+    let snapshot = Snapshot::take(&fleet, "leasehold");
+    let shop = Shop::on(fleet).await;
+    shop.run(0, "kvWrite", json!([0])).await;
+    let fleet = &shop.fleet;
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    snapshot.put_back();
+    let place = fleet.scratch.join("backups");
+    let backup = ["backup", text(&place), "--keep=1", "--full"];
+    succeeds(offline(&fleet.minio, &backup).await, "Backup 1");
+    bodies_in(fleet, "logs").iter().for_each(|file| fs::remove_dir_all(file).unwrap());
+    let said = succeeds(offline(&fleet.minio, &backup).await, "belongs to no tenant");
+    assert!(!said.contains("Older backups deleted"), "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

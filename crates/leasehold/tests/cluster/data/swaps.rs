@@ -12,7 +12,7 @@ use leasehold_testbed::{App, Fleet, Launch, Member, Minio, Treatment, eventually
 
 use super::{backups::offline, copies::kill, lost_bucket::with_log_bucket, notes};
 
-async fn until_logged(member: &Member, words: &str) {
+pub async fn until_logged(member: &Member, words: &str) {
     eventually(words, async || std::fs::read_to_string(&member.log).ok()?.contains(words).then_some(()))
         .await;
 }
@@ -84,7 +84,7 @@ impl Swapped {
     }
 }
 
-const WAITS: &str = "waiting for the right bucket";
+pub const WAITS: &str = "waiting for the right bucket";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_at_rest_confirms_nothing_in_an_old_copy() {

@@ -1,0 +1,82 @@
+//! Shows whether a bucket has come from an earlier state of itself, or from a copy that was older than that.
+//!
+//! Epochs and revisions can't show it, since a cluster that starts on a copy raises them again. But no anchor is ever
+//! deleted or wound back, and such a cluster puts new series. So it never gets the anchors that the copy lacked.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use leasehold_model::Env;
+use serde::{Deserialize, Serialize};
+
+use super::{ANCHORS, note::accepted_in, series::Anchor};
+use crate::{Bucket, BucketError, first_answer, persist_for, read_named};
+
+const READS_AT_ONCE: usize = 32;
+/// MinIO answers for a rotten file as for an outage.
+const FILE_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Age {
+    /// The number in each file.
+    anchors: BTreeMap<String, u64>,
+    accepted: BTreeSet<String>,
+}
+
+impl Age {
+    /// A listing may leave files out, so this also asks for those that an `earlier` reading found. It does without a
+    /// damaged file, and waits for an outage as long as `patience`.
+    pub async fn of(
+        env: &Env,
+        bucket: &Bucket,
+        earlier: &Self,
+        patience: Duration,
+    ) -> Result<Self, BucketError> {
+        let top = &persist_for(env, patience, || bucket.top()).await?;
+        let list = || persist_for(env, patience, || first_answer(env, 0, || top.list(ANCHORS)));
+        let listed = list().await?.into_iter().map(|file| file.key).filter(|key| Anchor::is_key(key));
+        let keys = BTreeSet::from_iter(listed.chain(earlier.anchors.keys().cloned()));
+        let read = async |key: String| {
+            let read = || persist_for(env, FILE_PATIENCE, || read_named(env, 0, || top.get_named(&key)));
+            let mut file = read().await;
+            if matches!(file, Err(BucketError::Unavailable(_))) {
+                list().await?;
+                file = read().await;
+            }
+            Ok::<_, BucketError>(
+                file.ok().and_then(|file| Anchor::number_in(&file)).map(|number| (key.clone(), number)),
+            )
+        };
+        let found = stream::iter(keys).map(read).buffer_unordered(READS_AT_ONCE);
+        let anchors = found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        Ok(Self { anchors, accepted: persist_for(env, patience, || accepted_in(env, bucket)).await? })
+    }
+
+    /// The operator's word that it is a copy outweighs the anchors, which a young copy has too.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.accepted == earlier.accepted
+            && earlier.anchors.iter().all(|(key, then)| self.anchors.get(key) >= Some(then))
+    }
+
+    /// A file that is missing may only have been lost, but one with a lower number has gone back in time.
+    pub fn has_gone_back_from(&self, earlier: &Self) -> bool {
+        earlier.anchors.iter().any(|(key, then)| self.anchors.get(key).is_some_and(|now| now < then))
+    }
+
+    /// Whether a cluster has run here in between. One put of a series may come from a process that knows another bucket.
+    pub fn was_in_use_since(&self, earlier: &Self) -> bool {
+        let put = self
+            .anchors
+            .iter()
+            .filter(|(key, now)| earlier.anchors.get(*key).is_some_and(|then| then < *now));
+        let mut series = BTreeSet::new();
+        put.filter_map(|(key, _)| key.rsplit_once('-')).any(|(name, _)| !series.insert(name))
+    }
+
+    pub fn has_no_anchor(&self) -> bool {
+        self.anchors.is_empty()
+    }
+}

@@ -1,0 +1,28 @@
+# A cluster that had started on an old copy pruned the backups that had more
+
+**Found by** a model tester of [the first fix](old-copy-prunes-backups.md), on real processes. 0.4.0 has it too.
+
+**How it showed.** 100 writes were backed up. The bucket went back to a copy that had one, and the cluster started there. `backup --keep 1` exited with 0, and deleted the only backup of the other 99.
+
+**Cause.** Backups were ordered by epochs, which any start raises. A later epoch on another branch passed for more.
+
+**Fix.** Once a run has read everything, it waits for a new anchor in each bucket, and records the number in every anchor's file and the lines of `anchors/accepted`. A cluster on a copy puts new series, so it never gets the anchors that the copy lacked.
+
+- A lower number in the control bucket proves that it has gone back, and the run is refused.
+- A missing file, a new line or an older log bucket only leaves a doubt. The backup is made, and the last one before it is kept and named.
+- A backup of 0.4.0 has no such record, so it is kept until the operator empties its file.
+- A run shares no file with a backup whose control bucket it doesn't follow, since a branch uses some names again.
+
+| Option | Why not |
+| --- | --- |
+| The backup puts a mark in the cluster's bucket | It would be exact, but a backup promises only to read, and its keys may allow no more |
+| Only the newest anchor | A stopped cluster doesn't show which that is, and one put may have gone astray into the copy |
+| Never prune the backup of a stopped cluster | The manual advises stopping, for a backup of one moment |
+
+**Cost.** A backup takes up to 3 s longer, and reads each file in `anchors/` at least three times. Each kept backup takes room until it is let go.
+
+**Tests.** `a_cluster_that_has_started_on_an_old_copy_displaces_no_backup_that_has_more`, `a_backup_from_before_a_copy_was_accepted_is_kept`, `a_backup_that_has_no_lineage_is_kept_until_its_record_is_emptied`
+and `a_restored_clusters_copy_is_older_however_long_a_cluster_runs_there`.
+
+**What is left.** No anchor follows the backup of a stopped cluster. If that cluster starts on a copy from its last 2 s, with empty data folders and no `accept-copy`, the backup can still be pruned:
+`a_stopped_clusters_backup_outlasts_a_start_on_a_young_copy` is expected to fail. A cluster that puts no anchors, as one of 0.3.0, is compared by epochs alone.
