@@ -134,15 +134,21 @@ pub(super) async fn release_recalled(
     };
     let has_bad_disk = |defects: &BTreeSet<Defect>| defects.contains(&Defect::BadDisk);
     let is_urgent = |view: &View| view.map.runs_of(node).any(|(_, holding)| holding.is_urgent);
+    let until_unfit = || async {
+        tokio::select! {
+            biased;
+            () = until(&shared.view, |view| view.map.standing(node) == Some(Standing::Sidelined)) => {}
+            () = until(&shared.view, |view| is_urgent(view)) => {}
+            () = until(&shared.defects, has_bad_disk) => {}
+        }
+    };
     loop {
         until(&shared.view, |view| !recalled(view).is_empty()).await;
         let began = shared.env.now();
         let first = BTreeSet::from_iter(recalled(&shared.view.borrow()).into_iter().map(|(shard, _)| shard));
         let is_hurried = tokio::select! {
             biased;
-            () = until(&shared.view, |view| view.map.standing(node) == Some(Standing::Sidelined)) => true,
-            () = until(&shared.view, |view| is_urgent(view)) => true,
-            () = until(&shared.defects, has_bad_disk) => true,
+            () = until_unfit() => true,
             // A node that stops has waited already.
             () = until(&shared.wish, |wish| *wish == Intent::Drain) => true,
             () = workload.finish_work(first.iter().copied().collect()) => false,
@@ -170,6 +176,11 @@ pub(super) async fn release_recalled(
         }
         // Released shards have no owner until the leader hears, so don't start without one.
         shared.link.tell(&Request::Ping).await;
+        tokio::select! {
+            biased;
+            () = until_unfit() => {}
+            () = workload.finish_alarms(shards.clone()) => {}
+        }
         let served_for = shared.env.now() - began;
         let mut parts = workload.before_release(shards);
         while let Some((shards, prepared)) = parts.next().await {

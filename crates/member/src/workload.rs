@@ -35,6 +35,11 @@ pub trait Workload: Send + Sync + 'static {
         async {}.boxed()
     }
 
+    /// Runs just before the next, for some seconds, if the shards can serve meanwhile. It is dropped if they come to be needed.
+    fn finish_alarms(&self, _shards: Vec<ShardId>) -> BoxFuture<'_, ()> {
+        async {}.boxed()
+    }
+
     /// Runs before each planned release, and must promptly give all the shards, in one part or several.
     /// What comes with a part is dropped once that has been released.
     fn before_release(&self, shards: Vec<ShardId>) -> BoxStream<'_, (Vec<ShardId>, Box<dyn Send>)> {

@@ -132,6 +132,11 @@ impl Objects {
         finish_work_of(self.node.grants_in(shards), WORK_PATIENCE).await;
     }
 
+    /// Gives the long alarms of these shards their time. [`Self::hold_calls`] must follow at once.
+    pub async fn finish_alarms_in(&self, shards: &[ShardId]) {
+        grant::finish_alarms(|| self.node.grants_in(shards)).await;
+    }
+
     /// Waits for the work that all objects have now, before the node hands them over.
     pub async fn finish_work(&self) {
         let grants = self.node.grants.lock().values().cloned().collect();

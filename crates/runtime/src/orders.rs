@@ -35,6 +35,10 @@ pub enum Order {
     StopAlarms(ObjectKey),
     /// Takes that back.
     ResumeAlarms(ObjectKey),
+    /// Fails with the milliseconds for which its alarm has been running, if it is, and still counts as promised work.
+    TimeAlarm(ObjectKey),
+    /// The alarm that is running counts as background work from now on.
+    DemoteAlarm(ObjectKey),
     /// Fails unless Cloudflare would keep the object for its work, at its compatibility date.
     MayStay(Look),
     /// Before a grant: its first instance is to have these WebSockets.
@@ -71,6 +75,8 @@ impl Order {
             Self::Confirm(key) => ("confirm", key, None),
             Self::ResumeAlarms(key) => ("resume", key, None),
             Self::StopAlarms(key) => ("leaving", key, None),
+            Self::TimeAlarm(key) => ("time", key, None),
+            Self::DemoteAlarm(key) => ("demote", key, None),
             Self::Disarm(key) => ("disarm", key, None),
             Self::Revoke(key) => ("revoke", key, None),
             Self::Wake(key) => ("wake", key, None),

@@ -71,6 +71,10 @@ impl Workload for NodeWorkload {
         Box::pin(async move { self.objects.finish_work_soon_in(&shards).await })
     }
 
+    fn finish_alarms(&self, shards: Vec<ShardId>) -> BoxFuture<'_, ()> {
+        Box::pin(async move { self.objects.finish_alarms_in(&shards).await })
+    }
+
     fn before_release(&self, shards: Vec<ShardId>) -> BoxStream<'_, (Vec<ShardId>, Box<dyn Send>)> {
         self.objects.hold_calls(shards).map(|(shards, held)| (shards, Box::new(held) as _)).boxed()
     }

@@ -10,6 +10,7 @@
 //!
 //! This file is what callers see of those phases. `life` moves a grant through them.
 
+mod alarms;
 mod condemn;
 mod finishing;
 mod growth;
@@ -37,7 +38,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::finishing::{Ajar, STUCK};
-pub use self::{condemn::Trial, life::live, size::Size};
+pub use self::{alarms::finish_alarms, condemn::Trial, life::live, size::Size};
 use crate::{
     Caller, Knock, Refusal, Visit, doors::Stake, gate::ObjectGate, guests::Guests, host::Host,
     queue::CallQueue,
@@ -84,6 +85,8 @@ struct State {
     stake: Option<Stake>,
     /// Whether the hand-over that has been asked for may be called off.
     may_stay: bool,
+    /// Whether its process has been told to start none of its alarms.
+    are_alarms_stopped: bool,
     /// Calls that have finished since [`Grant::take_calls`] was last called.
     calls: u64,
     visits: usize,
@@ -172,6 +175,7 @@ impl Grant {
             ajar: None,
             stake: None,
             may_stay: false,
+            are_alarms_stopped: false,
             calls: 0,
             visits: 0,
             sockets: 0,
@@ -380,6 +384,7 @@ impl Grant {
         let mut state = self.state.lock();
         if !matches!(phase, Phase::Leaving) {
             (state.placement, state.ajar, state.stake) = (None, None, None);
+            state.are_alarms_stopped = false;
         }
         state.phase = phase;
         drop(state);

@@ -45,6 +45,8 @@ class Work {
   wentOut = 0;
   /** When the alarm that is running began, or 0. */
   alarmBegan = 0;
+  /** Stops counting that alarm as promised. */
+  demoteAlarm = () => {};
   /** @type {((value?: unknown) => void) | undefined} Missing from a look until its next request. */
   poke;
 }
@@ -90,8 +92,12 @@ export const promise = () => begin((running() ?? unnamed).promised);
 export function beginAlarm() {
   const [work, end] = [running() ?? unnamed, promise()];
   work.alarmBegan = now();
+  work.demoteAlarm = end;
   return () => ((work.alarmBegan = 0), end());
 }
+
+/** @param {Work | undefined} work */
+export const timeAlarm = (work) => (work?.alarmBegan ? `${now() - work.alarmBegan}` : null);
 
 /** @type {Parameters<typeof intercept>[2]} */
 function waitUntil(native, receiver, args) {

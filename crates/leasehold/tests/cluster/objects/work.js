@@ -42,6 +42,7 @@ export class Shop extends DurableObject {
       callInBlock: () => void scheduler.wait(50).then(() => this.ctx.blockConcurrencyWhile(() => this.env.BANKS.getByName("bank").wait(ms))).then(paid),
       untaggedBlock: () => (this.ctx.setHibernatableWebSocketEventTimeout(5000), void scheduler.wait(50).then(() => this.ctx.blockConcurrencyWhile(pay))),
       alarm: () => (this.kv.put("ms", ms), this.ctx.storage.setAlarm(Date.now())),
+      alarms: () => (this.kv.put("each", ms), this.ctx.storage.setAlarm(Date.now())),
       webhook: () => this.ctx.waitUntil(new Promise((resolve) => (this.hear = resolve)).then(paid)),
       ticking: () => void setInterval(() => {}, ms),
       none: paid,
@@ -50,9 +51,19 @@ export class Shop extends DurableObject {
   }
 
   async alarm() {
+    if (this.kv.get("each")) return this.ringAgain();
     await this.ctx.storage.setAlarm(Date.now() + 3_600_000);
     await scheduler.wait(this.kv.get("ms"));
     this.kv.put("state", "paid");
+  }
+
+  /** An alarm that is cut leaves one more owed. */
+  async ringAgain() {
+    this.kv.put("owed", this.owed() + 1);
+    await scheduler.wait(this.kv.get("each"));
+    this.kv.put("owed", this.owed() - 1);
+    this.kv.put("payments", this.payments() + 1);
+    await this.ctx.storage.setAlarm(Date.now());
   }
 
   computeFor(ms) {

@@ -366,6 +366,22 @@ async fn a_cut_is_logged_though_a_long_poll_hides_the_work() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 1);
 }
 
+/// Calls eight objects that have no work.
+async fn longest_stall(app: &App, has_moved: &std::cell::Cell<bool>) -> Duration {
+    let of = async |shop| {
+        let (path, mut longest) = (format!("/idle{shop}/state"), Duration::ZERO);
+        app.get_when_served(&path).await;
+        while !has_moved.get() {
+            let began = Instant::now();
+            call(app, &path).await;
+            longest = longest.max(began.elapsed());
+            sleep(Duration::from_millis(100)).await;
+        }
+        longest
+    };
+    join_all((0..8).map(of)).await.into_iter().max().unwrap()
+}
+
 /// One tenant always has a `fetch` with seconds to go, so its own callers wait for that.
 #[tokio::test]
 async fn one_tenants_work_stalls_no_other_in_a_drain() {
@@ -378,25 +394,55 @@ async fn one_tenants_work_stalls_no_other_in_a_drain() {
             sleep(Duration::from_millis(300)).await;
         }
     };
-    let longest_stall = async |shop| {
-        let (path, mut longest) = (format!("/{shop}/state"), Duration::ZERO);
-        quick.get_when_served(&path).await;
-        while !has_moved.get() {
-            let began = Instant::now();
-            call(&quick, &path).await;
-            longest = longest.max(began.elapsed());
-            sleep(Duration::from_millis(100)).await;
-        }
-        longest
-    };
     let drain = async {
         sleep(Duration::from_secs(2)).await;
         shops.fleet.nodes[0].terminate().await;
         has_moved.set(true);
     };
-    let (stalls, ..) =
-        tokio::join!(join_all((0..8).map(longest_stall)), join_all((0..8).map(keep_ordering)), drain);
-    assert!(stalls.iter().all(|stall| *stall < Duration::from_secs(3)), "{stalls:?}");
+    let (stall, ..) =
+        tokio::join!(longest_stall(&quick, &has_moved), join_all((0..8).map(keep_ordering)), drain);
+    assert!(stall < Duration::from_secs(3), "{stall:?}");
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
+}
+
+/// Drains a node with shops that are always inside an alarm. Gives the longest stall of their neighbours.
+async fn drain_among_alarms(shops: &mut Shops, each_ms: u32) -> (App, Duration) {
+    let app = shops.deploy(&["alarms"], CURRENT).await.remove(0).1;
+    shops.fleet.add_node(Launch::default()).await.ready().await;
+    let heir = &shops.fleet.nodes[1];
+    eventually("shards move", async || shops.fleet.shards_of(heir).await.filter(|count| *count > 0)).await;
+    let app = App::new(&app.host, vec![heir.address]);
+    for shop in 0..16 {
+        app.get_when_served(&format!("/{shop}/order/alarms/{each_ms}")).await;
+    }
+    let has_moved = std::cell::Cell::new(false);
+    let drain = async {
+        shops.fleet.nodes[0].terminate().await;
+        has_moved.set(true);
+    };
+    let (stall, ()) = tokio::join!(longest_stall(&app, &has_moved), drain);
+    (app, stall)
+}
+
+#[tokio::test]
+async fn a_move_stalls_nobody_for_long_alarms_that_follow_each_other() {
+    let mut shops = Shops::start().await;
+    let (app, stall) = drain_among_alarms(&mut shops, 14_000).await;
+    assert!(stall < Duration::from_secs(3), "{stall:?}");
+    for shop in 0..16 {
+        let payments = async || call(&app, format!("/{shop}/payments")).await.as_u64();
+        eventually("its alarms go on", async || (payments().await >= Some(2)).then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_move_lets_alarms_of_some_seconds_finish_while_their_neighbours_serve() {
+    let mut shops = Shops::start().await;
+    let (app, stall) = drain_among_alarms(&mut shops, 7000).await;
+    assert!(stall < Duration::from_secs(3), "{stall:?}");
+    for shop in 0..16 {
+        assert!(call(&app, format!("/{shop}/owed")).await.as_u64() <= Some(1), "an alarm was cut");
+    }
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 

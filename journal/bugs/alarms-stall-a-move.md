@@ -1,0 +1,26 @@
+# Long alarms that follow each other stalled their whole group in every move
+
+**Found by** CI, as 20 breaches in `faults::audit::a_short_audit_finds_no_breach_and_catches_forged_ones`. 0.4.0 does not have it.
+
+**How it showed.** Calls to objects on a healthy node took up to 7.5 s during faults elsewhere. The audit failed only at times.
+
+**Cause.** Since [awaited calls](../awaited-calls.md), a running alarm is promised work, and a move holds its group's calls until that has ended. The audit's walkers set their next 12 s alarm as each ends.
+So the wait before a move saw one alarm out, and the hold met the next, stalled everyone for 8 s and cut it. In two runs with logs, nearly every move of a group with walkers did that.
+The audit counts it only if the group is on healthy nodes before and after. CI kept no logs, but its record fits a move whose heir drained or died, so that the group stayed.
+
+**Fix.** No caller brings an alarm, so holding callers does nothing to end one. Just before its hold, a move finds the alarms that have run for 0.4 s, stops their objects from starting another, and gives them their 8 s while everything serves.
+One that is still running then counts as background work. The same alarms finish as before. In the audit, holds went from 8 s to under 0.8 s.
+
+| Rejected | Why |
+| --- | --- |
+| Count an alarm as background work again | It would cut and repeat every alarm that has over 0.4 s to go |
+| Stop alarms from the start of the 30 s wait | They would be 30 s late. A stopped alarm uses up workerd's retries, and that wait has no bound while there is no leader |
+| Count a chain of alarms as one job, promised for 30 s | Each move, deploy and failover begins a new chain |
+
+**Wrong guess.** We suspected the latest changes to sockets in hand-overs. The build from before them stalls in the same way. One run's stall of 24 s came from [the sieve](hand-over-holds-a-webhook.md), which renewed those 8 s, and is gone.
+
+**Cost.** A move takes up to 17 s longer while its objects serve, if they have long alarms, and up to 0.8 s if they have short ones.
+
+**Left.** The hold still waits for an alarm in an urgent move, off a node that has a fault, or if the object had a call open as its next alarm began.
+
+**Tests.** In `objects::work`: `a_move_stalls_nobody_for_long_alarms_that_follow_each_other`, `a_move_that_meets_a_deploy_stalls_nobody_for_long_alarms` and `a_move_lets_alarms_of_some_seconds_finish_while_their_neighbours_serve`.
