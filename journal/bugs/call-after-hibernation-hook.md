@@ -9,10 +9,10 @@
 **Fix.** Each look carries the object's count of calls begun and ended. The hook runs again if that has risen.
 
 **What failed.** The first form had no bound. A model tester of hand-overs had a hook whose own work called its object back: it ran 123 times and was then cut.
-The glue now stops after two runs in a row that each met a call. After ten runs in all it reports pending work, so the cut is logged and the sockets close.
+The second stopped after two runs in a row that each met a call. But the glue can't tell the hook's own call back from another, so what a second call from elsewhere left in memory was lost, and nothing was logged.
+Now the hook runs again after every call. After ten runs the glue reports pending work, so the cut is logged and the sockets close.
 
-**Cost.** One instance's hook can run more than once.
+**Cost.** One instance's hook can run more than once. A hook that has its own object called runs ten times in each hand-over, and then that object's sockets close.
 
-**Left.** The glue can't tell the hook's own call back from another call. If both of those two runs meet a call from elsewhere, what the second call left in memory may not be saved, and nothing is logged.
-
-**Tests.** `the_hibernation_hook_runs_again_after_a_call` and `a_hibernation_hook_that_has_its_object_called_runs_only_twice`, in `calls::lobbies`.
+**Tests.** In `calls::lobbies`: `the_hibernation_hook_runs_again_after_a_call`, `the_hibernation_hook_runs_again_after_each_of_several_calls` and `a_hibernation_hook_that_has_its_object_called_is_cut_after_ten_runs`.
+The last took the place of a test that asked for two runs and an open socket, which was the second form's rule.

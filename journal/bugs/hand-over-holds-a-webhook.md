@@ -32,6 +32,8 @@ A model tester of hand-overs found this:
 
 - Renew the time only for work from before the hold, and let nothing in. That would cure the overlaps alone, with stalls of up to 30 s.
 - Let calls in only to an object whose own work has stood still. It has the same fault, for that object's new orders.
+- For a reserved object alone: lift its reservation when it has made no call for a second, and hold its calls instead. Its webhooks would then pass, but work that calls back later would be cut.
+- Mark the calls that descend from a new outside call, in the glue's async context, and hold only those. No object would then need reserving, unless such a call holds a lock.
 
 **Expected failures.** `objects::neighbours::work_that_waits_for_a_call_from_outside_outlasts_a_deploy`, `calls::lobbies::work_that_waits_for_a_sockets_reply_outlasts_a_deploy`,
 and in `objects::chains`, `long_payments_outlast_hand_overs_that_overlap` and the three whose names begin with `payments_that_wait_for_webhooks`.

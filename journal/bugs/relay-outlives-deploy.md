@@ -10,6 +10,6 @@
 
 That message was at first a fixed text, and a client that sent the same lost it. It now holds the namespace's id, which clients don't have.
 
-**Left.** A socket that came through a service binding.
+**Left.** A socket that came through a service binding. Its expected failure is `calls::guests::a_socket_that_is_relayed_from_a_service_leaves_old_code`.
 
 **Tests.** `calls::guests::sockets_that_cannot_follow_their_object_close_with_1012`, and `calls::odd_guests::a_client_may_send_what_looks_like_the_glues_own_message`.

@@ -8,7 +8,7 @@
 
 **Fix.** There, the glue counts `setTimeout`, `setInterval` and `scheduler.wait`. A look reports them as background work.
 
-**Cost.** Facets can't be told apart. One facet's timer counts for every object with facets in its process, so a move of those closes their sockets and logs a cut.
+**Cost.** Facets of [classes with no namespace](one-facets-work-counted-for-all.md) can't be told apart. The timer of one counts for every object with facets in its process, so a move of those closes their sockets and logs a cut.
 
 **Left.** Other background work is still unseen there: a stream, a socket, or a call on a binding that is not given to `waitUntil`.
 

@@ -58,6 +58,7 @@ impl Stay<'_> {
         let (mut task, mut needed) = (pin!(Fuse::terminated()), pin!(self.needed().fuse()));
         let (mut _watching, _leaving) = (None, host.crowd.count_leaving());
         let (mut condemning, mut awaiting) = (pin!(Fuse::terminated()), None);
+        let mut has_reported = false;
         loop {
             let now = Instant::now();
             let facts = self.facts(needed.is_terminated().then_some(now), &progress);
@@ -81,19 +82,16 @@ impl Stay<'_> {
                     && !facts.has_promised_calls;
                 state.stop_alarms(self.grant, host, stops);
             }
+            // Once it is revoked, its abort or its process's end may come before the cut, and hide that it had work.
+            if matches!(action, Action::Cut | Action::Start(Task::Revoke))
+                && !std::mem::replace(&mut has_reported, true)
+            {
+                self.report_if_working(&progress, facts);
+            }
             match action {
                 Action::Start(next) => task.set(self.perform(next, &progress).fuse()),
                 Action::Cut => {
                     counter!("leasehold_object_hand_overs_forced_total").increment((facts.calls > 0).into());
-                    let work = self.possible_work(&progress);
-                    // A process is ended as planned only once it has no work, and any other end is logged.
-                    // A call in flight hides whatever else is pending.
-                    if (work.is_pending() || facts.calls > 0)
-                        && facts.is_running
-                        && (!host.runner.is_killed() || host.trial.is_lost())
-                    {
-                        self.report_cut_work(work, facts.calls);
-                    }
                     self.cut.cancel();
                     if !facts.has_guests {
                         self.guests.part();
@@ -132,6 +130,18 @@ impl Stay<'_> {
                     return Outcome::Left(kept);
                 }
             }
+        }
+    }
+
+    fn report_if_working(&self, progress: &Progress, facts: Facts) {
+        let (host, work) = (self.host(), self.possible_work(progress));
+        // A process is ended as planned only once it has no work, and any other end is logged.
+        // A call in flight hides whatever else is pending.
+        if (work.is_pending() || facts.calls > 0)
+            && facts.is_running
+            && (!host.runner.is_killed() || host.trial.is_lost())
+        {
+            self.report_cut_work(work, facts.calls);
         }
     }
 

@@ -96,6 +96,8 @@ struct State {
     visited: Instant,
     /// When it was last asked about its work, if it had some and has not been called since.
     found_working: Option<Instant>,
+    /// When a look last saw work, which puts off its instance's sleep as a call does.
+    worked: Instant,
     name: Option<Arc<str>>,
     /// Whose share of the disk its files count against. They do so between processes too, until they have lain idle.
     files: Option<(TenantId, Weak<OpenObject>)>,
@@ -181,6 +183,7 @@ impl Grant {
             sockets: 0,
             visited: Instant::now(),
             found_working: None,
+            worked: Instant::now(),
             name: name.map(Arc::from),
             files: None,
         };

@@ -68,7 +68,11 @@ impl Grant {
             found = host.orders.ask(Order::Look(look)) => found,
             () = host.ended() => return None,
         };
-        match found.err().as_deref() {
+        let found = found.err();
+        if matches!(found.as_deref(), Some("promised" | "background")) {
+            self.state.lock().worked = Instant::now();
+        }
+        match found.as_deref() {
             Some("promised") => Some(Work::Promised),
             Some("unseen") => Some(Work::Unseen),
             _ if had_calls || self.calls() > 0 => None,
@@ -76,6 +80,11 @@ impl Grant {
             Some(_) => None,
             None => Some(Work::None),
         }
+    }
+
+    fn should_be_asleep(&self) -> bool {
+        let state = self.state.lock();
+        state.is_idle_for(IDLE_CHECK) && state.worked.elapsed() >= IDLE_CHECK
     }
 
     fn question(&self, host: &Host, ago: Duration) -> Look {
@@ -150,9 +159,7 @@ impl Stay<'_> {
     pub async fn look(&self) -> Option<Work> {
         let work = self.grant.look(self.host(), Duration::ZERO).await.map(|work| match work {
             // workerd would have dropped an instance that had nothing to do.
-            Work::Unseen
-                if self.grant.state.lock().is_idle_for(IDLE_CHECK) && self.object.alarm().is_none() =>
-            {
+            Work::Unseen if self.grant.should_be_asleep() && self.object.alarm().is_none() => {
                 Work::Background
             }
             work => work,

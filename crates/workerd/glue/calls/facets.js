@@ -1,10 +1,12 @@
 // Tells a facet from an object. Both may have the same class and an id from its namespace, and workerd
 // doesn't say which it is starting. But only a facet can have props, so each is given some.
+// They say whose facet it is.
 
 import { namedId } from "leasehold:namespaces";
 import { apply, defineProperty, deleteProperty, getPrototypeOf, ownKeys } from "leasehold:primordials";
 import { refuseIfStaged, stageChanges } from "leasehold:staging";
 import { watchResets, watchStreamsOfFacets } from "leasehold:streams";
+import { runningTag } from "leasehold:ways";
 
 const MARK = "__leasehold_facet";
 
@@ -13,7 +15,7 @@ let isMarking = false;
 /**
  * A `facets.get` that changes the options which a facet starts with.
  * @param {Function} native
- * @param {(options: any) => unknown} change
+ * @param {(options: any, facet: string) => unknown} change
  */
 const changing = (native, change) =>
   /** @type {(this: object, facet: string, start: () => unknown) => unknown} */
@@ -22,7 +24,7 @@ const changing = (native, change) =>
     const starting = async () => {
       // A stub starts its facet with its first call, and may be from before the change.
       refuseIfStaged(this, facet);
-      return change(await start());
+      return change(await start(), facet);
     };
     return apply(native, this, [facet, typeof start === "function" ? starting : start]);
   };
@@ -36,22 +38,24 @@ export function markFacets(anyContext) {
   stageChanges(getPrototypeOf(anyContext.storage), prototype);
   watchResets(getPrototypeOf(anyContext), prototype);
   // Only a class that has a namespace is wrapped by the glue, which takes the mark off again.
-  prototype.get = changing(prototype.get, (options) => {
+  prototype.get = changing(prototype.get, (options, facet) => {
     watchStreamsOfFacets();
     const isWrapped = typeof options?.class === "function" && options.class.idFromName;
-    return isWrapped ? { class: options.class({ props: { [MARK]: true } }), id: options.id } : options;
+    return isWrapped ? { class: options.class({ props: { [MARK]: { parent: runningTag(), name: `${facet}` } } }), id: options.id } : options;
   });
 }
 
 /**
  * Call it once, before user code sees the context.
  * @param {DurableObjectState} ctx
+ * @returns {{ parent?: number, name?: string } | undefined} For a facet, its parent's tag and its name there.
  */
-export function isFacet(ctx) {
-  const props = /** @type {object} */ (ctx.props);
-  if (ownKeys(props).length === 0) return false;
+export function takeFacetMark(ctx) {
+  const props = /** @type {Record<string, object>} */ (ctx.props);
+  if (ownKeys(props).length === 0) return undefined;
+  const mark = props[MARK] ?? {};
   deleteProperty(props, MARK);
-  return true;
+  return mark;
 }
 
 /**

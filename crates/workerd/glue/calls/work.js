@@ -45,14 +45,17 @@ class Work {
   wentOut = 0;
   /** When the alarm that is running began, or 0. */
   alarmBegan = 0;
-  /** Stops counting that alarm as promised. */
-  demoteAlarm = () => {};
+  /** @type {(() => void) | undefined} Stops counting that alarm as promised. Missing once that is done. */
+  demoteAlarm;
   /** @type {((value?: unknown) => void) | undefined} Missing from a look until its next request. */
   poke;
+  tag = 0;
+  /** By name, the last instance of each facet that the glue has wrapped. */
+  facets = /** @type {Map<unknown, Work>} */ (new SealedMap());
 }
 
 const byTag = sealed(/** @type {Map<number, Work>} */ (new Map()));
-/** Facets, and objects that have lost their tag, can't be told apart. */
+/** Facets that the glue has not wrapped, or that have lost their tag, can't be told apart. */
 const unnamed = new Work();
 
 function running() {
@@ -92,12 +95,12 @@ export const promise = () => begin((running() ?? unnamed).promised);
 export function beginAlarm() {
   const [work, end] = [running() ?? unnamed, promise()];
   work.alarmBegan = now();
-  work.demoteAlarm = end;
-  return () => ((work.alarmBegan = 0), end());
+  const demote = (work.demoteAlarm = () => ((work.demoteAlarm = undefined), end()));
+  return () => ((work.alarmBegan = 0), demote());
 }
 
 /** @param {Work | undefined} work */
-export const timeAlarm = (work) => (work?.alarmBegan ? `${now() - work.alarmBegan}` : null);
+export const timeAlarm = (work) => (work?.demoteAlarm ? `${now() - work.alarmBegan}` : null);
 
 /** @type {Parameters<typeof intercept>[2]} */
 function waitUntil(native, receiver, args) {
@@ -173,14 +176,53 @@ let isWatching = false;
 /**
  * Call it as an object's instance is made.
  * @param {DurableObjectState} ctx
+ * @param {Work | undefined} earlier That of its last instance, whose facets may live on.
  */
-export function watchWork(ctx) {
+export function watchWork(ctx, earlier) {
   if (!isWatching) intercept(ctx, "waitUntil", waitUntil);
   isWatching = true;
-  const [tag, work] = [runningTag(), new Work()];
-  byTag.set(tag, work);
+  const work = new Work();
+  if (earlier) {
+    work.facets = earlier.facets;
+    untag(earlier);
+  }
+  work.tag = runningTag();
+  byTag.set(work.tag, work);
   if (canLook) void answerLooks(work);
-  return { work, forget: () => void byTag.delete(tag) };
+  return work;
+}
+
+/**
+ * The same for a facet's.
+ * @param {DurableObjectState} ctx
+ * @param {{ parent?: number, name?: string }} mark
+ */
+export function watchFacet(ctx, { parent = 0, name }) {
+  const siblings = byTag.get(parent)?.facets;
+  siblings?.set(name, watchWork(ctx, siblings.get(name)));
+}
+
+/** @param {Work} work */
+function untag(work) {
+  if (byTag.get(work.tag) === work) byTag.delete(work.tag);
+}
+
+/**
+ * Whether `test` holds for an instance, or for any facet below it.
+ * @param {Work} work
+ * @param {(work: Work) => unknown} test
+ * @returns {boolean}
+ */
+const inFamily = (work, test) => !!test(work) || work.facets.values().some((facet) => inFamily(facet, test));
+
+/** @param {Work | undefined} work */
+export const forgetWork = (work) => void (work && inFamily(work, untag));
+
+/** @param {Work} work */
+function poke(work) {
+  const resolve = work.poke;
+  work.poke = undefined;
+  resolve?.();
 }
 
 /** @param {Work} work */
@@ -197,8 +239,9 @@ export function watchBlock(result) {
 /**
  * @param {Work} work
  * @param {boolean} hasFacets
+ * @param {(work: Work) => unknown} test
  */
-const allOf = (work, hasFacets) => (hasFacets || hasOwnTimeouts() ? [work, unnamed] : [work]);
+const anyOf = (work, hasFacets, test) => inFamily(work, test) || ((hasFacets || hasOwnTimeouts()) && inFamily(unnamed, test));
 
 const turn = () => new Promise((resolve) => startTimer(resolve, 1));
 
@@ -212,16 +255,15 @@ export const timeToAnswer = () => turn().then(turn);
  * @returns {Promise<"promised" | "background" | "unseen" | null>}
  */
 export async function look(work, { hasFacets, agoMs }, answered) {
-  const { poke } = work;
-  work.poke = undefined;
-  poke?.();
+  inFamily(work, poke);
   // Another look of the same batch may have poked it.
   await answered();
-  const [all, then] = [allOf(work, hasFacets), now() - agoMs];
+  const any = (/** @type {(work: Work) => unknown} */ test) => anyOf(work, hasFacets, test);
+  const then = now() - agoMs;
   // An unnamed block may be the one that has frozen another object for good.
-  if (hasRecent(work.blocks, then) || all.some(({ promised }) => hasRecent(promised, then))) return "promised";
-  if (work.poke || work.promised.size > 0 || all.some(({ blocks }) => hasRecent(blocks, now()))) return "background";
-  if (all.some(({ timers }) => timers.values().some(mayYetFire))) return "background";
+  if (hasRecent(work.blocks, then) || any(({ promised }) => hasRecent(promised, then))) return "promised";
+  if (inFamily(work, (it) => it.poke) || work.promised.size > 0 || any(({ blocks }) => hasRecent(blocks, now()))) return "background";
+  if (any(({ timers }) => timers.values().some(mayYetFire))) return "background";
   return canLook && !hasFacets ? null : "unseen";
 }
 
@@ -230,4 +272,4 @@ export async function look(work, { hasFacets, agoMs }, answered) {
  * @param {Work} work
  * @param {boolean} hasFacets
  */
-export const keepsObject = (work, hasFacets) => anyWorkKeeps || allOf(work, hasFacets).some(({ wentOut, alarmBegan }) => [wentOut, alarmBegan].some((began) => now() - began < OUTBOUND_KEEPS_MS));
+export const keepsObject = (work, hasFacets) => anyWorkKeeps || anyOf(work, hasFacets, ({ wentOut, alarmBegan }) => [wentOut, alarmBegan].some((began) => now() - began < OUTBOUND_KEEPS_MS));

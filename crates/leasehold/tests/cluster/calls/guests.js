@@ -104,6 +104,7 @@ export default {
     const hall = env.HALLS.getByName(name);
     if (kind === "compute") return Response.json(compute(Number(number)));
     if (kind === "relayed") return relay(await hall.fetch(request));
+    if (kind === "relayedFurther") return relay(await env.SELF.fetch(`http://halls/${name}/seat`, request));
     if (kind === "headers") return Response.json([...(await hall.fetch(request.url, { headers: { upgrade: "websocket" } })).headers]);
     return request.headers.has("upgrade") ? hall.fetch(request) : Response.json((await hall[kind](Number(number))) ?? null);
   },

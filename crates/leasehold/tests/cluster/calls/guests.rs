@@ -5,7 +5,7 @@ use std::time::Instant;
 use futures::{SinkExt, StreamExt};
 use leasehold_check::{Load, Options, Pace, Summary, apps, workload::Chat};
 use leasehold_testbed::{
-    Fleet, Launch, PATIENCE, Signal, WebSocket, exchange, succeeds, tungstenite::Message,
+    Fleet, Launch, PATIENCE, Signal, WebSocket, exchange, expected_failure, succeeds, tungstenite::Message,
 };
 use serde_json::Value;
 use tokio::time::timeout;
@@ -148,6 +148,22 @@ async fn sockets_that_cannot_follow_their_object_close_with_1012() {
 
     fleet.nodes[0].runtimes().into_iter().for_each(|process| process.kill());
     assert_eq!(next(&mut kept).await[0], 1012);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_socket_that_is_relayed_from_a_service_leaves_old_code() {
+    let (fleet, app) = start(1).await;
+    let bound =
+        |version| halls(version).binding(json!({"type": "service", "name": "SELF", "service": "halls"}));
+    fleet.deploy(bound(2)).await;
+    let mut socket = app.websocket("/a/relayedFurther").await;
+    assert_eq!(ask(&mut socket, "hello").await["version"], 2);
+    fleet.deploy(bound(3)).await;
+    socket.send("hello".into()).await.unwrap();
+    let answer = next(&mut socket).await;
+    assert!(answer == reset() || answer["version"] == 3, "{answer}");
+    expected_failure("old code relayed it", async { assert!(answer == reset(), "old code relayed it") })
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

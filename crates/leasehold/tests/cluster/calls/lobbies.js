@@ -14,6 +14,7 @@ export class Lobby extends DurableObject {
   async #save({ reason }) {
     const { count } = this;
     if (this.ctx.id.name.endsWith("slow")) await this.#tell("saving").then(() => scheduler.wait(3000));
+    if (this.ctx.id.name.endsWith("brief")) await this.#tell("saving").then(() => scheduler.wait(500));
     if (this.ctx.id.name.endsWith("called")) await this.#tell("saving").then(() => this.env.LOBBIES.getByName(this.ctx.id.name).note("back"));
     await this.ctx.storage.put({ count, reason });
   }
@@ -47,14 +48,20 @@ export class Lobby extends DurableObject {
     await this.#tell("left");
   }
 
-  /** Calls the slow lobby once that is in its hook. */
-  interrupt() {
+  /** Calls a lobby in each of the first runs of its hook. */
+  interrupt(name = "hooked-slow", runs = 1) {
     const call = async () => {
-      while ((await this.env.LOBBIES.getByName("notes").notes()).length === 0) await scheduler.wait(100);
-      await this.env.LOBBIES.getByName("hooked-slow").add();
+      for (let run = 0; run < runs; run++) {
+        while ((await this.env.LOBBIES.getByName("notes").notes()).length === run) await scheduler.wait(100);
+        await this.env.LOBBIES.getByName(name).add();
+      }
     };
     this.ctx.waitUntil(call());
     return null;
+  }
+
+  interruptTwice() {
+    return this.interrupt("hooked-brief", 2);
   }
 
   #tell(text) {

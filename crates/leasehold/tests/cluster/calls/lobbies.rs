@@ -1,10 +1,13 @@
 //! What an object does as its clients leave, or as it hibernates, is not lost to a deploy.
 
 use futures::{SinkExt, StreamExt, future::join_all};
-use leasehold_testbed::{Fleet, WebSocket, expected_at_times, expected_failure};
+use leasehold_testbed::{Fleet, WebSocket, expected_failure};
 use serde_json::Value;
 
-use super::{guests::ask, *};
+use super::{
+    guests::{ask, next},
+    *,
+};
 
 fn lobbies(version: u32) -> Script {
     let script = Script::new("lobbies", include_str!("lobbies.js")).object("LOBBIES", "Lobby");
@@ -67,11 +70,9 @@ async fn a_plain_socket_that_its_client_has_closed_cuts_no_timer() {
     saves_after_its_client_has_left("/plain").await;
 }
 
-/// A rare cut counts as a known issue.
 async fn saves_after_its_client_has_left(lobby: &str) {
     let saved = join_all([(); 4].map(|()| is_saved_through_a_deploy(lobby))).await;
-    assert!(saved.contains(&true), "no deploy waited");
-    expected_at_times("a timer was cut", async { assert!(!saved.contains(&false), "a timer was cut") }).await;
+    assert!(!saved.contains(&false), "a timer was cut");
 }
 
 async fn is_saved_through_a_deploy(lobby: &str) -> bool {
@@ -152,13 +153,27 @@ async fn work_that_waits_for_a_sockets_reply_outlasts_a_deploy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_hibernation_hook_that_has_its_object_called_runs_only_twice() {
+async fn the_hibernation_hook_runs_again_after_each_of_several_calls() {
+    let (fleet, app) = start().await;
+    let mut socket = app.websocket("/hooked-brief").await;
+    app.get("/other/interruptTwice").await.ok();
+    let _keeps_other_in_use = app.websocket("/other").await;
+    fleet.deploy(lobbies(2)).await;
+    assert_eq!(ask(&mut socket, "add").await[0], 3);
+}
+
+/// Nothing tells its own call from one whose effect it has yet to save.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hibernation_hook_that_has_its_object_called_is_cut_after_ten_runs() {
     let (fleet, app) = start().await;
     let mut socket = app.websocket("/hooked-called").await;
     ask(&mut socket, "add").await;
     fleet.deploy(lobbies(2)).await;
-    assert_eq!(ask(&mut socket, "add").await[0], 2);
-    assert_eq!(app.get("/notes/notes").await.json(), json!(["saving", "saving"]));
+    assert_eq!(next(&mut socket).await[0], 1012);
+    assert_eq!(app.get("/hooked-called/add").await.json()[0], 2);
+    let notes = app.get("/notes/notes").await.json();
+    assert_eq!(notes.as_array().unwrap().iter().filter(|note| *note == "saving").count(), 10);
+    assert_eq!(fleet.metric(&fleet.nodes[0], "leasehold_object_work_cut_total").await, 1.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

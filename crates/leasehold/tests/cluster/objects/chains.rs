@@ -17,6 +17,10 @@ use super::*;
 
 const CARTS: u32 = 12;
 const ORDER_EVERY: Duration = Duration::from_millis(60);
+/// Of those that an open bug cuts.
+const LONGEST_PAYMENT: Duration = Duration::from_secs(8);
+const BY_DEPLOY: &str = "its code was updated";
+const BY_MOVE: &str = "it is moving to another node";
 
 struct Shop {
     fleet: Fleet,
@@ -112,8 +116,13 @@ impl Shop {
         self.sell_these_through(Order::draw, change).await;
     }
 
-    async fn sell_these_through(&self, draw: impl Fn(u32, &mut StdRng) -> Order, change: impl Future) {
-        let app = App::new(&self.fleet.app("shop").host, vec![*self.fleet.addresses().last().unwrap()]);
+    fn app(&self) -> App {
+        App::new(&self.fleet.app("shop").host, vec![*self.fleet.addresses().last().unwrap()])
+    }
+
+    /// Gives the orders, all of which were confirmed.
+    async fn take_orders(&self, draw: impl Fn(u32, &mut StdRng) -> Order, change: impl Future) -> Vec<Order> {
+        let app = self.app();
         let seed = std::env::var("LEASEHOLD_SEED").map_or(1, |seed| seed.parse().unwrap());
         app.get_when_served("/outcomes/0").await;
         let (confirmed, has_ended) = (Cell::new(0), Cell::new(false));
@@ -134,13 +143,20 @@ impl Shop {
             change.await;
             has_ended.set(true);
         };
-        let (orders, ()) = tokio::join!(buy, change);
+        tokio::join!(buy, change).0
+    }
 
+    fn cuts(&self) -> Vec<String> {
         let logs = self.fleet.nodes.iter().map(|node| std::fs::read_to_string(&node.log).unwrap());
         let logs = logs.collect::<String>();
         // On a starved machine, the tidying after a call can outlast the 0.4 s for background work. No payment is that.
         let cuts = logs.lines().filter(|line| line.contains("resetting an object"));
-        let cuts = Vec::from_iter(cuts.filter(|line| !line.contains("work=Background calls=0")));
+        cuts.filter(|line| !line.contains("work=Background calls=0")).map(Into::into).collect()
+    }
+
+    async fn sell_these_through(&self, draw: impl Fn(u32, &mut StdRng) -> Order, change: impl Future) {
+        let orders = self.take_orders(draw, change).await;
+        let (app, cuts) = (self.app(), self.cuts());
         assert!(cuts.is_empty(), "work was cut: {cuts:#?}");
         for cart in 0..CARTS {
             let orders = || orders.iter().filter(|order| order.cart == cart);
@@ -152,6 +168,36 @@ impl Shop {
             orders()
                 .for_each(|order| assert_eq!(outcomes[order.id.to_string()], json!(["paid"]), "{order:?}"));
         }
+    }
+
+    /// For an open bug that leaves orders unpaid, and logs that with this `cause`. Anything else still fails the test: an order
+    /// that is lost, paid twice or refused otherwise than by a reset, a cut that is not logged, or one with another cause.
+    async fn expect_cut_payments(
+        &self,
+        draw: impl Fn(u32, &mut StdRng) -> Order,
+        change: impl Future,
+        cause: &str,
+    ) {
+        let orders = self.take_orders(draw, change).await;
+        sleep(LONGEST_PAYMENT).await;
+        let app = self.app();
+        let outcomes = join_all((0..CARTS).map(|cart| call(&app, format!("/outcomes/{cart}")))).await;
+        let is_unpaid = |order: &&Order| {
+            let outcome = &outcomes[order.cart as usize][order.id.to_string()];
+            let is_reset = |error: &Value| error.as_str().unwrap().contains("reset because it moved");
+            match outcome.as_array().map(Vec::as_slice) {
+                Some([paid]) if paid == "paid" => false,
+                Some([]) => true,
+                Some([error]) if is_reset(error) => true,
+                _ => panic!("{order:?} ended as {outcome}"),
+            }
+        };
+        let (unpaid, cuts) = (orders.iter().filter(is_unpaid).count(), self.cuts());
+        assert!(cuts.iter().all(|cut| cut.contains(cause)), "work was cut for another cause: {cuts:#?}");
+        assert!(unpaid == 0 || !cuts.is_empty(), "{unpaid} payments were dropped with no line in the log");
+        assert!(unpaid < orders.len(), "no order was paid");
+        expected_failure("payments were cut", async { assert!(unpaid == 0, "{unpaid} payments were cut") })
+            .await;
     }
 }
 
@@ -239,34 +285,45 @@ async fn payments_that_wait_for_webhooks_at_an_object_that_brings_orders_outlast
         via: Some("desk".into()),
         chain: json!([["webhook", "desk"]]),
     };
-    expected_failure("work was cut", shop.sell_these_through(draw, shop.deploy("shop", 1))).await;
+    shop.expect_cut_payments(draw, shop.deploy("shop", 1), BY_DEPLOY).await;
 }
 
 #[tokio::test]
 async fn payments_that_wait_for_webhooks_outlast_a_deploy_while_orders_keep_coming() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
-    expected_failure("work was cut", shop.sell_these_through(confirmed_by_webhook, shop.deploy("shop", 1)))
-        .await;
+    shop.expect_cut_payments(confirmed_by_webhook, shop.deploy("shop", 1), BY_DEPLOY).await;
 }
 
 #[tokio::test]
 async fn payments_that_wait_for_webhooks_outlast_a_drain_while_orders_keep_coming() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
-    let sale = shop.sell_these_through(confirmed_by_webhook, shop.fleet.nodes[0].terminate());
-    expected_failure("work was cut", sale).await;
+    shop.expect_cut_payments(confirmed_by_webhook, shop.fleet.nodes[0].terminate(), BY_MOVE).await;
+}
+
+fn paid_at_a_slow_ledger(id: u32, _: &mut StdRng) -> Order {
+    Order { id, cart: id % CARTS, via: None, chain: json!([["ledger", id % 3], ["wait", 6500]]) }
 }
 
 #[tokio::test]
+async fn long_payments_outlast_hand_overs_that_follow_each_other() {
+    let shop = Shop::on(Fleet::start(1, 2).await).await;
+    let deploys = async {
+        shop.deploy("shop", 1).await;
+        shop.deploy("books", 1).await;
+    };
+    shop.sell_these_through(paid_at_a_slow_ledger, deploys).await;
+}
+
+/// The carts' time runs while the ledgers' hand-over holds their calls.
+#[tokio::test]
 async fn long_payments_outlast_hand_overs_that_overlap() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
-    let chain = |id| json!([["wait", 5000], ["ledger", id % 3], ["wait", 6000], ["rpc", id % CARTS]]);
-    let draw = |id, _: &mut _| Order { id, cart: id % CARTS, via: None, chain: chain(id) };
     let deploy_after = async |seconds, name| {
         sleep(Duration::from_secs(seconds)).await;
         shop.deploy(name, 1).await;
     };
-    let deploys = join_all([deploy_after(5, "books"), deploy_after(8, "shop")]);
-    expected_failure("work was cut", shop.sell_these_through(draw, deploys)).await;
+    let deploys = join_all([deploy_after(0, "books"), deploy_after(3, "shop")]);
+    shop.expect_cut_payments(paid_at_a_slow_ledger, deploys, BY_DEPLOY).await;
 }
 
 /// Each payment calls an object that calls another, and neither has work of its own.

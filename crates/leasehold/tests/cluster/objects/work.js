@@ -12,6 +12,10 @@ export class Clerk extends DurableObject {
     clearInterval(setInterval(() => {}, 600_000));
   }
 
+  payThroughBank(ms) {
+    void this.env.BANKS.getByName("bank").wait(ms).then(() => this.ctx.storage.kv.put("state", "paid"));
+  }
+
   state() {
     return this.ctx.storage.kv.get("state");
   }
@@ -34,6 +38,10 @@ export class Shop extends DurableObject {
       untagged: () => (this.ctx.setHibernatableWebSocketEventTimeout(5000), this.ctx.waitUntil(pay())),
       facet: () => this.clerk().pay(ms),
       facetTimer: () => this.clerk().payLater(ms),
+      facetCall: () => this.clerk().payThroughBank(ms),
+      facetIdle: () => this.clerk().pay(0),
+      facetAborted: () => this.clerk().payLater(ms).then(() => this.ctx.facets.abort("clerk", "dismissed")),
+      bankCall: () => void this.env.BANKS.getByName("bank").wait(ms).then(paid),
       endless: () => void setInterval(() => this.ctx.waitUntil(scheduler.wait(2 * ms)), ms),
       outbound: () => void fetch(`${this.env.BANK}/${ms}`).then((answer) => answer.text()).then(paid),
       call: () => void this.env.SHOPS.getByName("bank").wait(ms).then(paid),
@@ -70,16 +78,16 @@ export class Shop extends DurableObject {
     for (const ends = Date.now() + ms; Date.now() < ends; );
   }
 
-  keepOrdering(count) {
+  keepOrdering(count, way = "timer") {
     const place = async () => {
-      for (let order = 0; order < count; order++) await Promise.all([this.env.SHOPS.getByName("cart").owe(), scheduler.wait(100)]);
+      for (let order = 0; order < count; order++) await Promise.all([this.env.SHOPS.getByName("cart").owe(way), scheduler.wait(100)]);
     };
     this.ctx.waitUntil(place());
   }
 
-  owe() {
+  owe(way) {
     this.kv.put("owed", this.owed() + 1);
-    this.ctx.waitUntil(scheduler.wait(500).then(() => this.kv.put("owed", this.owed() - 1)));
+    this.ctx.waitUntil((way === "bank" ? this.env.BANKS.getByName("bank") : scheduler).wait(500).then(() => this.kv.put("owed", this.owed() - 1)));
   }
 
   webhook() {

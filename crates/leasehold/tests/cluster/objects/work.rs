@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use axum::{Router, extract::Path as Segment, routing::get};
 use futures::future::join_all;
-use leasehold_testbed::{Launch, Member, Reply, Signal, client};
+use leasehold_testbed::{Launch, Member, Reply, Signal, client, expected_failure};
 use tokio::{net::TcpListener, time::sleep};
 
 use super::*;
@@ -42,7 +42,7 @@ impl Shops {
         Self { fleet, bank }
     }
 
-    fn script(&self, name: &str, date: &str) -> Script {
+    pub(super) fn script(&self, name: &str, date: &str) -> Script {
         Script::new(name, include_str!("work.js"))
             .set("compatibility_date", json!(date))
             .var("BANK", &self.bank)
@@ -62,6 +62,12 @@ impl Shops {
         let account = self.fleet.operator().tenant(&client(), tenant, None).await.unwrap();
         account.upload(&client(), &self.script("shop", CURRENT)).await.unwrap();
         App::new(&format!("shop.{tenant}.localhost"), vec![*self.fleet.addresses().last().unwrap()])
+    }
+
+    /// Deploys a function of its own for the object "bank", which other functions' deploys leave alone. Gives a binding to it.
+    pub(super) async fn open_bank(&self) -> Value {
+        self.fleet.deploy(self.script("bank", CURRENT)).await.get_when_served("/bank/state").await;
+        json!({"type": "durable_object_namespace", "name": "BANKS", "class_name": "Shop", "script_name": "bank"})
     }
 
     pub(super) async fn redeploy(&self, way: &str) {
@@ -142,6 +148,97 @@ async fn a_deploy_lets_timers_finish_in_a_facet_and_at_an_old_date() {
         assert_eq!(state(&app).await["state"], "paid", "{way}");
     };
     tokio::join!(check("facetTimer", CURRENT), check("timer", OLD));
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
+}
+
+/// The glue wraps the class of a facet only if that has a namespace.
+fn with_clerks(script: Script) -> Script {
+    script.object("CLERKS", "Clerk")
+}
+
+/// Whether a payment outlasts a deploy. It is a call that nothing awaits.
+async fn pays_through_bank(shops: &Shops, way: &str, script: impl Fn() -> Script) -> bool {
+    let banks = shops.open_bank().await;
+    let app = shops.fleet.deploy(script().binding(banks.clone())).await;
+    order(&app, way, "5000").await;
+    shops.fleet.deploy(script().binding(banks).again()).await;
+    sleep(Duration::from_secs(7)).await;
+    state(&app).await["state"] == "paid"
+}
+
+#[tokio::test]
+async fn a_deploy_lets_a_facets_unawaited_call_finish() {
+    let shops = Shops::start().await;
+    assert!(pays_through_bank(&shops, "facetCall", || with_clerks(shops.script("shop", CURRENT))).await);
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
+}
+
+#[tokio::test]
+async fn a_deploy_sees_an_unawaited_call_at_an_old_date_and_in_any_facet() {
+    let check = async |(way, date)| {
+        let shops = Shops::start().await;
+        let is_seen = pays_through_bank(&shops, way, || shops.script("shop", date)).await
+            || cuts(&shops.fleet.nodes[0]) > 0;
+        expected_failure("with no line", async { assert!(is_seen, "it was cut with no line in the log") })
+            .await;
+    };
+    join_all([("bankCall", OLD), ("facetCall", CURRENT)].map(check)).await;
+}
+
+/// Of three objects with facets, only the first has work. Gives how many a deploy takes to have had work cut.
+async fn cuts_among_facets(declare: fn(Script) -> Script, third: &str) -> usize {
+    let shops = Shops::start().await;
+    let script = || declare(shops.script("shop", CURRENT));
+    let (app, ways) = (shops.fleet.deploy(script()).await, ["facetTimer", "facetIdle", third]);
+    for (shop, way) in ways.iter().enumerate() {
+        app.get_when_served(&format!("/{shop}/order/{way}/600000")).await;
+    }
+    shops.fleet.deploy(script().again()).await;
+    for shop in (0..ways.len()).rev() {
+        call(&app, format!("/{shop}/state")).await;
+    }
+    let log = std::fs::read_to_string(&shops.fleet.nodes[0].log).unwrap();
+    assert!(!log.contains("request context"), "a look at a facet that has gone was noticed: {log}");
+    cuts(&shops.fleet.nodes[0])
+}
+
+#[tokio::test]
+async fn a_deploy_takes_a_facets_work_for_that_of_its_own_object_alone() {
+    assert_eq!(cuts_among_facets(with_clerks, "facetAborted").await, 1);
+}
+
+#[tokio::test]
+async fn a_deploy_logs_each_cut_of_a_facets_work() {
+    let shops = Shops::start().await;
+    let app = shops.deploy(&["facet"], CURRENT).await.remove(0).1;
+    join_all(
+        (0..20).map(async |shop| app.get_when_served(&format!("/{shop}/order/facetTimer/600000")).await),
+    )
+    .await;
+    shops.redeploy("facet").await;
+    join_all((0..20).map(|shop| call(&app, format!("/{shop}/state")))).await;
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 20);
+}
+
+#[tokio::test]
+async fn a_deploy_tells_apart_the_facets_of_a_class_with_no_namespace() {
+    let cuts = cuts_among_facets(|script| script, "facetIdle").await;
+    assert!(cuts > 0, "the timer was cut with no line in the log");
+    expected_failure("idle objects", async { assert!(cuts == 1, "idle objects were taken to have work") })
+        .await;
+}
+
+/// Its instance has not been called for long, and is yet to fall asleep.
+#[tokio::test]
+async fn a_drain_logs_no_cut_of_a_facets_work_that_has_just_ended() {
+    let mut shops = Shops::start().await;
+    let app = shops.deploy(&["facet"], CURRENT).await.remove(0).1;
+    shops.fleet.add_node(Launch::default()).await.ready().await;
+    let heir = &shops.fleet.nodes[1];
+    eventually("shards move", async || shops.fleet.shards_of(heir).await.filter(|count| *count > 0)).await;
+    join_all((0..16).map(async |shop| app.get_when_served(&format!("/{shop}/order/facet/14000")).await))
+        .await;
+    shops.fleet.nodes[0].terminate().await;
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
@@ -337,8 +434,7 @@ async fn growth_waits_for_unseen_work_of_an_object_that_is_being_called() {
 #[tokio::test]
 async fn a_deploy_waits_for_any_block() {
     let shops = Shops::start().await;
-    shops.fleet.deploy(shops.script("bank", CURRENT)).await.get_when_served("/bank/state").await;
-    let banks = json!({"type": "durable_object_namespace", "name": "BANKS", "class_name": "Shop", "script_name": "bank"});
+    let banks = shops.open_bank().await;
     let check = async |way: &str| {
         let script = || shops.script(&way.to_lowercase(), CURRENT).binding(banks.clone());
         let app = shops.fleet.deploy(script()).await;
@@ -406,7 +502,7 @@ async fn one_tenants_work_stalls_no_other_in_a_drain() {
 }
 
 /// Drains a node with shops that are always inside an alarm. Gives the longest stall of their neighbours.
-async fn drain_among_alarms(shops: &mut Shops, each_ms: u32) -> (App, Duration) {
+async fn drain_among_alarms(shops: &mut Shops, each_ms: u32, meets_deploy: bool) -> (App, Duration) {
     let app = shops.deploy(&["alarms"], CURRENT).await.remove(0).1;
     shops.fleet.add_node(Launch::default()).await.ready().await;
     let heir = &shops.fleet.nodes[1];
@@ -420,14 +516,19 @@ async fn drain_among_alarms(shops: &mut Shops, each_ms: u32) -> (App, Duration) 
         shops.fleet.nodes[0].terminate().await;
         has_moved.set(true);
     };
-    let (stall, ()) = tokio::join!(longest_stall(&app, &has_moved), drain);
+    let deploy = async {
+        if meets_deploy {
+            shops.redeploy("alarms").await;
+        }
+    };
+    let (stall, ..) = tokio::join!(longest_stall(&app, &has_moved), drain, deploy);
     (app, stall)
 }
 
 #[tokio::test]
 async fn a_move_stalls_nobody_for_long_alarms_that_follow_each_other() {
     let mut shops = Shops::start().await;
-    let (app, stall) = drain_among_alarms(&mut shops, 14_000).await;
+    let (app, stall) = drain_among_alarms(&mut shops, 14_000, false).await;
     assert!(stall < Duration::from_secs(3), "{stall:?}");
     for shop in 0..16 {
         let payments = async || call(&app, format!("/{shop}/payments")).await.as_u64();
@@ -436,9 +537,15 @@ async fn a_move_stalls_nobody_for_long_alarms_that_follow_each_other() {
 }
 
 #[tokio::test]
+async fn a_move_that_meets_a_deploy_stalls_nobody_for_long_alarms() {
+    let (_, stall) = drain_among_alarms(&mut Shops::start().await, 14_000, true).await;
+    assert!(stall < Duration::from_secs(3), "{stall:?}");
+}
+
+#[tokio::test]
 async fn a_move_lets_alarms_of_some_seconds_finish_while_their_neighbours_serve() {
     let mut shops = Shops::start().await;
-    let (app, stall) = drain_among_alarms(&mut shops, 7000).await;
+    let (app, stall) = drain_among_alarms(&mut shops, 7000, false).await;
     assert!(stall < Duration::from_secs(3), "{stall:?}");
     for shop in 0..16 {
         assert!(call(&app, format!("/{shop}/owed")).await.as_u64() <= Some(1), "an alarm was cut");
