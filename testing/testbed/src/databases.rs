@@ -63,6 +63,21 @@ impl Database {
         Self::start(command, folder, "mysql", host, "ready for connections").await
     }
 
+    /// It takes any password.
+    pub async fn mariadb(host: IpAddr, connections: u32) -> Self {
+        let folder = folder_with_certificate(host);
+        folder.write("create.sql", "create database shop;\n");
+        const START: &str = r#"
+            base=$(dirname "$0")/.. && mkdir data && export LD_LIBRARY_PATH="$base/lib/$(uname -m)-linux-gnu" &&
+            exec "$0" --no-defaults "--basedir=$base" "--user=$(id -un)" "--datadir=$PWD/data" "--tmpdir=$PWD" \
+                "--bind-address=$1" "--max-connections=$2" "--socket=$PWD/socket" "--init-file=$PWD/create.sql" \
+                --innodb-log-file-size=8M --innodb-use-native-aio=0 --skip-grant-tables --skip-name-resolve \
+                "--ssl-cert=$PWD/certificate.pem" "--ssl-key=$PWD/key.pem""#;
+        let mut command = Command::new("sh");
+        command.args(["-c", START]).arg(tools::mariadbd()).args([host.to_string(), connections.to_string()]);
+        Self::start(command, folder, "mysql", host, "ready for connections").await
+    }
+
     async fn start(mut command: Command, folder: Scratch, scheme: &str, host: IpAddr, ready: &str) -> Self {
         let log = folder.join("database.log");
         let mut server = Child::spawn(command.current_dir(&folder), &log);

@@ -33,9 +33,15 @@ pub fn mysqld() -> PathBuf {
     conda_forge("mysql-server=9", "mysqld")
 }
 
+/// conda-forge has no such server. If it was unpacked, its libraries are in a folder under `../lib`.
+pub fn mariadbd() -> PathBuf {
+    let packages = ["mariadb-server-core", "libaio1", "libnuma1", "liburing2"];
+    on_path("mariadbd").unwrap_or_else(|| debian(&packages, "usr/sbin/mariadbd"))
+}
+
 /// Prometheus's tester of alert rules, which conda-forge's build leaves out.
 pub fn promtool() -> PathBuf {
-    on_path("promtool").unwrap_or_else(|| debian("prometheus", "promtool"))
+    on_path("promtool").unwrap_or_else(|| debian(&["prometheus"], "usr/bin/promtool"))
 }
 
 /// Node 24, which the newest Wrangler needs. `npm` and `npx` are beside it.
@@ -66,15 +72,17 @@ pub fn on_path(program: &str) -> Option<PathBuf> {
     env::split_paths(&env::var_os("PATH")?).map(|folder| folder.join(program)).find(|path| path.is_file())
 }
 
-/// Unpacks Debian's package, with no need for root.
-fn debian(package: &str, program: &str) -> PathBuf {
+/// Unpacks Debian's packages, with no need for root.
+fn debian(packages: &[&str], program: &str) -> PathBuf {
     let unpack = |prefix: &Path| {
         fs::create_dir_all(prefix).expect("creating the package's folder");
         let mut shell = Command::new("sh");
-        shell.args(["-c", r#"apt-get download -qq "$0" && dpkg --extract ./*.deb ."#, package]);
+        const UNPACK: &str =
+            r#"apt-get download -qq "$@" && for it in ./*.deb; do dpkg --extract "$it" .; done"#;
+        shell.args(["-ec", UNPACK, "sh"]).args(packages);
         shell.current_dir(prefix).status()
     };
-    install_once(&own_cache(), package, unpack).join("usr/bin").join(program)
+    install_once(&own_cache(), packages[0], unpack).join(program)
 }
 
 fn conda_forge(package: &str, program: &str) -> PathBuf {

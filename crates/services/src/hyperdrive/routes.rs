@@ -176,18 +176,20 @@ impl Change {
             Scheme::Postgresql => Terms::Postgres(Vec::new()),
             Scheme::Mysql => Terms::Mysql(mysql::Terms::USUAL),
         };
-        let settings = Settings::of(&config);
         let log_in = async {
-            let origin = Origin::new(config, call.tenant.id, &call.secret, &call.runtimes)?;
-            terms.disconnect(terms.connect(&origin).await?).await;
+            let origin = Origin::new(config.clone(), call.tenant.id, &call.secret, &call.runtimes)?;
+            let connection = terms.connect(&origin).await?;
+            config.is_mariadb = connection.is_mariadb;
+            terms.disconnect(connection).await;
             std::io::Result::Ok(())
         };
-        match tokio::time::timeout(times::BORROW, log_in).await.unwrap_or_else(|late| Err(late.into())) {
+        let logged_in = tokio::time::timeout(times::BORROW, log_in).await;
+        match logged_in.unwrap_or_else(|late| Err(late.into())) {
             // This may be the change that lowers the limit.
             Err(error) if error.kind() != super::pool::FULL => {
                 Err(ApiError::refused(2015, format!("could not log in to the database: {error}")))
             }
-            _ => Ok(ResourceDetail { settings, ..ResourceDetail::new(CONFIGS.kind) }),
+            _ => Ok(ResourceDetail { settings: Settings::of(&config), ..ResourceDetail::new(CONFIGS.kind) }),
         }
     }
 }

@@ -48,6 +48,9 @@ pub struct Config {
     pub sslmode: Option<String>,
     pub connections: u16,
     pub modified_ms: u64,
+    /// As of its last `create` or `update`, its server was a MariaDB that offers extended metadata.
+    #[serde(default)]
+    pub is_mariadb: bool,
 }
 
 impl Config {

@@ -61,6 +61,18 @@ export default serving({
     assert.deepEqual(await row(third, "select @@collation_connection; do 2"), [["latin1_swedish_ci"]]);
   },
 
+  async carts(env) {
+    const db = await client(env);
+    await db.query("create temporary table carts (id int, cart json)");
+    await db.query(`insert into carts values (1, '{"seats":2}')`);
+    await db.execute("insert into carts values (2, ?)", [{ seats: 3 }]);
+    const [[first]] = (await db.query("select cart from carts where id = 1"))[0];
+    const [[second]] = (await db.execute("select cart from carts where id = ?", [2]))[0];
+    return [first, second];
+  },
+
+  info: async (env) => (await (await client(env)).query("update sold set buyer = ''"))[0].info,
+
   async large(env) {
     const [db, length] = [await client(env), 17 << 20];
     assert.deepEqual(await row(db, `select length('${"x".repeat(length)}')`), [length]);

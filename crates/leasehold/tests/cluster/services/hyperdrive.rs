@@ -37,12 +37,12 @@ impl Shop {
         Self::open_with(scheme, Launch::direct(), 3).await
     }
 
-    async fn open_with(scheme: &str, launch: Launch, nodes: usize) -> Self {
+    async fn open_with(server: &str, launch: Launch, nodes: usize) -> Self {
         let host = own_ip();
-        let database = if scheme == "mysql" {
-            Database::mysql(host, 100).await
-        } else {
-            Database::postgres(host, 100).await
+        let (scheme, database) = match server {
+            "mysql" => ("mysql", Database::mysql(host, 100).await),
+            "mariadb" => ("mysql", Database::mariadb(host, 100).await),
+            _ => ("postgres", Database::postgres(host, 100).await),
         };
         let launch = Launch { outside: Some(host), ..launch };
         let launch = launch.env("LEASEHOLD_OUTBOUND_CA", database.certificate().display());
@@ -208,4 +208,24 @@ async fn a_config_is_saved_only_if_the_tenant_may_reach_its_database_and_can_log
     let is_seen = async || (app.get("/").await.ok().json() == true).then(|| began.elapsed());
     let (_, waited) = tokio::join!(app.post("/late", ""), eventually("the database has it", is_seen));
     assert!(waited >= delay, "{waited:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_driver_reads_and_writes_json_on_mariadb_and_on_mysql() {
+    for server in ["mariadb", "mysql"] {
+        let shop = Shop::open(server).await;
+        for node in 0..3 {
+            let carts = shop.app.via(node).get("/carts").await.ok().json();
+            assert_eq!(carts, json!([{"seats": 2}, {"seats": 3}]), "{server}");
+        }
+    }
+}
+
+/// Servers put a length before that text, which a driver expects only with a capability that we don't offer.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mysql_result_has_its_info_unchanged() {
+    let shop = Shop::open_with("mysql", Launch::direct(), 1).await;
+    let info = shop.app.get("/info").await.ok().json();
+    let is_whole = async { assert_eq!(info, "Rows matched: 0  Changed: 0  Warnings: 0") };
+    leasehold_testbed::expected_failure("(Rows matched", is_whole).await;
 }

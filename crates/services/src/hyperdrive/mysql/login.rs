@@ -7,7 +7,7 @@ use sha1::Sha1;
 use sha2::{Digest, Sha256};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{NATIVE_PASSWORD, TLS, Terms, next, put, word};
+use super::{EXTENDED_METADATA, IS_MYSQL, NATIVE_PASSWORD, TLS, Terms, next, put, word};
 use crate::hyperdrive::{
     link::{Link, malformed},
     pool::{Connection, FULL},
@@ -49,20 +49,32 @@ pub async fn log_in(origin: &Origin, terms: Terms) -> io::Result<Connection> {
         [10, rest @ ..] => word(rest).1.get(..43).ok_or_else(malformed)?,
         _ => return Err(malformed()),
     };
-    if u32::from((&fields[13..]).get_u16_le()) & TLS == 0 {
+    let offered = u32::from((&fields[13..]).get_u16_le());
+    if offered & TLS == 0 {
         return Err(no_tls());
     }
+    let is_mariadb = offered & IS_MYSQL == 0 && fields[27] & EXTENDED_METADATA != 0;
+    if terms.has_extended_metadata && !is_mariadb {
+        return Err(io::Error::other(
+            "the database is no longer MariaDB; update the config, and connect again",
+        ));
+    }
+    let (left_out, extended) =
+        if terms.has_extended_metadata { (IS_MYSQL, EXTENDED_METADATA) } else { (0, 0) };
     let challenge = [&fields[4..12], &fields[31..]].concat();
-    let (flags, longest) = ((terms.capabilities | TLS).to_le_bytes(), (1_u32 << 30).to_le_bytes());
-    let (fixed, mut request) =
-        ([&flags[..], &longest, &[terms.collation], &[0; 23]].concat(), BytesMut::new());
+    let (flags, longest) =
+        ((terms.capabilities & !left_out | TLS).to_le_bytes(), (1_u32 << 30).to_le_bytes());
+    let (fixed, mut request) = (
+        [&flags[..], &longest, &[terms.collation], &[0; 19], &[extended, 0, 0, 0]].concat(),
+        BytesMut::new(),
+    );
     put(&mut request, 1, &[&fixed]);
     plain.write_all(&request).await?;
 
     let mut link = origin.secure(plain).await?;
     put(&mut link.output, 2, &[&fixed, &account(origin, &challenge)?, CACHING_SHA2, &[0]]);
     authenticate(&mut link, origin).await?;
-    Ok(Connection { link, greeting: Bytes::new(), key: Bytes::new() })
+    Ok(Connection { link, greeting: Bytes::new(), key: Bytes::new(), is_mariadb })
 }
 
 /// The user, the proof of its password, and the database. A server that wants another plug-in says so.

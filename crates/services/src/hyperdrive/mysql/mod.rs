@@ -25,6 +25,10 @@ const BASIC: u32 = 1 | 1 << 2 | 1 << 3 | 1 << 9 | 1 << 13 | 1 << 15 | 1 << 19;
 /// Found rows, spaces after function names, several statements, and several results of each kind. Clients are greeted before
 /// their database is known, so these are only what every server has. None changes the form of a packet.
 const OPTIONAL: u32 = 1 << 1 | 1 << 8 | 1 << 16 | 1 << 17 | 1 << 18;
+/// MariaDB and its clients leave it out, to say that four reserved bytes have more capabilities.
+const IS_MYSQL: u32 = 1;
+/// The one of those by which a driver tells JSON from text. It changes only columns' definitions.
+const EXTENDED_METADATA: u8 = 1 << 3;
 const TLS: u32 = 1 << 11;
 const UTF8MB4: u8 = 45;
 const AUTOCOMMIT: u8 = 2;
@@ -39,10 +43,17 @@ pub struct Terms {
     /// The session is an object's or a workflow's, so no request's end closes it.
     #[serde(default)]
     may_be_forgotten: bool,
+    #[serde(default)]
+    has_extended_metadata: bool,
 }
 
 impl Terms {
-    pub const USUAL: Self = Self { capabilities: BASIC, collation: UTF8MB4, may_be_forgotten: false };
+    pub const USUAL: Self = Self {
+        capabilities: BASIC,
+        collation: UTF8MB4,
+        may_be_forgotten: false,
+        has_extended_metadata: false,
+    };
 }
 
 fn put(to: &mut BytesMut, number: u8, parts: &[&[u8]]) {
@@ -74,17 +85,26 @@ fn put_error(client: &mut Link, number: u8, error: &io::Error) {
 }
 
 /// Greets a client as a server would, and gives the user that it names.
-pub async fn greet(client: &mut Link, may_be_forgotten: bool) -> io::Result<(String, Wish)> {
-    let [a, b, c, d] = (BASIC | OPTIONAL).to_le_bytes();
-    let start: &[u8] = b"\x0a8.0.0-hyperdrive\0\0\0\0\0not used\0";
-    let flags = [a, b, UTF8MB4, AUTOCOMMIT, 0, c, d, 21];
-    put(&mut client.output, 0, &[start, &flags, &[0; 10], b"as a secret.\0", NATIVE_PASSWORD, &[0]]);
+pub async fn greet(
+    client: &mut Link,
+    may_be_forgotten: bool,
+    as_mariadb: bool,
+) -> io::Result<(String, Wish)> {
+    let (version, left_out, extended): (&[u8], _, _) = match as_mariadb {
+        true => (b"5.5.5-10.5.2-MariaDB-hyperdrive", IS_MYSQL, EXTENDED_METADATA),
+        false => (b"8.0.0-hyperdrive", 0, 0),
+    };
+    let [a, b, c, d] = (BASIC & !left_out | OPTIONAL).to_le_bytes();
+    let start = &[b"\x0a", version, b"\0\0\0\0\0not used\0"].concat();
+    let flags = [a, b, UTF8MB4, AUTOCOMMIT, 0, c, d, 21, 0, 0, 0, 0, 0, 0, extended, 0, 0, 0];
+    put(&mut client.output, 0, &[start, &flags, b"as a secret.\0", NATIVE_PASSWORD, &[0]]);
     let (answer, _) = next(client).await?;
     let (fixed, rest) = answer.split_at_checked(32).ok_or_else(malformed)?;
     let terms = Terms {
         capabilities: BASIC | { fixed }.get_u32_le() & OPTIONAL,
         collation: fixed[8],
         may_be_forgotten,
+        has_extended_metadata: u32::from(fixed[0]) & IS_MYSQL == 0 && fixed[28] & extended != 0,
     };
     Ok((String::from_utf8_lossy(word(rest).0).into(), Wish::Session(pool::Terms::Mysql(terms))))
 }
@@ -127,5 +147,5 @@ pub async fn serve(
 }
 
 pub fn fuzz(input: &[u8]) {
-    super::link::fuzz(input, async |client| greet(client, false).await, Session::new(None));
+    super::link::fuzz(input, async |client| greet(client, false, true).await, Session::new(None));
 }
