@@ -15,4 +15,7 @@ while other objects of its process are called. Neither loses a write or gives a 
 | The stall | Open the neighbours elsewhere while the process is stuck | Their old instances have calls queued, and run them when it wakes. Their outbound requests can't be told from the writer's, so two instances would be live |
 | The loop | Charge each object for the time between its timers, in the glue | It reads wall time, so a paused machine looks like a loop. It also misses a loop that yields to a `fetch`. And the node doesn't count socket messages by object, so it would stop a game's server |
 
+Not built, for the loop: the capture library could sample which instance is running, on a timer of CPU time. That reads no wall clock, and sees loops that yield to anything.
+But it needs each object's count of events, socket messages included, or it would end honest processes. And stateless processes don't load the library.
+
 **Tests.** `a_small_objects_long_transaction_stalls_no_other_object` and `a_loop_that_yields_is_stopped_while_other_objects_are_called`, both expected failures.

@@ -1,20 +1,33 @@
-# A crowd whose work was in `waitUntil` was never shed
+# A crowd whose work is in `waitUntil` is never shed (open)
 
 **Found by** a model tester of overload.
 
-**How it showed.** A handler answered 200, and called three objects in `waitUntil`. With 200 clients its process was killed for memory, and about half of those calls never arrived.
+**How it shows.** A handler answers 200, and calls three objects in `waitUntil`. With 200 clients its process is killed for memory, and about half of those calls never arrive.
 
-**Cause.** The door counts a request only until its answer, so nothing bounded the work behind the answers.
+**Cause.** The door counts a request only until its answer, so nothing bounds the work behind the answers.
 
-**Fix.** The node counts each process's calls that wait for an object or a service, and judges from their pace how many 5 s would serve. While a process that uses `waitUntil` has more,
-and 32 requests are still at work after their answers, new requests wait. After 4 s they get 503, and have not run. A process that such work has half filled takes no more requests.
+**What we tried.** Each form counts a process's calls that wait for an object or a service, and has new requests wait while there are too many. After 4 s they get 503, and have not run.
 
-**What failed.** We first had requests wait whenever their process had over 1,024 calls yet to start. One request that left 5,000 calls on a slow object then shut the door of its whole function for 8 s, on an idle node.
-Hence the count of requests. The number of calls alone also takes a failover for an overload.
+| Form | Outcome |
+| --- | --- |
+| Wait whenever over 1,024 calls have yet to start | One request that left 5,000 calls on a slow object shut its whole function for 8 s, on an idle node |
+| Wait while more calls are owed than 5 s would serve, and 32 requests are at work after their answers (e9f425b9) | All 24,405 calls of the tester's case arrived. Taken back for the three faults below |
+| The same, for visitors only. A service that is behind holds its callers' visitors. Only a call that is answered tells the pace | All 19,344 calls arrived, and the first two faults were gone. The third stayed, in 15 of 20 runs on a starved machine, so it is not in the tree |
 
-**Cost.** A short lock at each call's start and end, which we have not measured. A function that is behind refuses its other paths too, though they take turns.
+Model testers found the first two faults, and CI the third.
 
-**Left.** Work that only waits for an outside server, a timer or R2 is not counted.
+| Fault | Cause |
+| --- | --- |
+| With `waitUntil(env.SERVICE.book())`, 7 and 39 of 350 confirmed orders were never booked | A service's callers were refused too, though they had already answered |
+| From 30 s into an outage of the store, a function with `waitUntil(KV.put())` answered 503 on every path | Puts that timed out were taken for the pace of its work |
+| Up to 4,454 calls were owed at once, where the test allows 1,500 | The node can't count calls that it hasn't been sent |
 
-**Tests.** `a_crowd_whose_work_follows_its_answers_is_kept_at_the_door`, which now also counts every call behind a 200, and `one_request_that_leaves_thousands_of_calls_keeps_nobody_out`.
-In the tester's case all 24,405 calls arrived.
+**The third fault.** In one trace a process answered over 130 requests of 20 calls each in 2 s, and the node had received none of those calls. In another, 1,200 came within 0.3 s, after a second of none. In a third run no socket had a backlog.
+We infer that workerd writes its calls only when its event loop has nothing else to do, and a crowd leaves it no such moment. We have not read that in its source.
+
+Our wrong guesses were that the first judgement came too late, that the node's tasks were behind its reading, and that it heard late of the process's first `waitUntil`. Bounding the calls of the last 3 s, with no judgement, cured nothing.
+
+**Left to try.** Hold the door every few dozen requests until the process has been idle, which costs every busy function that uses `waitUntil`. Or count the calls in the glue, as they are made.
+None of these forms sees work that only waits for an outside server, a timer or R2.
+
+**Tests.** `a_crowd_whose_work_follows_its_answers_is_kept_at_the_door` and `a_crowd_whose_work_only_waits_is_kept_at_the_door`, both expected failures.
