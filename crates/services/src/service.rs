@@ -104,6 +104,8 @@ pub(crate) struct Node {
     pub runtimes: Runtimes,
     pub objects: Objects,
     pub options: Options,
+    /// What API requests have begun, and goes on without them.
+    pub jobs: tokio_util::task::TaskTracker,
 }
 
 /// What the operator has given the node.

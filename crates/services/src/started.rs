@@ -50,13 +50,19 @@ impl Services {
         let native = NativeNode { env, member, peers, dir: dir.into() };
         crate::clock::compare_with_other_nodes(&native);
         let tables = Tables::start(&native, buckets);
-        let node = Arc::new(Node { native, tables, runtimes, objects, options });
+        let node = Arc::new(Node { native, tables, runtimes, objects, options, jobs: Default::default() });
         Ok(Self { all: SERVICES.iter().map(|listed| (listed.start)(&node)).collect(), node })
     }
 
     /// For a drain. Starts no more work on this node, and waits for what is in progress.
     pub async fn finish(&self) {
         join_all(self.all.iter().map(|service| service.finish())).await;
+    }
+
+    /// For a drain, once the API has closed. Waits for its imports and exports.
+    pub async fn finish_jobs(&self) {
+        self.node.jobs.close();
+        self.node.jobs.wait().await;
     }
 
     /// What other nodes call, all under `/services`.

@@ -167,7 +167,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         .merge(api.router())
         .merge(console.router(&secret))
         .merge(imports.admin_router(&secret));
-    let clients = ports.serve(ingress.clone(), admin);
+    let (clients, api_clients) = ports.serve(ingress.clone(), admin);
     settings.process.announce(&addresses)?;
     tracing::info!(listen = %settings.listen, peers = %member.address(), "serving");
 
@@ -200,7 +200,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         // A node that stops for a fault stays on the roster, and so shows as dead.
         tokio::join!(hand_over, OptionFuture::from(is_asked.then(|| registration.withdraw())));
         if !settings.dev {
-            _ = tokio::time::timeout(LAST_REQUESTS_PATIENCE, runtimes.finish_afterwork()).await;
+            finish_later_work(&runtimes, &api_clients, &services).await;
         }
     };
     tokio::select! {
@@ -233,6 +233,18 @@ async fn finish_crons(services: &Services, disk_lost: impl Future) {
         _ = disk_lost => {}
     }
     tracing::warn!("cutting the cron runs that are still in progress; another node will repeat them");
+}
+
+/// The admin port closes last, since it tells load balancers that the node is not ready.
+async fn finish_later_work(runtimes: &Runtimes, api_clients: &Listeners, services: &Services) {
+    let finish = async {
+        runtimes.finish_afterwork().await;
+        api_clients.close().await;
+        services.finish_jobs().await;
+    };
+    if tokio::time::timeout(LAST_REQUESTS_PATIENCE, finish).await.is_err() {
+        tracing::warn!("cutting the `waitUntil` work and the API's requests that are still in progress");
+    }
 }
 
 /// The node goes on serving clients while its shards move, which gives load balancers time to see

@@ -17,6 +17,7 @@ pub struct Ports {
     secure: Option<(TcpListener, Tls)>,
     admin_address: SocketAddr,
     admin: watch::Sender<Router>,
+    admin_listeners: Listeners,
 }
 
 impl Ports {
@@ -31,7 +32,8 @@ impl Ports {
         let listener = listen(settings.admin_listen, "the API")?;
         let (admin_address, is_secure) = (listener.local_addr()?, settings.admin_tls);
         let (admin, routes) = watch::channel(waiting_for("its bucket", Router::new()));
-        Listeners::default().serve(listener, is_secure.then(tls).transpose()?, move |_, mut request| {
+        let admin_listeners = Listeners::default();
+        admin_listeners.serve(listener, is_secure.then(tls).transpose()?, move |_, mut request| {
             // The API hands out URLs that lead back to it.
             if is_secure {
                 request.headers_mut().insert("x-forwarded-proto", HeaderValue::from_static("https"));
@@ -39,7 +41,7 @@ impl Ports {
             let answer = routes.borrow().clone().oneshot(request);
             async move { answer.await.unwrap_or_else(|never| match never {}) }
         });
-        Ok(Self { plain, secure, admin_address, admin })
+        Ok(Self { plain, secure, admin_address, admin, admin_listeners })
     }
 
     pub fn addresses(&self, peer_listen: SocketAddr) -> std::io::Result<Announcement> {
@@ -55,8 +57,8 @@ impl Ports {
         _ = self.admin.send_replace(waiting_for("a coordinator", admin));
     }
 
-    /// Returns the listeners for functions.
-    pub fn serve(self, ingress: std::sync::Arc<Ingress>, admin: Router) -> Listeners {
+    /// Returns the listeners for functions, and those of the admin port.
+    pub fn serve(self, ingress: std::sync::Arc<Ingress>, admin: Router) -> (Listeners, Listeners) {
         let clients = Listeners::default();
         let handle = move |connection, request| ingress.clone().handle(connection, request);
         clients.serve(self.plain, None, handle.clone());
@@ -64,7 +66,7 @@ impl Ports {
             clients.serve(listener, Some(tls), handle);
         }
         _ = self.admin.send_replace(admin);
-        clients
+        (clients, self.admin_listeners)
     }
 }
 

@@ -102,12 +102,12 @@ impl D1 {
             self.note(database, &key, &job.active(), FILE_LIFE).await?;
         }
         let (d1, table, running) = (self.clone(), *database, job.clone());
-        env.spawn(async move {
+        env.spawn(self.jobs.track_future(async move {
             let outcome = d1.run(&table, &running, call).await;
             let saved = outcome.as_ref().map_or_else(|it| Progress::Failed(it.message.clone()), Clone::clone);
             _ = answer.send(outcome);
             d1.save_outcome(&table, &running, saved).await;
-        });
+        }));
         let outcome = tokio::select! {
             outcome = answered => outcome.unwrap_or_else(|_| Ok(Progress::Failed(UNKNOWN.into()))),
             () = env.sleep(PATIENCE), if may_poll => return Ok(job.active()),

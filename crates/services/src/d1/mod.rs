@@ -66,6 +66,7 @@ pub(crate) struct D1 {
     /// For each database that has queries here, the turn to run one.
     turns: Arc<Mutex<HashMap<NamespaceId, Weak<tokio::sync::Mutex<()>>>>>,
     waiting: Arc<waiting::Waiting>,
+    jobs: tokio_util::task::TaskTracker,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -78,6 +78,7 @@ impl Service for D1 {
             transfers: Arc::default(),
             turns: Arc::default(),
             waiting: Arc::default(),
+            jobs: node.jobs.clone(),
         }
     }
 

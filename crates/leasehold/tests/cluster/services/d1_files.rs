@@ -1,5 +1,6 @@
 //! D1's imports, exports and migrations, through the API as Wrangler uses it.
 
+mod drain;
 mod extremes;
 mod like;
 
