@@ -14,6 +14,20 @@ async function client(env, options) {
 const one = async (db, ...query) => Object.values((await db.query(...query)).rows[0])[0];
 const tagged = (env) => postgres(env.DB.connectionString, { max: 1, fetch_types: false });
 
+/** Sends messages and one `Sync`. Gives the first value of the last row. */
+function batch(db, send) {
+  let value;
+  return new Promise((resolve, handleError) => {
+    db.query({
+      submit: (wire) => void [send(wire), wire.sync()],
+      handleDataRow: ({ fields }) => (value = fields[0]),
+      handleCommandComplete() {},
+      handleReadyForQuery: () => resolve(value),
+      handleError,
+    });
+  });
+}
+
 export default serving({
   async setUp(env) {
     await (await client(env)).query("create table sold (seat int primary key, buyer text)");
@@ -125,22 +139,20 @@ export default serving({
     await db.query("select pg_advisory_lock(1)");
     while (!(await one(other, "select count(*) = 0 from pg_stat_activity, pg_sleep(0.1) where pid = $1", [first])));
     const texts = ["commit", "select current_database()"];
-    const batch = (resolve, reject) => ({
-      submit(wire) {
-        for (const text of texts) {
-          wire.parse({ text });
-          wire.bind({});
-          wire.execute({});
-        }
-        wire.sync();
-      },
-      handleCommandComplete() {},
-      handleDataRow: ({ fields }) => resolve(fields[0]),
-      handleError: reject,
-      handleReadyForQuery() {},
-    });
-    const told = form === "batch" ? new Promise((...ends) => db.query(batch(...ends))) : db.query(texts.join(";")).then((it) => it[1].rows[0].current_database);
+    const run = (wire) => texts.forEach((text) => [wire.parse({ text }), wire.bind({}), wire.execute({})]);
+    const told = form === "batch" ? batch(db, run) : db.query(texts.join(";")).then((it) => it[1].rows[0].current_database);
     return told.catch(() => "closed");
+  },
+
+  /** Gives what comes of using a statement whose `Parse` failed, and then of one that is sent with it. */
+  async failedParse(env) {
+    const db = await client(env);
+    const parse = (wire) => wire.parse({ name: "late", text: "insert into late values (1) returning n" });
+    const use = (wire) => [wire.bind({ statement: "late" }), wire.execute({})];
+    const told = (send) => batch(db, send).catch((error) => error.code);
+    const failed = await told(parse);
+    await db.query("create table late (n int)");
+    return [failed, await told(use), await told((wire) => [parse(wire), use(wire)]), await one(db, "select count(*)::int from late")];
   },
 
   /** Leaves a query that outlasts the minute for which a silent server is awaited. */

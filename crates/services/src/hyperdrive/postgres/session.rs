@@ -266,6 +266,12 @@ impl Session {
             }
             (b'Z', _) => loop {
                 match self.due.pop_front() {
+                    // The client was told that its own `Parse` failed, so it has no such statement.
+                    Some(Due::Parsed { name, number, is_shown: true }) => {
+                        if self.prepared.get(&name).is_some_and(|latest| latest.0 == number) {
+                            self.statements.remove(&name);
+                        }
+                    }
                     Some(Due::Parsed { name, number, .. } | Due::Described { name, number }) => {
                         self.settle(&name, number, Standing::Failed);
                     }

@@ -34,6 +34,12 @@ async fn after_a_migration_prepared_statements_give_what_a_direct_connection_giv
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_statement_whose_parse_failed_does_not_exist() {
+    let shop = Shop::open("postgres").await;
+    assert_eq!(shop.app.get("/failedParse").await.ok().json(), json!(["42P01", "26000", "1", 1]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_postgres_session_that_is_never_idle_follows_its_config() {
     let shop = Shop::open("postgres").await;
     let change = async {
