@@ -10,9 +10,35 @@ Model testers who had written none of the code recorded clients' calls under fau
 | 2a23c7f, as a control | 47,302 | 8 | 0; 0 | 3 of 990 |
 | a35bf49 | 189,201 | 45 | 0; 0 | 0 of 917 |
 | 3f226f8, with two rolls from 2a23c7f | 160,888 | 39 | 0; 0 | 0 of 4,381 |
+| An early build of the fixes to stores | 381,373 | 62 | 0; 0 | Not noted |
+| A late one | 57,454 | 12 | 0; 0 | Not noted |
+| c9ea074, with scribes, rolls, Postgres, mail, jurisdictions and shifted clocks | 600,010 | 94 | 0; 0 | 0 of 2,373 |
 
-The new builds had 36 breaches of other rules. Two were D1 calls that nodes of 2a23c7f cut in a roll, along with three unjudged payments. One was an allowed 502, and the rest were slow answers, of up to about 15 s in that roll.
-Those runs had no scribes, full disks or wrong clocks. **No record covers the commits after 3f226f8,** which change hand-overs and the leader's survey again.
+a35bf49 and 3f226f8 had 36 breaches of other rules. Two were D1 calls that nodes of 2a23c7f cut in a roll, along with three unjudged payments. One was an allowed 502, and the rest were slow answers, of up to about 15 s in that roll.
+Those runs had no scribes, full disks or wrong clocks.
+
+On c9ea074 the checker had 144 rules for 104 promises, and caught 121 of 122 forgeries; the last had no call to forge. It counted 1,646 breaches, at a load of 90 to 215:
+
+| Breaches | Of what | The tester's reading |
+| --- | --- | --- |
+| 996 | Limits of 1 to 15 s, by up to 24.5 s | Probably starved cores. **Not repeated on idle ones** |
+| 491 | A region's independence, in one swap of another's bucket | Stalls of up to 9 s. A lighter run had none |
+| 150 | Mail | All through nodes of 2a23c7f, whose bug is known |
+| 9 | Others | The harness, or documented behaviour |
+
+## The testers' cases
+
+All 259 were run on a debug build of c9ea074, three at a time on three busy cores. 225 held, 16 failed and 18 could not tell.
+
+| Cases | Why |
+| --- | --- |
+| `closed-socket-cuts-pending-save` | [A bug that we had taken for fixed](bugs/close-behind-a-message-is-not-seen.md). It now holds |
+| `d1-scan-restarts-restore` | [Fixed since](bugs/d1-scan-restarts-restore.md). It now holds |
+| `waituntil-crowd-kills-process`, `shared-inner-step-runs-twice`, `inner-rollback-stops-all`, `lost-store-server-stalls-cluster` | Open bugs |
+| `accept-loss-does-nothing` | It gives neither `--backup` nor `--no-backup`, so the command refuses to serve objects empty |
+| `unawaited-call-never-arrives` | The cluster delivers 20 RPCs that stock workerd drops, and the case wants the same count |
+| `many-rooms-killed-at-deploy` | 2,740 of 6,000 sockets closed with 1012, at a load of 160 |
+| The rest | Most expect a tenant's objects on every node, or an older layout. We did not trace each |
 
 ## What the fixes broke
 
@@ -21,3 +47,17 @@ The question that paid was "what worked before, and now doesn't?" The suite then
 
 A run of the suite at a load of 170 gave us little: at least 16 tests failed, of which we traced four to a fault in the code or the test. Two that timed out twice took 15 s on both builds once they had a core.
 In a later run beside builds, two tests of moves stalled for 1.1 s, where 1 s is allowed. On idle cores one stalled for 0.45 to 0.60 s in six runs, against 0.51 to 0.59 s for 2a23c7f, and the other for 0.34 s. We changed neither.
+
+## What the fixes cost the main job
+
+2a23c7f and 01e46dc took turns, three times each, on an idle machine of 32 AMD EPYC cores with MinIO in memory. The second reads each put back, and notes its last slot on disk.
+The command was `cargo xtask bench many-tenants --no-peer --rounds 1 --rate 3300 --seconds 20`. No request gave up. The peak was not measured.
+
+| At 3,300 requests a second | 2a23c7f | 01e46dc |
+| --- | --- | --- |
+| Write p50, ms | 11.6; 11.0; 10.6 | 12.2; 11.9; 12.3 |
+| Write p99, ms | 31.7; 26.6; 26.1 | 33.8; 53.8; 57.3 |
+| Read p99, ms | 14.6; 13.6; 12.7 | 15.1; 18.9; 26.9 |
+| CPU a request in the node, µs | 832; 813; 818 | 867; 861; 887 |
+
+So a write takes about 1 ms longer, and the node 6% more CPU. Its p99 doubled in two runs of three, which we did not trace.
