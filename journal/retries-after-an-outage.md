@@ -65,7 +65,7 @@ The slowest stateless request of `down_for_a_minute` took 203 and 106 ms, and th
 
 ## What is left
 
-- A `fetch` on an object, or a call that passes a stub or a stream, is still kept to the end of an outage.
+- A `fetch` on an object, or a call that passes a stub or a stream, is still kept to the end of an outage. This has no test. With the store paused for a minute, impatient fetches on one object met a refusal in only 15 of 20 runs, which may have had another cause.
 - Requests that wait for a witness are ahead of the door, so only the bound on connections limits them.
 - On three cores a restart still takes up to 19 s, where 15 s is promised to nodes with CPU to spare.
 - A kernel that keeps no `schedstat` gets the old weights.

@@ -5,7 +5,7 @@ mod reclaiming;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::{future::join_all, stream};
-use leasehold_testbed::{Dev, Launch, Process, Reply};
+use leasehold_testbed::{Dev, Launch, Process, Reply, expected_failure};
 use reqwest::Method;
 use tokio::time::sleep;
 
@@ -101,5 +101,35 @@ async fn a_crowd_whose_work_follows_its_answers_is_kept_at_the_door() {
     requests.count().await;
     let most_owed = call(&app, "/mostOwed").await.as_u64().unwrap();
     let is_bounded = async { assert!(most_owed < 1500, "{most_owed} calls were owed at once") };
-    leasehold_testbed::expected_failure("calls were owed at once", is_bounded).await;
+    expected_failure("calls were owed at once", is_bounded).await;
+}
+
+/// Each request's work holds 1 MB while it waits.
+#[tokio::test]
+async fn a_crowd_whose_work_only_waits_is_kept_at_the_door() {
+    let code = "let waiting = 0;
+    async function wait(bytes) {
+        waiting++;
+        await scheduler.wait(25000);
+        return bytes.length;
+    }
+    export default { fetch(request, env, ctx) {
+        ctx.waitUntil(wait(new Uint8Array(1 << 20).fill(1)));
+        return Response.json(waiting);
+    } }";
+    let cluster = Dev::nodes(1).start().await;
+    let app = cluster.deploy(Script::new("waits", code)).await;
+    let crowd = async {
+        let mut most = 0;
+        for _ in 0..5000 {
+            let reply = app.get("/").await;
+            if reply.status == 503 {
+                return;
+            }
+            let waiting = if reply.status == 200 { reply.json().as_u64().unwrap() } else { 0 };
+            assert!(waiting > most, "the work of {most} requests was lost with its process");
+            most = waiting;
+        }
+    };
+    expected_failure("was lost with its process", crowd).await;
 }

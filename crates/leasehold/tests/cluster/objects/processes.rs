@@ -131,3 +131,22 @@ async fn a_node_that_cannot_start_processes_gives_up_its_objects() {
     serve_all().await;
     assert!(is_served, "it kept its objects for 15 s");
 }
+
+#[tokio::test]
+async fn a_node_that_cannot_start_stateless_processes_is_not_ready() {
+    let fleet = Fleet::steady(1, vec![Launch::default(); 2]).await;
+    allow_starts(fleet.nodes[0].family(), false);
+    let app = fleet.deploy(Script::new("hello", "export default { fetch: () => new Response() }")).await;
+    let notices = async {
+        for _ in 0..30 {
+            // A socket is never forwarded.
+            assert!(app.via(0).try_websocket("/").await.is_err());
+            if !fleet.nodes[0].is_ready().await {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+        panic!("it is still ready");
+    };
+    expected_failure("it is still ready", notices).await;
+}

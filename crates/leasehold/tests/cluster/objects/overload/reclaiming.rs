@@ -132,3 +132,15 @@ async fn nodes_that_are_all_full_stay_ready_and_serve_their_warm_functions() {
         assert!(fleet.nodes[node].is_ready().await);
     }
 }
+
+#[tokio::test]
+async fn silent_sockets_of_many_functions_keep_no_new_socket_out() {
+    let fleet = Fleet::steady(1, vec![small(100); 2]).await;
+    let held = fill(&fleet, 0).await;
+    let other = fleet.deploy(carts("other")).await;
+    let opens = async {
+        let socket = other.via(0).try_websocket("/hold").await;
+        assert!(socket.is_ok(), "a socket was refused beside {} silent ones and an empty node", held.len());
+    };
+    expected_failure("a socket was refused beside", opens).await;
+}
