@@ -30,4 +30,5 @@ Our wrong guesses were that the first judgement came too late, that the node's t
 **Left to try.** Hold the door every few dozen requests until the process has been idle, which costs every busy function that uses `waitUntil`. Or count the calls in the glue, as they are made.
 None of these forms sees work that only waits for an outside server, a timer or R2.
 
-**Tests.** `a_crowd_whose_work_follows_its_answers_is_kept_at_the_door` and `a_crowd_whose_work_only_waits_is_kept_at_the_door`, both expected failures.
+**Tests.** `a_crowd_whose_work_follows_its_answers_is_kept_at_the_door`, `every_call_behind_a_crowds_answers_is_made` and `a_crowd_whose_work_only_waits_is_kept_at_the_door` are expected failures.
+`one_request_that_leaves_thousands_of_calls_keeps_nobody_out` guards against the first form's fault.

@@ -53,21 +53,22 @@ export class Cart extends DurableObject {
   }
 }
 
-let [owed, mostOwed] = [0, 0];
+let [owed, mostOwed, lost] = [0, 0, 0];
 
 export default {
   async fetch(request, env, ctx) {
     const [, method, ...numbers] = new URL(request.url).pathname.split("/");
     if (method === "mostOwed") return Response.json(mostOwed);
     if (method === "owed") return Response.json(owed);
+    if (method === "lost") return Response.json(lost);
     if (method === "room") return env.CARTS.getByName("room").fetch(request);
     if (method === "hold") return upgrade((socket) => socket.accept());
     const [first, count, argument] = numbers.map(Number);
     const call = async (_, i) => {
-      const stub = env.CARTS.getByName(`${first + i}`);
-      if (method === "computeLater") {
+      const stub = env.CARTS.getByName(`${method === "pileLater" ? first : first + i}`);
+      if (method.endsWith("Later")) {
         mostOwed = Math.max(mostOwed, ++owed);
-        return ctx.waitUntil(stub.compute(argument).then(() => owed--));
+        return ctx.waitUntil(stub.compute(argument).then(() => owed--, () => lost++));
       }
       return method === "fetch" ? (await stub.fetch(`http://cart/?rows=${argument}`)).json() : stub[method](argument);
     };
