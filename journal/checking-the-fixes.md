@@ -37,7 +37,7 @@ All 259 were run on a debug build of c9ea074, three at a time on three busy core
 | `waituntil-crowd-kills-process`, `shared-inner-step-runs-twice`, `inner-rollback-stops-all`, `lost-store-server-stalls-cluster` | Open bugs |
 | `accept-loss-does-nothing` | It gives neither `--backup` nor `--no-backup`, so the command refuses to serve objects empty |
 | `unawaited-call-never-arrives` | The cluster delivers 20 RPCs that stock workerd drops, and the case wants the same count |
-| `many-rooms-killed-at-deploy` | 2,740 of 6,000 sockets closed with 1012, at a load of 160 |
+| `many-rooms-killed-at-deploy` | 2,740 of 6,000 sockets closed with 1012, and 2,957 on a quiet machine. That deploy reached its 30 s. We did not try a release build, which the case asks for |
 | The rest | Most expect a tenant's objects on every node, or an older layout. We did not trace each |
 
 ## What the fixes broke

@@ -6,7 +6,7 @@
 
 **Cause.** An error that is caught before the handler returns was taken for one that the handler had awaited and dealt with. [The last fix](mail-accepted-before-its-work.md) knew that, but the manual promised otherwise.
 
-**Fix.** The error is held back until the handler returns, or for 5 s. A handler that returns meanwhile was not waiting for it, so the message gets 451.
+**Fix.** The error is held back until the handler returns, or for 2 s. A handler that returns meanwhile was not waiting for it, so the message gets 451, unless another forward worked.
 
 | Option | Verdict |
 | --- | --- |
@@ -15,8 +15,13 @@
 | Hold the error until the handler returns | One that awaits it would never return |
 | **Hold it for a while** | Built |
 
-**Still open.** A handler that runs for over 5 s after the failure, and catches the error without awaiting it. `a_slow_handler_that_only_logs_a_failed_forward`
+**What it broke.** The first form held the error for 5 s, and counted it whatever else had worked. A model tester of that fix wrote `Promise.any` of two forwards, and a forward with a timeout of 3 s and a second choice.
+Both got 451 at every try, and sent a copy each time. We had forgotten that a handler can wait for a forward and for something else at once.
+The holds also added up, so a list with 61 dead addresses ran out of time. There is now one for each message.
+A handler that only sets a flag in `catch`, and looks at it within the 2 s, still gets 451 where it used to try its second choice. We kept that: its sender is told in the end, and the old bug told nobody.
 
-**Cost.** A handler that does await a failed forward hears of it 5 s later.
+**Still open.** A handler that runs for over 2 s after the failure, and catches the error without awaiting it. `a_slow_handler_that_only_logs_a_failed_forward`
 
-**Test.** Three more handlers in `mail_is_accepted_only_once_its_later_work_has_ended_with_no_forward_lost`.
+**Cost.** A handler that does await a failed forward hears of it 2 s later. One that gives up sooner, and forwards nowhere else, gets the message again.
+
+**Test.** Five more handlers in `mail_is_accepted_only_once_its_later_work_has_ended_with_no_forward_lost`.

@@ -7,7 +7,7 @@ import { passWorkThrough } from "leasehold:watching";
 /** Cloudflare's time for work that was given to `waitUntil`. */
 const AFTERWORK_MS = 30_000;
 /** A handler that returns within this time of a forward's failure, with no word of it, was not waiting for that forward. */
-const WITHHELD_MS = 5000;
+const WITHHELD_MS = 2000;
 const [startTimer, stopTimer] = [setTimeout.bind(globalThis), clearTimeout.bind(globalThis)];
 
 /**
@@ -51,11 +51,14 @@ export class Errands {
   #unfinished = [];
   /** @type {Set<Promise<unknown>>} */
   #forwarding = new Set();
-  /** @type {{ error: Error, mayBeUnseen: boolean, isSpreading: boolean }[]} */
+  /** @type {{ error: Error, mayBeUnseen: boolean, wasUnawaited: boolean, isSpreading: boolean }[]} */
   #failedForwards = [];
   /** @type {Set<unknown>} What the work that was given to `waitUntil` threw. */
   #thrown = new Set();
   #hasReturned = false;
+  #hasForwarded = false;
+  /** @type {Promise<void> | undefined} Once for each message, or a list of dead addresses would run out of time. */
+  #withholding;
   /** @type {(value?: unknown) => void} */
   #noteEnd = () => {};
   #ended = new Promise((resolve) => (this.#noteEnd = resolve));
@@ -96,13 +99,15 @@ export class Errands {
     this.#forwarding.add(sent);
     try {
       const receipt = await sent;
+      this.#hasForwarded = true;
       // This was the program's answer to them.
       for (const failure of earlier) failure.mayBeUnseen = false;
       return receipt;
     } catch (error) {
-      await waitAtMost(this.#ended, WITHHELD_MS);
-      const failure = { error: /** @type {Error} */ (error), mayBeUnseen: this.#hasReturned, isSpreading: true };
+      const failure = { error: /** @type {Error} */ (error), mayBeUnseen: this.#hasReturned, wasUnawaited: false, isSpreading: false };
       this.#failedForwards.push(failure);
+      await (this.#withholding ??= waitAtMost(this.#ended, WITHHELD_MS));
+      [failure.wasUnawaited, failure.isSpreading] = [this.#hasReturned, true];
       void afterChains().then(() => (failure.isSpreading = false));
       throw error;
     } finally {
@@ -122,8 +127,9 @@ export class Errands {
       // workerd reports an uncaught error only after the turn that made it.
       if (this.#failedForwards.length) await new Promise((resolve) => startTimer(resolve, 0));
     } while (this.#forwarding.size);
-    for (const { error, mayBeUnseen } of this.#failedForwards) {
-      if (mayBeUnseen || this.#thrown.has(error) || isUncaught(error)) throw error;
+    for (const { error, mayBeUnseen, wasUnawaited } of this.#failedForwards) {
+      // A handler may have raced it with a timer or with another forward.
+      if ((wasUnawaited && !this.#hasForwarded) || mayBeUnseen || this.#thrown.has(error) || isUncaught(error)) throw error;
     }
   }
 }

@@ -14,12 +14,16 @@ const handlers = {
   "fails and is logged with nobody waiting": (message) => (void message.forward(BAD).catch(console.log), read(message)),
   async "is slow, and only reports it"(message) {
     message.forward(BAD).catch(console.log);
-    await read(message).then(() => scheduler.wait(6000));
+    await read(message).then(() => scheduler.wait(3000));
   },
   "begins and fails after the return": (message, ctx) => ctx.waitUntil(later(() => message.forward(BAD))),
   "fails in imported work": (message) => waitUntil(later(() => waitUntil(later(() => message.forward(BAD))))),
   "fails beside one that works": (message, ctx) => [BAD, GOOD].forEach((to) => ctx.waitUntil(message.forward(to))),
   "has a second choice": (message) => waitUntil(message.forward(BAD).catch(() => message.forward(GOOD))),
+  "takes whichever works": (message) => Promise.any([BAD, GOOD].map((to) => message.forward(to))),
+  async "tries another after a while"(message) {
+    await Promise.race([message.forward(BAD), scheduler.wait(1000).then(() => Promise.reject())]).catch(() => message.forward(GOOD));
+  },
   "rejects later": (message) => waitUntil(message.forward(BAD).catch(() => message.setReject("Gone"))),
   "reads later": (message) => waitUntil(later(async () => message.setReject((await read(message)).slice(-7)))),
   async "catches it late"(message) {
