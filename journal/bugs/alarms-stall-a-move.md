@@ -21,6 +21,6 @@ One that is still running then counts as background work. The same alarms finish
 
 **Cost.** A move takes up to 17 s longer while its objects serve, if they have long alarms, and up to 0.8 s if they have short ones.
 
-**Left.** The hold still waits for an alarm in an urgent move, off a node that has a fault, or if the object had a call open as its next alarm began.
+**Left.** The hold still waits for an alarm in an urgent move, off a node that has a fault, or if the object had a call open as its next alarm began. The expected failure is `a_move_stalls_nobody_for_the_alarms_of_objects_with_long_polls`.
 
 **Tests.** In `objects::work`: `a_move_stalls_nobody_for_long_alarms_that_follow_each_other`, `a_move_that_meets_a_deploy_stalls_nobody_for_long_alarms` and `a_move_lets_alarms_of_some_seconds_finish_while_their_neighbours_serve`.

@@ -42,9 +42,13 @@ async fn an_object_hears_of_a_client_that_left_while_it_was_moving() {
     until(&app, "/notes/notes", json!(["left"])).await;
 }
 
-async fn say_and_close(app: &App, lobby: &str, message: &str) -> WebSocket {
+/// The `last_words` leave in one write with the Close.
+async fn say_and_close(app: &App, lobby: &str, message: &str, last_words: &[&str]) -> WebSocket {
     let mut socket = app.websocket(lobby).await;
     ask(&mut socket, message).await;
+    for word in last_words {
+        socket.feed((*word).into()).await.unwrap();
+    }
     socket.close(None).await.unwrap();
     eventually("it has heard", async || (app.get("/notes/notes").await.json() != json!([])).then_some(()))
         .await;
@@ -54,7 +58,7 @@ async fn say_and_close(app: &App, lobby: &str, message: &str) -> WebSocket {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_socket_that_its_client_has_closed_holds_up_no_deploy() {
     let (fleet, app) = start().await;
-    let _socket = say_and_close(&app, "/a", "tick").await;
+    let _socket = say_and_close(&app, "/a", "tick", &[]).await;
     fleet.deploy(lobbies(2)).await;
     let cuts = fleet.metric(&fleet.nodes[0], "leasehold_object_work_cut_total").await;
     assert_eq!(cuts, 0.0, "the deploy has waited until the timer's 30 s were over");
@@ -62,22 +66,27 @@ async fn a_socket_that_its_client_has_closed_holds_up_no_deploy() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_socket_that_its_client_has_closed_cuts_no_timer() {
-    saves_after_its_client_has_left("/a").await;
+    saves_after_its_client_has_left("/a", &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_plain_socket_that_its_client_has_closed_cuts_no_timer() {
-    saves_after_its_client_has_left("/plain").await;
+    saves_after_its_client_has_left("/plain", &[]).await;
 }
 
-async fn saves_after_its_client_has_left(lobby: &str) {
-    let saved = join_all([(); 4].map(|()| is_saved_through_a_deploy(lobby))).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn a_socket_that_closes_right_behind_a_message_cuts_no_timer() {
+    saves_after_its_client_has_left("/a", &["add"]).await;
+}
+
+async fn saves_after_its_client_has_left(lobby: &str, last_words: &[&str]) {
+    let saved = join_all([(); 4].map(|()| is_saved_through_a_deploy(lobby, last_words))).await;
     assert!(!saved.contains(&false), "a timer was cut");
 }
 
-async fn is_saved_through_a_deploy(lobby: &str) -> bool {
+async fn is_saved_through_a_deploy(lobby: &str, last_words: &[&str]) -> bool {
     let (fleet, app) = start().await;
-    let _socket = say_and_close(&app, lobby, "edit").await;
+    let _socket = say_and_close(&app, lobby, "edit", last_words).await;
     fleet.deploy(lobbies(2)).await;
     let has_saved = async || {
         let has_saved = app.get_when_served("/notes/notes").await.json().get(1).is_some();

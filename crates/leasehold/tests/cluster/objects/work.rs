@@ -502,7 +502,11 @@ async fn one_tenants_work_stalls_no_other_in_a_drain() {
 }
 
 /// Drains a node with shops that are always inside an alarm. Gives the longest stall of their neighbours.
-async fn drain_among_alarms(shops: &mut Shops, each_ms: u32, meets_deploy: bool) -> (App, Duration) {
+async fn drain_among_alarms(
+    shops: &mut Shops,
+    each_ms: u32,
+    meanwhile: impl AsyncFnOnce(&Shops, &App),
+) -> (App, Duration) {
     let app = shops.deploy(&["alarms"], CURRENT).await.remove(0).1;
     shops.fleet.add_node(Launch::default()).await.ready().await;
     let heir = &shops.fleet.nodes[1];
@@ -516,19 +520,14 @@ async fn drain_among_alarms(shops: &mut Shops, each_ms: u32, meets_deploy: bool)
         shops.fleet.nodes[0].terminate().await;
         has_moved.set(true);
     };
-    let deploy = async {
-        if meets_deploy {
-            shops.redeploy("alarms").await;
-        }
-    };
-    let (stall, ..) = tokio::join!(longest_stall(&app, &has_moved), drain, deploy);
+    let (stall, ..) = tokio::join!(longest_stall(&app, &has_moved), drain, meanwhile(shops, &app));
     (app, stall)
 }
 
 #[tokio::test]
 async fn a_move_stalls_nobody_for_long_alarms_that_follow_each_other() {
     let mut shops = Shops::start().await;
-    let (app, stall) = drain_among_alarms(&mut shops, 14_000, false).await;
+    let (app, stall) = drain_among_alarms(&mut shops, 14_000, async |_, _| ()).await;
     assert!(stall < Duration::from_secs(3), "{stall:?}");
     for shop in 0..16 {
         let payments = async || call(&app, format!("/{shop}/payments")).await.as_u64();
@@ -538,14 +537,29 @@ async fn a_move_stalls_nobody_for_long_alarms_that_follow_each_other() {
 
 #[tokio::test]
 async fn a_move_that_meets_a_deploy_stalls_nobody_for_long_alarms() {
-    let (_, stall) = drain_among_alarms(&mut Shops::start().await, 14_000, true).await;
+    let deploy = async |shops: &Shops, _: &App| shops.redeploy("alarms").await;
+    let (_, stall) = drain_among_alarms(&mut Shops::start().await, 14_000, deploy).await;
     assert!(stall < Duration::from_secs(3), "{stall:?}");
+}
+
+/// A call that is open might be waiting for the next alarm, so that is not stopped.
+#[tokio::test]
+async fn a_move_stalls_nobody_for_the_alarms_of_objects_with_long_polls() {
+    let poll = async |_: &Shops, app: &App| {
+        let polls = (0..16)
+            .map(|shop| Reply::try_to(app.request(Default::default(), &format!("/{shop}/wait/45000"))));
+        join_all(polls).await;
+    };
+    let (_, stall) = drain_among_alarms(&mut Shops::start().await, 7000, poll).await;
+    assert!(stall < Duration::from_secs(15), "{stall:?}");
+    let is_brief = stall < Duration::from_secs(3);
+    expected_failure("waited for an alarm", async { assert!(is_brief, "others waited for an alarm") }).await;
 }
 
 #[tokio::test]
 async fn a_move_lets_alarms_of_some_seconds_finish_while_their_neighbours_serve() {
     let mut shops = Shops::start().await;
-    let (app, stall) = drain_among_alarms(&mut shops, 7000, false).await;
+    let (app, stall) = drain_among_alarms(&mut shops, 7000, async |_, _| ()).await;
     assert!(stall < Duration::from_secs(3), "{stall:?}");
     for shop in 0..16 {
         assert!(call(&app, format!("/{shop}/owed")).await.as_u64() <= Some(1), "an alarm was cut");
