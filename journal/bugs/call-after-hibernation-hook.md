@@ -14,5 +14,5 @@ Now the hook runs again after every call. After ten runs the glue reports pendin
 
 **Cost.** One instance's hook can run more than once. A hook that has its own object called runs ten times in each hand-over, and then that object's sockets close.
 
-**Tests.** In `calls::lobbies`: `the_hibernation_hook_runs_again_after_a_call`, `the_hibernation_hook_runs_again_after_each_of_several_calls` and `a_hibernation_hook_that_has_its_object_called_is_cut_after_ten_runs`.
-The last took the place of a test that asked for two runs and an open socket, which was the second form's rule.
+**Tests.** In `calls::lobbies`: `the_hibernation_hook_runs_again_after_a_call` and `the_hibernation_hook_runs_again_after_each_of_several_calls`.
+That cost is an open bug, with the expected failure `a_hibernation_hook_that_has_its_object_called_keeps_its_sockets`. Under the second form it passed, and asked for just two runs. We kept the change, since a closed socket is better than state that is lost unseen.

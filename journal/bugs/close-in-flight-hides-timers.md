@@ -8,6 +8,6 @@
 
 **Fix.** It waits on, as for a timer, so long as the object has no caller and no open socket.
 
-**Test.** `calls::lobbies::a_socket_that_its_client_has_closed_cuts_no_timer`. With the fix it and its twin for plain sockets cut no timer in over 150 deploys on overloaded cores.
+**Test.** `calls::lobbies::a_socket_that_its_client_has_closed_cuts_no_timer`. With this fix alone it still failed once. With [the next](close-behind-a-message-is-not-seen.md) too, it and its twin for plain sockets cut no timer in 160 deploys on overloaded cores.
 
 **Cost.** A close handler that never ends puts off a move for 30 s, while the object serves.

@@ -37,3 +37,6 @@ A model tester of hand-overs found this:
 
 **Expected failures.** `objects::neighbours::work_that_waits_for_a_call_from_outside_outlasts_a_deploy`, `calls::lobbies::work_that_waits_for_a_sockets_reply_outlasts_a_deploy`,
 and in `objects::chains`, `long_payments_outlast_hand_overs_that_overlap` and the three whose names begin with `payments_that_wait_for_webhooks`.
+
+Those four once passed on any logged cut. Each now needs an unpaid order, and fails on an order that is lost, paid twice or refused otherwise, or on a cut with another cause.
+The test of overlaps had payments of 11 s, which the 8 s cut with no overlap at all. They now take 6.5 s, and `long_payments_outlast_hand_overs_that_follow_each_other` shows that they pass without one.

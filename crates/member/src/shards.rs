@@ -174,13 +174,13 @@ pub(super) async fn release_recalled(
                 futures::join!(shared.env.sleep(warm_up(shared, &shards)), lightened);
             }
         }
-        // Released shards have no owner until the leader hears, so don't start without one.
-        shared.link.tell(&Request::Ping).await;
         tokio::select! {
             biased;
             () = until_unfit() => {}
             () = workload.finish_alarms(shards.clone()) => {}
         }
+        // Released shards have no owner until the leader hears, so don't start without one.
+        shared.link.tell(&Request::Ping).await;
         let served_for = shared.env.now() - began;
         let mut parts = workload.before_release(shards);
         while let Some((shards, prepared)) = parts.next().await {

@@ -35,7 +35,7 @@ pub trait Workload: Send + Sync + 'static {
         async {}.boxed()
     }
 
-    /// Runs just before the next, for some seconds, if the shards can serve meanwhile. It is dropped if they come to be needed.
+    /// Runs after those, for some seconds, if the shards can serve meanwhile. It is dropped if they come to be needed.
     fn finish_alarms(&self, _shards: Vec<ShardId>) -> BoxFuture<'_, ()> {
         async {}.boxed()
     }

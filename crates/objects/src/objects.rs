@@ -132,7 +132,7 @@ impl Objects {
         finish_work_of(self.node.grants_in(shards), WORK_PATIENCE).await;
     }
 
-    /// Gives the long alarms of these shards their time. [`Self::hold_calls`] must follow at once.
+    /// Gives the long alarms of these shards their time. [`Self::hold_calls`] should follow, before they start their next.
     pub async fn finish_alarms_in(&self, shards: &[ShardId]) {
         grant::finish_alarms(|| self.node.grants_in(shards)).await;
     }

@@ -37,6 +37,8 @@ pub enum Order {
     ResumeAlarms(ObjectKey),
     /// Fails with the milliseconds for which its alarm has been running, if it is, and still counts as promised work.
     TimeAlarm(ObjectKey),
+    /// As [`Self::StopAlarms`], but only for so long, and while it has no promised work that could be waiting for one.
+    PauseAlarms(ObjectKey, Duration),
     /// The alarm that is running counts as background work from now on.
     DemoteAlarm(ObjectKey),
     /// Fails unless Cloudflare would keep the object for its work, at its compatibility date.
@@ -64,6 +66,9 @@ impl Order {
             Self::CountFailures { key: ObjectKey { namespace, id, .. }, alarm_ms, failures } => {
                 let failed = json!({ "time": alarm_ms, "count": failures });
                 return json!({ "do": "count", "namespace": namespace, "id": id, "failed": failed });
+            }
+            Self::PauseAlarms(ObjectKey { namespace, id, .. }, time) => {
+                return json!({ "do": "pause", "namespace": namespace, "id": id, "ms": time.as_millis() });
             }
             Self::Look(look) => return look.encode("look"),
             Self::MayStay(look) => return look.encode("stay"),

@@ -58,7 +58,7 @@ impl Stay<'_> {
         let (mut task, mut needed) = (pin!(Fuse::terminated()), pin!(self.needed().fuse()));
         let (mut _watching, _leaving) = (None, host.crowd.count_leaving());
         let (mut condemning, mut awaiting) = (pin!(Fuse::terminated()), None);
-        let mut has_reported = false;
+        let (mut has_stopped_alarms, mut has_reported) = (false, false);
         loop {
             let now = Instant::now();
             let facts = self.facts(needed.is_terminated().then_some(now), &progress);
@@ -74,13 +74,12 @@ impl Stay<'_> {
             // Alarms that follow each other would never leave a moment with no work, and one would end a rest unseen.
             let may_ring =
                 action == Action::Start(Task::Look) || facts.must_stay && self.object.alarm().is_some();
-            {
-                let mut state = self.grant.state.lock();
-                // But another object's call may be waiting for one, as when an alarm writes a batch.
-                let stops = (may_ring || state.are_alarms_stopped)
-                    && !hand_over.is_optional()
-                    && !facts.has_promised_calls;
-                state.stop_alarms(self.grant, host, stops);
+            // But another object's call may be waiting for one, as when an alarm writes a batch.
+            let stops_alarms =
+                (may_ring || has_stopped_alarms) && !hand_over.is_optional() && !facts.has_promised_calls;
+            if std::mem::replace(&mut has_stopped_alarms, stops_alarms) != stops_alarms {
+                let order = if stops_alarms { Order::StopAlarms } else { Order::ResumeAlarms };
+                drop(host.orders.change_grant(order(*self.key())));
             }
             // Once it is revoked, its abort or its process's end may come before the cut, and hide that it had work.
             if matches!(action, Action::Cut | Action::Start(Task::Revoke))

@@ -85,8 +85,8 @@ struct State {
     stake: Option<Stake>,
     /// Whether the hand-over that has been asked for may be called off.
     may_stay: bool,
-    /// Whether its process has been told to start none of its alarms.
-    are_alarms_stopped: bool,
+    /// Whether a move has paused its alarms, ahead of its hold.
+    are_alarms_paused: bool,
     /// Calls that have finished since [`Grant::take_calls`] was last called.
     calls: u64,
     visits: usize,
@@ -177,7 +177,7 @@ impl Grant {
             ajar: None,
             stake: None,
             may_stay: false,
-            are_alarms_stopped: false,
+            are_alarms_paused: false,
             calls: 0,
             visits: 0,
             sockets: 0,
@@ -387,7 +387,7 @@ impl Grant {
         let mut state = self.state.lock();
         if !matches!(phase, Phase::Leaving) {
             (state.placement, state.ajar, state.stake) = (None, None, None);
-            state.are_alarms_stopped = false;
+            state.are_alarms_paused = false;
         }
         state.phase = phase;
         drop(state);

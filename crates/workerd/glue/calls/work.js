@@ -47,6 +47,7 @@ class Work {
   alarmBegan = 0;
   /** @type {(() => void) | undefined} Stops counting that alarm as promised. Missing once that is done. */
   demoteAlarm;
+  alarmsPausedUntil = 0;
   /** @type {((value?: unknown) => void) | undefined} Missing from a look until its next request. */
   poke;
   tag = 0;
@@ -100,7 +101,25 @@ export function beginAlarm() {
 }
 
 /** @param {Work | undefined} work */
-export const timeAlarm = (work) => (work?.demoteAlarm ? `${now() - work.alarmBegan}` : null);
+export function timeAlarm(work) {
+  const age = work?.demoteAlarm ? now() - work.alarmBegan : Infinity;
+  return age < PROMISED_FOR_MS ? `${age}` : null;
+}
+
+/**
+ * @param {Work | undefined} work
+ * @param {number} ms
+ */
+export function pauseAlarms(work, ms) {
+  if (work) work.alarmsPausedUntil = now() + ms;
+  return null;
+}
+
+/**
+ * Promised work may be waiting for the next alarm, so that lifts a pause.
+ * @param {Work | undefined} work
+ */
+export const areAlarmsPaused = (work) => work && now() < work.alarmsPausedUntil && !inFamily(work, ({ promised }) => promised.size > 0);
 
 /** @type {Parameters<typeof intercept>[2]} */
 function waitUntil(native, receiver, args) {

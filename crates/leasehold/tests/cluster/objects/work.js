@@ -52,6 +52,7 @@ export class Shop extends DurableObject {
       alarm: () => (this.kv.put("ms", ms), this.ctx.storage.setAlarm(Date.now())),
       alarms: () => (this.kv.put("each", ms), this.ctx.storage.setAlarm(Date.now())),
       webhook: () => this.ctx.waitUntil(new Promise((resolve) => (this.hear = resolve)).then(paid)),
+      batch: () => (ways.webhook(), this.ctx.storage.setAlarm(Date.now() + ms)),
       ticking: () => void setInterval(() => {}, ms),
       none: paid,
     };
@@ -59,6 +60,7 @@ export class Shop extends DurableObject {
   }
 
   async alarm() {
+    if (this.kv.get("way") === "batch") return this.webhook();
     if (this.kv.get("each")) return this.ringAgain();
     await this.ctx.storage.setAlarm(Date.now() + 3_600_000);
     await scheduler.wait(this.kv.get("ms"));
@@ -67,11 +69,18 @@ export class Shop extends DurableObject {
 
   /** An alarm that is cut leaves one more owed. */
   async ringAgain() {
+    this.kv.put("gap", Math.max(this.gap(), Date.now() - (this.kv.get("rang") ?? Date.now())));
     this.kv.put("owed", this.owed() + 1);
     await scheduler.wait(this.kv.get("each"));
     this.kv.put("owed", this.owed() - 1);
     this.kv.put("payments", this.payments() + 1);
+    this.kv.put("rang", Date.now());
     await this.ctx.storage.setAlarm(Date.now());
+  }
+
+  /** The longest time between one alarm and the next. */
+  gap() {
+    return this.kv.get("gap") ?? 0;
   }
 
   computeFor(ms) {

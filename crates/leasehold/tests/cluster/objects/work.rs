@@ -242,6 +242,27 @@ async fn a_drain_logs_no_cut_of_a_facets_work_that_has_just_ended() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
+/// A hand-over stops the alarms of an object that no other object is calling.
+#[tokio::test]
+async fn a_deploy_lets_work_finish_that_waits_for_its_objects_own_alarm() {
+    let shops = Shops::start().await;
+    let app = shops.deploy(&["batch"], CURRENT).await.remove(0).1;
+    order(&app, "batch", "5000").await;
+    let visit = async {
+        loop {
+            state(&app).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = visit => {}
+        () = shops.redeploy("batch") => {}
+    }
+    let is_paid = state(&app).await["state"] == "paid";
+    assert_eq!(cuts(&shops.fleet.nodes[0]), usize::from(!is_paid));
+    expected_failure("the order is unpaid", async { assert!(is_paid, "the order is unpaid") }).await;
+}
+
 #[tokio::test]
 async fn a_deploy_ends_though_work_is_promised_for_ever() {
     let shops = Shops::start().await;
@@ -501,12 +522,9 @@ async fn one_tenants_work_stalls_no_other_in_a_drain() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
-/// Drains a node with shops that are always inside an alarm. Gives the longest stall of their neighbours.
-async fn drain_among_alarms(
-    shops: &mut Shops,
-    each_ms: u32,
-    meanwhile: impl AsyncFnOnce(&Shops, &App),
-) -> (App, Duration) {
+/// Two nodes, with shops that are always inside an alarm. Calls come in at the second.
+async fn among_alarms(each_ms: u32) -> (Shops, App) {
+    let mut shops = Shops::start().await;
     let app = shops.deploy(&["alarms"], CURRENT).await.remove(0).1;
     shops.fleet.add_node(Launch::default()).await.ready().await;
     let heir = &shops.fleet.nodes[1];
@@ -515,19 +533,22 @@ async fn drain_among_alarms(
     for shop in 0..16 {
         app.get_when_served(&format!("/{shop}/order/alarms/{each_ms}")).await;
     }
+    (shops, app)
+}
+
+async fn stall_in_a_drain(shops: &Shops, app: &App) -> Duration {
     let has_moved = std::cell::Cell::new(false);
     let drain = async {
         shops.fleet.nodes[0].terminate().await;
         has_moved.set(true);
     };
-    let (stall, ..) = tokio::join!(longest_stall(&app, &has_moved), drain, meanwhile(shops, &app));
-    (app, stall)
+    tokio::join!(longest_stall(app, &has_moved), drain).0
 }
 
 #[tokio::test]
 async fn a_move_stalls_nobody_for_long_alarms_that_follow_each_other() {
-    let mut shops = Shops::start().await;
-    let (app, stall) = drain_among_alarms(&mut shops, 14_000, async |_, _| ()).await;
+    let (shops, app) = among_alarms(14_000).await;
+    let stall = stall_in_a_drain(&shops, &app).await;
     assert!(stall < Duration::from_secs(3), "{stall:?}");
     for shop in 0..16 {
         let payments = async || call(&app, format!("/{shop}/payments")).await.as_u64();
@@ -537,20 +558,53 @@ async fn a_move_stalls_nobody_for_long_alarms_that_follow_each_other() {
 
 #[tokio::test]
 async fn a_move_that_meets_a_deploy_stalls_nobody_for_long_alarms() {
-    let deploy = async |shops: &Shops, _: &App| shops.redeploy("alarms").await;
-    let (_, stall) = drain_among_alarms(&mut Shops::start().await, 14_000, deploy).await;
+    let (shops, app) = among_alarms(14_000).await;
+    let (stall, ()) = tokio::join!(stall_in_a_drain(&shops, &app), shops.redeploy("alarms"));
     assert!(stall < Duration::from_secs(3), "{stall:?}");
+}
+
+/// Some have short alarms, and the others have work that could be waiting for the next.
+#[tokio::test]
+async fn a_move_that_waits_for_long_alarms_lets_its_other_objects_alarms_run() {
+    let (shops, app) = among_alarms(14_000).await;
+    for shop in 0..8 {
+        call(&app, format!("/short{shop}/order/alarms/700")).await;
+        call(&app, format!("/busy{shop}/order/alarms/1800")).await;
+        call(&app, format!("/busy{shop}/order/promised/600000")).await;
+    }
+    shops.fleet.nodes[0].terminate().await;
+    for shop in (0..8).flat_map(|shop| [format!("short{shop}"), format!("busy{shop}")]) {
+        let paid = call(&app, format!("/{shop}/payments")).await;
+        eventually("it rings again", async || {
+            (call(&app, format!("/{shop}/payments")).await != paid).then_some(())
+        })
+        .await;
+        let gap = call(&app, format!("/{shop}/gap")).await.as_u64().unwrap();
+        assert!(gap < 6000, "{shop} had no alarm for {gap} ms");
+    }
+}
+
+/// The move waits for the first alarms to end, and then for 8 s of the next.
+#[tokio::test]
+async fn a_move_that_loses_its_leader_while_it_waits_for_alarms_gives_up_no_shard() {
+    let mut shops = Shops::start().await;
+    let app = shops.deploy(&["alarms"], CURRENT).await.remove(0).1;
+    join_all((0..16).map(async |shop| app.get_when_served(&format!("/{shop}/order/alarms/12000")).await))
+        .await;
+    let began = tokio::time::Instant::now();
+    shops.fleet.add_node(Launch::default()).await.ready().await;
+    tokio::time::sleep_until(began + Duration::from_secs(17)).await;
+    shops.fleet.coordinators[0].process.kill();
+    sleep(Duration::from_secs(10)).await;
+    join_all((0..16).map(|shop| call(&app, format!("/{shop}/state")))).await;
 }
 
 /// A call that is open might be waiting for the next alarm, so that is not stopped.
 #[tokio::test]
 async fn a_move_stalls_nobody_for_the_alarms_of_objects_with_long_polls() {
-    let poll = async |_: &Shops, app: &App| {
-        let polls = (0..16)
-            .map(|shop| Reply::try_to(app.request(Default::default(), &format!("/{shop}/wait/45000"))));
-        join_all(polls).await;
-    };
-    let (_, stall) = drain_among_alarms(&mut Shops::start().await, 7000, poll).await;
+    let (shops, app) = among_alarms(7000).await;
+    let poll = |shop| Reply::try_to(app.request(Default::default(), &format!("/{shop}/wait/45000")));
+    let (stall, _) = tokio::join!(stall_in_a_drain(&shops, &app), join_all((0..16).map(poll)));
     assert!(stall < Duration::from_secs(15), "{stall:?}");
     let is_brief = stall < Duration::from_secs(3);
     expected_failure("waited for an alarm", async { assert!(is_brief, "others waited for an alarm") }).await;
@@ -558,8 +612,8 @@ async fn a_move_stalls_nobody_for_the_alarms_of_objects_with_long_polls() {
 
 #[tokio::test]
 async fn a_move_lets_alarms_of_some_seconds_finish_while_their_neighbours_serve() {
-    let mut shops = Shops::start().await;
-    let (app, stall) = drain_among_alarms(&mut shops, 7000, async |_, _| ()).await;
+    let (shops, app) = among_alarms(7000).await;
+    let stall = stall_in_a_drain(&shops, &app).await;
     assert!(stall < Duration::from_secs(3), "{stall:?}");
     for shop in 0..16 {
         assert!(call(&app, format!("/{shop}/owed")).await.as_u64() <= Some(1), "an alarm was cut");
