@@ -27,7 +27,8 @@ We infer that workerd writes its calls only when its event loop has nothing else
 
 Our wrong guesses were that the first judgement came too late, that the node's tasks were behind its reading, and that it heard late of the process's first `waitUntil`. Bounding the calls of the last 3 s, with no judgement, cured nothing.
 
-**Left to try.** Hold the door every few dozen requests until the process has been idle, which costs every busy function that uses `waitUntil`. Or count the calls in the glue, as they are made.
+**What to finish.** A fourth form leaves a process idle for a moment, once it has had 12 requests and 50 ms with no call from it. That kept the bound in its first 15 runs on a busy machine, which supports the inference.
+It costs every busy function that uses `waitUntil`, which we have not measured, and no tester has tried it. So it is not in the tree. The glue could instead count the calls as they are made.
 None of these forms sees work that only waits for an outside server, a timer or R2.
 
 **Tests.** `a_crowd_whose_work_follows_its_answers_is_kept_at_the_door`, `every_call_behind_a_crowds_answers_is_made` and `a_crowd_whose_work_only_waits_is_kept_at_the_door` are expected failures.
