@@ -13,6 +13,7 @@ The second stopped after two runs in a row that each met a call. But the glue ca
 Now the hook runs again after every call. After ten runs the glue reports pending work, so the cut is logged and the sockets close.
 
 **Cost.** One instance's hook can run more than once. A hook that has its own object called runs ten times in each hand-over, and then that object's sockets close.
+A model tester of hand-overs found that this reaches further in a drain. Two objects whose hooks call each other both lose their sockets, and stall their group for 4.8 s. An object that such a hook calls back through can lose its sockets too.
 
 **Tests.** In `calls::lobbies`: `the_hibernation_hook_runs_again_after_a_call` and `the_hibernation_hook_runs_again_after_each_of_several_calls`.
 That cost is an open bug, with the expected failure `a_hibernation_hook_that_has_its_object_called_keeps_its_sockets`. Under the second form it passed, and asked for just two runs. We kept the change, since a closed socket is better than state that is lost unseen.
