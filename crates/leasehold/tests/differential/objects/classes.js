@@ -91,8 +91,13 @@ export class Probe extends DurableObject {
     return `called with ${value}`;
   }
 
-  toJSON() {
+  toJSON(key) {
+    this.ctx.storage.kv.put("json", key ?? "none");
     return "remote";
+  }
+
+  lastJsonKey() {
+    return this.ctx.storage.kv.get("json") ?? "never called";
   }
 
   catch() {

@@ -1,7 +1,7 @@
 // What a stub's remote properties look like to a library, and to workerd itself.
 
 import { RpcProperty, WorkerEntrypoint } from "cloudflare:workers";
-import { outcome, outcomes } from "../runner.js";
+import { differs, outcome, outcomes } from "../runner.js";
 
 export class Desk extends WorkerEntrypoint {
   get probe() {
@@ -18,6 +18,11 @@ export default {
   pathThroughAStub: ({ ctx }) => outcomes([() => ctx.exports.Desk.probe.answer, () => ctx.exports.Desk.probe.nested.deeper.double(4)]),
   stubAsJson: ({ env, name }) => JSON.stringify(env.PROBES.getByName(name)),
   methodNamedToJson: ({ env, name }) => Promise.all([[], ["key"]].map((given) => env.PROBES.getByName(name).toJSON(...given))),
+  unawaitedToJsonWithAKey: differs("never called", async ({ env, name }) => {
+    const stub = env.PROBES.getByName(name);
+    void stub.toJSON("key");
+    return stub.lastJsonKey();
+  }),
   assignedToAMethod({ env, name }) {
     const { echo } = env.PROBES.getByName(name);
     echo.label = "harmless";
