@@ -134,11 +134,12 @@ async fn a_mysql_message_runs_no_second_transaction_in_the_old_database() {
     for message in messages {
         shop.till(message, &[message, "begin"]).await.ok();
     }
+    shop.till("other", &["insert into sold values (2, 'Bob')"]).await.ok();
     shop.move_to("information_schema").await;
     for message in messages {
         assert_eq!(shop.till(message, &[message]).await.status, 500, "{message}");
     }
-    assert_eq!(shop.shown("new", "count(*) from shop.sold").await, 0);
+    assert_eq!(shop.shown("new", "group_concat(buyer) from shop.sold").await, "Bob");
 }
 
 #[tokio::test(flavor = "multi_thread")]

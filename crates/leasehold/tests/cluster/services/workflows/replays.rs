@@ -76,6 +76,12 @@ async fn new_code_goes_on_past_saved_steps_that_it_never_reaches() {
     assert_eq!(["a", "c", "last"].map(|name| flow.count(name)), [1, 1, 2]);
 }
 
+/// The known fault is exactly one more run.
+async fn has_created_once(flow: &Flow) {
+    let runs = flow.count("created");
+    expected_failure("it ran 2 times", async { assert_eq!(runs, 1, "it ran {runs} times") }).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_inner_step_that_two_steps_share_runs_once() {
     let run = "let made;
@@ -87,7 +93,7 @@ async fn an_inner_step_that_two_steps_share_runs_once() {
     assert_eq!(flow.count("created"), 1);
     flow.replay("a").await;
     flow.output("a").await;
-    expected_failure("it ran again", async { assert_eq!(flow.count("created"), 1, "it ran again") }).await;
+    has_created_once(&flow).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -108,7 +114,7 @@ async fn a_helper_that_two_steps_use_is_not_taken_for_a_shared_step() {
     flow.output("a").await;
     flow.replay("a").await;
     flow.output("a").await;
-    assert_eq!(["returned", "held", "all 2", "raced", "timed"].map(|name| flow.count(name)), [3; 5]);
+    assert_eq!(["returned", "held", "all 2", "raced", "timed", "seat"].map(|name| flow.count(name)), [3; 6]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -121,5 +127,5 @@ async fn an_inner_step_whose_result_two_steps_share_runs_once() {
     flow.output("a").await;
     flow.replay("a").await;
     flow.ended("a").await;
-    expected_failure("it ran again", async { assert_eq!(flow.count("created"), 1, "it ran again") }).await;
+    has_created_once(&flow).await;
 }
