@@ -6,8 +6,10 @@
 
 **Cause.** [The deletes that follow a failed put](cache-put-leaves-old-entry.md) stopped when the shard had no owner, and a deposed node knows of none. By reading, a node that had yet to learn of its seal kept the put itself, and took that for success.
 
-**Fix.** The deletes go on until the node is in touch again. A put, like a match, counts only if its owner can show that it still is one.
+**Fix.** The deletes go on until the node is in touch again. A put that succeeds while its node is out of touch is remembered, and its entry is deleted later if the shard turns out to have moved.
 
-**Cost.** With no lease, a put waits for a write to the log, and up to 5 s more if its shard has no known owner.
+**The first form** made such a put prove its owner, as a match does. A model tester showed that every put then took 7 s while the store was down. The test of that is `its_cache_put_does_not_wait_for_the_store`.
+
+**Cost.** With no lease, a put waits up to 5 s if its shard has no known owner. A node remembers 4,096 puts and deletes in all, and gives up further ones.
 
 **Test.** `its_cache_put_leaves_no_old_entry_on_its_heir`.

@@ -140,10 +140,12 @@ impl Cache {
         let id = ObjectId(Sha256::digest(format!("{} {name} {key}", tenant.id)).into());
         let shard =
             ObjectKey { kind: crate::kv::KIND, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);
-        let method = request.method().clone();
+        let (method, epoch) = (request.method().clone(), self.node.member.epoch(shard));
         let answer = self.ask_owner(tenant.id, shard, id, request).await;
         if method == Method::PUT && !answer.as_ref().is_some_and(has_replaced) {
             self.remove_surely(tenant.id, shard, id).await;
+        } else if method == Method::PUT {
+            self.remove_from_heir(tenant.id, shard, id, epoch);
         }
         let answer = answer.and_then(|answer| self.within_share(tenant.id, answer));
         let mut response = answer.unwrap_or_else(|| unanswered(&method));
@@ -230,7 +232,7 @@ impl Cache {
                     None => Some(self.store.ticket(key)),
                 };
                 let Some(ticket) = ticket else { return StatusCode::CONFLICT.into_response() };
-                self.store.put(tenant, key, ticket, request).await.into_response()
+                return self.store.put(tenant, key, ticket, request).await.into_response();
             }
             "PURGE" if self.store.remove(key) => StatusCode::OK.into_response(),
             _ => StatusCode::NOT_FOUND.into_response(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::response::Response;
 use http::{HeaderValue, Method, StatusCode};
 use leasehold_member::Owner;
-use leasehold_model::{ObjectId, ShardId, TenantId};
+use leasehold_model::{Epoch, ObjectId, ShardId, TenantId};
 
 use super::{Cache, PATIENCE, bodiless, path_of, unanswered};
 
@@ -29,6 +29,24 @@ impl Cache {
         {
             leasehold_tasks::spawn(async move { (removal.await, drop(share)) });
         }
+    }
+
+    /// A node that is out of touch may have given its put to a former owner. It learns that later, so the put doesn't wait.
+    pub(super) fn remove_from_heir(&self, tenant: TenantId, shard: ShardId, id: ObjectId, epoch: Epoch) {
+        let member = &self.node.member;
+        if member.is_caught_up() && member.epoch(shard) == epoch {
+            return;
+        }
+        let (cache, Some(share)) = (self.clone(), self.removals.take(tenant, 1)) else { return };
+        leasehold_tasks::spawn(async move {
+            while !cache.node.member.is_caught_up() {
+                cache.node.env.sleep(ASK_AGAIN_AFTER).await;
+            }
+            if cache.node.member.epoch(shard) != epoch {
+                cache.until_gone(tenant, shard, id).await;
+            }
+            drop(share);
+        });
     }
 
     /// A shard that has no owner has no entries. But a node that is out of touch doesn't know its own heir.

@@ -315,6 +315,18 @@ async fn its_cache_put_leaves_no_old_entry_on_its_heir() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn its_cache_put_does_not_wait_for_the_store() {
+    let (fleet, app) = lone_cacher().await;
+    let mut putter = app.websocket("/put").await;
+    exchange(&mut putter).await.unwrap();
+    fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[STORE]);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let began = Instant::now();
+    exchange(&mut putter).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(3), "it took {:?}", began.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cache_put_that_was_given_up_undoes_no_later_delete() {
     let fleet = Fleet::empty(Minio::start().await).with_group_width(1);
     let fleet = fleet.started(1, vec![Launch::default(); 3]).await;
