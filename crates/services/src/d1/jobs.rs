@@ -86,6 +86,10 @@ impl Job {
         format!("{}.outcome", self.file)
     }
 
+    fn joined_key(&self) -> String {
+        format!("{}.joined", self.file)
+    }
+
     /// Where its bookmark is kept until a client has been told of its end.
     fn untold_key(&self) -> Option<String> {
         (!self.digest.is_empty()).then(|| format!("{}.untold", self.digest))
@@ -113,7 +117,7 @@ impl D1 {
             () = env.sleep(PATIENCE), if may_poll => return Ok(job.active()),
         };
         match outcome {
-            Ok(outcome) if may_poll => Ok(self.tell(database, job, outcome).await),
+            Ok(outcome) if may_poll => Ok(self.tell(database, job, outcome, true).await),
             _ => {
                 self.note_told(database, job).await;
                 outcome
@@ -122,8 +126,12 @@ impl D1 {
     }
 
     /// What this client hears of an end. If that can't be settled now, it polls again.
-    async fn tell(&self, database: &Table, job: &Job, outcome: Progress) -> Progress {
+    async fn tell(&self, database: &Table, job: &Job, outcome: Progress, has_waited: bool) -> Progress {
         if matches!(outcome, Progress::Complete(_)) && job.untold_key().is_some() {
+            // A request that has waited may have no client any more. Only one that is there will ask again.
+            if has_waited && !matches!(self.noted(database, &job.joined_key()).await, Ok(None)) {
+                return job.active();
+            }
             match self.is_first_to_hear(database, job).await {
                 Ok(true) => {}
                 Ok(false) => return Progress::Failed(TOLD_TO_ANOTHER.into()),
@@ -196,16 +204,18 @@ impl D1 {
 
     /// Wrangler polls with no pause, so this waits. A look that fails says nothing of the job.
     pub(super) async fn poll(&self, database: &Table, job: &Job) -> Result<Progress> {
+        let mut has_waited = false;
         let wait = async {
             loop {
                 match self.progress(database, job).await {
                     Ok(Progress::Active(_)) | Err(_) => self.node.env.sleep(LOOK_EVERY).await,
                     Ok(outcome) => return outcome,
                 }
+                has_waited = true;
             }
         };
         let Ok(outcome) = self.node.env.timeout(PATIENCE, wait).await else { return Ok(job.active()) };
-        Ok(self.tell(database, job, outcome).await)
+        Ok(self.tell(database, job, outcome, has_waited).await)
     }
 
     /// What to say instead of taking a file, if an import of it whose client has left may commit or have committed.
@@ -214,7 +224,10 @@ impl D1 {
         let Some(Progress::Active(bookmark)) = self.noted(database, &key).await? else { return Ok(None) };
         let job = Job { client: hex::encode(self.node.env.random_bytes::<8>()), ..Job::at(&bookmark)? };
         let how = match self.progress(database, &job).await? {
-            Progress::Active(_) => return Ok(Some(job.active())),
+            Progress::Active(_) => {
+                self.note(database, &job.joined_key(), &job.active(), FILE_LIFE).await?;
+                return Ok(Some(job.active()));
+            }
             Progress::Complete(_) => COMMITTED,
             Progress::Failed(why) if [UNKNOWN, RESET].contains(&&*why) => UNKNOWN,
             Progress::Failed(_) => return Ok(None),

@@ -73,6 +73,17 @@ async fn of_two_imports_of_a_file_that_overlap_only_one_succeeds() {
     assert!(db.init().await.unwrap()["upload_url"].is_string());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_silent_client_does_not_take_an_imports_success_from_its_retry() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    db.rows("CREATE TABLE account AS SELECT 0 AS balance").await;
+    let ingest = db.upload(slow_deposit("DROP TABLE due")).await;
+    let (_unheard, retry) = tokio::join!(db.post("import", ingest), db.join());
+    assert_eq!(db.poll("import", retry).await.unwrap()["status"], "complete");
+    assert_eq!(db.rows("SELECT balance FROM account").await, json!([[100]]));
+}
+
 /// The node can't tell an answer that was lost on its way from one that was read.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_retry_of_an_import_whose_last_answer_was_lost_does_not_apply_it_again() {
