@@ -14,7 +14,7 @@ argument named the object "undefined", where workerd throws.
 **What the fix broke.** Hiding `toJSON` made a remote method of that name uncallable, and the new trap made assigning to a method throw. A model tester found both within minutes. A call of `toJSON` is now remote unless
 its one argument is a string, as `JSON.stringify`'s is.
 
-That left `await stub.toJSON("key")` giving `{}`, and once [stubs from `ctx.exports`](passed-entrypoint-becomes-another.md) shared the rule, it was a regression for those. Such a call now gives the stub's fields with a hidden `then`,
-which makes the remote call. One that is never awaited is still not sent. Reading the caller from a stack trace was weighed, but a program can change what those say.
+That left `await stub.toJSON("key")` giving `{}`, and once [stubs from `ctx.exports`](passed-entrypoint-becomes-another.md) shared the rule, it was a regression for those. That is still open, and the case `toJsonWithAKey` pins it.
+We tried giving the stub's fields with a hidden `then` that made the remote call. A model tester showed that a replacer of `JSON.stringify` then saw a thenable and not the stub. That is the commoner use, so we took it back, and `replacerIsGivenTheStub` guards it. Reading the caller from a stack trace was weighed, but a program can change what those say.
 
 **Tests.** The cases in `differential/objects/properties.js`.

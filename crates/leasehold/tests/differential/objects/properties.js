@@ -17,10 +17,14 @@ export default {
   },
   pathThroughAStub: ({ ctx }) => outcomes([() => ctx.exports.Desk.probe.answer, () => ctx.exports.Desk.probe.nested.deeper.double(4)]),
   stubAsJson: ({ env, name }) => JSON.stringify(env.PROBES.getByName(name)),
-  methodNamedToJson: ({ env, name }) => Promise.all([[], ["key"]].map((given) => env.PROBES.getByName(name).toJSON(...given))),
-  unawaitedToJsonWithAKey: differs("never called", async ({ env, name }) => {
+  methodNamedToJson: ({ env, name }) => Promise.all([[], [1]].map((given) => env.PROBES.getByName(name).toJSON(...given))),
+  replacerIsGivenTheStub({ env, name }) {
     const stub = env.PROBES.getByName(name);
-    void stub.toJSON("key");
+    return JSON.stringify([stub], (_, value) => (value === stub ? "the stub" : value));
+  },
+  toJsonWithAKey: differs("never called", async ({ env, name }) => {
+    const stub = env.PROBES.getByName(name);
+    await stub.toJSON("key");
     return stub.lastJsonKey();
   }),
   assignedToAMethod({ env, name }) {

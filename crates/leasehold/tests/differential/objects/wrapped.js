@@ -96,7 +96,7 @@ export default {
     for (const name in stub) names.push(name);
     return [JSON.stringify({ stub }), names, Object.is(Guest.fetch, Guest.fetch), Object.is(stub.fetch, stub.fetch)];
   },
-  entrypointsMethodNamedToJson: ({ ctx }) => outcomes([ctx.exports.Guest, ctx.exports.Guest({})].flatMap((stub) => [() => stub.toJSON(), () => stub.toJSON(1), () => stub.toJSON("key")])),
+  entrypointsMethodNamedToJson: ({ ctx }) => outcomes([ctx.exports.Guest, ctx.exports.Guest({})].flatMap((stub) => [() => stub.toJSON(), () => stub.toJSON(1)])),
   entrypointsInJson: ({ ctx }) => JSON.stringify([ctx.exports.Guest, { plain: ctx.exports.Guest, made: ctx.exports.Guest({}) }]),
   looksOfAnEntrypoint: ({ ctx }) => [ctx.exports.Guest, ctx.exports.Guest({})].map((stub) => [typeof stub, `${stub}`, "fetch" in stub, Object.keys(stub)]),
 };
