@@ -40,19 +40,15 @@ impl Age {
         let listed = list().await?.into_iter().map(|file| file.key).filter(|key| Anchor::is_key(key));
         let keys = BTreeSet::from_iter(listed.chain(earlier.anchors.keys().cloned()));
         let read = async |key: String| {
-            let read = || persist_for(env, FILE_PATIENCE, || read_named(env, 0, || top.get_named(&key)));
-            let mut file = read().await;
-            if matches!(file, Err(BucketError::Unavailable(_))) {
-                list().await?;
-                file = read().await;
-            }
+            let file = unless_rotten(env, || read_named(env, 0, || top.get_named(&key)), list).await?;
             Ok::<_, BucketError>(
-                file.ok().and_then(|file| Anchor::number_in(&file)).map(|number| (key.clone(), number)),
+                file.and_then(|file| Anchor::number_in(&file)).map(|number| (key.clone(), number)),
             )
         };
         let found = stream::iter(keys).map(read).buffer_unordered(READS_AT_ONCE);
         let anchors = found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
-        Ok(Self { anchors, accepted: persist_for(env, patience, || accepted_in(env, bucket)).await? })
+        let accepted = unless_rotten(env, || accepted_in(env, bucket), list).await?;
+        Ok(Self { anchors, accepted: accepted.unwrap_or_default() })
     }
 
     /// The operator's word that it is a copy outweighs the anchors, which a young copy has too.
@@ -79,4 +75,22 @@ impl Age {
     pub fn has_no_anchor(&self) -> bool {
         self.anchors.is_empty()
     }
+}
+
+/// `None` for a file that is missing, or that fails both before and after the store has answered `probe`.
+pub(super) async fn unless_rotten<T, U, R, P>(
+    env: &Env,
+    read: impl Fn() -> R,
+    probe: impl Fn() -> P,
+) -> Result<Option<T>, BucketError>
+where
+    R: Future<Output = Result<T, BucketError>>,
+    P: Future<Output = Result<U, BucketError>>,
+{
+    let mut answer = persist_for(env, FILE_PATIENCE, &read).await;
+    if matches!(answer, Err(BucketError::Unavailable(_))) {
+        probe().await?;
+        answer = persist_for(env, FILE_PATIENCE, &read).await;
+    }
+    Ok(answer.ok())
 }

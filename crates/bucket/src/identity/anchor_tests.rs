@@ -446,6 +446,26 @@ async fn a_rotten_anchor_stops_no_start() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rotten_record_of_acceptances_stops_only_a_start_on_a_copy_and_no_backup() {
+    let ((address, bucket), env) = (Address::entered().await, Env::paused(1));
+    accept_copy(&env, &bucket).await.unwrap();
+    let note = go_back_in_time(&address, &env, Note::default()).await;
+    *address.rotten.lock() = vec!["anchors/accepted".into()];
+    for is_copy in [true, false] {
+        *address.route.lock() = vec![is_copy];
+        let (buckets, _) = writer(&address, &env, true).await;
+        let start = async {
+            tokio::select! {
+                () = buckets.recall(note.clone()) => {}
+                () = buckets.until_acceptances_prove_rotten() => {}
+            }
+        };
+        assert_eq!(env.timeout(Duration::from_secs(60), start).await.is_err(), is_copy);
+    }
+    Age::of(&env, &bucket, &Age::default(), Duration::from_secs(1)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_note_from_a_fork_stops_no_process_that_has_a_leader() {
     let ((address, _), env) = (Address::entered().await, Env::paused(1));
     let note = go_back_in_time(&address, &env, Note::default()).await;

@@ -15,7 +15,8 @@ use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    Hint, Landmark,
+    Hint, Landmark, SECRET_CHECK,
+    age::unless_rotten,
     anchor::ANCHORS_DELAY,
     claims::Claims,
     enter,
@@ -25,6 +26,7 @@ use crate::{Bucket, BucketError, Buckets, first_answer, persist, read_named};
 
 const ACCEPTED: &str = "anchors/accepted";
 const BETWEEN_TRIES: Duration = Duration::from_millis(250);
+const BETWEEN_TESTS: Duration = Duration::from_secs(2);
 
 /// What a process knew to be in each of its cluster's buckets.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -107,9 +109,24 @@ impl Buckets {
         entrance.knowledge.accepted.lock().extend(answer.iter().flat_map(|file| lines_of(file)));
     }
 
-    /// Has [`Self::recall`] put no more objections, for a bucket that a cluster has been seen to run on.
-    pub fn give_way(&self) {
-        self.control().entrance().inspect(|it| it.knowledge.is_outvoted.store(true, Relaxed));
+    /// While it does, this process puts no objections. That is for a bucket that a cluster has been seen to run on.
+    pub fn give_way(&self, gives_way: bool) {
+        self.control().entrance().inspect(|it| it.knowledge.is_outvoted.store(gives_way, Relaxed));
+    }
+
+    /// Returns if [`Self::recall`] need not wait: the bucket fits the note, and only the lines can't be read.
+    pub async fn until_acceptances_prove_rotten(&self) {
+        let Some(entrance) = self.control().entrance() else { return std::future::pending().await };
+        let (env, control) = (&entrance.env, self.control());
+        let fits = || first_answer(env, 0, || control.get(SECRET_CHECK));
+        loop {
+            env.sleep(BETWEEN_TESTS).await;
+            if unless_rotten(env, || accepted_in(env, control), fits).await == Ok(None)
+                && fits().await.is_ok()
+            {
+                return tracing::error!(key = control.full_key(ACCEPTED), "a file can't be read; delete it");
+            }
+        }
     }
 
     /// Comes before [`Self::recall`], which then waits for this slot too.
@@ -152,7 +169,6 @@ impl Buckets {
             }
             env.sleep(BETWEEN_TRIES).await;
         }
-        knowledge.is_outvoted.store(false, Relaxed);
         if is_void && has_anchors {
             _ = persist(env, || note.claims.put_back(env, control)).await;
             tracing::info!(bucket = %control.url(), "going on with an accepted copy");

@@ -31,8 +31,11 @@ pub async fn recall_and_keep(env: &Env, buckets: &Buckets, unchecked: &Bucket, d
     tokio::select! {
         biased;
         () = give_way_to_a_cluster(env, buckets, unchecked, &outvoted) => {}
-        () = buckets.recall(note) => drop(fs::remove_file(&outvoted)),
+        () = buckets.recall(note) => {}
+        () = buckets.until_acceptances_prove_rotten() => {}
     }
+    buckets.give_way(false);
+    drop(fs::remove_file(&outvoted));
     // A node that is refused its log bucket exits at once, and must not put the same claims back at its next start.
     let written = write_note(env, buckets, &path, None).await;
     env.spawn(keep_note(env.clone(), buckets.clone(), path, written));
@@ -53,7 +56,7 @@ async fn give_way_to_a_cluster(env: &Env, buckets: &Buckets, unchecked: &Bucket,
         }
         last = age;
     }
-    buckets.give_way();
+    buckets.give_way(true);
     tracing::warn!(
         "a cluster runs on a bucket that this node's data folder doesn't fit. To join it, empty the folder"
     );
