@@ -136,6 +136,8 @@ impl Record for SweptBy {
 
 impl SweptBy {
     const KEY: &str = "sweeps/last";
+    /// It is later than any leader's map, so the next to doubt its own waits for every log bucket.
+    pub const A_LATER_MAP: Self = Self(u64::MAX);
 
     /// Release 0.4.0 wrote none, and one that is damaged says nothing.
     pub async fn read(env: &Env, bucket: &Bucket) -> Self {
@@ -143,7 +145,7 @@ impl SweptBy {
         Self::decode(&file.unwrap_or_default()).unwrap_or_default()
     }
 
-    pub(super) async fn write(self, env: &Env, bucket: &Bucket) -> Result<(), BucketError> {
+    pub async fn write(self, env: &Env, bucket: &Bucket) -> Result<(), BucketError> {
         bucket.put_hedged(env, Self::KEY, &self.encode()).await
     }
 }

@@ -205,7 +205,9 @@ async fn a_cluster_that_has_started_on_an_old_copy_displaces_no_backup_that_has_
     succeeds(back_up(&fleet).await, "Backup 1");
     kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
     snapshot.put_back();
-    go_on_with_the_copy(fleet).await;
+    // If a put of an anchor was slow, the copy lacks a whole series, which only leaves a doubt.
+    let said = go_on_with_the_copy(fleet).await;
+    assert!(said.contains("that backup 1 has") || said.contains("Backup 1 is kept"), "{said}");
 }
 
 async fn back_up_and_go_back_a_moment() -> Fleet {
@@ -326,6 +328,45 @@ async fn a_new_node_on_the_first_log_bucket_leads_an_accepted_copy_there() {
     until_logged(fleet.add_node(on_bucket("later")).await, "found the leader").await;
     fleet.replenish(1, 1).await;
     assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["after"]));
+}
+
+/// Returns once the leader waits for the log bucket, whose files are then in the folder `.away`.
+async fn accept_a_copy_while_its_log_bucket_is_down() -> Fleet {
+    let mut fleet = with_log_bucket().await;
+    replace_node(&mut fleet, Launch::default()).await;
+    fleet.deploy(notes("notes")).await;
+    let snapshot = Snapshot::take(&fleet, "leasehold");
+    replace_node(&mut fleet, on_bucket("logs")).await;
+    fleet.app("notes").post("/alice", "after").await.ok();
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    snapshot.put_back();
+    let [logs, away] = ["logs", ".away"].map(|name| fleet.minio.folder().with_file_name(name));
+    fs::rename(logs, away).unwrap();
+    succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
+    fleet.coordinators[0].restart();
+    fleet.add_node(Launch::default()).await.ready().await;
+    let says_so =
+        async || printed(&fleet.run(&["status"]).await).contains("is read (s3://logs/cluster").then_some(());
+    eventually("`status` names the bucket", says_so).await;
+    fleet
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_accepted_copy_waits_for_a_log_bucket_that_is_down() {
+    let fleet = accept_a_copy_while_its_log_bucket_is_down().await;
+    let [logs, away] = ["logs", ".away"].map(|name| fleet.minio.folder().with_file_name(name));
+    fs::rename(away, logs).unwrap();
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["after"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_accepted_copy_goes_on_without_a_log_bucket_that_is_given_up() {
+    let fleet = accept_a_copy_while_its_log_bucket_is_down().await;
+    fleet.minio.add_bucket("logs");
+    for (key, _) in fleet.minio.list().await.into_iter().filter(|(key, _)| key.contains("/log-buckets/")) {
+        fleet.minio.delete(&key).await;
+    }
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!([]));
 }
 
 /// All that any running process can read is as it would be after a loss of power at the time of the copy.
