@@ -8,10 +8,10 @@
 
 **Fix.** The note's name includes the bucket's address. And an objection says whether it is from a note. Only a command heeds one of those, or a process that has found no leader and is watching.
 
-A node that had run on a copy at the same address still kept the cluster from starting again. So a waiting node now reads the anchors every 8 s. Once it has seen a cluster put them, it records that on its disk, and objects no more.
-
 **Cost.** An old copy at a new address is not noticed.
 
-**Tests.** `a_copy_at_another_address_has_a_note_of_its_own`, `a_node_that_has_seen_a_cluster_run_on_another_branch_lets_it_start_again` and `a_note_from_a_fork_stops_no_process_that_has_a_leader`.
+**Tests.** `a_copy_at_another_address_has_a_note_of_its_own` and `a_note_from_a_fork_stops_no_process_that_has_a_leader`.
 
-**What is left.** If such a node first comes while the cluster has no leader, it keeps it from getting one, until it is stopped or `accept-copy` is run. Nothing then shows which of the two is the original: `a_note_from_a_fork_stops_no_cluster_that_has_no_leader` is expected to fail.
+**What is left.** A node that ran on a copy at the same address still keeps a cluster with no leader from getting one, until it is stopped or `accept-copy` is run. Nothing shows which of the two is the original: `a_note_from_a_fork_stops_no_cluster_that_has_no_leader` is expected to fail.
+
+**What failed.** We had a waiting node stop objecting once it had seen the anchors rise. A model tester put back one old copy and then a later one, which looked the same, and that was served old. A stall is the lesser harm, so we took it back.

@@ -19,6 +19,11 @@
 | Only the newest anchor | A stopped cluster doesn't show which that is, and one put may have gone astray into the copy |
 | Never prune the backup of a stopped cluster | The manual advises stopping, for a backup of one moment |
 
+**A model tester found two bugs in it.**
+
+- A log bucket that had a node and no shards was needed for the record, so no backup could be made while it was down. One that the run didn't need now keeps its last age. If a needed one goes down at the end, the backup is saved with no record. Test: `a_log_bucket_that_has_no_shards_and_is_down_stops_no_backup`.
+- Only the log buckets that the new backup named were compared, so the backup that was kept after a bucket's loss went once that bucket was retired. So did one from before the bucket's first anchor. Every log bucket now counts, and so do the claims in `log-buckets/`, which a loss changes. Test: `the_last_backup_before_a_log_bucket_was_given_up_is_kept_though_no_node_is_left_there`.
+
 **Cost.** A backup takes up to 3 s longer, and reads each file in `anchors/` at least three times. Each kept backup takes room until it is let go.
 
 **Tests.** `a_cluster_that_has_started_on_an_old_copy_displaces_no_backup_that_has_more`, `a_backup_from_before_a_copy_was_accepted_is_kept`, `a_backup_that_has_no_lineage_is_kept_until_its_record_is_emptied`

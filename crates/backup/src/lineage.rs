@@ -1,6 +1,9 @@
 //! The saved record that one backup descends from another. Without it, the earlier one may have writes that no other has.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
@@ -31,33 +34,35 @@ impl Lineage {
         Ok(Self { control: control.with_context(|| format!("cannot read {}", source.control.url()))?, logs })
     }
 
-    /// For a run that has read everything, from the control bucket and from `log_buckets`.
-    pub async fn at_end(&self, source: &Source, log_buckets: Vec<BucketUrl>, is_whole: bool) -> Result<Self> {
+    /// For a run that has read everything. It is `None` if one of the log buckets that it `needed` can no longer be read.
+    /// Any other that is down or removed keeps the age at which it was last seen.
+    pub async fn at_end(&self, source: &Source, needed: &BTreeSet<BucketUrl>) -> Result<Option<Self>> {
         let (url, blank) = (source.control.url(), &Age::default());
         let log = async |url: BucketUrl| {
-            let patience = if is_whole { STORE_PATIENCE } else { SHORT_PATIENCE };
-            match next_age(&source.buckets.open(&url)?, self.logs.get(&url).unwrap_or(blank), patience).await
-            {
-                Err(_) if !is_whole => Ok(None),
-                age => Ok(Some((url.clone(), age.with_context(|| format!("cannot read {url}"))?))),
-            }
+            let patience = if needed.contains(&url) { STORE_PATIENCE } else { SHORT_PATIENCE };
+            let bucket = source.buckets.open(&url).ok()?;
+            let age = next_age(&bucket, self.logs.get(&url).unwrap_or(blank), patience).await.ok()?;
+            Some((url, age))
         };
-        let (control, logs) = futures::join!(
+        let log_buckets = source.newest.lock().log_buckets.clone();
+        let (control, read) = futures::join!(
             next_age(&source.control, &self.control, STORE_PATIENCE),
-            join_all(log_buckets.into_iter().filter(|it| it != url).map(log))
+            join_all(log_buckets.iter().filter(|it| *it != url).cloned().map(log))
         );
         let control = control.with_context(|| format!("cannot read {url}"))?;
         ensure!(
             control.follows(&self.control),
             "{url} was swapped for a copy meanwhile; run the backup again"
         );
-        Ok(Self { control, logs: logs.into_iter().filter_map(Result::transpose).collect::<Result<_>>()? })
+        let read = BTreeMap::from_iter(read.into_iter().flatten());
+        let is_known =
+            log_buckets.iter().all(|it| it == url || read.contains_key(it) || !needed.contains(it));
+        Ok(is_known.then(|| Self { control, logs: self.logs.clone().into_iter().chain(read).collect() }))
     }
 
-    /// For that of a sound backup, which needs nothing of a log bucket that it doesn't name.
     pub fn follows(&self, earlier: &Self) -> bool {
         self.control.follows(&earlier.control)
-            && self.logs.iter().all(|(url, now)| earlier.logs.get(url).is_none_or(|then| now.follows(then)))
+            && earlier.logs.iter().all(|(url, then)| self.logs.get(url).is_some_and(|now| now.follows(then)))
     }
 }
 

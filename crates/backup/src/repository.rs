@@ -70,7 +70,7 @@ pub struct Backup {
     /// Damage to data of no tenant, while that could be what release 0.4.0 has half erased.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<String>,
-    /// Release 0.4.0 kept none.
+    /// Release 0.4.0 kept none, nor does a run whose log bucket went down just as it ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) lineage: Option<Lineage>,
 }

@@ -97,7 +97,8 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
         note().await;
     }
     let problems = walked?;
-    let lineage = Some(lineage.at_end(&source, walk.log_buckets(), problems.is_empty()).await?);
+    let needed = if problems.is_empty() { walk.led_to.into_inner() } else { Default::default() };
+    let lineage = lineage.at_end(&source, &needed).await?;
     let mut seed = source.newest.lock().seed.clone();
     seed.set_sources(walk.sources.into_inner());
     let (problems, files) =

@@ -74,7 +74,7 @@ pub(crate) struct Walk<'a> {
     sound: Mutex<HashSet<String>>,
     unreachable: Unreachable,
     /// The buckets of the packs and bodies that it has met.
-    led_to: Mutex<BTreeSet<BucketUrl>>,
+    pub led_to: Mutex<BTreeSet<BucketUrl>>,
     /// Those that it has met objects of.
     namespaces: Mutex<BTreeSet<(Kind, NamespaceId)>>,
     /// Each shard's objects and their bytes, as last seen.
@@ -157,13 +157,6 @@ impl<'a> Walk<'a> {
             checked,
             doubts: Mutex::default(),
         }
-    }
-
-    /// Those that have nodes, or that it has been led to.
-    pub fn log_buckets(&self) -> Vec<BucketUrl> {
-        let (newest, led_to) = (self.source.newest.lock(), self.led_to.lock());
-        let is_used = |url: &&BucketUrl| led_to.contains(url) || !newest.retired.contains(url);
-        newest.log_buckets.iter().filter(is_used).cloned().collect()
     }
 
     pub async fn run(&self) -> anyhow::Result<Vec<Problem>> {

@@ -11,8 +11,9 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_model::Env;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{ANCHORS, note::accepted_in, series::Anchor};
+use super::{ANCHORS, LOG_BUCKETS, note::accepted_in, series::Anchor};
 use crate::{Bucket, BucketError, first_answer, persist_for, read_named};
 
 const READS_AT_ONCE: usize = 32;
@@ -24,6 +25,9 @@ pub struct Age {
     /// The number in each file.
     anchors: BTreeMap<String, u64>,
     accepted: BTreeSet<String>,
+    /// A hash of each. A log bucket that was lost has another, even if it had no anchor yet or is gone again.
+    #[serde(default)]
+    claims: BTreeMap<String, u64>,
 }
 
 impl Age {
@@ -48,28 +52,27 @@ impl Age {
         let found = stream::iter(keys).map(read).buffer_unordered(READS_AT_ONCE);
         let anchors = found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let accepted = unless_rotten(env, || accepted_in(env, bucket), list).await?;
-        Ok(Self { anchors, accepted: accepted.unwrap_or_default() })
+        let listed = persist_for(env, patience, || first_answer(env, 0, || bucket.list(LOG_BUCKETS))).await?;
+        let mut claims = BTreeMap::new();
+        for key in
+            BTreeSet::from_iter(listed.into_iter().map(|file| file.key).chain(earlier.claims.keys().cloned()))
+        {
+            let file = unless_rotten(env, || read_named(env, 0, || bucket.get(&key)), list).await?;
+            claims.extend(file.map(|file| (key, xxh3_64(&file))));
+        }
+        Ok(Self { anchors, accepted: accepted.unwrap_or_default(), claims })
     }
 
     /// The operator's word that it is a copy outweighs the anchors, which a young copy has too.
     pub fn follows(&self, earlier: &Self) -> bool {
         self.accepted == earlier.accepted
+            && earlier.claims.iter().all(|(key, then)| self.claims.get(key) == Some(then))
             && earlier.anchors.iter().all(|(key, then)| self.anchors.get(key) >= Some(then))
     }
 
     /// A file that is missing may only have been lost, but one with a lower number has gone back in time.
     pub fn has_gone_back_from(&self, earlier: &Self) -> bool {
         earlier.anchors.iter().any(|(key, then)| self.anchors.get(key).is_some_and(|now| now < then))
-    }
-
-    /// Whether a cluster has run here in between. One put of a series may come from a process that knows another bucket.
-    pub fn was_in_use_since(&self, earlier: &Self) -> bool {
-        let put = self
-            .anchors
-            .iter()
-            .filter(|(key, now)| earlier.anchors.get(*key).is_some_and(|then| then < *now));
-        let mut series = BTreeSet::new();
-        put.filter_map(|(key, _)| key.rsplit_once('-')).any(|(name, _)| !series.insert(name))
     }
 
     pub fn has_no_anchor(&self) -> bool {

@@ -557,7 +557,7 @@ async fn expected_failure_a_node_that_restarts_on_a_young_copy_of_its_log_bucket
     assert!(is_outage(bucket.get("logs/0").await), "the copy was used");
 }
 
-/// An open bug. The note is from a copy that had this address, and its node has never seen a leader in the original.
+/// An open bug. The note is from a copy that had this address, and nothing shows which of the two is the original.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "no process may lead")]
 async fn expected_failure_a_note_from_a_fork_stops_no_cluster_that_has_no_leader() {

@@ -5,7 +5,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
@@ -107,11 +106,6 @@ impl Buckets {
         let read = || first_answer(&entrance.env, 0, || Hint::NotFound.of(self.control().get(ACCEPTED)));
         let answer = persist(&entrance.env, read).await;
         entrance.knowledge.accepted.lock().extend(answer.iter().flat_map(|file| lines_of(file)));
-    }
-
-    /// While it does, this process puts no objections. That is for a bucket that a cluster has been seen to run on.
-    pub fn give_way(&self, gives_way: bool) {
-        self.control().entrance().inspect(|it| it.knowledge.is_outvoted.store(gives_way, Relaxed));
     }
 
     /// Returns if [`Self::recall`] need not wait: the bucket fits the note, and only the lines can't be read.

@@ -141,8 +141,6 @@ pub(super) struct Knowledge {
     /// The last process's, until it has been found.
     pub recalled: Mutex<LastSlot>,
     pub claims: Mutex<Claims>,
-    /// It waits for another bucket, but lets others use this one.
-    pub is_outvoted: AtomicBool,
     heeds_objections: AtomicBool,
     /// A command has none to speak for its bucket.
     pub expects_a_leader: AtomicBool,

@@ -121,9 +121,9 @@ impl Settings {
         let (env, secret, bucket) = (Env::system(), parse_secret(&self.secret)?, self.bucket.open()?);
         probe(&env, &bucket).await?;
         let address = address.as_str().into();
-        let (unchecked, bucket) = (&bucket, identity::enter(&env, &bucket, &secret).await?);
+        let bucket = identity::enter(&env, &bucket, &secret).await?;
         if let Some(data) = data {
-            note::recall_and_keep(&env, &Buckets::new(bucket.clone()), unchecked, data).await;
+            note::recall_and_keep(&env, &Buckets::new(bucket.clone()), data).await;
         }
         let mark = Mark::new(&env, &address);
         hedged(&env, 0, || mark.leave_in(&bucket)).await?;

@@ -8,8 +8,8 @@ use std::{
 };
 
 use leasehold_bucket::{
-    Bucket, Buckets,
-    identity::{Age, LastSlot, Note},
+    Buckets,
+    identity::{LastSlot, Note},
 };
 use leasehold_member::Member;
 use leasehold_model::{Env, record::Record};
@@ -17,50 +17,23 @@ use leasehold_model::{Env, record::Record};
 const WRITE_EVERY: Duration = Duration::from_millis(500);
 const BETWEEN_SLOTS: Duration = Duration::from_millis(20);
 const BETWEEN_READINGS: Duration = Duration::from_secs(5);
-/// A leader overwrites each of its anchors' files in this time.
-const BETWEEN_AGES: Duration = Duration::from_secs(8);
 
-/// Returns once the control bucket has all that the last process in `data` knew of. `unchecked` is the same
-/// bucket, as it was before it was entered.
-pub async fn recall_and_keep(env: &Env, buckets: &Buckets, unchecked: &Bucket, data: &Path) {
+/// Returns once the control bucket has all that the last process in `data` knew of.
+pub async fn recall_and_keep(env: &Env, buckets: &Buckets, data: &Path) {
     let path = data.join(buckets.note_name());
     let slot_path = path.with_extension("slot");
     buckets.recall_slot(read_overwritten(&slot_path).unwrap_or_default());
     let note = fs::read(&path).ok().and_then(|file| Note::decode(&file).ok()).unwrap_or_default();
-    let outvoted = path.with_extension("outvoted");
     tokio::select! {
-        biased;
-        () = give_way_to_a_cluster(env, buckets, unchecked, &outvoted) => {}
         () = buckets.recall(note) => {}
         () = buckets.until_acceptances_prove_rotten() => {}
     }
-    buckets.give_way(false);
-    drop(fs::remove_file(&outvoted));
     // A node that is refused its log bucket exits at once, and must not put the same claims back at its next start.
     let written = write_note(env, buckets, &path, None).await;
     env.spawn(keep_note(env.clone(), buckets.clone(), path, written));
     env.spawn(keep_slot(env.clone(), buckets.clone(), slot_path.clone()));
     env.spawn(sync_slot(env.clone(), buckets.clone(), slot_path));
     env.spawn(buckets.clone().keep_claims());
-}
-
-/// The note may be from a copy that had this address. A cluster that has run here despite it must be able to start again.
-async fn give_way_to_a_cluster(env: &Env, buckets: &Buckets, unchecked: &Bucket, outvoted: &Path) {
-    let mut last = Age::default();
-    while !outvoted.exists() {
-        env.sleep(BETWEEN_AGES).await;
-        let Ok(age) = Age::of(env, unchecked, &last, BETWEEN_AGES).await else { continue };
-        if age.was_in_use_since(&last) {
-            is_done(replace(outvoted, &[]));
-            break;
-        }
-        last = age;
-    }
-    buckets.give_way(true);
-    tracing::warn!(
-        "a cluster runs on a bucket that this node's data folder doesn't fit. To join it, empty the folder"
-    );
-    std::future::pending().await
 }
 
 /// A line that this process has read voids none of its notes. A node at rest has nothing to lose, and asks nothing.

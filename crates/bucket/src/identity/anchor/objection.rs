@@ -79,7 +79,6 @@ impl Anchored {
 
     pub(super) fn object(&self, lack: Lack) {
         let (anchor, slot) = match lack {
-            _ if self.knowledge.is_outvoted.load(Relaxed) => return,
             Lack::Anchor(anchor) => (Some(anchor), None),
             Lack::Slot(slot) => (None, Some(slot)),
             Lack::First | Lack::Objected => return,

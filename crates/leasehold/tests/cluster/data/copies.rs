@@ -10,7 +10,7 @@ use std::{
 use leasehold_bucket::identity::Note;
 use leasehold_model::record::Record;
 use leasehold_testbed::{
-    App, Fleet, Launch, Member, Treatment, eventually, expected_failure, fails, printed, succeeds,
+    Fleet, Launch, Member, Treatment, eventually, expected_failure, fails, printed, succeeds,
 };
 use serde_json::json;
 
@@ -234,6 +234,34 @@ async fn expected_failure_a_stopped_clusters_backup_outlasts_a_start_on_a_young_
         .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_bucket_that_has_no_shards_and_is_down_stops_no_backup() {
+    let mut fleet = Fleet::start(1, 1).await;
+    fleet.deploy(notes("notes")).await.post("/alice", "kept").await.ok();
+    fleet.minio.add_bucket("idle");
+    fleet.add_node(on_bucket("idle").env("LEASEHOLD_REGION", "far")).await.ready().await;
+    succeeds(back_up(&fleet).await, "Backup 1");
+    kill(fleet.nodes[1..].iter()).await;
+    let [idle, away] = ["idle", ".away"].map(|name| fleet.minio.folder().with_file_name(name));
+    fs::rename(idle, away).unwrap();
+    succeeds(back_up(&fleet).await, "Older backups deleted: 1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_backup_before_a_log_bucket_was_given_up_is_kept_though_no_node_is_left_there() {
+    let mut fleet = with_log_bucket().await;
+    fleet.deploy(notes("notes")).await;
+    succeeds(back_up(&fleet).await, "Backup 1");
+    replace_node(&mut fleet, Launch::default()).await;
+    fleet.app("notes").post("/alice", "moved").await.ok();
+    for (key, _) in fleet.minio.list().await.into_iter().filter(|(key, _)| key.contains("/log-buckets/")) {
+        fleet.minio.delete(&key).await;
+    }
+    for _ in 0..2 {
+        succeeds(back_up(&fleet).await, "Backup 1 is kept");
+    }
+}
+
 async fn refuses_to_start(fleet: &mut Fleet) {
     fleet.nodes[0].restart();
     until_logged(&fleet.nodes[0], WAITS).await;
@@ -269,24 +297,6 @@ async fn to_accept_a_bucket_that_is_in_use_voids_no_later_note() {
     kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
     snapshot.put_back();
     refuses_to_start(&mut fleet).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_has_seen_a_cluster_run_on_another_branch_lets_it_start_again() {
-    let (mut fleet, snapshot) = with_a_copy().await;
-    // The first node's note gets anchors that the copy lacks.
-    tokio::time::sleep(Duration::from_secs(8)).await;
-    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
-    snapshot.put_back();
-    fleet.replenish(1, 1).await;
-    fleet.nodes[0].restart();
-    until_logged(&fleet.nodes[0], "a cluster runs on a bucket").await;
-    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
-    fleet.nodes[..2].iter_mut().for_each(Member::restart);
-    until_logged(&fleet.nodes[0], WAITS).await;
-    fleet.add_coordinator(Launch::default()).await.ready().await;
-    let app = App::new("notes.dev.localhost", vec![fleet.nodes[1].address]);
-    assert_eq!(read(&app, "alice").await, json!(["copied"]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
