@@ -26,7 +26,7 @@ const ROUNDS: usize = 2;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A process that is slower than this to answer is left to the hand-over.
 const ANSWER: Duration = Duration::from_secs(1);
-/// It lapses unless it is renewed, since the hold may not come, and a paused alarm uses up workerd's retries.
+/// It lapses unless it is renewed, since the hold may not come.
 const PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
