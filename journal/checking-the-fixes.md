@@ -13,6 +13,8 @@ Model testers who had written none of the code recorded clients' calls under fau
 | An early build of the fixes to stores | 381,373 | 62 | 0; 0 | Not noted |
 | A late one | 57,454 | 12 | 0; 0 | Not noted |
 | c9ea074, with scribes, rolls, Postgres, mail, jurisdictions and shifted clocks | 600,010 | 94 | 0; 0 | 0 of 2,373 |
+| 01e46dc | 159,565 | 20 | 0; 0 | 0 of 964 |
+| aac40b5 | 183,968 | 22 | 0; 0 | No breach of any rule |
 
 a35bf49 and 3f226f8 had 36 breaches of other rules. Two were D1 calls that nodes of 2a23c7f cut in a roll, along with three unjudged payments. One was an allowed 502, and the rest were slow answers, of up to about 15 s in that roll.
 Those runs had no scribes, full disks or wrong clocks.
@@ -25,6 +27,8 @@ On c9ea074 the checker had 144 rules for 104 promises, and caught 121 of 122 for
 | 491 | A region's independence, in one swap of another's bucket | Stalls of up to 9 s. A lighter run had none |
 | 150 | Mail | All through nodes of 2a23c7f, whose bug is known |
 | 9 | Others | The harness, or documented behaviour |
+
+01e46dc had 14 breaches, all of limits on time, at a load of 110 to 148. aac40b5, at a lower load, had none.
 
 ## The testers' cases
 
@@ -44,6 +48,7 @@ All 259 were run on a debug build of c9ea074, three at a time on three busy core
 
 Four other testers each read some of the fixes for half an hour, and ran the same scripts on 2a23c7f. With the records' tester they found 18 regressions, half of them in the new hand-over.
 The question that paid was "what worked before, and now doesn't?" The suite then found [a hang](bugs/deposed-in-a-move-spins.md) that none of them had.
+Four testers of the fixes up to aac40b5 found 14 more, five of them in [the pause of alarms](bugs/alarms-stall-a-move.md). Most were fixed, two fixes were taken back, and the rest are known issues.
 
 A run of the suite at a load of 170 gave us little: at least 16 tests failed, of which we traced four to a fault in the code or the test. Two that timed out twice took 15 s on both builds once they had a core.
 In a later run beside builds, two tests of moves stalled for 1.1 s, where 1 s is allowed. On idle cores one stalled for 0.45 to 0.60 s in six runs, against 0.51 to 0.59 s for 2a23c7f, and the other for 0.34 s. We changed neither.
