@@ -8,7 +8,7 @@
 
 **Fix.** While any node is suspect, the leader tries every log bucket. Nodes whose bucket has taken no write for 1.5 s, from the leader or from one of them, get shards only if no other node may.
 
-**Rejected.** Trying every bucket all the time, which an idle cluster would pay for. So a planned move, which gives no warning, can still go to such a region.
+**Rejected.** Trying every bucket all the time, which an idle cluster would pay for. So a planned move, which gives no warning, can still go to such a region. `a_planned_move_passes_by_a_quiet_region_whose_bucket_is_down` is an expected failure.
 
 **Test.** `quiet_nodes::a_jurisdictions_shards_pass_by_a_region_whose_bucket_is_down`, which was an expected failure.
 

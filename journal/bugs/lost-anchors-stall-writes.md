@@ -13,4 +13,4 @@ This bug is partly open.
 **Test.** `a_bucket_that_loses_all_its_anchors_while_the_leader_logs_there_is_soon_used_again`.
 
 **Still open.** The leader has no slot in a log bucket, which must be claimed again. And nodes now remember anchors over a restart, so a control bucket that loses them with no leader running needs `leasehold accept-copy`.
-Neither loses a write.
+Neither loses a write. `a_log_bucket_that_loses_its_anchors_is_soon_used_again` is an expected failure.

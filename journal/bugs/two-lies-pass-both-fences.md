@@ -19,3 +19,5 @@ Sealers of 0.3.0 and 0.4.0 already overwrite the mark, and no release reads anot
 The seeded runs used to keep the two lies apart, and no longer do.
 
 **Still open.** A store that honours the condition on the mark, and ignores it only on the slot that it denies. To the sealer that is [a lost last put](../absence.md#a-lost-last-put). `a_store_that_overlooks_the_last_slot_in_every_way` is an expected failure.
+Every answer that the sealer gets is one that a sound store gives if the slot was never sent, and then it must seal there. Only a second record, saved after the slot and before its confirmation, could tell it otherwise.
+That doubles the puts, adds a round trip on Amazon, and fails the same way when the store overlooks both files. We did not build it.

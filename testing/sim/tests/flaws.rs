@@ -6,6 +6,7 @@ mod common;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use clap::ValueEnum;
 use leasehold_sim::{FLAWS, Scene, run_seed};
 use libtest_mimic::{Arguments, Failed, Trial};
 
@@ -41,6 +42,16 @@ fn seals_alone_keep_every_promise(first_seed: u64) -> Result<(), Failed> {
     Ok(())
 }
 
+fn seals_alone_keep_every_promise_in_scenes() -> Result<(), Failed> {
+    for scene in Scene::value_variants() {
+        common::with_each_seed(32, |seed| {
+            leasehold_model::set_flaw(Some("first-fence-alone"));
+            assert_eq!(scene.run(seed).err(), None, "seed {seed} of {scene:?}");
+        });
+    }
+    Ok(())
+}
+
 fn main() {
     let searches = FLAWS.into_iter().map(|(flaw, mistake)| {
         let search =
@@ -51,6 +62,7 @@ fn main() {
     let tests = searches.chain([
         Trial::test(name, || seals_alone_keep_every_promise(0)),
         Trial::test(format!("{name}_in_more_seeds"), || seals_alone_keep_every_promise(400)),
+        Trial::test(format!("{name}_in_every_scene"), seals_alone_keep_every_promise_in_scenes),
     ]);
     libtest_mimic::run(&Arguments::from_args(), tests.collect()).exit();
 }

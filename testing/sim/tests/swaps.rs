@@ -377,6 +377,70 @@ fn no_write_is_lost_to_a_copy_that_is_a_second_old() {
     assert_is_caught("last-slot-unasked", fail_over_to_a_replica);
 }
 
+/// For two minutes, no object may go 15 s without a write.
+async fn assert_writes_go_on(sim: &Sim, clients: &Clients) {
+    let since = sim.now();
+    sim.sleep(Duration::from_secs(120)).await;
+    let stall = clients.longest_stall(since);
+    assert!(stall < Duration::from_secs(15), "writes stalled for {stall:?}");
+}
+
+fn lose_a_newest_slot(seed: u64) -> Result<(), Violation> {
+    Sim::run(seed, async move |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { objects: 4, ..Shape::default() }).await;
+        let clients = Clients::start(&cluster, 10, 1000);
+        sim.sleep(sim.dice.millis(12_000..14_000)).await;
+        let (owner, _) = cluster.member(cluster.owners(0)[0]).incarnation().expect("it owns an object");
+        let slots = cluster.files(&format!("logs/{owner}/0")).await.into_iter().map(|(key, _)| key);
+        cluster.lose(Vec::from_iter(slots.max())).await;
+        assert_writes_go_on(&sim, &clients).await;
+    })
+}
+
+/// An open bug. That store is just what a copy is that lacks only this slot.
+#[test]
+#[should_panic(expected = "writes stalled")]
+fn expected_failure_a_store_that_loses_a_live_nodes_newest_slot_stalls_nobody() {
+    (0..SEEDS).for_each(|seed| assert_eq!(lose_a_newest_slot(seed), Ok(()), "seed {seed}"));
+}
+
+/// An open bug. The leader has no slot there that could stand in for them.
+#[test]
+#[should_panic(expected = "writes stalled")]
+fn expected_failure_a_log_bucket_that_loses_its_anchors_is_soon_used_again() {
+    let outcome = Sim::run(0, async |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape { nodes: 2, regions: 2, ..Shape::default() }).await;
+        cluster.terminate(cluster.nodes()[0]).await;
+        sim.sleep(Duration::from_secs(20)).await;
+        cluster.lose(cluster.files("anchors/").await.into_iter().map(|(key, _)| key).collect()).await;
+        assert_writes_go_on(&sim, &Clients::start(&cluster, 20, 1000)).await;
+    });
+    assert_eq!(outcome, Ok(()));
+}
+
+/// An open bug. The leader tries a quiet region's bucket only while some node is in trouble.
+#[test]
+#[should_panic(expected = "writes stalled")]
+fn expected_failure_a_planned_move_passes_by_a_quiet_region_whose_bucket_is_down() {
+    for seed in 0..SEEDS {
+        let outcome = Sim::run(seed, async |sim: Sim| {
+            let shape = Shape { nodes: 3, regions: 3, ..Shape::default() };
+            let cluster = Cluster::start(sim.clone(), shape).await;
+            let clients = Clients::start(&cluster, 20, 1000);
+            sim.sleep(Duration::from_secs(20)).await;
+            cluster.cut_both_ways(
+                Side::One(cluster.store(2)),
+                Side::Everything,
+                CutKind::Drop,
+                Duration::from_secs(600),
+            );
+            sim.sleep(Duration::from_secs(20)).await;
+            futures::join!(cluster.terminate(cluster.nodes()[0]), assert_writes_go_on(&sim, &clients));
+        });
+        assert_eq!(outcome, Ok(()), "seed {seed}");
+    }
+}
+
 /// No process lives through the swap, or through the original's return.
 fn restart_on_a_copy(seed: u64) -> Result<(), Violation> {
     Sim::run(seed, async move |sim: Sim| {

@@ -360,6 +360,22 @@ async fn another_clusters_slot_of_the_same_name_is_no_landmark() {
     assert!(is_outage(bucket.put("file", "write".into()).await), "the put was confirmed");
 }
 
+/// An open bug. The copy lacks one slot, and gets a second put of the next.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_copy_that_gets_a_second_put_of_the_last_slot_is_noticed() {
+    let ((address, _), env) = (Address::entered().await, Env::paused(1));
+    let (_, bucket) = two_writers(&address, &env).await;
+    address.copy().await;
+    save(&env, &bucket, "logs/1").await.unwrap();
+    save_as(&env, &bucket, "logs/2", false).await.unwrap();
+    address.wrong.put("logs/2", "write".into()).await.unwrap();
+    *address.route.lock() = vec![true];
+    assert!(is_outage(save(&env, &bucket, "logs/3").await), "the put was confirmed");
+    *address.route.lock() = vec![false];
+    assert_eq!(save(&env, &bucket, "logs/3").await, Ok(()));
+}
+
 /// An open bug. The copy is taken for a store that has lost a put.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the put was confirmed")]
@@ -708,6 +724,10 @@ async fn writer(address: &Arc<Address>, env: &Env, is_control: bool) -> (Buckets
 }
 
 async fn save(env: &Env, bucket: &Bucket, key: &str) -> Result<(), BucketError> {
+    save_as(env, bucket, key, true).await
+}
+
+async fn save_as(env: &Env, bucket: &Bucket, key: &str, was_sent_once: bool) -> Result<(), BucketError> {
     let sent = env.now();
     bucket.create(key, "write".into()).await?;
     let landmark = Landmark {
@@ -716,9 +736,7 @@ async fn save(env: &Env, bucket: &Bucket, key: &str) -> Result<(), BucketError> 
         first_key: "logs/0".into(),
         mark_key: "logs/-sealed".into(),
     };
-    bucket
-        .confirm(LandedSlot { landmark, content: "write".into(), first_sent: sent, was_sent_once: true })
-        .await
+    bucket.confirm(LandedSlot { landmark, content: "write".into(), first_sent: sent, was_sent_once }).await
 }
 
 #[tokio::test(start_paused = true)]
