@@ -24,3 +24,5 @@ That search needs a scene of its own before the fix can go in.
 One more read in every look that follows a repeated slot would close it. We have not tried that.
 
 By reading, the one file of objections also lets an objection to an anchor replace one to a slot, and a process that has long heard from its leader heeds only the second kind. In one of the two runs a node heeded none for 3.5 s.
+
+The fix that was tried is commit 84637ed, which is only in the history.

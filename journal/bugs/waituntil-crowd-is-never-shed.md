@@ -33,3 +33,5 @@ None of these forms sees work that only waits for an outside server, a timer or 
 
 **Tests.** `a_crowd_whose_work_follows_its_answers_is_kept_at_the_door`, `every_call_behind_a_crowds_answers_is_made` and `a_crowd_whose_work_only_waits_is_kept_at_the_door` are expected failures.
 `one_request_that_leaves_thousands_of_calls_keeps_nobody_out` guards against the first form's fault.
+
+The form that gives the process an idle moment is commit 529fb6b, which is only in the history.
