@@ -13,6 +13,7 @@ const PROMPT: Duration = Duration::from_millis(500);
 #[derive(Default)]
 struct Tally {
     is_stopped: bool,
+    rests_until: Duration,
     next_write: u64,
     avoided: Vec<ProcessId>,
     heeds_readiness: bool,
@@ -39,7 +40,9 @@ impl Clients {
         let (this, sim) = (clients.clone(), cluster.sim.clone());
         cluster.sim.spawn(WORLD, async move {
             while !this.tally.lock().is_stopped {
-                sim.spawn(WORLD, this.clone().call_once(writes));
+                if sim.now() >= this.tally.lock().rests_until {
+                    sim.spawn(WORLD, this.clone().call_once(writes));
+                }
                 sim.sleep(sim.dice.millis(0..2000) / calls_per_second as u32).await;
             }
         });
@@ -48,6 +51,10 @@ impl Clients {
 
     pub fn stop(&self) {
         self.tally.lock().is_stopped = true;
+    }
+
+    pub fn rest(&self, time: Duration) {
+        self.tally.lock().rests_until = self.cluster.sim.now() + time;
     }
 
     /// Sends no more calls in at this node, as a load balancer would that was told to.

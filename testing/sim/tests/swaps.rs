@@ -15,14 +15,19 @@ use leasehold_sim::{Clients, Cluster, CutKind, Shape, Side, Sim, StandIn, Violat
 use leasehold_storage::Options;
 
 const SEEDS: u64 = 16;
-const AN_OLD_COPY: StandIn = StandIn::Copy(Duration::from_secs(12));
+const AGE_OF_AN_OLD_COPY: Duration = Duration::from_secs(12);
+const AN_OLD_COPY: StandIn = StandIn::Copy(AGE_OF_AN_OLD_COPY);
+
+async fn start_any_cluster(sim: &Sim) -> Arc<Cluster> {
+    let storage =
+        Options { scribes_from: sim.dice.pick(&[2, 12]), scribes_from_rate: 0, ..Options::default() };
+    let shape = Shape { nodes: 4, regions: sim.dice.pick(&[1, 2]), storage, ..Shape::default() };
+    Cluster::start(sim.clone(), shape).await
+}
 
 fn run(seed: u64, stand_in: StandIn, swap_ms: Range<u64>) -> Result<(), Violation> {
     Sim::run(seed, async move |sim: Sim| {
-        let storage =
-            Options { scribes_from: sim.dice.pick(&[2, 12]), scribes_from_rate: 0, ..Options::default() };
-        let shape = Shape { nodes: 4, regions: sim.dice.pick(&[1, 2]), storage, ..Shape::default() };
-        let cluster = Cluster::start(sim.clone(), shape).await;
+        let cluster = start_any_cluster(&sim).await;
         let clients = Clients::start(&cluster, 100, 800);
         for _ in 0..2 {
             sim.sleep(sim.dice.millis(8000..9000)).await;
@@ -148,10 +153,26 @@ fn no_write_is_lost_to_an_empty_bucket_that_stands_in_briefly() {
     assert_none_fails(StandIn::Empty, 200..4000);
 }
 
+/// A busy node tells a copy by its own slots. These write nothing between the copy and the swap, so only anchors tell.
+fn write_again_on_an_old_copy(seed: u64) -> Result<(), Violation> {
+    Sim::run(seed, async move |sim: Sim| {
+        let cluster = start_any_cluster(&sim).await;
+        let clients = Clients::start(&cluster, 100, 800);
+        sim.sleep(sim.dice.millis(2000..3000)).await;
+        let until_the_copy = sim.dice.millis(8000..9000);
+        clients.rest(until_the_copy + AGE_OF_AN_OLD_COPY);
+        sim.sleep(until_the_copy).await;
+        let region = sim.dice.within(0..cluster.shape.regions as u64) as usize;
+        cluster.swap_store(region, AN_OLD_COPY, sim.dice.millis(200..10_000)).await;
+        restart_everything(&cluster, &clients).await;
+    })
+}
+
 #[test]
 fn no_write_is_lost_to_an_old_copy_of_the_bucket() {
     assert_none_fails(AN_OLD_COPY, 200..10_000);
-    assert_is_caught("anchor-stays", |seed| run(seed, AN_OLD_COPY, 200..10_000));
+    with_each_seed(SEEDS, |seed| assert_eq!(write_again_on_an_old_copy(seed), Ok(()), "seed {seed}"));
+    assert_is_caught("anchor-stays", write_again_on_an_old_copy);
 }
 
 #[test]
