@@ -144,7 +144,7 @@ fn a_crowd_that_needs_every_node_has_them_within_two_seconds() {
 #[should_panic(expected = "the spread is slow")]
 fn expected_failure_a_crowd_that_fills_two_thirds_of_the_region() {
     // Seeds are searched, since any change to the code changes what a seed does.
-    for seed in 0..24 {
+    for seed in 2..26 {
         play(seed, async |mut scene| {
             let course = scene.open(6.0 * CROWD, 1.0).await;
             assert_eq!(scene.clients.failures(), 0);

@@ -1,4 +1,5 @@
-//! Real Postgres and MySQL servers on their usual ports. Each offers TLS, and has a database and a user `shop`.
+//! Real Postgres and MySQL servers on their usual ports. Each has a database and a user `shop`, who needs TLS
+//! except on MariaDB.
 
 use std::net::IpAddr;
 use std::os::unix::{fs::PermissionsExt, process::CommandExt};
@@ -23,8 +24,10 @@ impl Database {
     pub async fn postgres(host: IpAddr, connections: u32) -> Self {
         let folder = folder_with_certificate(host);
         folder.write("password", Self::PASSWORD);
-        folder.write("hba.conf", "host all all 0.0.0.0/0 scram-sha-256");
-        folder.write("create.sql", "create database shop");
+        let rules = "hostssl all shop 0.0.0.0/0 scram-sha-256\nhost all plain 0.0.0.0/0 scram-sha-256";
+        folder.write("hba.conf", rules);
+        let plain = format!("create user plain superuser password '{}'", Self::PASSWORD);
+        folder.write("create.sql", format!("create database shop\n{plain}"));
         // Postgres doesn't run as root.
         let user = rustix::process::geteuid().is_root().then_some(NOBODY);
         for path in files_under(folder.path()).into_iter().chain([folder.path().into()]) {
@@ -88,6 +91,11 @@ impl Database {
         eventually("the database is ready", is_ready).await;
         let password = Self::PASSWORD.replace(' ', "%20");
         Self { server, folder, url: format!("{scheme}://shop:{password}@{host}/shop") }
+    }
+
+    /// Postgres, as a user who needs no TLS.
+    pub fn plain_url(&self) -> String {
+        self.url.replace("//shop:", "//plain:")
     }
 
     /// It is self-signed.

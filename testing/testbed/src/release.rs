@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use crate::tools::{install_once, own_cache, repository};
 
@@ -33,6 +34,12 @@ impl Release {
         };
         install_once(&own_cache(), &format!("leasehold-{}", self.commit), build).join("leasehold")
     }
+
+    /// A test has longer than others only to wait for the release to be built.
+    pub async fn play(self, scenario: impl AsyncFnOnce(Self)) {
+        self.program();
+        tokio::time::timeout(Duration::from_secs(480), scenario(self)).await.expect("the test hangs");
+    }
 }
 
 /// Makes a test of each scenario for each [`Release`].
@@ -42,12 +49,12 @@ macro_rules! from_each_release {
         mod $scenario {
             #[tokio::test(flavor = "multi_thread")]
             async fn from_0_3() {
-                super::$scenario($crate::Release::V0_3).await;
+                $crate::Release::V0_3.play(super::$scenario).await;
             }
 
             #[tokio::test(flavor = "multi_thread")]
             async fn from_0_4() {
-                super::$scenario($crate::Release::V0_4).await;
+                $crate::Release::V0_4.play(super::$scenario).await;
             }
         }
     )+};

@@ -10,8 +10,8 @@ use std::{
 use axum::{Router, http::Uri};
 use futures::{SinkExt, StreamExt, join};
 use leasehold_testbed::{
-    Account, App, Cut, Fleet, Launch, Minio, PATIENCE, Reply, STORE, Script, Treatment, api_result, client,
-    eventually, exchange, reqwest::Method, succeeds,
+    Account, App, Cut, Fleet, Launch, Minio, PATIENCE, Reply, STORE, Script, StoreRequest, Treatment,
+    api_result, client, eventually, exchange, reqwest::Method, succeeds,
 };
 use parking_lot::Mutex;
 use serde_json::json;
@@ -268,13 +268,12 @@ async fn delete_on_an_heir(fleet: &mut Fleet) {
     fleet.app("cacher").via(1).get_when_served("/delete").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn it_serves_no_cache_entry_when_it_has_lost_the_whole_store() {
+async fn serves_no_cache_entry_after(fault: fn(&Fleet)) {
     let (mut fleet, app) = lone_cacher().await;
     // It takes no new request, so only a handler that is already running can reach its cache.
     let (mut matcher, mut deleter) = join!(app.websocket("/match"), app.websocket("/delete"));
     assert_eq!(exchange(&mut matcher).await.unwrap(), 32);
-    fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[STORE]);
+    fault(&fleet);
     delete_on_an_heir(&mut fleet).await;
     let (matched, request) = join!(exchange(&mut matcher), app.get("/match"));
     assert_eq!(request.status, 503);
@@ -284,16 +283,30 @@ async fn it_serves_no_cache_entry_when_it_has_lost_the_whole_store() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn it_serves_no_cache_entry_when_it_has_lost_the_whole_store() {
+    serves_no_cache_entry_after(|fleet| fleet.network.cut(fleet.nodes[0].ip, Cut::Both, &[STORE])).await;
+}
+
+fn cut_the_first_from_its_log(fleet: &Fleet, is_spared: fn(&StoreRequest) -> bool) {
+    let owner = fleet.nodes[0].ip;
+    fleet.store.treat(move |request| {
+        let is_for_its_log = request.sender == owner && request.path.contains("/cluster/logs/");
+        if is_for_its_log && !is_spared(request) { Treatment::Reset } else { Treatment::Pass }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_serves_no_cache_entry_when_it_has_lost_its_whole_log() {
+    serves_no_cache_entry_after(|fleet| cut_the_first_from_its_log(fleet, |_| false)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn it_serves_no_cache_entry_that_was_deleted_elsewhere() {
     let (mut fleet, app) = lone_cacher().await;
     let found = async |verb| app.get(verb).await.ok().json();
     // It can't learn that it is sealed. It can still see that it has missed no change, or it would run nothing.
-    let owner = fleet.nodes[0].ip;
-    fleet.store.treat(move |request| {
-        let is_for_its_log = request.sender == owner && request.path.contains("/cluster/logs/");
-        // It knows the bucket by the start of a slot that it has saved, which tells nothing of a seal.
-        if is_for_its_log && request.range_bytes.is_none() { Treatment::Reset } else { Treatment::Pass }
-    });
+    // It knows the bucket by the start of a slot that it has saved, which tells nothing of a seal.
+    cut_the_first_from_its_log(&fleet, |request| request.range_bytes.is_some());
     delete_on_an_heir(&mut fleet).await;
     assert_eq!(join!(found("/match"), found("/delete")), (json!(0), json!(0)));
 }

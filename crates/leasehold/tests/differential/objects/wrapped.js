@@ -1,7 +1,7 @@
 // Classes and instances behind Proxies, as libraries for tracing and ORMs make them.
 
 import { DurableObject, WorkerEntrypoint } from "cloudflare:workers";
-import { outcome, outcomes } from "../runner.js";
+import { differs, outcome, outcomes } from "../runner.js";
 import { remote } from "./classes.js";
 
 /** Its Proxy notes each call that passes it, and any name of the platform's that it is asked for. */
@@ -97,6 +97,11 @@ export default {
     return [JSON.stringify({ stub }), names, Object.is(Guest.fetch, Guest.fetch), Object.is(stub.fetch, stub.fetch)];
   },
   entrypointsMethodNamedToJson: ({ ctx }) => outcomes([ctx.exports.Guest, ctx.exports.Guest({})].flatMap((stub) => [() => stub.toJSON(), () => stub.toJSON(1)])),
+  entrypointsToJsonWithAKey: differs([["remote", ["key"]], {}], ({ ctx }) => Promise.all([ctx.exports.Guest, ctx.exports.Guest({})].map((stub) => stub.toJSON("key")))),
+  replacerIsGivenAnEntrypoint: differs("[{}]", ({ ctx }) => {
+    const stub = ctx.exports.Guest({});
+    return JSON.stringify([stub], (_, value) => (value === stub ? "the stub" : value));
+  }),
   entrypointsInJson: ({ ctx }) => JSON.stringify([ctx.exports.Guest, { plain: ctx.exports.Guest, made: ctx.exports.Guest({}) }]),
   looksOfAnEntrypoint: ({ ctx }) => [ctx.exports.Guest, ctx.exports.Guest({})].map((stub) => [typeof stub, `${stub}`, "fetch" in stub, Object.keys(stub)]),
 };

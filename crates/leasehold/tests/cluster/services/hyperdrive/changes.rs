@@ -29,7 +29,7 @@ const ALL_FORMS: [&str; 5] =
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_migration_prepared_statements_give_what_a_direct_connection_gives() {
     let shop = Shop::open("postgres").await;
-    let url = shop.database.url.replace('%', "%25").replace('/', "%2F");
+    let url = shop.database.plain_url().replace('%', "%25").replace('/', "%2F");
     shop.app.get(&format!("/migrations/{url}")).await.ok();
 }
 
