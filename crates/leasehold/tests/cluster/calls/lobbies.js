@@ -72,6 +72,10 @@ export class Lobby extends DurableObject {
     return [++this.count, this.ctx.storage.kv.get("reason") ?? null];
   }
 
+  version() {
+    return this.env.VERSION;
+  }
+
   note(text) {
     this.ctx.storage.kv.put("notes", [...this.notes(), text]);
   }

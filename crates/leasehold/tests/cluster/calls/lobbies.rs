@@ -150,10 +150,11 @@ async fn a_deploy_waits_for_the_close_handler_of_a_client_that_lags() {
 async fn work_that_waits_for_a_sockets_reply_outlasts_a_deploy() {
     let (fleet, app) = start().await;
     let mut socket = app.websocket("/a").await;
+    until(&app, "/idle/version", json!(1)).await;
     ask(&mut socket, "offer").await;
     let reply = async {
-        until(&app, "/version", json!(2)).await;
-        sleep(Duration::from_secs(1)).await;
+        // Its process is being emptied by then.
+        until(&app, "/idle/version", json!(2)).await;
         ask(&mut socket, "agree").await;
     };
     tokio::join!(fleet.deploy(lobbies(2)), reply);
@@ -180,11 +181,12 @@ async fn a_hibernation_hook_that_has_its_object_called_keeps_its_sockets() {
     fleet.deploy(lobbies(2)).await;
     assert_eq!(app.get("/hooked-called/add").await.json()[0], 2);
     let notes = app.get("/notes/notes").await.json();
-    assert!(notes.as_array().unwrap().iter().filter(|note| *note == "saving").count() <= 10, "{notes}");
+    let runs = notes.as_array().unwrap().iter().filter(|note| *note == "saving").count();
     _ = socket.send("add".into()).await;
     let answer = next(&mut socket).await;
     let cuts = fleet.metric(&fleet.nodes[0], "leasehold_object_work_cut_total").await;
-    assert!(answer[0] == 3 || answer[0] == 1012 && cuts == 1.0, "{answer}, with {cuts} cuts");
+    let is_known = answer[0] == 1012 && cuts == 1.0 && runs == 10;
+    assert!(answer[0] == 3 && runs <= 10 || is_known, "{answer}, with {cuts} cuts after {runs} runs");
     expected_failure("its socket closed", async { assert!(answer[0] == 3, "its socket closed") }).await;
 }
 

@@ -22,6 +22,10 @@ export class Desk extends DurableObject {
     return [...this.log];
   }
 
+  entries() {
+    return this.log;
+  }
+
   wait() {
     this.add("waiting");
     return this.gate.promise;
@@ -81,10 +85,14 @@ export class Desk extends DurableObject {
     return fetched;
   }
 
+  /** The block lasts until a call has arrived, or for 15 s. */
   async fetchCallAndWait() {
-    const stub = this.env.DESKS.getByName("passed");
+    const [stub, watcher] = [0, 1].map(() => this.env.DESKS.getByName("passed"));
     const calls = [stub.fetch(new Request("http://desk/fetched", { method: "POST", body: "text" })), stub.add("called")];
-    await Promise.all([...calls, this.ctx.blockConcurrencyWhile(() => scheduler.wait(4000))]);
+    await this.ctx.blockConcurrencyWhile(async () => {
+      for (const end = Date.now() + 15_000; Date.now() < end && !(await watcher.entries()).length; ) await scheduler.wait(100);
+    });
+    await Promise.all(calls);
     return stub.add("");
   }
 
@@ -199,7 +207,10 @@ const cases = {
     return null;
   },
 
-  awaitedPost: (desk, name, _, request) => desk(name).fetch(markedUrl(request), { method: "POST", body: "text" }).then(() => null),
+  awaitedPost(desk, name, _, request) {
+    const sent = desk(name).fetch(markedUrl(request), { method: "POST", body: "text" });
+    return Promise.all([sent, desk("overlap").add("waiting")]).then(() => null);
+  },
 
   async postOnPassedStub(desk, name, env, request) {
     await env.INNER.send(desk(name), markedUrl(request), name.endsWith("kept"));

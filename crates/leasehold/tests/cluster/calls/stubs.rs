@@ -232,8 +232,10 @@ async fn an_unawaited_fetch_reaches_an_object_from_a_script() {
 async fn outlasts_another_client(app: &App) {
     until_waiting(app, 0).await;
     app.get("/post/slowest?1").await.ok();
-    let leaving = tokio::time::timeout(Duration::from_millis(500), app.get("/awaitedPost/slowest?2"));
-    assert!(leaving.await.is_err());
+    tokio::select! {
+        early = app.get("/awaitedPost/slowest?2") => panic!("it was answered: {}", early.text()),
+        () = until_waiting(app, 1) => {}
+    }
     assert_eq!(app.get("/hasArrived/slowest?2").await.ok().json(), false, "a call outlived its client");
     assert_eq!(app.get("/hasArrived/slowest?1").await.ok().json(), true, "it was dropped");
 }

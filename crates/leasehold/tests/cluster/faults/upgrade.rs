@@ -2,8 +2,8 @@
 
 use leasehold_model::Format;
 use leasehold_testbed::{
-    EVERY_NODE, Fleet, Launch, Member, Minio, Release, Script, Trial, client, eventually, expected_failure,
-    fails, from_each_release, succeeds, tools,
+    EVERY_NODE, Fleet, Launch, Member, Minio, Release, Script, Trial, eventually, expected_failure, fails,
+    from_each_release, succeeds, tools,
 };
 
 use super::scribes::scribes;
@@ -201,7 +201,15 @@ async fn a_node_of_0_3_that_wakes_after_the_roll_is_not_ready() {
     old.process.resume();
 
     let app = app.via(0);
-    eventually("it refuses requests", async || (app.get("/").await.status == 503).then_some(())).await;
-    let ready = client().get(format!("http://{}/ready", old.admin)).send().await.unwrap();
-    expected_failure("it is ready", async { assert_eq!(ready.status(), 503, "it is ready") }).await;
+    let refuses = async || app.get("/").await.status == 503;
+    eventually("it refuses requests", async || refuses().await.then_some(())).await;
+    // Just after it wakes, it may be unready for another reason.
+    let stays_unready = async {
+        for _ in 0..150 {
+            let is_ready = old.is_ready().await;
+            assert!(!(is_ready && refuses().await), "it is ready");
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    expected_failure("it is ready", stays_unready).await;
 }

@@ -18,8 +18,9 @@ export class Shop extends DurableObject {
 
   async spin() {
     for (;;) {
-      this.sum = this.compute(1e6);
-      await scheduler.wait(0);
+      this.sum = this.compute(2e7);
+      // So the other object is called even while the test's client has no turn on a core.
+      await Promise.all([scheduler.wait(0), this.env.SHOPS.getByName("b").count()]);
     }
   }
 

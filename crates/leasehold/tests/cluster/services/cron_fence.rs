@@ -207,8 +207,9 @@ async fn bytes_that_a_paused_run_had_sent_do_not_arrive_beside_its_heir() {
     let old = eventually("the run has begun", async || Some(heard.lock().first()?.1.clone())).await;
     let (mut sent, _) = slow_link.accept().await.unwrap();
     sent.readable().await.unwrap();
-    let runner = fleet.nodes.iter().find(|node| has_socket(node, slow, ESTABLISHED)).unwrap();
-    runner.pause();
+    // The kernel's list can skip a socket while others come and go.
+    let sender = async || fleet.nodes.iter().find(|node| has_socket(node, slow, ESTABLISHED));
+    eventually("its node is found", sender).await.pause();
     eventually("the heir is at work", async || heard.lock().iter().any(|it| it.1 != old).then_some(())).await;
 
     let late = async {

@@ -57,14 +57,12 @@ async fn a_put_whose_body_ends_after_the_deletion_fails() {
 /// Gives the account by way of the node that is started afterwards.
 async fn delete_halfway(fleet: &mut Fleet) -> Account {
     let account = fleet.account().await;
-    // While its lease lasts, the node gets as far as the commit.
+    assert!(succeeds(&account, Method::GET, "files/objects", "").await);
     fleet.coordinators[0].pause();
-    let die = async {
-        sleep(Duration::from_secs(2)).await;
-        fleet.nodes[0].destroy();
-        fleet.coordinators[0].destroy();
-    };
-    assert!(!join!(succeeds(&account, Method::DELETE, "files", ""), die).0);
+    let told = Reply::to(account.request(&client(), Method::DELETE, "/r2/buckets/files")).await.text();
+    assert!(told.contains("coordinator"), "it didn't get as far as the commit: {told}");
+    fleet.nodes[0].destroy();
+    fleet.coordinators[0].destroy();
 
     fleet.replenish(1, 1).await;
     let account = fleet.account().await;
