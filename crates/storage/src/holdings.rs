@@ -57,6 +57,22 @@ pub enum Remains {
     MaybeEarlier { before: [u8; 8], after: [u8; 8] },
 }
 
+impl Remains {
+    /// Merges only remove steps, so a state that is left from before a backup ends one of the steps in that backup's `chain`.
+    pub(crate) fn is_passed_by(self, chain: &Chain) -> bool {
+        let (steps, after) = match self {
+            Self::Nothing => return true,
+            Self::Earlier(after) => (chain.finished(), after),
+            // One that has come back to an earlier state since the backup did so from a later one.
+            Self::MaybeEarlier { before, after } => {
+                let from = chain.finished().iter().position(|link| link.step.before.0 == before);
+                (from.map_or(&[][..], |from| &chain.finished()[from..]), after)
+            }
+        };
+        chain.head().checksum.0 != after && steps.iter().any(|link| link.step.after.checksum.0 == after)
+    }
+}
+
 #[derive(Default)]
 pub struct Holdings {
     pub manifest: Manifest,

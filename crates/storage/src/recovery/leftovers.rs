@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Fault, Remains,
-    format::{Epochs, Layer, Loss, Manifest, ShardSet},
+    format::{Epochs, Layer, Loss, Manifest, Place, ShardSet},
     holdings::Holdings,
     packs::{Trail, Walk},
 };
@@ -68,7 +68,10 @@ impl Archive {
             let is_all_later = self.has_gone_past(backup, &before).await?;
             for unsure in Vec::from_iter(improved.extract_if(.., |it| is_unsure(it))) {
                 let since = Trail::through(&after, (shard, unsure.0)).follow(&self.files).await?;
-                improved.extend((!is_all_later && since.finished().is_empty()).then_some(unsure));
+                let is_intact = is_all_later
+                    || !since.finished().is_empty()
+                    || self.has_repeated(backup, &before, (shard, unsure.0), unsure.1).await?;
+                improved.extend((!is_intact).then_some(unsure));
             }
         }
         Ok((improved, unread))
@@ -96,6 +99,26 @@ impl Archive {
             }
         }
         Ok(before.map(|before| (before, run)))
+    }
+
+    /// Whether the object's last step follows a pack that these layers share with the backup, where only a step up to that
+    /// pack is like it.
+    async fn has_repeated(
+        &self,
+        backup: &Portion,
+        layers: &[Layer],
+        place: Place,
+        remains: Remains,
+    ) -> Result<bool, Fault> {
+        let theirs = &backup.holdings.manifest.layers;
+        let shared = layers.iter().enumerate().rev().find_map(|(here, ours)| {
+            let is_same = |it: &Layer| it.pack.id == ours.pack.id && it.shards.contains(place.0);
+            Some((here, theirs.iter().position(is_same)?))
+        });
+        let Some((here, there)) = shared else { return Ok(false) };
+        let since = Trail::through(&layers[here + 1..], place).follow(&self.files).await?;
+        let since_then = Trail::through(&theirs[there + 1..], place).follow(&backup.files).await?;
+        Ok(!since.finished().is_empty() && !remains.is_passed_by(&since_then))
     }
 
     /// Whether some object ends these layers in a state that it never had in the backup. The backup's newest layer

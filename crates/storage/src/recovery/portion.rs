@@ -165,20 +165,9 @@ impl Portion {
         Ok((shards, lost_entries(places.lost)?))
     }
 
-    /// Whether the object is known to have gone further here than what `remains` of it elsewhere. Merges only remove
-    /// steps, so a state that is left from before a backup ends one of that backup's steps.
+    /// Whether the object is known to have gone further here than what `remains` of it elsewhere.
     pub async fn improves_on(&self, shard: ShardId, key: ObjectKey, remains: Remains) -> Result<bool, Fault> {
-        let chain = self.holdings.trail((shard, key)).follow(&self.files).await?;
-        let (steps, after) = match remains {
-            Remains::Nothing => return Ok(true),
-            Remains::Earlier(after) => (chain.finished(), after),
-            // One that has come back to an earlier state since the backup did so from a later one.
-            Remains::MaybeEarlier { before, after } => {
-                let from = chain.finished().iter().position(|link| link.step.before.0 == before);
-                (from.map_or(&[][..], |from| &chain.finished()[from..]), after)
-            }
-        };
-        Ok(chain.head().checksum.0 != after && steps.iter().any(|link| link.step.after.checksum.0 == after))
+        Ok(remains.is_passed_by(&self.holdings.trail((shard, key)).follow(&self.files).await?))
     }
 
     /// Rebuilds the wanted objects, checks each against its checksum, and gives the sound ones to

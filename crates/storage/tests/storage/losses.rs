@@ -589,14 +589,13 @@ async fn a_shard_that_moves_while_losses_are_isolated_counts_as_examined_by_neit
 /// `witnessed` has another object change before the lost pack, and after the backup.
 async fn repeat_an_earlier_step(is_after_lost_pack: bool, is_witnessed: bool) {
     let world = World::new();
-    let (node, repeating @ (shard, key)) = (world.owner_of(1), place(0, 0));
+    let (node, repeating) = (world.owner_of(1), place(0, 0));
     // Each is so much larger that it is not merged with those that follow.
     fold(&world, &node, &[(repeating, b"first"), (place(0, 1), &world.noise(4 << 20))]).await;
     let mut pack = fold(&world, &node, &[(place(0, 2), &world.noise(256 << 10))]).await;
     fold(&world, &node, &[(repeating, b"later")]).await;
-    let (backup, mut deletion) = (back_up(&world).await, Change::new());
-    deletion.remove_file(".sqlite");
-    node.save(repeating, deletion).await;
+    let backup = back_up(&world).await;
+    node.save(repeating, deletion()).await;
     if is_witnessed {
         node.write(place(0, 3), b"new").await;
     }
@@ -604,17 +603,29 @@ async fn repeat_an_earlier_step(is_after_lost_pack: bool, is_witnessed: bool) {
     if !is_after_lost_pack {
         pack = fold(&world, &node, &[(place(0, 4), b"lost")]).await;
     }
-    world.store.files.delete(vec![pack]).await.unwrap();
+    assert!(!would_be_put_back(&world, &node, &backup, pack).await, "an intact object would be wound back");
+}
 
-    let heir = world.fail_over(&node).await;
+fn deletion() -> Change {
+    let mut deletion = Change::new();
+    deletion.remove_file(".sqlite");
+    deletion
+}
+
+/// Whether the first object would get the backup's state, once `pack` is lost with its node.
+async fn would_be_put_back(world: &World, node: &TestNode, backup: &World, pack: String) -> bool {
+    world.store.files.delete(vec![pack]).await.unwrap();
+    let (heir, (shard, key), is_improved) =
+        (world.fail_over(node).await, place(0, 0), std::cell::Cell::new(false));
     heir.isolate_losses(&backup.archive().backed_up(|_| true).await.unwrap()).await.unwrap();
     let judge = async |portion: Portion| {
         let lost = vec![(key, heir.storage.remains(shard, key).await.unwrap().unwrap())];
         let (improved, problems) = world.archive().improved_by(&portion, shard, lost).await?;
-        assert!(improved.is_empty(), "an intact object would be wound back");
+        is_improved.set(is_improved.get() || !improved.is_empty());
         Ok(problems)
     };
     assert_eq!(backup.archive().read_confirmed(|_| true, judge).await.unwrap(), []);
+    is_improved.get()
 }
 
 #[tokio::test(start_paused = true)]
@@ -623,9 +634,39 @@ async fn an_intact_object_that_repeats_an_earlier_step_is_not_wound_back() {
     repeat_an_earlier_step(false, true).await;
 }
 
-/// An open bug. Nothing shows that the lost pack is from after the backup.
+#[tokio::test(start_paused = true)]
+async fn a_repeated_step_that_is_its_shards_only_change_is_not_wound_back() {
+    repeat_an_earlier_step(false, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_step_from_before_the_backup_gives_way_to_it() {
+    let world = World::new();
+    let (node, repeating) = (world.owner_of(1), place(0, 0));
+    fold(&world, &node, &[(repeating, b"first"), (place(0, 1), &world.noise(4 << 20))]).await;
+    node.save(repeating, deletion()).await;
+    fold(&world, &node, &[(repeating, b"first"), (place(0, 2), &world.noise(256 << 10))]).await;
+    let pack = fold(&world, &node, &[(repeating, b"later")]).await;
+    assert!(
+        would_be_put_back(&world, &node, &back_up(&world).await, pack).await,
+        "an older state would serve"
+    );
+}
+
+/// An open bug. A merge has made one step of the first and its repeat, and left no pack that the backup has.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "an intact object would be wound back")]
-async fn expected_failure_a_repeated_step_that_is_its_shards_only_change_is_not_wound_back() {
-    repeat_an_earlier_step(false, false).await;
+async fn expected_failure_a_repeated_step_that_is_merged_with_the_first_is_not_wound_back() {
+    let world = World::new();
+    let (node, repeating, other) = (world.owner_of(2), place(0, 0), place(1, 0));
+    fold(&world, &node, &[(repeating, b"first"), (other, &world.noise(256 << 10))]).await;
+    fold(&world, &node, &[(repeating, b"later")]).await;
+    let backup = back_up(&world).await;
+    node.save(repeating, deletion()).await;
+    node.write(repeating, b"first").await;
+    for _ in 0..8 {
+        fold(&world, &node, &[(other, &world.noise(256 << 10))]).await;
+    }
+    let pack = fold(&world, &node, &[(place(0, 4), b"lost")]).await;
+    assert!(!would_be_put_back(&world, &node, &backup, pack).await, "an intact object would be wound back");
 }
