@@ -17,17 +17,27 @@
 | --- | --- |
 | The backup puts a mark in the cluster's bucket | It would be exact, but a backup promises only to read, and its keys may allow no more |
 | Only the newest anchor | A stopped cluster doesn't show which that is, and one put may have gone astray into the copy |
-| Never prune the backup of a stopped cluster | The manual advises stopping, for a backup of one moment |
 
 **A model tester found two bugs in it.**
 
 - A log bucket that had a node and no shards was needed for the record, so no backup could be made while it was down. One that the run didn't need now keeps its last age. If a needed one goes down at the end, the backup is saved with no record. Test: `a_log_bucket_that_has_no_shards_and_is_down_stops_no_backup`.
 - Only the log buckets that the new backup named were compared, so the backup that was kept after a bucket's loss went once that bucket was retired. So did one from before the bucket's first anchor. Every log bucket now counts, and so do the claims in `log-buckets/`, which a loss changes. Test: `the_last_backup_before_a_log_bucket_was_given_up_is_kept_though_no_node_is_left_there`.
 
-**Cost.** A backup takes up to 3 s longer, and reads each file in `anchors/` at least three times. Each kept backup takes room until it is let go.
+**A stopped cluster.** No anchor follows its last writes, so a copy from its last 2 s has every one. A cluster that started on such a copy, with empty data folders and no `accept-copy`, still pruned the backup.
+A run now records that no anchor came. Only a later backup with the very same anchors descends from it, and nothing has run between those two.
 
-**Tests.** `a_cluster_that_has_started_on_an_old_copy_displaces_no_backup_that_has_more`, `a_backup_from_before_a_copy_was_accepted_is_kept`, `a_backup_that_has_no_lineage_is_kept_until_its_record_is_emptied`
+We had turned that down because the manual advised stopping the cluster, for a backup of one moment. It now advises stopping only the nodes, since the leader goes on putting anchors.
+
+| Option | Why not |
+| --- | --- |
+| A last anchor at an orderly stop | A cluster that was killed has none, and a backup can't tell the two apart without another record |
+| Compare the dates of the last slot and the last anchor | It helps only if the nodes stopped before the leader, and deletion would depend on a clock |
+| The next leader saves for good where each log ended | It would be exact, but adds a put and a lasting file to every failover |
+
+**Cost.** A backup takes up to 3 s longer, or 8 s on a stopped cluster, and reads each file in `anchors/` at least three times. Each kept backup takes room until it is let go, and each stop with a backup leaves one.
+
+**Tests.** `a_cluster_that_has_started_on_an_old_copy_displaces_no_backup_that_has_more`, `a_backup_from_before_a_copy_was_accepted_is_kept`, `a_backup_that_has_no_lineage_is_kept_until_its_record_is_emptied`,
+`a_stopped_clusters_backup_outlasts_a_start_on_a_young_copy`, `backups_are_pruned_while_a_cluster_stays_stopped_or_only_its_nodes_stop`
 and `a_restored_clusters_copy_is_older_however_long_a_cluster_runs_there`.
 
-**What is left.** No anchor follows the backup of a stopped cluster. If that cluster starts on a copy from its last 2 s, with empty data folders and no `accept-copy`, the backup can still be pruned:
-`a_stopped_clusters_backup_outlasts_a_start_on_a_young_copy` is expected to fail. A cluster that puts no anchors, as one of 0.3.0, is compared by epochs alone.
+**What is left.** A cluster that puts no anchors, as one of 0.3.0, is compared by epochs alone.

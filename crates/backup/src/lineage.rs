@@ -15,6 +15,8 @@ use crate::{STORE_PATIENCE, Source};
 
 /// A leader puts an anchor in each bucket every 2 s, and a stopped cluster puts none.
 const ANCHOR_WAIT: Duration = Duration::from_secs(3);
+/// With no leader, a node puts one every 5 s. To give up on one that is only late would keep a backup for good.
+const CONTROL_ANCHOR_WAIT: Duration = Duration::from_secs(8);
 const BETWEEN_READS: Duration = Duration::from_millis(250);
 /// For a log bucket that a backup may do without.
 const SHORT_PATIENCE: Duration = Duration::from_secs(2);
@@ -24,14 +26,18 @@ const SHORT_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) struct Lineage {
     pub control: Age,
     logs: BTreeMap<BucketUrl, Age>,
+    /// No anchor came after the cluster's last writes, so a copy that lacks those is just as old.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_stopped: bool,
 }
 
 impl Lineage {
     /// For a run that has yet to read anything.
     pub async fn at_start(source: &Source, earlier: Option<&Self>) -> Result<Self> {
-        let Self { control, logs } = earlier.cloned().unwrap_or_default();
+        let Self { control, logs, .. } = earlier.cloned().unwrap_or_default();
         let control = Age::of(&Env::system(), &source.control, &control, STORE_PATIENCE).await;
-        Ok(Self { control: control.with_context(|| format!("cannot read {}", source.control.url()))?, logs })
+        let control = control.with_context(|| format!("cannot read {}", source.control.url()))?;
+        Ok(Self { control, logs, is_stopped: false })
     }
 
     /// For a run that has read everything. It is `None` if one of the log buckets that it `needed` can no longer be read.
@@ -41,15 +47,21 @@ impl Lineage {
         let log = async |url: BucketUrl| {
             let patience = if needed.contains(&url) { STORE_PATIENCE } else { SHORT_PATIENCE };
             let bucket = source.buckets.open(&url).ok()?;
-            let age = next_age(&bucket, self.logs.get(&url).unwrap_or(blank), patience).await.ok()?;
+            let earlier = self.logs.get(&url).unwrap_or(blank);
+            let (Next::Came(age) | Next::Missed(age)) =
+                next_age(&bucket, earlier, ANCHOR_WAIT, patience).await.ok()?;
             Some((url, age))
         };
         let log_buckets = source.newest.lock().log_buckets.clone();
         let (control, read) = futures::join!(
-            next_age(&source.control, &self.control, STORE_PATIENCE),
+            next_age(&source.control, &self.control, CONTROL_ANCHOR_WAIT, STORE_PATIENCE),
             join_all(log_buckets.iter().filter(|it| *it != url).cloned().map(log))
         );
-        let control = control.with_context(|| format!("cannot read {url}"))?;
+        let (control, is_stopped) = match control.with_context(|| format!("cannot read {url}"))? {
+            Next::Came(age) => (age, false),
+            // A cluster of 0.3.0 never puts one.
+            Next::Missed(age) => (age.clone(), !age.has_no_anchor()),
+        };
         ensure!(
             control.follows(&self.control),
             "{url} was swapped for a copy meanwhile; run the backup again"
@@ -57,26 +69,40 @@ impl Lineage {
         let read = BTreeMap::from_iter(read.into_iter().flatten());
         let is_known =
             log_buckets.iter().all(|it| it == url || read.contains_key(it) || !needed.contains(it));
-        Ok(is_known.then(|| Self { control, logs: self.logs.clone().into_iter().chain(read).collect() }))
+        let logs = self.logs.clone().into_iter().chain(read).collect();
+        Ok(is_known.then_some(Self { control, logs, is_stopped }))
     }
 
+    /// A stopped cluster's backup is followed only while that stays stopped, when their [extents](crate::extent) order the two.
     pub fn follows(&self, earlier: &Self) -> bool {
         self.control.follows(&earlier.control)
+            && (!earlier.is_stopped || self.control == earlier.control)
             && earlier.logs.iter().all(|(url, then)| self.logs.get(url).is_some_and(|now| now.follows(then)))
     }
 }
 
+/// A bucket's age after a wait for an anchor.
+enum Next {
+    Came(Age),
+    Missed(Age),
+}
+
 /// A copy from a moment ago has the present anchors, and may lack writes that have been read. So this waits for another.
-async fn next_age(bucket: &Bucket, earlier: &Age, patience: Duration) -> Result<Age, BucketError> {
+async fn next_age(
+    bucket: &Bucket,
+    earlier: &Age,
+    wait: Duration,
+    patience: Duration,
+) -> Result<Next, BucketError> {
     let env = Env::system();
     let present = Age::of(&env, bucket, earlier, patience).await?;
-    let deadline = env.now() + ANCHOR_WAIT;
+    let deadline = env.now() + wait;
     while !present.has_no_anchor() && env.now() < deadline {
         env.sleep(BETWEEN_READS).await;
         let next = Age::of(&env, bucket, &present, patience).await?;
         if !present.follows(&next) {
-            return Ok(next);
+            return Ok(Next::Came(next));
         }
     }
-    Ok(present)
+    Ok(Next::Missed(present))
 }

@@ -228,10 +228,21 @@ async fn a_backup_from_before_a_copy_was_accepted_is_kept() {
 
 /// No anchor is later than the last writes of a stopped cluster, and the new nodes have no note.
 #[tokio::test(flavor = "multi_thread")]
-async fn expected_failure_a_stopped_clusters_backup_outlasts_a_start_on_a_young_copy() {
-    let fleet = back_up_and_go_back_a_moment().await;
-    expected_failure("the backup that has more is gone", async { drop(go_on_with_the_copy(fleet).await) })
-        .await;
+async fn a_stopped_clusters_backup_outlasts_a_start_on_a_young_copy() {
+    let said = go_on_with_the_copy(back_up_and_go_back_a_moment().await).await;
+    assert!(said.contains("Backup 1 is kept") && said.contains("Older backups deleted: 1"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_are_pruned_while_a_cluster_stays_stopped_or_only_its_nodes_stop() {
+    let (mut fleet, _) = with_a_copy().await;
+    kill(fleet.nodes.iter()).await;
+    succeeds(back_up(&fleet).await, "Backup 1");
+    fleet.replenish(1, 1).await;
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    for _ in 0..2 {
+        succeeds(back_up(&fleet).await, "Older backups deleted: 1");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
