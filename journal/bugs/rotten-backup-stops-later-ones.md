@@ -8,6 +8,8 @@
 
 **Fix.** While a backup is taken, an earlier one's file counts as missing once it has failed four times in a row while the place answered for another. A wrong verdict costs a copy. A restore and `accept-loss` still wait, since they can't do without the file.
 
-**Test.** `a_rotten_backup_stops_no_later_one`.
+A rotten record in `backups/` failed the run too. It is now passed over and named. There a wrong verdict would delete a sound backup, so the record stays, with every file of its run and earlier ones, until the operator empties it. Other backups are pruned as usual.
 
-**What is left.** A rotten record in `backups/` still fails the run, which names it. Emptying that file ends this.
+**Tests.** `a_rotten_backup_stops_no_later_one` and `a_rotten_record_stops_no_backup_or_pruning_and_its_files_are_kept`.
+
+**What is left.** A rotten file in the cluster's `anchors/` adds 10 s to each of a run's readings of that folder.

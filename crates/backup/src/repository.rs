@@ -133,6 +133,8 @@ pub struct Pruned {
     pub deleted: usize,
     /// The backups that were old enough to go, but from which none that is kept is known to descend.
     pub spared: Vec<u64>,
+    /// Those whose records the store fails to give. It may yet, so every file that they could share stays.
+    pub rotten: Vec<u64>,
 }
 
 /// The backups that stay.
@@ -245,10 +247,19 @@ impl Repository {
         }
     }
 
+    /// What is in a slot, or `None` if that is rotten.
+    async fn record(&self, key: &str) -> Result<Option<Bytes>, BucketError> {
+        let rot = self.rot.clone().unwrap_or_default();
+        match patiently(|| rot.read(&self.bucket, key, self.bucket.get(key))).await {
+            Err(_) if rot.has(key) => Ok(None),
+            record => record.map(Some),
+        }
+    }
+
     /// The backup of a run that has ended.
     pub(crate) async fn unless_damaged(&self, number: u64) -> Result<Option<Backup>> {
         let key = slot(number);
-        Ok(Backup::decode(&patiently(|| self.bucket.get(&key)).await.with_context(|| key.clone())?).ok())
+        Ok(self.record(&key).await.with_context(|| key.clone())?.and_then(|it| Backup::decode(&it).ok()))
     }
 
     /// A listing may lag, so this looks past its end.
@@ -300,7 +311,7 @@ impl Repository {
         for earlier in (1..run.number).rev() {
             let (slot, claim) = (slot(earlier), claim(earlier));
             self.fill(&slot, Bytes::new()).await?;
-            let record = patiently(|| self.bucket.get(&slot)).await.with_context(|| slot.clone())?;
+            let Some(record) = self.record(&slot).await.with_context(|| slot.clone())? else { break };
             if !record.is_empty() {
                 run.earlier = Backup::decode(&record).ok();
                 break;
@@ -343,7 +354,10 @@ impl Repository {
             oldest -= 1;
             // Every earlier slot is filled, so one that seems to be missing must not pass for empty.
             let key = slot(oldest);
-            let record = patiently(|| self.bucket.get(&key)).await.with_context(|| key.clone())?;
+            let Some(record) = self.record(&key).await.with_context(|| key.clone())? else {
+                pruned.rotten.push(oldest);
+                continue;
+            };
             if !record.is_empty() {
                 keeping.add(Backup::decode(&record).with_context(|| format!("cannot read backup {oldest}"))?);
             } else if oldest == newest {
@@ -353,10 +367,15 @@ impl Repository {
         // A listing may leave out one that must be spared, but a slot that it shows to be empty stays so.
         let listed = patiently(|| self.bucket.list(BACKUPS)).await?;
         let sizes = BTreeMap::from_iter(listed.into_iter().map(|file| (file.key, file.size)));
-        for key in (1..oldest).rev().map(slot).filter(|key| sizes.get(key) != Some(&0)) {
-            let record = match patiently(|| self.bucket.get(&key)).await {
+        for number in (1..oldest).rev().filter(|number| sizes.get(&slot(*number)) != Some(&0)) {
+            let key = slot(number);
+            let record = match self.record(&key).await {
                 Err(BucketError::NotFound) if !sizes.contains_key(&key) => continue,
                 record => record.with_context(|| key.clone())?,
+            };
+            let Some(record) = record else {
+                pruned.rotten.push(number);
+                continue;
             };
             match Backup::decode(&record) {
                 Ok(backup) if !keeping.descends_from(&backup) => {
@@ -368,8 +387,10 @@ impl Repository {
                 _ => pruned.deleted += patiently(|| self.bucket.put(&key, Bytes::new())).await.map(|()| 1)?,
             }
         }
-        let is_garbage =
-            |key: &String| number_of(key).is_some_and(|run| run <= newest) && !keeping.files.contains(key);
+        let runs = pruned.rotten.first().map_or(0, |newest| newest + 1)..=newest;
+        let is_garbage = |key: &String| {
+            number_of(key).is_some_and(|run| runs.contains(&run)) && !keeping.files.contains(key)
+        };
         let garbage = Vec::from_iter(self.sizes().await?.into_keys().filter(is_garbage));
         for keys in garbage.chunks(1000) {
             patiently(|| self.bucket.delete(keys.to_vec())).await?;
@@ -447,7 +468,7 @@ mod tests {
         repository.finish(&old).await.unwrap();
         take(&repository, &[("second", 2)]).await;
         take(&repository, &[("third", 3)]).await;
-        let Pruned { deleted, spared } = repository.prune(3, 1).await.unwrap();
+        let Pruned { deleted, spared, .. } = repository.prune(3, 1).await.unwrap();
         assert_eq!((deleted, spared, repository.sizes().await.unwrap().len()), (1, vec![1], 2));
         repository.bucket.put(&slot(1), Bytes::new()).await.unwrap();
         assert!(repository.prune(3, 1).await.unwrap().spared.is_empty());

@@ -15,6 +15,10 @@ const FAILURES_WHILE_STORE_ANSWERS: u32 = 4;
 pub(crate) struct Rot(Arc<Mutex<BTreeMap<String, u32>>>);
 
 impl Rot {
+    pub fn has(&self, key: &str) -> bool {
+        self.0.lock().get(key) >= Some(&FAILURES_WHILE_STORE_ANSWERS)
+    }
+
     /// One try, after which a file that keeps failing is missing. It is only for a reader that can do without the file.
     pub async fn read(
         &self,
@@ -22,7 +26,7 @@ impl Rot {
         key: &str,
         read: impl Future<Output = Result<Bytes, BucketError>>,
     ) -> Result<Bytes, BucketError> {
-        if self.0.lock().get(key) >= Some(&FAILURES_WHILE_STORE_ANSWERS) {
+        if self.has(key) {
             return Err(BucketError::NotFound);
         }
         let answer = read.await;

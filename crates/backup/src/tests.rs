@@ -227,6 +227,29 @@ async fn a_rotten_backup_stops_no_later_one() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_rotten_record_stops_no_backup_or_pruning_and_its_files_are_kept() {
+    let (control, bucket) = (cluster_with_an_object().await, Bucket::in_memory());
+    back_up(control.clone(), bucket.clone()).await.unwrap();
+    let store = Failing {
+        bucket: bucket.clone(),
+        requests: i64::MAX.into(),
+        pause: None,
+        rotten: Some("backups/0000000001"),
+    };
+    let place = Bucket::new(BucketUrl::memory("rotten"), Arc::new(store));
+    let files_of = async |run: u64| bucket.list(&format!("files/{run:010}/")).await.unwrap().len();
+    let files = files_of(1).await;
+    for (keep, deleted) in [(2, 0), (2, 0), (1, 2)] {
+        let options = Options { secret: None, full: true, keep: Some(keep) };
+        let pruned =
+            take(control.clone(), place.clone(), options, &Progress::default()).await.unwrap().pruned;
+        assert_eq!((pruned.rotten, pruned.deleted), (vec![1], deleted));
+    }
+    assert_eq!([files_of(1).await, files_of(2).await, files_of(3).await], [files, 0, 0]);
+    assert_eq!(Repository::open(bucket).await.unwrap().numbers().await.unwrap(), [1, 4]);
+}
+
 async fn restore_into(target: &Bucket, place: &Bucket) -> anyhow::Result<Vec<Problem>> {
     back_up(cluster_with(GroupId(0)).await, place.clone()).await.unwrap();
     let repository = Repository::open(place.clone()).await.unwrap();

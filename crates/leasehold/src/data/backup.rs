@@ -61,6 +61,12 @@ pub async fn take(Take { to, bucket, keep, full, secret }: Take) -> anyhow::Resu
              file `backups/{number:010}`."
         );
     }
+    for number in pruned.rotten {
+        println!(
+            "Backup {number} can't be read, so every file that it may need is kept. To let it go, empty the file \
+             `backups/{number:010}`."
+        );
+    }
     anyhow::ensure!(
         backup.problems.is_empty(),
         "the backup has all but what is damaged or out of reach, which is listed above"
