@@ -232,7 +232,7 @@ They are the same until it does. Writes must be confirmed in the first, so they 
 
 **An old copy that nobody present can tell.** In one history the cluster loses power at time T, and some machines never return. In the other it goes on, and the bucket is then replaced by a copy from T, while every process and disk that has seen
 anything later is absent. Those present know nothing from after T in either, and the files and their dates are the same. "Saved" promises service from the bucket alone in the first, so they serve in the second, after whatever
-finite wait the design has. Ours is 3 s. A second store would be one more party that remembers, and the same holds while it is absent or wound back too.
+finite wait the design has. Ours is 3 s, which this argument does not justify: one who knows better and comes after 4 s would be heard by a design that waits 5 s. A second store would be one more party that remembers, and the same holds while it is absent or wound back too.
 
 ## What still slips
 

@@ -13,10 +13,11 @@
 | `early-grant` | The island's unsaved writes hold its reads up | The island gets only reads | 24 of 24 |
 | `sweep-asks-nobody` | An owner is settled no later than its scribes | Only its seals are slow | 16 of 16 |
 | `trusts-404` | Nothing: the lie seldom meets a failover | It always does | 8 of 16 |
+| `anchor-stays`, in the scene of an old copy | A busy node's own slots. The search took 195 s of the test's 480 | Clients rest from before the copy until the swap | 6 of 16 |
 
 `no-second-look` also turns the seal's second mark off. It failed 5 of 1,600 seeds, and two of the three whose logs we read had a store that ignored conditions. So it was often caught for the wrong reason.
 
-**Fix.** `testing/sim/src/scenes.rs`. The checker is the same.
+**Fix.** `testing/sim/src/scenes.rs`, and `write_again_on_an_old_copy` in `testing/sim/tests/swaps.rs`. The checker is the same.
 
 **Tests.** `is_caught::` for each variant, and `every_scene_keeps_every_promise`.
 

@@ -19,3 +19,11 @@ There a put's copy often wins, and it was listed only after its answer. Now ever
 **Tests.** `a_store_that_stands_in_for_one_put_is_noticed`, `a_store_that_refuses_a_repeated_put_and_shows_the_first_is_noticed`, and the simulation's `no_write_is_lost_to_a_store_that_comes_and_goes_between_two_requests`, which catches the variant `no-read-back`.
 
 **Still open.** A store that takes the put and the reading back, but not the look between them. `a_store_that_stands_in_for_a_put_and_its_reading_back` is an expected failure.
+
+More puts and gets can't close that. Each names one key. Let the wrong store get every request for a key that the write creates, and the right one all others: each answer is then that of a single sound store, and the file is not in the right one.
+So each further check only asks for one more visit. It takes one answer about two keys, and we [tried both kinds](../swapped-stores.md#taking-the-round-trip-back) that the tests' stores have:
+
+- `If-Match` on a key that only the right store has. MinIO answers 200 if the key is missing.
+- A listing that shows the new file beside a recent one. That is built, for a busy log on a distant store. A body, a pack or the first slot after a rest has no recent neighbour, and one that is put for the purpose can go astray with it.
+
+We have not tried a server-side copy from an anchor, which would have to carry the write in its metadata or its key.
