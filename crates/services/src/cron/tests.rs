@@ -86,14 +86,27 @@ async fn a_node_that_is_behind_runs_no_occurrence_from_before_the_schedule_exist
     }
 }
 
-#[tokio::test]
-async fn a_new_schedule_waits_no_longer_for_a_fast_clock_once_that_is_set_right() {
+/// A schedule for every minute, 90 s after it was made beside a clock that is ten minutes fast, and when that was.
+fn begun_beside_a_fast_clock() -> (Driven<Schedule>, u64) {
     let (mut schedule, fast) = (Driven::<Schedule>::new(), Env::system());
     schedule.env = fast.witnessed_by(|| async { Some(Env::system().wall_ms()) });
     schedule.now_ms = (fast.wall_ms() - 10 * MINUTE) / MINUTE * MINUTE;
     let made_ms = schedule.now_ms;
     schedule.edit(Edit::PutFunction(Function { crons: vec!["* * * * *".into()], ..function() }));
     schedule.pass(MINUTE + MINUTE / 2);
+    (schedule, made_ms)
+}
+
+/// An open bug. Nothing tells it from a schedule that a slow clock would begin too early.
+#[tokio::test]
+#[should_panic(expected = "an occurrence was skipped")]
+async fn expected_failure_a_new_schedule_skips_nothing_while_one_clock_is_fast() {
+    assert!(!begun_beside_a_fast_clock().0.jobs().is_empty(), "an occurrence was skipped");
+}
+
+#[tokio::test]
+async fn a_new_schedule_waits_no_longer_for_a_fast_clock_once_that_is_set_right() {
+    let (mut schedule, made_ms) = begun_beside_a_fast_clock();
     assert!(schedule.jobs().is_empty());
     schedule.env = Env::system();
     schedule.pass(MINUTE);

@@ -134,6 +134,7 @@ export default {
       const large = new Request("http://box/redirect", { method: "PUT", body: "x".repeat(2_000_000) });
       return new Response(await box.fetch(large).then(() => "followed", String));
     }
+    if (pathname === "/compute") for (const end = Date.now() + 25_000; ; ) if (Date.now() > end) return new Response();
     if (pathname === "/reset") return box.reset().catch(() => new Response());
     if (pathname === "/tcp") return new Response(await outcome(new Response(connect(searchParams.get("to")).readable).text()));
     // Without this a request ends with its client, and so do its calls.

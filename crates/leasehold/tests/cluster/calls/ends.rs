@@ -1,6 +1,6 @@
 //! Bodies, tunnels and sockets that break. Their reader sees all that was sent, or an error.
 
-use leasehold_testbed::{Fleet, Launch};
+use leasehold_testbed::{Fleet, Launch, expected_failure};
 use socket2::SockRef;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -234,6 +234,24 @@ async fn a_busy_process_passes_on_the_last_messages_of_clients_that_leave_togeth
             assert_eq!(outcome(&app, &name).await, "closed after 3");
         }
     }
+}
+
+/// The node passes such an end on after 10 s, and the process then reads it together with the messages.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_process_that_is_never_idle_passes_on_the_last_messages_of_a_client_that_leaves() {
+    let (fleet, app) = boxes(1).await;
+    let mut socket = app.websocket("/socket?name=a").await;
+    let runtimes = fleet.nodes[0].runtimes();
+    let used = || runtimes.iter().map(|it| it.own_cpu_seconds()).sum::<f64>();
+    let before = used();
+    let leave = async {
+        eventually("it computes", async || (used() > before + 0.5).then_some(())).await;
+        socket.get_mut().write_all(&b"\x81\x81\0\0\0\0x".repeat(3)).await.unwrap();
+        drop(socket);
+    };
+    tokio::join!(app.get("/compute"), leave).0.ok();
+    let seen = outcome(&app, "a").await;
+    expected_failure("closed after 0", async { assert_eq!(seen, "closed after 3") }).await;
 }
 
 #[tokio::test]

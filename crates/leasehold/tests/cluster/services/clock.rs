@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use leasehold_testbed::{Fleet, Launch, Minio, Treatment, eventually, reqwest::Method};
+use leasehold_testbed::{Fleet, Launch, Minio, Treatment, eventually, expected_failure, reqwest::Method};
 use serde_json::json;
 
 use super::{Shop, attempt};
@@ -48,7 +48,11 @@ async fn outlive_a_change_of_clock(first: Launch, heir: Launch, store: Treatment
     shop.fleet.add_node(heir).await;
     shop.fleet.ready().await;
     shop.account = shop.fleet.account().await;
-    assert_eq!(shop.run(0, "call", json!(["KV", "get", "session"])).await, "open");
+    assert_eq!(
+        shop.run(0, "call", json!(["KV", "get", "session"])).await,
+        "open",
+        "the key has expired early"
+    );
     shop.add_consumer(json!({"max_wait_time_ms": 0})).await;
     let arrived = async || (shop.run(0, "queueAudit", json!([])).await == json!([1])).then_some(());
     eventually("the message arrives", arrived).await;
@@ -83,6 +87,44 @@ async fn a_store_whose_clock_has_gone_ahead_makes_nothing_early() {
     outlive_a_change_of_clock(Launch::default(), Launch::default(), ahead).await;
 }
 
+fn ten_minutes_ahead() -> Treatment {
+    let ahead = jiff::Timestamp::now() + Duration::from_secs(TEN_MINUTES.into());
+    Treatment::Misdate(ahead.strftime("%a, %d %b %Y %H:%M:%S GMT").to_string().leak())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clocks_that_are_all_fast_together_expire_no_key() {
+    let (folder, ahead) = with_clock_shifted_in_steps(TEN_MINUTES);
+    folder.write("hours", [0; 2]);
+    let outlives = outlive_a_change_of_clock(Launch::default(), ahead, ten_minutes_ahead());
+    expected_failure("the key has expired early", outlives).await;
+}
+
+/// It is counted from the latest clock, and only its first owner also counts it down.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delay_that_began_while_clocks_disagreed_ends_on_time_on_an_heir() {
+    let (folder, ahead) = with_clock_shifted_in_steps(TEN_MINUTES);
+    folder.write("hours", [0; 2]);
+    let mut shop = Shop::on(Fleet::start_with(1, vec![ahead]).await).await;
+    shop.run(0, "call", json!(["QUEUE", "send", {"id": 1}, {"delaySeconds": 10}])).await;
+    let is_due = tokio::time::sleep(Duration::from_secs(15));
+
+    shop.fleet.nodes[0].destroy();
+    shop.fleet.add_node(Launch::default()).await;
+    shop.fleet.ready().await;
+    shop.account = shop.fleet.account().await;
+    shop.add_consumer(json!({"max_wait_time_ms": 0})).await;
+    is_due.await;
+    // One that is due is handed out before this.
+    shop.run(0, "queueWrite", json!([2])).await;
+    let has_second = async || {
+        let arrived = shop.run(0, "queueAudit", json!([])).await;
+        arrived.as_array().unwrap().contains(&json!(2)).then_some(arrived)
+    };
+    let arrived = eventually("the message with no delay arrives", has_second).await;
+    expected_failure("it is late", async { assert_eq!(arrived, json!([1, 2]), "it is late") }).await;
+}
+
 /// The store is on the first node's machine.
 async fn share_a_wrong_clock_with_the_store(other_nodes: usize) {
     let (folder, shifted) = with_clock_shifted_in_steps(TEN_MINUTES);
@@ -91,8 +133,7 @@ async fn share_a_wrong_clock_with_the_store(other_nodes: usize) {
     for key in 0..48 {
         shop.run(1, "call", json!(["KV", "put", format!("session/{key}"), "", {"expirationTtl": 300}])).await;
     }
-    let ahead = jiff::Timestamp::now() + Duration::from_secs(TEN_MINUTES.into());
-    let ahead = Treatment::Misdate(ahead.strftime("%a, %d %b %Y %H:%M:%S GMT").to_string().leak());
+    let ahead = ten_minutes_ahead();
     let (node, (checks, checked)) = (shop.fleet.nodes[0].ip, tokio::sync::watch::channel(0));
     shop.fleet.store.treat(move |request| {
         let is_check = request.sender == node && request.path.contains("/probes/");

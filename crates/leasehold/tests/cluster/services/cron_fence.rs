@@ -8,7 +8,7 @@ use std::{
 
 use axum::{Router, extract::Path, routing::get};
 use leasehold_testbed::{
-    Fleet, Member, Script, Signal, Treatment, api_result, client, eventually, expected_failure,
+    Fleet, Member, PATIENCE, Script, Signal, Treatment, api_result, client, eventually, expected_failure,
     reqwest::Method,
 };
 use parking_lot::Mutex;
@@ -175,23 +175,28 @@ async fn a_run_is_not_ended_by_a_very_slow_store_with_no_coordinator() {
     expected_failure("the run's processes were stopped", lives).await;
 }
 
+/// Returns once the run has taken a step on a store whose answers are so late.
+async fn slow_down(fleet: &Fleet, heard: &Heard, delay: Duration, patience: Duration) {
+    fleet.store.treat(move |_| Treatment::DelayAnswer(delay));
+    // Until the lease, and what was proven before, have run out.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    let steps = heard.lock().len();
+    let step = eventually("the run takes a step", async || (heard.lock().len() > steps).then_some(()));
+    timeout(patience, step).await.expect("the run stands still");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_goes_on_with_no_coordinator_and_a_slow_store() {
     let (fleet, heard) = run_with_no_coordinator().await;
-    let slow_down = async |delay| {
-        fleet.store.treat(move |_| Treatment::DelayAnswer(delay));
-        // Until the lease, and what was proven before, have run out.
-        tokio::time::sleep(Duration::from_secs(7)).await;
-        heard.lock().len()
-    };
-    let passes = async |steps| {
-        eventually("the run takes a step", async || (heard.lock().len() > steps).then_some(())).await
-    };
-    passes(slow_down(Duration::from_millis(600)).await).await;
-    let steps = slow_down(Duration::from_secs(4)).await;
-    let goes_on =
-        async { timeout(Duration::from_secs(15), passes(steps)).await.expect("the run stands still") };
-    goes_on.await;
+    slow_down(&fleet, &heard, Duration::from_millis(600), PATIENCE).await;
+    slow_down(&fleet, &heard, Duration::from_secs(4), Duration::from_secs(15)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_goes_on_with_no_coordinator_and_a_store_that_is_slow_all_at_once() {
+    let (fleet, heard) = run_with_no_coordinator().await;
+    let goes_on = slow_down(&fleet, &heard, Duration::from_secs(4), Duration::from_secs(15));
+    expected_failure("the run stands still", goes_on).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -118,9 +118,21 @@ async fn a_step_whose_date_has_no_stream_constructors_can_return_a_stream() {
         const text = Array.from({ length: 400_000 }, (_, it) => it).join();
         await download('never read');
         return await new Response(await download(text)).text() === text;";
+    assert_eq!(output_with_no_stream_constructors(run).await, true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_steps_stream_can_be_given_a_fixed_length_at_such_a_date() {
+    let run = "const saved = await step.do('download', once, async () => new Response('text').body);
+        return new Response(saved.pipeThrough(new FixedLengthStream(4))).text();";
+    let is_read = async { assert_eq!(output_with_no_stream_constructors(run).await, "text") };
+    expected_failure("Inter-TransformStream", is_read).await;
+}
+
+async fn output_with_no_stream_constructors(run: &str) -> serde_json::Value {
     let flow = Flow::start(1, "").await;
     let script = flow.script(run).set("migrations", json!(null));
     flow.fleet.deploy(script.set("compatibility_date", json!("2022-11-01"))).await;
     flow.create("a").await;
-    assert_eq!(flow.output("a").await, true);
+    flow.output("a").await
 }
