@@ -8,15 +8,31 @@ use axum::{body::Body, response::IntoResponse};
 use http::{Request, Response, header::UPGRADE};
 use leasehold_assets::Routed;
 use leasehold_control::Node;
+use leasehold_runtime::hops_left;
 
 use crate::{
     Ingress,
-    admission::Lane,
+    admission::{Lane, OVERLOADED},
     homes::{Rate, detours},
     listener::Place,
     refusal::Refusal,
     resolve::Target,
 };
+
+/// Who sent a request.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Sender {
+    Visitor,
+    /// It may already have told its own client yes.
+    Function,
+}
+
+impl Sender {
+    /// For a request that came over the network.
+    pub fn of(request: &Request<Body>) -> Self {
+        hops_left(request.headers()).map_or(Self::Visitor, |_| Self::Function)
+    }
+}
 
 impl Ingress {
     pub(crate) async fn dispatch(
@@ -41,7 +57,7 @@ impl Ingress {
                 return Box::pin(self.forwarder.send(&self.member, &home, &target, request)).await;
             }
         }
-        self.run_here(&target, request).await
+        self.run_here(&target, Sender::of(&request), request).await
     }
 
     /// Another node for a request, if this one shouldn't start its function.
@@ -80,6 +96,7 @@ impl Ingress {
     pub(crate) async fn run_here(
         &self,
         &Target { ref tenant, function, version, depth }: &Target,
+        sender: Sender,
         request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
         let lane = Lane::of(function, request.uri().path());
@@ -95,7 +112,12 @@ impl Ingress {
             Ok(match routed {
                 Routed::Served(response) => response,
                 Routed::Function(request) => match self.runtimes.book_at(depth, tenant, version).await {
-                    Ok(booking) => booking.fetch(request).await.into_response(),
+                    Ok(mut booking) => {
+                        if sender == Sender::Visitor && !booking.keep_pace(lane.1).await {
+                            return Err(OVERLOADED);
+                        }
+                        booking.fetch(request).await.into_response()
+                    }
                     Err(error) => error.into_response(),
                 },
             })
