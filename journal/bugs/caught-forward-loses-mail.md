@@ -6,22 +6,28 @@
 
 **Cause.** An error that is caught before the handler returns was taken for one that the handler had awaited and dealt with. [The last fix](mail-accepted-before-its-work.md) knew that, but the manual promised otherwise.
 
-**Fix.** The error is held back until the handler returns, or for 2 s. A handler that returns meanwhile was not waiting for it, so the message gets 451, unless another forward worked.
+**Fix.** When a forward fails, the glue reads V8's async stack trace to see whether the handler is waiting for it (`glue/mail/awaiters.js`). If it never is, the message gets 451, unless another forward worked.
+Each taker of the forward's promise gets a chain of its own, so a late `await` counts too. So does a handler that returns in the very turn in which the error is given out.
+An async helper that has caught an error leaves no trail. So one that the handler is not yet awaiting gets its error only once it is, or after 2 s.
 
 | Option | Verdict |
 | --- | --- |
-| Trace which promises derive from the forward, and whether the handler awaits one | `Promise.allSettled` and async functions lose the trail |
+| Trace in JavaScript which promises derive from the forward | `Promise.allSettled` and async functions lose the trail |
 | Count any `then` or `catch` as not awaiting | `await forward().catch(store)` would get its mail again for days |
 | Hold the error until the handler returns | One that awaits it would never return |
-| **Hold it for a while** | Built |
+| Hold it for a while, and take a handler that has not returned by then to be waiting | Built first, and replaced |
+| Give 451 only if nothing has read the message | A handler may read it and keep no copy |
+| See every `await` through a getter on `Promise.prototype.constructor` | Only weighed. The program would see it |
+| **Ask V8, and take a doubt for not awaiting** | Built |
 
-**What it broke.** The first form held the error for 5 s, and counted it whatever else had worked. A model tester of that fix wrote `Promise.any` of two forwards, and a forward with a timeout of 3 s and a second choice.
+**What the hold broke.** Its first form held the error for 5 s, and counted it whatever else had worked. A model tester of that fix wrote `Promise.any` of two forwards, and a forward with a timeout of 3 s and a second choice.
 Both got 451 at every try, and sent a copy each time. We had forgotten that a handler can wait for a forward and for something else at once.
-The holds also added up, so a list with 61 dead addresses ran out of time. There is now one for each message.
-A handler that only sets a flag in `catch`, and looks at it within the 2 s, still gets 451 where it used to try its second choice. We kept that: its sender is told in the end, and the old bug told nobody.
+The holds also added up, so a list with 61 dead addresses ran out of time. With one hold of 2 s for each message, two faults were left.
+A handler that ran for longer still lost its mail. And one that set a flag in `catch` looked at it too soon, so it never tried its second choice.
 
-**Still open.** A handler that runs for over 2 s after the failure, and catches the error without awaiting it. `a_slow_handler_that_only_logs_a_failed_forward`
+**Cost.** V8 loses the trail at a program's own callback, and at a promise that has two takers. A handler that waits in such a way, does more I/O after the error, and neither forwards elsewhere nor rejects, gets 451 where 0.4.0 gave 250.
+So does one that only sets a flag and then stores the message. From outside, both look like a handler that logs the error and goes on. We chose the repeat over the loss, since the sender is told in the end.
+`a_handler_that_awaits_a_forward_through_callbacks_may_forgive_it` is expected to fail.
 
-**Cost.** A handler that does await a failed forward hears of it 2 s later. One that gives up sooner, and forwards nowhere else, gets the message again.
-
-**Test.** Five more handlers in `mail_is_accepted_only_once_its_later_work_has_ended_with_no_forward_lost`.
+**Tests.** `a_slow_handler_that_only_logs_a_failed_forward_is_given_the_mail_again`, `a_handler_that_only_flags_a_failed_forward_hears_of_it_in_time`, `a_handler_that_awaits_a_failed_forward_may_forgive_it`,
+and five handlers in `mail_is_accepted_only_once_its_later_work_has_ended_with_no_forward_lost`.

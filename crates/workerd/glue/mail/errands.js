@@ -3,11 +3,12 @@
 // @ts-expect-error The module is internal to workerd, and has no published types.
 import hooks from "node-internal:async_hooks";
 import { passWorkThrough } from "leasehold:watching";
+import { WatchedPromise, awaitEmailHandler } from "./awaiters.js";
 
 /** Cloudflare's time for work that was given to `waitUntil`. */
 const AFTERWORK_MS = 30_000;
-/** A handler that returns within this time of a forward's failure, with no word of it, was not waiting for that forward. */
-const WITHHELD_MS = 2000;
+/** An async helper that has caught an error leaves no trail. So it gets one only once its handler waits for it, or after this long. */
+const [WITHHELD_MS, LOOK_MS] = [2000, 10];
 const [startTimer, stopTimer] = [setTimeout.bind(globalThis), clearTimeout.bind(globalThis)];
 
 /**
@@ -30,6 +31,8 @@ function isUncaught(error) {
   return promise !== undefined && !caughtLater.has(promise);
 }
 
+const pause = (/** @type {number} */ ms) => new Promise((resolve) => startTimer(resolve, ms));
+
 /** Outlasts any usual chain of promises that waits for nothing else, and ends before any timer or I/O can. */
 async function afterChains() {
   for (let step = 0; step < 100; step++) await undefined;
@@ -46,31 +49,31 @@ async function waitAtMost(promise, ms) {
   stopTimer(timer);
 }
 
+/** @typedef {{ error: Error, mayBeUnseen: boolean, wasAwaited: boolean, isSpreading: boolean }} Failure */
+
 export class Errands {
   /** @type {Promise<unknown>[]} */
   #unfinished = [];
   /** @type {Set<Promise<unknown>>} */
   #forwarding = new Set();
-  /** @type {{ error: Error, mayBeUnseen: boolean, wasUnawaited: boolean, isSpreading: boolean }[]} */
+  /** @type {Failure[]} */
   #failedForwards = [];
   /** @type {Set<unknown>} What the work that was given to `waitUntil` threw. */
   #thrown = new Set();
-  #hasReturned = false;
   #hasForwarded = false;
-  /** @type {Promise<void> | undefined} Once for each message, or a list of dead addresses would run out of time. */
-  #withholding;
-  /** @type {(value?: unknown) => void} */
-  #noteEnd = () => {};
-  #ended = new Promise((resolve) => (this.#noteEnd = resolve));
+  #hasEnded = false;
+  /** @type {number | undefined} Once for each message, or a list of dead addresses would run out of time. */
+  #withheldUntilMs;
 
   /** @param {() => unknown} handler */
   async run(handler) {
     try {
-      await running.run(this, handler);
-      this.#hasReturned = true;
+      await awaitEmailHandler(() => running.run(this, handler));
     } finally {
-      this.#noteEnd();
+      this.#hasEnded = true;
     }
+    // A handler that ends at once when it is given an error was waiting for it, though it left no trail.
+    for (const failure of this.#failedForwards) failure.wasAwaited ||= failure.isSpreading;
   }
 
   /**
@@ -93,26 +96,55 @@ export class Errands {
   }
 
   /** @param {Promise<unknown>} sent */
-  async addForward(sent) {
+  addForward(sent) {
     const earlier = [...this.#failedForwards];
-    this.#unfinished.push(sent);
-    this.#forwarding.add(sent);
-    try {
-      const receipt = await sent;
+    /** @type {Failure | undefined} */
+    let failure;
+    const noteSuccess = (/** @type {unknown} */ receipt) => {
       this.#hasForwarded = true;
       // This was the program's answer to them.
       for (const failure of earlier) failure.mayBeUnseen = false;
       return receipt;
-    } catch (error) {
-      const failure = { error: /** @type {Error} */ (error), mayBeUnseen: this.#hasReturned, wasUnawaited: false, isSpreading: false };
-      this.#failedForwards.push(failure);
-      await (this.#withholding ??= waitAtMost(this.#ended, WITHHELD_MS));
-      [failure.wasUnawaited, failure.isSpreading] = [this.#hasReturned, true];
-      void afterChains().then(() => (failure.isSpreading = false));
+    };
+    const noteFailure = async (/** @type {Error} */ error) => {
+      this.#failedForwards.push((failure = { error, mayBeUnseen: this.#hasEnded, wasAwaited: false, isSpreading: false }));
+      await this.#holdBack(failure, 0);
       throw error;
-    } finally {
-      this.#forwarding.delete(sent);
-    }
+    };
+    this.#waitFor(sent);
+    return WatchedPromise.of(sent.then(noteSuccess, noteFailure), (awaiter) => failure && this.#look(failure, awaiter()));
+  }
+
+  /** @param {Promise<unknown>} part Of a forward. The answer waits for it with no limit, and for what follows from it at once. */
+  #waitFor(part) {
+    const done = part.then(afterChains, afterChains).then(() => void this.#forwarding.delete(done));
+    this.#unfinished.push(done);
+    this.#forwarding.add(done);
+  }
+
+  /**
+   * Ends in a turn of its own, so whatever else happens in that turn follows from the error.
+   * @param {Failure} failure
+   * @param {number} ms
+   */
+  #holdBack(failure, ms) {
+    const held = pause(ms).then(() => {
+      failure.isSpreading = true;
+      void afterChains().then(() => (failure.isSpreading = false));
+    });
+    this.#waitFor(held);
+    return held;
+  }
+
+  /**
+   * Gives a pause if this taker of a failed forward is not to be told yet.
+   * @param {Failure} failure
+   * @param {import("./awaiters.js").Awaiter} awaiter
+   */
+  #look(failure, awaiter) {
+    failure.wasAwaited ||= awaiter === "handler";
+    const isTooSoon = awaiter === "other" && !this.#hasEnded && Date.now() < (this.#withheldUntilMs ??= Date.now() + WITHHELD_MS);
+    return isTooSoon ? this.#holdBack(failure, LOOK_MS) : undefined;
   }
 
   async finish() {
@@ -125,11 +157,11 @@ export class Errands {
     do {
       await Promise.allSettled(this.#forwarding);
       // workerd reports an uncaught error only after the turn that made it.
-      if (this.#failedForwards.length) await new Promise((resolve) => startTimer(resolve, 0));
+      if (this.#failedForwards.length) await pause(0);
     } while (this.#forwarding.size);
-    for (const { error, mayBeUnseen, wasUnawaited } of this.#failedForwards) {
+    for (const { error, mayBeUnseen, wasAwaited } of this.#failedForwards) {
       // A handler may have raced it with a timer or with another forward.
-      if ((wasUnawaited && !this.#hasForwarded) || mayBeUnseen || this.#thrown.has(error) || isUncaught(error)) throw error;
+      if ((!wasAwaited && !this.#hasForwarded) || mayBeUnseen || this.#thrown.has(error) || isUncaught(error)) throw error;
     }
   }
 }

@@ -4,6 +4,15 @@ const [GOOD, BAD] = ["owner@example.net", "nobody@example.org"];
 const later = (work) => scheduler.wait(100).then(work);
 /** The node answers in turn, so this ends after any forward that came before it. */
 const read = (message) => new Response(message.raw).text();
+/** Ends well after any error has been given out. */
+const slowly = (message) => read(message).then(() => scheduler.wait(3000));
+async function tryToForward(message) {
+  try {
+    await message.forward(BAD);
+  } catch {
+    await later();
+  }
+}
 
 const handlers = {
   "fails before the return": (message, ctx) => (ctx.waitUntil(message.forward(BAD)), read(message)),
@@ -14,7 +23,38 @@ const handlers = {
   "fails and is logged with nobody waiting": (message) => (void message.forward(BAD).catch(console.log), read(message)),
   async "is slow, and only reports it"(message) {
     message.forward(BAD).catch(console.log);
-    await read(message).then(() => scheduler.wait(3000));
+    await slowly(message);
+  },
+  "is slow, and leaves it to a helper": (message) => (waitUntil(tryToForward(message)), slowly(message)),
+  async "flags it, and tries another"(message) {
+    let hasFailed = false;
+    message.forward(BAD).catch(() => (hasFailed = true));
+    await read(message).then(() => scheduler.wait(500));
+    if (hasFailed) await message.forward(GOOD);
+  },
+  "awaits a helper": tryToForward,
+  "awaits it among others": (message) => Promise.allSettled([message.forward(BAD), later()]).then(() => later()),
+  "awaits it with a time limit": (message) => Promise.race([message.forward(BAD), scheduler.wait(60_000)]).catch(() => later()),
+  async "awaits its helper late"(message) {
+    const tried = tryToForward(message);
+    await read(message).then(() => later());
+    await tried;
+  },
+  async "awaits its catch late"(message) {
+    const caught = message.forward(BAD).catch(console.log);
+    await slowly(message);
+    await caught;
+  },
+  "awaits it through callbacks": (message) => new Promise((resolve) => void message.forward(BAD).catch(() => resolve())),
+  async "awaits it through callbacks, and works on"(message) {
+    await new Promise((resolve) => void message.forward(BAD).catch(() => resolve()));
+    await later();
+  },
+  async "awaits it with no stack traces"(message) {
+    const ownTraces = { stackTraceLimit: 0, prepareStackTrace: () => "" };
+    Object.assign(Error, ownTraces);
+    await tryToForward(message);
+    if (Object.entries(ownTraces).some(([name, value]) => Error[name] !== value)) throw new Error("They were changed");
   },
   "begins and fails after the return": (message, ctx) => ctx.waitUntil(later(() => message.forward(BAD))),
   "fails in imported work": (message) => waitUntil(later(() => waitUntil(later(() => message.forward(BAD))))),

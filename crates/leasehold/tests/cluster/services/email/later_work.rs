@@ -4,18 +4,22 @@ use leasehold_testbed::Script;
 
 use super::{Courier, Office};
 
-async fn start() -> (Office, Courier) {
+/// Each row has a handler's name, and how the answer to its message begins.
+async fn check(rows: &[(&str, &str)]) {
     let office = Office::open().await;
     office.fleet.deploy(Script::new("later", include_str!("later_work.js"))).await;
     office.add_rule("help@example.com", "later").await.ok();
-    let courier = Courier::at(office.doors[0], "LHLO mx").await;
-    (office, courier)
+    let mut courier = Courier::at(office.doors[0], "LHLO mx").await;
+    for (subject, answer) in rows {
+        println!("A handler that {subject}");
+        courier.bring(&["help@example.com"], subject, "Hello").await;
+        courier.hear(answer).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn mail_is_accepted_only_once_its_later_work_has_ended_with_no_forward_lost() {
-    let (_office, mut courier) = start().await;
-    for (subject, answer) in [
+    check(&[
         ("fails before the return", "451"),
         ("fails and is only logged", "451"),
         ("fails with nobody waiting", "451"),
@@ -33,16 +37,37 @@ async fn mail_is_accepted_only_once_its_later_work_has_ended_with_no_forward_los
         ("catches it late", "250"),
         ("catches it beside other work", "250"),
         ("fails in other work", "250"),
-    ] {
-        println!("A handler that {subject}");
-        courier.bring(&["help@example.com"], subject, "Hello").await;
-        courier.hear(answer).await;
-    }
+    ])
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_handler_that_only_logs_a_failed_forward_is_given_the_mail_again() {
-    let (_office, mut courier) = start().await;
-    courier.bring(&["help@example.com"], "is slow, and only reports it", "Hello").await;
-    leasehold_testbed::expected_failure("\"250 ", courier.hear("451")).await;
+    check(&[("is slow, and only reports it", "451"), ("is slow, and leaves it to a helper", "451")]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handler_that_only_flags_a_failed_forward_hears_of_it_in_time() {
+    check(&[("flags it, and tries another", "250")]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handler_that_awaits_a_failed_forward_may_forgive_it() {
+    check(&[
+        ("awaits a helper", "250"),
+        ("awaits it among others", "250"),
+        ("awaits it with a time limit", "250"),
+        ("awaits its helper late", "250"),
+        ("awaits its catch late", "250"),
+        ("awaits it through callbacks", "250"),
+        ("awaits it with no stack traces", "250"),
+    ])
+    .await;
+}
+
+/// The glue can't tell it from a handler that only logs the error.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handler_that_awaits_a_forward_through_callbacks_may_forgive_it() {
+    let forgiven = check(&[("awaits it through callbacks, and works on", "250")]);
+    leasehold_testbed::expected_failure("\"451 ", forgiven).await;
 }
