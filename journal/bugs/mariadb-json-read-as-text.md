@@ -10,7 +10,6 @@
 
 **Cost.** It waits for format 4, and an existing config needs one `update`.
 
-**Left.** A function with both kinds is greeted as by MySQL. And on any server, `result.info` begins with its length's byte, which the driver strips only with session tracking.
-Offering that was weighed, and not tried: a client would then misread a server that lacks it and sends no length. The expected failure is `a_mysql_result_has_its_info_unchanged`.
+**Left.** A function with both kinds is greeted as by MySQL. The same greeting also [spoiled `result.info`](mysql-info-has-a-stray-byte.md).
 
 **Test.** `a_driver_reads_and_writes_json_on_mariadb_and_on_mysql`.

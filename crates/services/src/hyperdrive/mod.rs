@@ -154,21 +154,24 @@ impl Hyperdrive {
         Response::default()
     }
 
-    /// A MySQL client is greeted before it names its config. An older keeper would not know what a MariaDB client asks for.
-    fn has_only_mariadb(&self, requester: &Requester) -> bool {
+    /// A MySQL client is greeted before it names its config. An older keeper would not know what a dialect's client asks for.
+    fn shared_dialect(&self, requester: &Requester) -> mysql::Dialect {
         let (member, bindings) = (&self.node.member, requester.version.bindings.values());
         let catalog = member.catalog();
         let ours = bindings.filter_map(|it| it.platform()).filter(|it| it.r#type == BINDING.name);
         let configs = ours.filter_map(|it| Some(Config::of(catalog.namespace(it.resource?.1)?)));
-        member.format() >= Format::V0_5
-            && configs.filter(|it| it.stand_in.scheme == Scheme::Mysql).all(|it| it.is_mariadb)
+        let dialects = configs.filter(|it| it.stand_in.scheme == Scheme::Mysql).map(|it| it.dialect);
+        dialects
+            .reduce(mysql::Dialect::shared)
+            .filter(|_| member.format() >= Format::V0_5)
+            .unwrap_or_default()
     }
 
     async fn welcome(&self, client: &mut Link, scheme: Scheme, requester: &Requester) -> io::Result<()> {
         let (greeted, refuse): (_, fn(&mut Link, &io::Error)) = match scheme {
             Scheme::Postgresql => (postgres::greet(client).await, postgres::refuse),
             Scheme::Mysql => {
-                let greet = mysql::greet(client, requester.gate.is_some(), self.has_only_mariadb(requester));
+                let greet = mysql::greet(client, requester.gate.is_some(), self.shared_dialect(requester));
                 (greet.await, mysql::refuse)
             }
         };

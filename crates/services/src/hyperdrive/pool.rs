@@ -31,7 +31,7 @@ pub struct Connection {
     pub greeting: Bytes,
     /// Postgres's, for cancelling a query.
     pub key: Bytes,
-    pub is_mariadb: bool,
+    pub dialect: mysql::Dialect,
 }
 
 impl Terms {

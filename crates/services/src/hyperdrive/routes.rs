@@ -179,7 +179,7 @@ impl Change {
         let log_in = async {
             let origin = Origin::new(config.clone(), call.tenant.id, &call.secret, &call.runtimes)?;
             let connection = terms.connect(&origin).await?;
-            config.is_mariadb = connection.is_mariadb;
+            config.dialect = connection.dialect;
             terms.disconnect(connection).await;
             std::io::Result::Ok(())
         };

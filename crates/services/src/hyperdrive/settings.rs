@@ -7,7 +7,7 @@ use leasehold_peer::Secret;
 use leasehold_runtime::{Line, Outside, Runtimes};
 use serde::{Deserialize, Serialize};
 
-use super::link::Link;
+use super::{link::Link, mysql::Dialect};
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -48,9 +48,9 @@ pub struct Config {
     pub sslmode: Option<String>,
     pub connections: u16,
     pub modified_ms: u64,
-    /// As of its last `create` or `update`, its server was a MariaDB that offers extended metadata.
+    /// Its server's, as of its last `create` or `update`.
     #[serde(default)]
-    pub is_mariadb: bool,
+    pub dialect: Dialect,
 }
 
 impl Config {

@@ -221,11 +221,12 @@ async fn a_driver_reads_and_writes_json_on_mariadb_and_on_mysql() {
     }
 }
 
-/// Servers put a length before that text, which a driver expects only with a capability that we don't offer.
+/// Servers put a length before that text, which a driver expects only if it is offered session tracking.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_mysql_result_has_its_info_unchanged() {
-    let shop = Shop::open_with("mysql", Launch::direct(), 1).await;
-    let info = shop.app.get("/info").await.ok().json();
-    let is_whole = async { assert_eq!(info, "Rows matched: 0  Changed: 0  Warnings: 0") };
-    leasehold_testbed::expected_failure("(Rows matched", is_whole).await;
+    for server in ["mariadb", "mysql"] {
+        let shop = Shop::open_with(server, Launch::direct(), 1).await;
+        let info = shop.app.get("/info").await.ok().json();
+        assert_eq!(info, "Rows matched: 0  Changed: 0  Warnings: 0", "{server}");
+    }
 }

@@ -7,7 +7,9 @@ use sha1::Sha1;
 use sha2::{Digest, Sha256};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{EXTENDED_METADATA, IS_MYSQL, NATIVE_PASSWORD, TLS, Terms, next, put, word};
+use super::{
+    Dialect, EXTENDED_METADATA, IS_MYSQL, NATIVE_PASSWORD, SESSION_TRACK, TLS, Terms, next, put, word,
+};
 use crate::hyperdrive::{
     link::{Link, malformed},
     pool::{Connection, FULL},
@@ -49,14 +51,19 @@ pub async fn log_in(origin: &Origin, terms: Terms) -> io::Result<Connection> {
         [10, rest @ ..] => word(rest).1.get(..43).ok_or_else(malformed)?,
         _ => return Err(malformed()),
     };
-    let offered = u32::from((&fields[13..]).get_u16_le());
+    let offered = u32::from_le_bytes([fields[13], fields[14], fields[18], fields[19]]);
     if offered & TLS == 0 {
         return Err(no_tls());
     }
-    let is_mariadb = offered & IS_MYSQL == 0 && fields[27] & EXTENDED_METADATA != 0;
-    if terms.has_extended_metadata && !is_mariadb {
+    let dialect = Dialect {
+        is_mariadb: offered & IS_MYSQL == 0 && fields[27] & EXTENDED_METADATA != 0,
+        tracks_sessions: offered & SESSION_TRACK != 0,
+    };
+    if terms.has_extended_metadata && !dialect.is_mariadb
+        || terms.capabilities & SESSION_TRACK & !offered != 0
+    {
         return Err(io::Error::other(
-            "the database is no longer MariaDB; update the config, and connect again",
+            "the database is now of another kind; update the config, and connect again",
         ));
     }
     let (left_out, extended) =
@@ -74,7 +81,7 @@ pub async fn log_in(origin: &Origin, terms: Terms) -> io::Result<Connection> {
     let mut link = origin.secure(plain).await?;
     put(&mut link.output, 2, &[&fixed, &account(origin, &challenge)?, CACHING_SHA2, &[0]]);
     authenticate(&mut link, origin).await?;
-    Ok(Connection { link, greeting: Bytes::new(), key: Bytes::new(), is_mariadb })
+    Ok(Connection { link, greeting: Bytes::new(), key: Bytes::new(), dialect })
 }
 
 /// The user, the proof of its password, and the database. A server that wants another plug-in says so.

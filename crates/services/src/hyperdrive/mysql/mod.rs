@@ -29,12 +29,31 @@ const OPTIONAL: u32 = 1 << 1 | 1 << 8 | 1 << 16 | 1 << 17 | 1 << 18;
 const IS_MYSQL: u32 = 1;
 /// The one of those by which a driver tells JSON from text. It changes only columns' definitions.
 const EXTENDED_METADATA: u8 = 1 << 3;
+/// With it, a client expects the length that servers put before a result's `info`. It changes only the end of an OK packet.
+const SESSION_TRACK: u32 = 1 << 23;
 const TLS: u32 = 1 << 11;
 const UTF8MB4: u8 = 45;
 const AUTOCOMMIT: u8 = 2;
 const NATIVE_PASSWORD: &[u8] = b"mysql_native_password";
 /// The packet of `COM_QUIT`.
 pub const QUIT: [u8; 5] = [1, 0, 0, 0, 1];
+
+/// What only some servers offer.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Dialect {
+    /// It is a MariaDB that offers extended metadata.
+    is_mariadb: bool,
+    tracks_sessions: bool,
+}
+
+impl Dialect {
+    pub fn shared(self, other: Self) -> Self {
+        Self {
+            is_mariadb: self.is_mariadb && other.is_mariadb,
+            tracks_sessions: self.tracks_sessions && other.tracks_sessions,
+        }
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
@@ -88,20 +107,21 @@ fn put_error(client: &mut Link, number: u8, error: &io::Error) {
 pub async fn greet(
     client: &mut Link,
     may_be_forgotten: bool,
-    as_mariadb: bool,
+    dialect: Dialect,
 ) -> io::Result<(String, Wish)> {
-    let (version, left_out, extended): (&[u8], _, _) = match as_mariadb {
+    let (version, left_out, extended): (&[u8], _, _) = match dialect.is_mariadb {
         true => (b"5.5.5-10.5.2-MariaDB-hyperdrive", IS_MYSQL, EXTENDED_METADATA),
         false => (b"8.0.0-hyperdrive", 0, 0),
     };
-    let [a, b, c, d] = (BASIC & !left_out | OPTIONAL).to_le_bytes();
+    let optional = OPTIONAL | if dialect.tracks_sessions { SESSION_TRACK } else { 0 };
+    let [a, b, c, d] = (BASIC & !left_out | optional).to_le_bytes();
     let start = &[b"\x0a", version, b"\0\0\0\0\0not used\0"].concat();
     let flags = [a, b, UTF8MB4, AUTOCOMMIT, 0, c, d, 21, 0, 0, 0, 0, 0, 0, extended, 0, 0, 0];
     put(&mut client.output, 0, &[start, &flags, b"as a secret.\0", NATIVE_PASSWORD, &[0]]);
     let (answer, _) = next(client).await?;
     let (fixed, rest) = answer.split_at_checked(32).ok_or_else(malformed)?;
     let terms = Terms {
-        capabilities: BASIC | { fixed }.get_u32_le() & OPTIONAL,
+        capabilities: BASIC | { fixed }.get_u32_le() & optional,
         collation: fixed[8],
         may_be_forgotten,
         has_extended_metadata: u32::from(fixed[0]) & IS_MYSQL == 0 && fixed[28] & extended != 0,
@@ -147,5 +167,6 @@ pub async fn serve(
 }
 
 pub fn fuzz(input: &[u8]) {
-    super::link::fuzz(input, async |client| greet(client, false, true).await, Session::new(None));
+    let dialect = Dialect { is_mariadb: true, tracks_sessions: true };
+    super::link::fuzz(input, async |client| greet(client, false, dialect).await, Session::new(None));
 }

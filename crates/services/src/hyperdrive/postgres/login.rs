@@ -77,7 +77,12 @@ pub async fn log_in(origin: &Origin, parameters: &[(String, String)]) -> io::Res
             (b'S', body) if greeting.len() < BACKLOG_BYTES => put(&mut greeting, b'S', &body),
             (b'K', body) => key = Bytes::copy_from_slice(&body),
             (b'Z', _) if scram.is_none() => {
-                return Ok(Connection { link, greeting: greeting.freeze(), key, is_mariadb: false });
+                return Ok(Connection {
+                    link,
+                    greeting: greeting.freeze(),
+                    key,
+                    dialect: Default::default(),
+                });
             }
             (b'N' | b'v', _) => {}
             _ => return Err(malformed()),
