@@ -15,6 +15,9 @@ argument named the object "undefined", where workerd throws.
 its one argument is a string, as `JSON.stringify`'s is.
 
 That left `await stub.toJSON("key")` giving `{}`, and once [stubs from `ctx.exports`](passed-entrypoint-becomes-another.md) shared the rule, it was a regression for those. That is still open, and the case `toJsonWithAKey` pins it.
-We tried giving the stub's fields with a hidden `then` that made the remote call. A model tester showed that a replacer of `JSON.stringify` then saw a thenable and not the stub. That is the commoner use, so we took it back, and `replacerIsGivenTheStub` guards it. Reading the caller from a stack trace was weighed, but a program can change what those say.
+We tried giving the stub's fields with a hidden `then` that made the remote call. A model tester showed that a replacer of `JSON.stringify` then saw a thenable and not the stub. That is the commoner use, so we took it back, and `replacerIsGivenTheStub` guards it.
+We also tried reading the caller from a stack trace, in stock workerd. `JSON.stringify` has a frame there, but `Response.json` has none, so it looks just like the program's own call and would send a remote one.
+
+A stub from `ctx.exports` also gave a replacer an empty object in its own place. Its `toJSON` now returns the stub, and `replacerIsGivenAnEntrypoint` checks that.
 
 **Tests.** The cases in `differential/objects/properties.js`.

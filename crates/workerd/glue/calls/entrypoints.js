@@ -54,7 +54,7 @@ function readerOf(stub) {
 /** @param {any} stub */
 function prototypeFor(stub) {
   const read = readerOf(stub);
-  const prototype = { __proto__: facade(stub, (key) => (key === "toJSON" ? toJsonOf({}, () => stub.toJSON) : read(key))) };
+  const prototype = { __proto__: facade(stub, (key) => (key === "toJSON" ? toJsonOf(() => stub.toJSON) : read(key))) };
   // `for in` stops at a Proxy.
   for (const key in stub) defineProperty(prototype, key, { value: read(key), writable: true, enumerable: true, configurable: true });
   return prototype;

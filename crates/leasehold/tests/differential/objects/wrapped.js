@@ -97,11 +97,11 @@ export default {
     return [JSON.stringify({ stub }), names, Object.is(Guest.fetch, Guest.fetch), Object.is(stub.fetch, stub.fetch)];
   },
   entrypointsMethodNamedToJson: ({ ctx }) => outcomes([ctx.exports.Guest, ctx.exports.Guest({})].flatMap((stub) => [() => stub.toJSON(), () => stub.toJSON(1)])),
-  entrypointsToJsonWithAKey: differs([["remote", ["key"]], {}], ({ ctx }) => Promise.all([ctx.exports.Guest, ctx.exports.Guest({})].map((stub) => stub.toJSON("key")))),
-  replacerIsGivenAnEntrypoint: differs("[{}]", ({ ctx }) => {
+  entrypointsToJsonWithAKey: differs([["remote", ["key"]], { Fetcher: {} }], ({ ctx }) => Promise.all([ctx.exports.Guest, ctx.exports.Guest({})].map((stub) => stub.toJSON("key")))),
+  replacerIsGivenAnEntrypoint({ ctx }) {
     const stub = ctx.exports.Guest({});
     return JSON.stringify([stub], (_, value) => (value === stub ? "the stub" : value));
-  }),
+  },
   entrypointsInJson: ({ ctx }) => JSON.stringify([ctx.exports.Guest, { plain: ctx.exports.Guest, made: ctx.exports.Guest({}) }]),
   looksOfAnEntrypoint: ({ ctx }) => [ctx.exports.Guest, ctx.exports.Guest({})].map((stub) => [typeof stub, `${stub}`, "fetch" in stub, Object.keys(stub)]),
 };
