@@ -6,7 +6,7 @@
 
 **Cause.** An error that is caught before the handler returns was taken for one that the handler had awaited and dealt with. [The last fix](mail-accepted-before-its-work.md) knew that, but the manual promised otherwise.
 
-**Fix.** When a forward fails, the glue reads V8's async stack trace to see whether the handler is waiting for it (`glue/mail/awaiters.js`). If it never is, the message gets 451, unless another forward worked.
+**Fix.** When a forward fails, the glue reads V8's async stack trace to see whether the handler is waiting for it (`glue/mail/awaiters.js`). If it never is, the message gets 451, unless another forward has worked since it began.
 Each taker of the forward's promise gets a chain of its own, so a late `await` counts too. So does a handler that returns in the very turn in which the error is given out.
 An async helper that has caught an error leaves no trail. So one that the handler is not yet awaiting gets its error only once it is, or after 2 s.
 
@@ -24,6 +24,10 @@ An async helper that has caught an error leaves no trail. So one that the handle
 Both got 451 at every try, and sent a copy each time. We had forgotten that a handler can wait for a forward and for something else at once.
 The holds also added up, so a list with 61 dead addresses ran out of time. With one hold of 2 s for each message, two faults were left.
 A handler that ran for longer still lost its mail. And one that set a flag in `catch` looked at it too soon, so it never tried its second choice.
+
+A model tester also showed that any forward which worked hid a failed one, as an archive's copy hid the inbox's. One that has ended before the failed one begins no longer counts: `an_earlier_forward_hides_no_failed_one`.
+
+**Still open.** A later one does. `forward(inbox).catch(log)` with a later forward to an archive makes the same calls as a flag with a second choice. The expected failure is `a_later_forward_hides_no_failed_one`.
 
 **Cost.** V8 loses the trail at a program's own callback, and at a promise that has two takers. A handler that waits in such a way, does more I/O after the error, and neither forwards elsewhere nor rejects, gets 451 where 0.4.0 gave 250.
 So does one that only sets a flag and then stores the message. From outside, both look like a handler that logs the error and goes on. We chose the repeat over the loss, since the sender is told in the end.

@@ -49,7 +49,7 @@ async function waitAtMost(promise, ms) {
   stopTimer(timer);
 }
 
-/** @typedef {{ error: Error, mayBeUnseen: boolean, wasAwaited: boolean, isSpreading: boolean }} Failure */
+/** @typedef {{ error: Error, forwardedBefore: number, mayBeUnseen: boolean, wasAwaited: boolean, isSpreading: boolean }} Failure */
 
 export class Errands {
   /** @type {Promise<unknown>[]} */
@@ -60,7 +60,8 @@ export class Errands {
   #failedForwards = [];
   /** @type {Set<unknown>} What the work that was given to `waitUntil` threw. */
   #thrown = new Set();
-  #hasForwarded = false;
+  /** How many forwards have worked. */
+  #forwarded = 0;
   #hasEnded = false;
   /** @type {number | undefined} Once for each message, or a list of dead addresses would run out of time. */
   #withheldUntilMs;
@@ -97,17 +98,17 @@ export class Errands {
 
   /** @param {Promise<unknown>} sent */
   addForward(sent) {
-    const earlier = [...this.#failedForwards];
+    const [earlier, forwardedBefore] = [[...this.#failedForwards], this.#forwarded];
     /** @type {Failure | undefined} */
     let failure;
     const noteSuccess = (/** @type {unknown} */ receipt) => {
-      this.#hasForwarded = true;
+      this.#forwarded++;
       // This was the program's answer to them.
       for (const failure of earlier) failure.mayBeUnseen = false;
       return receipt;
     };
     const noteFailure = async (/** @type {Error} */ error) => {
-      this.#failedForwards.push((failure = { error, mayBeUnseen: this.#hasEnded, wasAwaited: false, isSpreading: false }));
+      this.#failedForwards.push((failure = { error, forwardedBefore, mayBeUnseen: this.#hasEnded, wasAwaited: false, isSpreading: false }));
       await this.#holdBack(failure, 0);
       throw error;
     };
@@ -159,9 +160,9 @@ export class Errands {
       // workerd reports an uncaught error only after the turn that made it.
       if (this.#failedForwards.length) await pause(0);
     } while (this.#forwarding.size);
-    for (const { error, mayBeUnseen, wasAwaited } of this.#failedForwards) {
+    for (const { error, forwardedBefore, mayBeUnseen, wasAwaited } of this.#failedForwards) {
       // A handler may have raced it with a timer or with another forward.
-      if ((!wasAwaited && !this.#hasForwarded) || mayBeUnseen || this.#thrown.has(error) || isUncaught(error)) throw error;
+      if ((!wasAwaited && this.#forwarded === forwardedBefore) || mayBeUnseen || this.#thrown.has(error) || isUncaught(error)) throw error;
     }
   }
 }

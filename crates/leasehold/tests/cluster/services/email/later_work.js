@@ -26,6 +26,15 @@ const handlers = {
     await slowly(message);
   },
   "is slow, and leaves it to a helper": (message) => (waitUntil(tryToForward(message)), slowly(message)),
+  async "is logged after one that works"(message) {
+    await message.forward(GOOD);
+    message.forward(BAD).catch(console.log);
+    await read(message).then(() => later());
+  },
+  async "is logged beside one that works"(message) {
+    message.forward(BAD).catch(console.log);
+    await message.forward(GOOD).then(() => later());
+  },
   async "flags it, and tries another"(message) {
     let hasFailed = false;
     message.forward(BAD).catch(() => (hasFailed = true));

@@ -71,3 +71,14 @@ async fn a_handler_that_awaits_a_forward_through_callbacks_may_forgive_it() {
     let forgiven = check(&[("awaits it through callbacks, and works on", "250")]);
     leasehold_testbed::expected_failure("\"451 ", forgiven).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_forward_hides_no_failed_one() {
+    check(&[("is logged after one that works", "451")]).await;
+}
+
+/// The glue takes the one that works for a second choice.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_forward_hides_no_failed_one() {
+    leasehold_testbed::expected_failure("\"250 ", check(&[("is logged beside one that works", "451")])).await;
+}
