@@ -16,7 +16,7 @@ Closing MySQL sessions at once was simpler, but would have cut commits. A timer 
 **Cost.** A MySQL client must connect again. An error's packet has no status, so a transaction whose last statement failed is rolled back at a change. `update` and `delete` take 1.25 s longer.
 
 **Chained transactions.** A client that begins each transaction in the very message that ends the last, as with `COMMIT AND CHAIN`, was never between two, and stayed for ever. The check now also follows any command that may have ended one.
-Postgres's answer names the command. MySQL's doesn't, so there the node goes by the words of the SQL. A word that only looks like one, or a rollback to a savepoint, closes a session whose login has changed, and its transaction is rolled back.
+Postgres's answer names the command. MySQL's doesn't, so there the node goes by the words of the SQL. A word that only looks like one, or there a rollback to a savepoint, closes a session whose login has changed, and its transaction is rolled back.
 The tests are the two named `…_session_that_chains_its_transactions_follows_its_config`.
 
 **Two transactions in one message.** `COMMIT; INSERT …` ran both in the old database, as did two statements before one Postgres `Sync`. We had thought that only a parser could part them. They need no parting:

@@ -15,6 +15,10 @@ pub fn may_end_transaction(statement: &[u8]) -> bool {
     !PLAIN_WORDS.iter().any(|it| first.eq_ignore_ascii_case(it))
 }
 
+pub fn may_chain(sql: &[u8]) -> bool {
+    has_word(sql, &[b"chain"])
+}
+
 pub fn may_go_on_after_transaction(sql: &[u8]) -> bool {
     let is_blank = |statement: &[u8]| statement.iter().all(|byte| *byte == 0 || byte.is_ascii_whitespace());
     sql.rsplit(|byte| *byte == b';').filter(|it| !is_blank(it)).skip(1).any(may_end_transaction)

@@ -118,6 +118,7 @@ export default serving({
   async chain(env, encoded) {
     const [db, other, link] = [await client(env), await client(env), decodeURIComponent(encoded)];
     await db.query("begin");
+    await db.query("savepoint a");
     const first = await one(other, "select pg_backend_pid()");
     await db.query("select pg_advisory_lock(1)");
     const isChanged = () => one(other, "select count(*) = 0 from pg_stat_activity, pg_sleep(0.1) where pid = $1", [first]);

@@ -33,8 +33,8 @@ const LONGEST_DESCRIPTION: usize = 257 << 10;
 /// Postgres's own error. Drivers know it by its routine.
 const OTHER_COLUMNS: &[u8] =
     b"SERROR\0VERROR\0C0A000\0Mcached plan must not change result type\0RRevalidateCachedQuery\0\0";
-/// How the tags begin of the commands that may end a transaction.
-const ENDINGS: [&[u8]; 3] = [b"COMMIT", b"ROLLBACK", b"PREPARE T"];
+/// How the tags begin of the commands that end a transaction.
+const ENDINGS: [&[u8]; 2] = [b"COMMIT", b"PREPARE T"];
 
 type Name = Arc<[u8]>;
 
@@ -90,6 +90,8 @@ pub struct Session {
     is_in_transaction: bool,
     /// A transaction has ended since the config came into doubt. So one that is open is new, as after `COMMIT AND CHAIN`.
     needs_leave: bool,
+    /// This loan may have sent `AND CHAIN`. Otherwise a `ROLLBACK` that leaves a transaction open was to a savepoint.
+    may_chain: bool,
     /// A statement that may end a transaction has been bound since the last `Sync`.
     may_have_ended: bool,
     /// The client's next message may run a transaction of its own, and waits for the config to be confirmed.
@@ -139,6 +141,7 @@ impl Session {
             is_held: false,
             is_in_transaction: false,
             needs_leave: false,
+            may_chain: false,
             may_have_ended: false,
             asks_leave: false,
             has_leave: false,
@@ -157,7 +160,7 @@ impl Session {
     }
 
     pub fn end_loan(&mut self) {
-        (self.reading, self.prepared, self.due, self.needs_leave) = Default::default();
+        (self.reading, self.prepared, self.due, self.needs_leave, self.may_chain) = Default::default();
     }
 
     /// For a session that is done: whether it keeps its connection, and waits for the config to be confirmed.
@@ -369,7 +372,9 @@ impl Follower for Session {
                 }
                 (b'B', _) => {
                     let name = word(body, 1)?;
-                    let may_end = self.statements.get(&name).is_none_or(Statement::may_end_transaction);
+                    let statement = self.statements.get(&name);
+                    let may_end = statement.is_none_or(Statement::may_end_transaction);
+                    self.may_chain |= may_end && statement.is_none_or(Statement::may_chain);
                     self.before_use(name, to)?;
                     self.may_have_ended |= may_end && !self.is_held;
                 }
@@ -381,8 +386,11 @@ impl Follower for Session {
                     }
                     self.due.push_back(Due::Closed { is_shown: true });
                 }
-                // A simple query ends the unnamed statement.
-                (b'Q', _) => drop(self.statements.remove(&[0][..])),
+                (b'Q', _) => {
+                    self.may_chain |= from.get(5..length).is_none_or(sql::may_chain);
+                    // A simple query ends the unnamed statement.
+                    self.statements.remove(&[0][..]);
+                }
                 _ => {}
             }
             match tag {
@@ -417,7 +425,9 @@ impl Follower for Session {
             }
             if tag == b'C' {
                 let Some(command) = from.get(5..length.min(16)) else { break };
-                self.needs_leave |= ENDINGS.iter().any(|it| command.starts_with(it)) && self.doubts_config();
+                let may_end = ENDINGS.iter().any(|it| command.starts_with(it))
+                    || self.may_chain && command.starts_with(b"ROLLBACK");
+                self.needs_leave |= may_end && self.doubts_config();
             }
             if !self.is_shown(tag)? {
                 if length > LONGEST_DESCRIPTION {

@@ -52,6 +52,10 @@ impl Statement {
         self.text.split(|byte| *byte == 0).nth(1).is_none_or(sql::may_end_transaction)
     }
 
+    pub fn may_chain(&self) -> bool {
+        sql::may_chain(&self.text)
+    }
+
     pub fn leave_database(&mut self) {
         self.is_foreign |= self.has_own_types;
     }

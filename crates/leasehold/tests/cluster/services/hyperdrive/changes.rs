@@ -80,7 +80,8 @@ async fn a_postgres_session_that_chains_its_transactions_follows_its_config() {
         tokio::join!(shop.app.get(&path), change).0.ok().json()
     };
     assert_eq!(chain("commit and chain", "shop").await, "shop");
-    for link in ["commit and chain", "rollback and chain", "end; begin"] {
+    assert_eq!(chain("rollback to a", "postgres").await, "shop");
+    for link in ["commit and chain", "rollback and chain", "end; begin", "rollback; begin"] {
         assert_eq!(chain(link, "postgres").await, "closed", "{link}");
     }
 }
