@@ -19,6 +19,19 @@ A node's report leaves out the idle processes of tenants whose shards are elsewh
 
 **Measured.** The tester's three cases passed, in one run each on a busy machine. The three small nodes served 99% before the fault, about two thirds at the worst, and 96% from 45 to 90 s after it.
 
+**With 30 nodes.** One run of a development build had 30 nodes with budgets of 100 MB on four cores, and a bucket in a folder. There were 240 functions of 30 tenants, each with one counter.
+Requests entered at any node, gave up after 10 s, and were tried three times, 1 s apart.
+
+| Phase | Load | Attempts served | The median node's processes, MB |
+| --- | --- | --- | --- |
+| 30 s before | 5 requests a second, to 30 functions | All 149 | 22 to 44 |
+| 85 s of overload | About 70 a second, to all 240 | 4,473 of 9,762. There were 4,731 of 503, 553 of 500 and 5 of 502 | 90 to 103; the fullest had 123 |
+| The next 20 s | As before, and the last retries | 687 of 1,421 | 90, then 43 |
+| 70 s more | As before | All 350 | 43 to 44 |
+
+So it served again by itself within 20 s. All 30 nodes were ready at every look, and none was expired. Every function then answered at the first try, and no count was given twice or went back.
+We didn't look at what the 500s and 502s said. The load generator shared the cores, and fell behind the 100 a second that we asked of it.
+
 **Cost.** On a full node an object can lose its instance after one idle second. A start past 125% is refused after 2 s, not at once.
 
 **Left.** A socket keeps a small process for its object and one for its handler, so very many functions with one silent socket each still fill a node. It then [sends requests elsewhere](full-node-says-nothing.md).
