@@ -14,8 +14,9 @@
 | Apply it again if the first client was told | That client may be slow, and be told later |
 
 **The first form** let a request that was waiting claim the commit. A model tester froze that request's Wrangler, so the retry was refused, and a loop applied the file again.
-Once anyone has joined, only a poll that arrives after the end may claim it. The test is `a_silent_client_does_not_take_an_imports_success_from_its_retry`.
+The second form barred that only once someone had joined, so a retry that came after the end still applied the file again.
+Now only a poll that arrives after the end may claim it. The tests are `a_silent_client_does_not_take_an_imports_success_from_its_retry` and `the_retry_of_an_import_whose_client_fell_silent_does_not_apply_it_again`.
 
-**Cost.** One more small write for an import, and a new call between nodes, which waits for format 4.
+**Cost.** One more small write and one more poll for an import that names its digest, and a new call between nodes, which waits for format 4.
 
 **Test.** `of_two_imports_of_a_file_that_overlap_only_one_succeeds`.

@@ -86,10 +86,6 @@ impl Job {
         format!("{}.outcome", self.file)
     }
 
-    fn joined_key(&self) -> String {
-        format!("{}.joined", self.file)
-    }
-
     /// Where its bookmark is kept until a client has been told of its end.
     fn untold_key(&self) -> Option<String> {
         (!self.digest.is_empty()).then(|| format!("{}.untold", self.digest))
@@ -109,8 +105,8 @@ impl D1 {
         env.spawn(self.jobs.track_future(async move {
             let outcome = d1.run(&table, &running, call).await;
             let saved = outcome.as_ref().map_or_else(|it| Progress::Failed(it.message.clone()), Clone::clone);
-            _ = answer.send(outcome);
             d1.save_outcome(&table, &running, saved).await;
+            _ = answer.send(outcome);
         }));
         let outcome = tokio::select! {
             outcome = answered => outcome.unwrap_or_else(|_| Ok(Progress::Failed(UNKNOWN.into()))),
@@ -129,7 +125,7 @@ impl D1 {
     async fn tell(&self, database: &Table, job: &Job, outcome: Progress, has_waited: bool) -> Progress {
         if matches!(outcome, Progress::Complete(_)) && job.untold_key().is_some() {
             // A request that has waited may have no client any more. Only one that is there will ask again.
-            if has_waited && !matches!(self.noted(database, &job.joined_key()).await, Ok(None)) {
+            if has_waited {
                 return job.active();
             }
             match self.is_first_to_hear(database, job).await {
@@ -224,10 +220,7 @@ impl D1 {
         let Some(Progress::Active(bookmark)) = self.noted(database, &key).await? else { return Ok(None) };
         let job = Job { client: hex::encode(self.node.env.random_bytes::<8>()), ..Job::at(&bookmark)? };
         let how = match self.progress(database, &job).await? {
-            Progress::Active(_) => {
-                self.note(database, &job.joined_key(), &job.active(), FILE_LIFE).await?;
-                return Ok(Some(job.active()));
-            }
+            Progress::Active(_) => return Ok(Some(job.active())),
             Progress::Complete(_) => COMMITTED,
             Progress::Failed(why) if [UNKNOWN, RESET].contains(&&*why) => UNKNOWN,
             Progress::Failed(_) => return Ok(None),

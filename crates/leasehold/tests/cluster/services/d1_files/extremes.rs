@@ -84,6 +84,15 @@ async fn a_silent_client_does_not_take_an_imports_success_from_its_retry() {
     assert_eq!(db.rows("SELECT balance FROM account").await, json!([[100]]));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_retry_of_an_import_whose_client_fell_silent_does_not_apply_it_again() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "db").await;
+    let ingest = db.upload("CREATE TABLE account AS SELECT 100 AS balance".into()).await;
+    let _unheard = db.post("import", ingest).await;
+    assert!(db.init().await.unwrap_err().contains("It was committed"));
+}
+
 /// The node can't tell an answer that was lost on its way from one that was read.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_retry_of_an_import_whose_last_answer_was_lost_does_not_apply_it_again() {
@@ -91,7 +100,9 @@ async fn the_retry_of_an_import_whose_last_answer_was_lost_does_not_apply_it_aga
     let db = Database::new(&shop, "db").await;
     let ingest = db.upload("CREATE TABLE account AS SELECT 100 AS balance".into()).await;
     let path = format!("{}/import", db.path);
-    let unread = shop.account.request(&client(), Method::POST, &path).json(&ingest).send().await.unwrap();
+    let active = db.post("import", ingest).await.unwrap();
+    let poll = json!({"action": "poll", "current_bookmark": active["at_bookmark"]});
+    let unread = shop.account.request(&client(), Method::POST, &path).json(&poll).send().await.unwrap();
     drop(unread);
     assert_eq!(db.rows("SELECT balance FROM account").await, json!([[100]]));
     let is_taken = db.init().await.is_ok_and(|it| it["upload_url"].is_string());
