@@ -27,7 +27,9 @@ A handler that ran for longer still lost its mail. And one that set a flag in `c
 
 A model tester also showed that any forward which worked hid a failed one, as an archive's copy hid the inbox's. One that has ended before the failed one begins no longer counts: `an_earlier_forward_hides_no_failed_one`.
 
-**Still open.** A later one does. `forward(inbox).catch(log)` with a later forward to an archive makes the same calls as a flag with a second choice. The expected failure is `a_later_forward_hides_no_failed_one`.
+`Promise.any` of two forwards also got 451, with a copy at each try, if the good one came first. The other then failed after the handler's return. A forward that the handler had been waiting for is now excused by the one that won.
+
+**Still open.** A later forward still hides a failed one. `forward(inbox).catch(log)` with a later forward to an archive makes the same calls as a flag with a second choice. The expected failure is `a_later_forward_hides_no_failed_one`.
 
 **Cost.** V8 loses the trail at a program's own callback, and at a promise that has two takers. A handler that waits in such a way, does more I/O after the error, and neither forwards elsewhere nor rejects, gets 451 where 0.4.0 gave 250.
 So does one that only sets a flag and then stores the message. From outside, both look like a handler that logs the error and goes on. We chose the repeat over the loss, since the sender is told in the end.

@@ -5,7 +5,7 @@
 
 /**
  * @typedef {"handler" | "other" | "nobody"} Awaiter
- * @typedef {(awaiter: () => Awaiter) => Promise<void> | undefined} Watcher It is called before a taker gets the outcome, and again after any pause that it gives.
+ * @typedef {(awaiter: Awaiter) => Promise<void> | undefined} Watcher It is called when a taker has come, before that gets the outcome, and again after any pause that it gives.
  */
 
 /** @param {() => unknown} handler */
@@ -36,17 +36,16 @@ function awaiter() {
 }
 
 /**
- * @param {Promise<unknown>} source
+ * @param {Promise<() => unknown>} outcome It gives what returns or throws, so that no error is unhandled meanwhile.
  * @param {Watcher} watcher
  */
-async function passOnForward(source, watcher) {
-  try {
-    return await source;
-  } finally {
-    // A taker that has only just come needs these steps to join its own chain.
-    for (let step = 0; step < 3; step++) await undefined;
-    for (let pause; (pause = watcher(awaiter)); ) await pause;
-  }
+async function passOnForward(outcome, watcher) {
+  // A taker that has only just come needs these steps to join its own chain.
+  for (let step = 0; step < 3; step++) await undefined;
+  void watcher(awaiter());
+  const give = await outcome;
+  for (let pause; (pause = watcher(awaiter())); ) await pause;
+  return give();
 }
 
 /**
@@ -81,6 +80,7 @@ export class WatchedPromise extends Promise {
   // oxlint-disable-next-line unicorn/no-thenable
   then(onValue, onError) {
     if (!this.#watcher) return super.then(onValue, onError);
-    return WatchedPromise.of(passOnForward(super.then(), this.#watcher).then(onValue, onError), this.#watcher);
+    const outcome = super.then((value) => () => value, (error) => () => { throw error; });
+    return WatchedPromise.of(passOnForward(outcome, this.#watcher).then(onValue, onError), this.#watcher);
   }
 }

@@ -101,6 +101,7 @@ export class Errands {
     const [earlier, forwardedBefore] = [[...this.#failedForwards], this.#forwarded];
     /** @type {Failure | undefined} */
     let failure;
+    let wasRaced = false;
     const noteSuccess = (/** @type {unknown} */ receipt) => {
       this.#forwarded++;
       // This was the program's answer to them.
@@ -108,12 +109,16 @@ export class Errands {
       return receipt;
     };
     const noteFailure = async (/** @type {Error} */ error) => {
-      this.#failedForwards.push((failure = { error, forwardedBefore, mayBeUnseen: this.#hasEnded, wasAwaited: false, isSpreading: false }));
+      this.#failedForwards.push((failure = { error, forwardedBefore, mayBeUnseen: this.#hasEnded && !wasRaced, wasAwaited: false, isSpreading: false }));
       await this.#holdBack(failure, 0);
       throw error;
     };
     this.#waitFor(sent);
-    return WatchedPromise.of(sent.then(noteSuccess, noteFailure), (awaiter) => failure && this.#look(failure, awaiter()));
+    return WatchedPromise.of(sent.then(noteSuccess, noteFailure), (awaiter) => {
+      // If it later fails with the handler not waiting, something else has won.
+      wasRaced ||= awaiter === "handler";
+      return failure && this.#look(failure, awaiter);
+    });
   }
 
   /** @param {Promise<unknown>} part Of a forward. The answer waits for it with no limit, and for what follows from it at once. */

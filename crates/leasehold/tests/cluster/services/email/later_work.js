@@ -70,6 +70,7 @@ const handlers = {
   "fails beside one that works": (message, ctx) => [BAD, GOOD].forEach((to) => ctx.waitUntil(message.forward(to))),
   "has a second choice": (message) => waitUntil(message.forward(BAD).catch(() => message.forward(GOOD))),
   "takes whichever works": (message) => Promise.any([BAD, GOOD].map((to) => message.forward(to))),
+  "takes the first that works": (message) => Promise.any([GOOD, BAD].map((to) => message.forward(to))),
   async "tries another after a while"(message) {
     await Promise.race([message.forward(BAD), scheduler.wait(1000).then(() => Promise.reject())]).catch(() => message.forward(GOOD));
   },

@@ -31,6 +31,7 @@ async fn mail_is_accepted_only_once_its_later_work_has_ended_with_no_forward_los
         ("fails beside one that works", "451"),
         ("has a second choice", "250"),
         ("takes whichever works", "250"),
+        ("takes the first that works", "250"),
         ("tries another after a while", "250"),
         ("rejects later", "550 5.7.1 Gone"),
         ("reads later", "550 5.7.1 Hello"),
