@@ -13,6 +13,7 @@ use leasehold_runtime::hops_left;
 use crate::{
     Ingress,
     admission::{Lane, OVERLOADED},
+    client::Visit,
     homes::{Rate, detours},
     listener::Place,
     refusal::Refusal,
@@ -39,25 +40,27 @@ impl Ingress {
         &self,
         target: Target,
         rate: Rate,
-        mut request: Request<Body>,
+        mut visit: Visit<'_>,
     ) -> Result<Response<Body>, Refusal> {
-        Place::claim(&mut request, target.tenant.id)?;
+        Place::claim(visit.extensions_mut(), target.tenant.id)?;
         // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it. A depth is not passed between nodes.
-        if !request.headers().contains_key(UPGRADE) && target.depth == 0 {
+        if !visit.as_sent().headers().contains_key(UPGRADE) && target.depth == 0 {
             // Rare steps are boxed, here and below, since every request's future is copied several times.
             if !self.member.is_ready()
                 && let Some(node) = Box::pin(self.find_detour(&target)).await
             {
-                return Box::pin(self.forwarder.send(&self.member, &node, &target, request)).await;
+                return Box::pin(self.forwarder.send(&self.member, &node, &target, visit.introduced()?))
+                    .await;
             }
             if !self.runtimes.is_warm(target.version)
                 && let Some(home) = Box::pin(self.find_process(&target, rate)).await?
             {
-                return Box::pin(self.forwarder.send(&self.member, &home, &target, request)).await;
+                return Box::pin(self.forwarder.send(&self.member, &home, &target, visit.introduced()?))
+                    .await;
             }
         }
-        self.run_here(&target, Sender::of(&request), request).await
+        self.run_here(&target, Sender::of(visit.as_sent()), visit).await
     }
 
     /// Another node for a request, if this one shouldn't start its function.
@@ -97,10 +100,11 @@ impl Ingress {
         &self,
         &Target { ref tenant, function, version, depth }: &Target,
         sender: Sender,
-        request: Request<Body>,
+        visit: Visit<'_>,
     ) -> Result<Response<Body>, Refusal> {
-        let lane = Lane::of(function, request.uri().path());
+        let lane = Lane::of(function, visit.as_sent().uri().path());
         let run = pin!(async {
+            let request = visit.introduced()?;
             let code = self.runtimes.versions().get(version).await.map_err(|error| {
                 tracing::warn!(%version, %error, "could not load a function's code");
                 Refusal::CodeUnavailable
