@@ -1,16 +1,20 @@
 //! Ten times the load for 30 s, with clients retrying.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_check::workload::OnSale;
 use leasehold_check::{Load, Options, Pace, apps};
-use leasehold_testbed::{Fleet, Launch, cores, expected_at_times};
+use leasehold_testbed::{Fleet, Launch, Speedometer, cores, expected_at_times};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn goodput_holds_through_a_tenfold_spike() {
     // The nodes share two cores, so that one client process can swamp them.
     let cores = cores();
-    let launch = Launch { direct: true, ..Launch::on_cores(&cores[cores.len().saturating_sub(2)..]) };
+    let cores = &cores[cores.len().saturating_sub(2)..];
+    let launch = Launch { direct: true, ..Launch::on_cores(cores) };
+    // The peak and the spike are a minute apart, so the peak is taken to rise and fall with those cores' speed.
+    let speed = Speedometer::on(cores);
     let fleet = Fleet::start_with(1, vec![launch; 2]).await;
     let host = fleet.deploy(apps::tickets("tickets")).await.host;
     let options = |pace| Options {
@@ -25,18 +29,28 @@ async fn goodput_holds_through_a_tenfold_spike() {
             .await
             .unwrap();
     flat_out.run_until(Duration::from_secs(25)).await;
-    let peak = mean(&flat_out.summary().goodput[15..24]);
+    let (first_peak, first_speed) = (mean(&flat_out.summary().goodput[15..24]), speed.lately(10));
+    let peak_of_last = |seconds| first_peak * speed.lately(seconds) / first_speed;
     assert!(flat_out.finish().await.unwrap().summary.is_correct());
 
-    let normal = peak * 0.4;
-    let load = Load::start(options(Pace::Rate(normal)), OnSale::default()).await.unwrap();
-    for (until, next_rate) in [(15, normal * 10.0), (45, normal), (65, normal)] {
-        load.run_until(Duration::from_secs(until)).await;
-        load.set_rate(next_rate);
-    }
+    let normal = || peak_of_last(5) * 0.4;
+    let load = Load::start(options(Pace::Rate(normal())), OnSale::default()).await.unwrap();
+    let run = async |seconds: Range<u64>, times: f64| {
+        for second in seconds {
+            load.set_rate(normal() * times);
+            load.run_until(Duration::from_secs(second + 1)).await;
+        }
+    };
+    run(0..15, 1.0).await;
+    run(15..45, 10.0).await;
+    let peak = peak_of_last(30);
+    run(45..65, 1.0).await;
     let summary = load.finish().await.unwrap().summary;
     let goodput = mean(&summary.goodput[15..45]);
-    eprintln!("{}{summary}\nPeak: {peak:.0} a second. In the spike: {goodput:.0}", summary.timeline(1));
+    eprintln!("{}{summary}", summary.timeline(1));
+    eprintln!(
+        "Peak: {first_peak:.0} a second, at a speed of {first_speed:.0}. In the spike: {goodput:.0} of {peak:.0}"
+    );
 
     assert!(summary.is_correct());
     // Two open bugs, each of which shows in some runs. Anything worse than they have been is another.
