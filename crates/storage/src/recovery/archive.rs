@@ -21,7 +21,7 @@ use leasehold_model::{Env, Incarnation, ShardId, Slot};
 use parking_lot::Mutex;
 
 use super::{
-    Assignment, BackedUp, Checked, EstateId, Finding, Home, Portion, Problems, Roots,
+    Assignment, BackedUp, Checked, EstateId, Finding, Home, Portion, Problems, Roots, SweptBy,
     estate::{Faults, inherit, load_indexes},
     traces,
 };
@@ -158,7 +158,8 @@ impl Archive {
         Ok(checked)
     }
 
-    /// The files that show the control bucket to be older than they are. A log bucket that is down is left out.
+    /// The files that show the control bucket to be older than they are. A log bucket that is down is left out, unless
+    /// another was swept by a later map, for which a leader waits too.
     pub async fn later_files(&self) -> Result<Vec<Finding>, Fault> {
         let (files, control) = (&self.files, self.files.buckets.control());
         let Some(latest) = &self.latest else { return Ok(Vec::new()) };
@@ -169,9 +170,16 @@ impl Archive {
             Some((listing.ok()?, mentioned.ok().filter(|_| url != control.url()), bucket))
         };
         let listings = join_all(self.roots.buckets.iter().chain([control.url()]).map(list)).await;
+        let unread = self.roots.buckets.iter().zip(&listings).find(|(_, listing)| listing.is_none());
+        let read = listings.iter().flatten().filter(|_| unread.is_some());
+        let swept_by = join_all(read.map(|(.., bucket)| SweptBy::read(&files.env, bucket))).await;
         // Read last, so that it is as new as any listed file.
         let roots = unless_down(&files.env, control, latest()).await??;
         let (tenures, mut findings) = (roots.tenures(), Vec::new());
+        let is_outdated = roots.version.is_some_and(|version| swept_by.iter().any(|it| it.0 > version.0));
+        if let Some((url, _)) = unread.filter(|_| is_outdated) {
+            findings.push(Finding::Later(format!("what may be in {url}, which can't be read").into()));
+        }
         for (listing, mentioned, bucket) in listings.into_iter().flatten() {
             let unknown = mentioned.into_iter().flatten().filter(|url| !roots.buckets.contains(url));
             findings.extend(unknown.map(|url| Finding::Later(format!("{STATE_PREFIX} in {url}").into())));
