@@ -69,14 +69,17 @@ impl Lineage {
         let read = BTreeMap::from_iter(read.into_iter().flatten());
         let is_known =
             log_buckets.iter().all(|it| it == url || read.contains_key(it) || !needed.contains(it));
-        let logs = self.logs.clone().into_iter().chain(read).collect();
+        let unseen = log_buckets.iter().filter(|it| *it != url).map(|it| (it.clone(), Age::default()));
+        let logs = unseen.chain(self.logs.clone()).chain(read).collect();
         Ok(is_known.then_some(Self { control, logs, is_stopped }))
     }
 
     /// A stopped cluster's backup is followed only while that stays stopped, when their [extents](crate::extent) order the two.
+    /// A log bucket that is new since may have taken the data and been lost, which no earlier age would show.
     pub fn follows(&self, earlier: &Self) -> bool {
         self.control.follows(&earlier.control)
             && (!earlier.is_stopped || self.control == earlier.control)
+            && self.logs.keys().eq(earlier.logs.keys())
             && earlier.logs.iter().all(|(url, then)| self.logs.get(url).is_some_and(|now| now.follows(then)))
     }
 }

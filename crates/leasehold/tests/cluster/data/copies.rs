@@ -273,6 +273,18 @@ async fn the_last_backup_before_a_log_bucket_was_given_up_is_kept_though_no_node
     }
 }
 
+/// Nothing shows whether that bucket has been lost meanwhile, and claimed again.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_backup_before_a_new_log_bucket_is_kept() {
+    let mut fleet = Fleet::start(1, 1).await;
+    fleet.deploy(notes("notes")).await;
+    succeeds(back_up(&fleet).await, "Backup 1");
+    fleet.minio.add_bucket("later");
+    replace_node(&mut fleet, on_bucket("later")).await;
+    succeeds(back_up(&fleet).await, "Backup 1 is kept");
+    succeeds(back_up(&fleet).await, "Older backups deleted: 1");
+}
+
 async fn refuses_to_start(fleet: &mut Fleet) {
     fleet.nodes[0].restart();
     until_logged(&fleet.nodes[0], WAITS).await;
@@ -375,6 +387,11 @@ async fn accept_a_copy_while_its_log_bucket_is_down() -> Fleet {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_accepted_copy_waits_for_a_log_bucket_that_is_down() {
     let fleet = accept_a_copy_while_its_log_bucket_is_down().await;
+    let [out, place] = ["out", "backups"].map(|name| fleet.scratch.join(name));
+    for command in [&["verify"][..], &["backup", text(&place)], &["export", text(&out), "--namespace=Notes"]]
+    {
+        fails(offline(&fleet.minio, command).await, "older than what may be in s3://logs/cluster");
+    }
     let [logs, away] = ["logs", ".away"].map(|name| fleet.minio.folder().with_file_name(name));
     fs::rename(away, logs).unwrap();
     assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["after"]));
