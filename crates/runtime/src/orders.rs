@@ -31,13 +31,14 @@ pub enum Order {
     Abort(ObjectKey),
     /// Fails with the kind of work that the object has pending, if it may have any. It wakes no object.
     Look(Look),
-    /// Until the object is revoked, its alarms fail without running, and so are left for its next process.
-    StopAlarms(ObjectKey),
+    /// Until the object is revoked, its alarms fail without running, and so are left for its next process. After this long it
+    /// may start one more, if it still has promised work.
+    StopAlarms(ObjectKey, Duration),
     /// Takes that back.
     ResumeAlarms(ObjectKey),
     /// Fails with the milliseconds for which its alarm has been running, if it is, and still counts as promised work.
     TimeAlarm(ObjectKey),
-    /// As [`Self::StopAlarms`], but only for so long, and while it has no promised work that could be waiting for one.
+    /// Its alarms wait for so long, unless it has promised work that could be waiting for one.
     PauseAlarms(ObjectKey, Duration),
     /// The alarm that is running counts as background work from now on.
     DemoteAlarm(ObjectKey),
@@ -58,6 +59,7 @@ pub enum Order {
 impl Order {
     /// As the glue reads it.
     pub fn encode(&self) -> Value {
+        let with_time = |order, ObjectKey { namespace, id, .. }: &ObjectKey, time: Duration| json!({ "do": order, "namespace": namespace, "id": id, "ms": time.as_millis() });
         let about_sockets = |verb, key: &ObjectKey, sockets: Value| json!({ "do": verb, "namespace": key.namespace, "id": key.id, "sockets": sockets });
         let (verb, key, name) = match self {
             Self::Begin => return json!({ "do": "begin" }),
@@ -67,9 +69,8 @@ impl Order {
                 let failed = json!({ "time": alarm_ms, "count": failures });
                 return json!({ "do": "count", "namespace": namespace, "id": id, "failed": failed });
             }
-            Self::PauseAlarms(ObjectKey { namespace, id, .. }, time) => {
-                return json!({ "do": "pause", "namespace": namespace, "id": id, "ms": time.as_millis() });
-            }
+            Self::PauseAlarms(key, time) => return with_time("pause", key, *time),
+            Self::StopAlarms(key, time) => return with_time("leaving", key, *time),
             Self::Look(look) => return look.encode("look"),
             Self::MayStay(look) => return look.encode("stay"),
             Self::ExpectSockets(key, list) => return about_sockets("expect", key, json!(list)),
@@ -79,7 +80,6 @@ impl Order {
             Self::KeepSockets(key) => ("keep", key, None),
             Self::Confirm(key) => ("confirm", key, None),
             Self::ResumeAlarms(key) => ("resume", key, None),
-            Self::StopAlarms(key) => ("leaving", key, None),
             Self::TimeAlarm(key) => ("time", key, None),
             Self::DemoteAlarm(key) => ("demote", key, None),
             Self::Disarm(key) => ("disarm", key, None),

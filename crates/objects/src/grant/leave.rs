@@ -33,6 +33,8 @@ use crate::{
 
 /// To kill a process in mid-commit would spoil the files that are an object's only copy. workerd itself ends a blocked object after 30 s.
 const ONLY_COPY_PATIENCE: Duration = Duration::from_secs(35);
+/// Promised work that lasts until this long before its cut may be waiting for its object's next alarm, which then starts.
+const LAST_ALARM_TIME: Duration = Duration::from_secs(4);
 
 pub enum Outcome {
     CalledOff,
@@ -78,8 +80,11 @@ impl Stay<'_> {
             let stops_alarms =
                 (may_ring || has_stopped_alarms) && !hand_over.is_optional() && !facts.has_promised_calls;
             if std::mem::replace(&mut has_stopped_alarms, stops_alarms) != stops_alarms {
-                let order = if stops_alarms { Order::StopAlarms } else { Order::ResumeAlarms };
-                drop(host.orders.change_grant(order(*self.key())));
+                let key = *self.key();
+                let until_last = hand_over.limit().saturating_duration_since(now + LAST_ALARM_TIME);
+                let order =
+                    if stops_alarms { Order::StopAlarms(key, until_last) } else { Order::ResumeAlarms(key) };
+                drop(host.orders.change_grant(order));
             }
             // Once it is revoked, its abort or its process's end may come before the cut, and hide that it had work.
             if matches!(action, Action::Cut | Action::Start(Task::Revoke))

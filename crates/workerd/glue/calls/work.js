@@ -48,6 +48,8 @@ class Work {
   /** @type {(() => void) | undefined} Stops counting that alarm as promised. Missing once that is done. */
   demoteAlarm;
   alarmsPausedUntil = 0;
+  /** @type {number | undefined} When it may start one more alarm, now that it is leaving. */
+  lastAlarmAt;
   /** @type {((value?: unknown) => void) | undefined} Missing from a look until its next request. */
   poke;
   tag = 0;
@@ -116,10 +118,32 @@ export function pauseAlarms(work, ms) {
 }
 
 /**
- * Promised work may be waiting for the next alarm, so that lifts a pause.
  * @param {Work | undefined} work
+ * @param {number} ms Until one last alarm may start.
  */
-export const areAlarmsPaused = (work) => work && now() < work.alarmsPausedUntil && !inFamily(work, ({ promised }) => promised.size > 0);
+export function stopAlarms(work, ms) {
+  if (work) work.lastAlarmAt ??= now() + ms;
+}
+
+/** @param {Work | undefined} work */
+export const forgoLastAlarm = (work) => void (work && (work.lastAlarmAt = Infinity));
+
+/**
+ * What becomes of an alarm that is due. Promised work may be waiting for it. So that lifts a pause, and in a leaving object it
+ * gets one last alarm, once it has had the time to end without.
+ * @param {Work | undefined} work
+ * @param {boolean | undefined} isLeaving
+ * @returns {"start" | "wait" | "refuse"}
+ */
+export function admitAlarm(work, isLeaving) {
+  const isNeeded = () => work && inFamily(work, ({ promised }) => promised.size > 0);
+  if (!isLeaving) return work && now() < work.alarmsPausedUntil && !isNeeded() ? "wait" : "start";
+  const at = work?.lastAlarmAt ?? Infinity;
+  if (at === Infinity || !isNeeded()) return "refuse";
+  if (now() < at) return "wait";
+  forgoLastAlarm(work);
+  return "start";
+}
 
 /** @type {Parameters<typeof intercept>[2]} */
 function waitUntil(native, receiver, args) {

@@ -52,19 +52,55 @@ export class Shop extends DurableObject {
       alarm: () => (this.kv.put("ms", ms), this.ctx.storage.setAlarm(Date.now())),
       alarms: () => (this.kv.put("each", ms), this.ctx.storage.setAlarm(Date.now())),
       webhook: () => this.ctx.waitUntil(new Promise((resolve) => (this.hear = resolve)).then(paid)),
-      batch: () => (ways.webhook(), this.ctx.storage.setAlarm(Date.now() + ms)),
+      batch: () => (this.kv.delete("state"), ways.webhook(), this.ctx.storage.setAlarm(Date.now() + ms)),
+      billing: () => ways.alarm(),
       ticking: () => void setInterval(() => {}, ms),
       none: paid,
     };
     return Promise.resolve(ways[way]()).then(() => this.life);
   }
 
-  async alarm() {
+  async alarm({ retryCount }) {
+    if (retryCount > 0) this.kv.put("retries", retryCount);
     if (this.kv.get("way") === "batch") return this.webhook();
+    if (this.kv.get("way") === "billing") return this.bill();
     if (this.kv.get("each")) return this.ringAgain();
     await this.ctx.storage.setAlarm(Date.now() + 3_600_000);
     await scheduler.wait(this.kv.get("ms"));
     this.kv.put("state", "paid");
+  }
+
+  bill() {
+    this.ctx.waitUntil(scheduler.wait(this.kv.get("ms")));
+    return this.ctx.storage.setAlarm(Date.now() + 200);
+  }
+
+  retries() {
+    return this.kv.get("retries") ?? 0;
+  }
+
+  runs() {
+    return this.owed() + this.payments();
+  }
+
+  overdue() {
+    return this.owed() === 0 && Date.now() - this.kv.get("rang") > 500;
+  }
+
+  async changeOverdue(change) {
+    if (!this.overdue()) return null;
+    const { storage } = this.ctx;
+    const said = { change, runs: this.runs(), alarm: await storage.getAlarm() };
+    const changes = {
+      nothing() {},
+      delete: () => storage.deleteAlarm(),
+      putOff: () => storage.setAlarm(Date.now() + 3_600_000),
+      transaction: () => storage.transaction((transaction) => transaction.deleteAlarm()),
+      rollBack: () => storage.transaction((transaction) => transaction.deleteAlarm().then(() => transaction.rollback())),
+    };
+    await changes[change]();
+    this.ctx.waitUntil(scheduler.wait(3000));
+    return said;
   }
 
   /** An alarm that is cut leaves one more owed. */
@@ -96,7 +132,7 @@ export class Shop extends DurableObject {
 
   owe(way) {
     this.kv.put("owed", this.owed() + 1);
-    this.ctx.waitUntil((way === "bank" ? this.env.BANKS.getByName("bank") : scheduler).wait(500).then(() => this.kv.put("owed", this.owed() - 1)));
+    this.ctx.waitUntil((way === "bank" ? this.env.BANKS.getByName("bank").wait(2500) : scheduler.wait(500)).then(() => this.kv.put("owed", this.owed() - 1)));
   }
 
   webhook() {

@@ -157,10 +157,10 @@ fn with_clerks(script: Script) -> Script {
 }
 
 /// Whether a payment outlasts a deploy. It is a call that nothing awaits.
-async fn pays_through_bank(shops: &Shops, way: &str, script: impl Fn() -> Script) -> bool {
+async fn pays_through_bank(shops: &Shops, way: &str, ms: &str, script: impl Fn() -> Script) -> bool {
     let banks = shops.open_bank().await;
     let app = shops.fleet.deploy(script().binding(banks.clone())).await;
-    order(&app, way, "5000").await;
+    order(&app, way, ms).await;
     shops.fleet.deploy(script().binding(banks).again()).await;
     sleep(Duration::from_secs(7)).await;
     state(&app).await["state"] == "paid"
@@ -169,16 +169,19 @@ async fn pays_through_bank(shops: &Shops, way: &str, script: impl Fn() -> Script
 #[tokio::test]
 async fn a_deploy_lets_a_facets_unawaited_call_finish() {
     let shops = Shops::start().await;
-    assert!(pays_through_bank(&shops, "facetCall", || with_clerks(shops.script("shop", CURRENT))).await);
+    assert!(
+        pays_through_bank(&shops, "facetCall", "5000", || with_clerks(shops.script("shop", CURRENT))).await
+    );
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
+/// The call outlasts any deploy, however slow.
 #[tokio::test]
 async fn a_deploy_sees_an_unawaited_call_at_an_old_date_and_in_any_facet() {
     let check = async |(way, date)| {
         let shops = Shops::start().await;
-        let is_seen = pays_through_bank(&shops, way, || shops.script("shop", date)).await
-            || cuts(&shops.fleet.nodes[0]) > 0;
+        assert!(!pays_through_bank(&shops, way, "600000", || shops.script("shop", date)).await);
+        let is_seen = cuts(&shops.fleet.nodes[0]) > 0;
         expected_failure("with no line", async { assert!(is_seen, "it was cut with no line in the log") })
             .await;
     };
@@ -242,25 +245,41 @@ async fn a_drain_logs_no_cut_of_a_facets_work_that_has_just_ended() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
-/// A hand-over stops the alarms of an object that no other object is calling.
-#[tokio::test]
-async fn a_deploy_lets_work_finish_that_waits_for_its_objects_own_alarm() {
-    let shops = Shops::start().await;
-    let app = shops.deploy(&["batch"], CURRENT).await.remove(0).1;
-    order(&app, "batch", "5000").await;
+/// The visits have the object's hand-over begin at once.
+async fn redeploy_while_visited(shops: &Shops, way: &str, app: &App) {
     let visit = async {
         loop {
-            state(&app).await;
+            state(app).await;
             sleep(Duration::from_millis(100)).await;
         }
     };
     tokio::select! {
         () = visit => {}
-        () = shops.redeploy("batch") => {}
+        () = shops.redeploy(way) => {}
     }
-    let is_paid = state(&app).await["state"] == "paid";
-    assert_eq!(cuts(&shops.fleet.nodes[0]), usize::from(!is_paid));
-    expected_failure("the order is unpaid", async { assert!(is_paid, "the order is unpaid") }).await;
+}
+
+#[tokio::test]
+async fn a_deploy_lets_work_finish_that_waits_for_its_objects_own_alarm() {
+    let shops = Shops::start().await;
+    let app = shops.deploy(&["batch"], CURRENT).await.remove(0).1;
+    for due_ms in ["2000", "5000"] {
+        order(&app, "batch", due_ms).await;
+        redeploy_while_visited(&shops, "batch", &app).await;
+        assert_eq!(state(&app).await["state"], "paid", "{due_ms}");
+    }
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
+}
+
+/// Each alarm leaves promised work behind, so the object has some whenever the next is due.
+#[tokio::test]
+async fn a_deploy_cuts_no_work_that_alarms_keep_leaving() {
+    let shops = Shops::start().await;
+    let app = shops.deploy(&["billing"], CURRENT).await.remove(0).1;
+    order(&app, "billing", "2500").await;
+    redeploy_while_visited(&shops, "billing", &app).await;
+    state(&app).await;
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
 #[tokio::test]
@@ -582,6 +601,97 @@ async fn a_move_that_waits_for_long_alarms_lets_its_other_objects_alarms_run() {
         let gap = call(&app, format!("/{shop}/gap")).await.as_u64().unwrap();
         assert!(gap < 6000, "{shop} had no alarm for {gap} ms");
     }
+}
+
+const BRIEF_SHOPS: usize = 24;
+
+/// A drain pauses alarms of 2.5 s while it waits for longer ones. Each shop whose alarm is found paused gets one `change`, whose
+/// promised work lifts the pause. Gives what those shops said then, by name.
+async fn change_paused_alarms(changes: &[&str]) -> (Shops, App, Vec<(String, Value)>) {
+    let (shops, app) = among_alarms(14_000).await;
+    let names = Vec::from_iter((0..BRIEF_SHOPS).map(|shop| format!("brief{shop}")));
+    join_all(names.iter().map(|name| call(&app, format!("/{name}/order/alarms/2500")))).await;
+    let next = std::cell::Cell::new(0);
+    let change_once_paused = async |name: String| {
+        while shops.fleet.nodes[0].is_running() {
+            if call(&app, format!("/{name}/overdue")).await == true {
+                let change = changes[next.replace(next.get() + 1) % changes.len()];
+                let said = call(&app, format!("/{name}/changeOverdue/{change}")).await;
+                return (!said.is_null()).then_some((name, said));
+            }
+            sleep(Duration::from_millis(330)).await;
+        }
+        None
+    };
+    let (changed, _) =
+        tokio::join!(join_all(names.into_iter().map(change_once_paused)), shops.fleet.nodes[0].terminate());
+    let changed = Vec::from_iter(changed.into_iter().flatten());
+    assert!(!changed.is_empty(), "no alarm was paused");
+    (shops, app, changed)
+}
+
+#[tokio::test]
+async fn a_move_that_pauses_an_alarm_uses_none_of_its_retries() {
+    let (_shops, app, _) = change_paused_alarms(&["nothing"]).await;
+    let retries = join_all((0..BRIEF_SHOPS).map(|shop| call(&app, format!("/brief{shop}/retries")))).await;
+    assert_eq!(retries, [0; BRIEF_SHOPS]);
+}
+
+#[tokio::test]
+async fn a_move_that_pauses_an_alarm_lets_it_be_read_deleted_and_put_off() {
+    let (_shops, app, changed) = change_paused_alarms(&["delete", "putOff", "transaction"]).await;
+    for (name, said) in changed {
+        assert_eq!(call(&app, format!("/{name}/runs")).await, said["runs"], "it ran after {said}");
+        assert!(said["alarm"].is_u64(), "it seemed to have no alarm: {said}");
+    }
+}
+
+#[tokio::test]
+async fn a_move_that_pauses_an_alarm_runs_it_if_its_deletion_is_rolled_back() {
+    let (_shops, app, changed) = change_paused_alarms(&["rollBack"]).await;
+    for (name, said) in changed {
+        let has_run = async || (call(&app, format!("/{name}/runs")).await != said["runs"]).then_some(());
+        eventually("it runs", has_run).await;
+    }
+}
+
+/// The drain's first wait, of 30 s, makes the alarms that old. The hold cuts such a job, so a second wait would save nothing.
+#[tokio::test]
+async fn a_drain_does_not_wait_again_for_alarms_that_have_run_for_30_s() {
+    let (shops, app) = among_alarms(600_000).await;
+    let leaver = &shops.fleet.nodes[0];
+    for shop in 0..16 {
+        let has_begun = async || (call(&app, format!("/{shop}/owed")).await == 1).then_some(());
+        eventually("its alarm runs", has_begun).await;
+    }
+    let earlier = std::fs::read_to_string(&leaver.log).unwrap().len();
+    leaver.terminate().await;
+    assert!(cuts(leaver) > 0);
+    let log = std::fs::read_to_string(&leaver.log).unwrap();
+    let waits = Vec::from_iter(log[earlier..].split(' ').filter_map(|word| word.strip_prefix("served_for=")));
+    let is_brief =
+        |wait: &&str| wait.ends_with("ms") || wait.trim_end_matches('s').parse::<f32>().unwrap() < 8.0;
+    assert!(!waits.is_empty() && waits.iter().all(is_brief), "{waits:?}");
+}
+
+/// A drain hands over both tenants in one batch, and holds neither's calls until both have had their wait.
+#[tokio::test]
+async fn a_move_keeps_no_tenants_alarms_paused_for_those_of_another() {
+    let shops = Shops::on(vec![Launch::default(); 2]).await;
+    let (slow, brief) = (shops.deploy_for("slow").await, shops.deploy_for("brief").await);
+    for shop in 0..16 {
+        slow.get_when_served(&format!("/{shop}/order/alarms/14000")).await;
+        brief.get_when_served(&format!("/{shop}/order/alarms/2500")).await;
+    }
+    shops.fleet.nodes[0].terminate().await;
+    let gap = async |shop| {
+        let payments = async || call(&brief, format!("/{shop}/payments")).await;
+        let paid = payments().await;
+        eventually("it rings again", async || (payments().await != paid).then_some(())).await;
+        call(&brief, format!("/{shop}/gap")).await.as_u64().unwrap()
+    };
+    let gap = join_all((0..16).map(gap)).await.into_iter().max().unwrap();
+    expected_failure("had no alarm", async { assert!(gap < 5000, "a shop had no alarm for {gap} ms") }).await;
 }
 
 /// The move waits for the first alarms to end, and then for 8 s of the next.
