@@ -8,6 +8,6 @@
 
 **Fix.** A request in flight always counts.
 
-**Cost.** A long stream from a quiet process now holds a stopping node for up to 30 s, as one from a busy process did. A batch that needs longer than that is still cut, and comes again.
+**Cost.** A long stream from a quiet process now holds a stopping node for up to 30 s, as one from a busy process did. A batch that needs longer than that is still cut, and comes again. The node's line for that cut spoke only of `waitUntil` work and API requests, and now names batches too.
 
-**Test.** `a_drain_waits_for_a_batch_that_comes_after_a_quiet_spell`
+**Tests.** `a_drain_waits_for_a_batch_that_comes_after_a_quiet_spell` and `a_drain_that_cuts_a_batch_says_so`

@@ -243,7 +243,9 @@ async fn finish_later_work(runtimes: &Runtimes, api_clients: &Listeners, service
         services.finish_jobs().await;
     };
     if tokio::time::timeout(LAST_REQUESTS_PATIENCE, finish).await.is_err() {
-        tracing::warn!("cutting the `waitUntil` work and the API's requests that are still in progress");
+        tracing::warn!(
+            "cutting the `waitUntil` work, queues' batches and API requests that are still in progress"
+        );
     }
 }
 

@@ -95,3 +95,14 @@ async fn a_verdict_is_heard_while_producers_are_refused() {
     consumer.send(3).await;
     assert_eq!(consumer.first(3).await, ["old1", "old2", "old3"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_that_cuts_a_batch_says_so() {
+    let consumer = Consumer::start().await;
+    consumer.send(1).await;
+    consumer.first(1).await;
+    let node = &consumer.shop.fleet.nodes[0];
+    node.terminate().await;
+    let log = std::fs::read_to_string(&node.log).unwrap();
+    assert!(log.lines().any(|line| line.contains("cutting") && line.contains("batches")), "{log}");
+}
