@@ -33,6 +33,8 @@ A model tester of hand-overs found this:
 - Renew the time only for work from before the hold, and let nothing in. That would cure the overlaps alone, with stalls of up to 30 s.
 - Let calls in only to an object whose own work has stood still. It has the same fault, for that object's new orders.
 - For a reserved object alone: lift its reservation when it has made no call for a second, and hold its calls instead. Its webhooks would then pass, but work that calls back later would be cut.
+- Lift a reservation 1 s before the cut, and let none of that object's calls in from then on. On paper this saves one cart's payments. But carts that share a desk are cut at different times: a later one would either lose its calls back for seconds, or get all the desk's held orders just before its own cut.
+- Have a deploy wait until its tenant's earlier deploys have closed their old code. `long_payments_outlast_hand_overs_that_follow_each_other` shows that this order cuts nothing. It would put off a fix by up to 38 s, and does nothing for a deploy that meets a move.
 - Mark the calls that descend from a new outside call, in the glue's async context, and hold only those. No object would then need reserving, unless such a call holds a lock.
 
 **Expected failures.** `objects::neighbours::work_that_waits_for_a_call_from_outside_outlasts_a_deploy`, `calls::lobbies::work_that_waits_for_a_sockets_reply_outlasts_a_deploy`,
@@ -40,3 +42,17 @@ and in `objects::chains`, `long_payments_outlast_hand_overs_that_overlap` and th
 
 Those four once passed on any logged cut. Each now needs an unpaid order, and fails on an order that is lost, paid twice or refused otherwise, or on a cut with another cause.
 The test of overlaps had payments of 11 s, which the 8 s cut with no overlap at all. They now take 6.5 s, and `long_payments_outlast_hand_overs_that_follow_each_other` shows that they pass without one.
+
+## An expected failure that did not show
+
+In one run of CI, the test of the desk had every order paid and logged no cut. It then showed in all of 70 runs here, so we have not seen that run's cause. The test left two things to chance.
+
+| Chance | Evidence | Now |
+| --- | --- | --- |
+| Its webhooks came from a service's own `waitUntil`. Those pass a reservation whenever that service is answering an awaited call | Read. It would leave no line in the log, as in CI | The test sends the webhook from outside, once it has seen the desk hold an order |
+| The cut ends the reservation, so a held webhook can complete its payment before the cart is reset | Seen with tracing. The cut is still logged | The payment has 2 s left after its webhook |
+
+The two other tests of webhooks send half of theirs from outside. Two more expected failures needed a deploy to land within seconds.
+The unawaited call of `a_deploy_sees_an_unawaited_call_at_an_old_date_and_in_any_facet` and the job of `a_job_that_keeps_ordering_has_its_last_orders_paid_through_a_slow_bank` now outlast any deploy.
+That job's payments take 2.5 s where they took 0.5 s, since the two hand-overs may begin 2 s apart. At most two payments' time of orders may be unpaid, as before.
+The bug of overlaps is itself a window: the second hand-over must begin about 1.5 to 5 s after the first. Its test aims at 3 s.

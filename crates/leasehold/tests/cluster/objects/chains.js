@@ -27,6 +27,7 @@ async function follow(env, id, [step, ...rest]) {
   const first = {
     batch: () => cart().batch(),
     webhook: () => cart().awaitWebhook(id),
+    outsideWebhook: () => cart().awaitConfirmation(id),
     wait: () => scheduler.wait(value),
     d1: () => env.DB.prepare("CREATE TABLE IF NOT EXISTS orders (id)").run().then(() => env.DB.prepare("INSERT INTO orders VALUES (?)").bind(id).run()),
     kv: () => env.KV.put(`${id}/${rest.length}`, "ordered"),
@@ -79,9 +80,13 @@ export class Cart extends DurableObject {
   unconfirmed = new Map();
 
   async awaitWebhook(id) {
-    const confirmed = new Promise((resolve) => this.unconfirmed.set(id, resolve));
+    const confirmed = this.awaitConfirmation(id);
     await this.env.BOOKS.confirmLater(this.ctx.id.name, id);
     await confirmed;
+  }
+
+  awaitConfirmation(id) {
+    return new Promise((resolve) => this.unconfirmed.set(id, resolve));
   }
 
   confirm(id) {
@@ -104,6 +109,10 @@ export class Cart extends DurableObject {
 export default class extends WorkerEntrypoint {
   follow(id, chain) {
     return follow(this.env, id, chain);
+  }
+
+  version() {
+    return this.env.VERSION;
   }
 
   confirmLater(cart, id) {

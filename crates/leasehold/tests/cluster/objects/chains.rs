@@ -11,7 +11,7 @@ use axum::http::Method;
 use futures::{future::join_all, stream::FuturesUnordered};
 use leasehold_testbed::{Launch, api_result, client, expected_failure};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tokio::time::{interval, sleep};
+use tokio::time::{interval, sleep, timeout};
 
 use super::*;
 
@@ -68,6 +68,21 @@ impl Order {
         };
         app.post(&path, values.to_string()).await.ok();
         self
+    }
+
+    async fn confirm(&self, app: &App) {
+        let at = self.chain[0][1].as_str().unwrap();
+        app.post(&format!("/confirm/{at}"), json!([self.id]).to_string()).await.ok();
+    }
+
+    /// Also sends the webhook that it may wait for.
+    async fn see_through(self, app: &App) -> Self {
+        let order = self.place(app).await;
+        if order.chain[0][0] == "outsideWebhook" {
+            sleep(Duration::from_secs(3)).await;
+            order.confirm(app).await;
+        }
+        order
     }
 }
 
@@ -131,7 +146,7 @@ impl Shop {
             let (mut placing, mut orders) = (FuturesUnordered::new(), Vec::new());
             loop {
                 tokio::select! {
-                    _ = ticks.tick(), if !has_ended.get() => placing.push(draw(ids.next().unwrap(), &mut dice).place(&app)),
+                    _ = ticks.tick(), if !has_ended.get() => placing.push(draw(ids.next().unwrap(), &mut dice).see_through(&app)),
                     Some(order) = placing.next() => orders.push(order),
                     else => break orders,
                 }
@@ -172,13 +187,7 @@ impl Shop {
 
     /// For an open bug that leaves orders unpaid, and logs that with this `cause`. Anything else still fails the test: an order
     /// that is lost, paid twice or refused otherwise than by a reset, a cut that is not logged, or one with another cause.
-    async fn expect_cut_payments(
-        &self,
-        draw: impl Fn(u32, &mut StdRng) -> Order,
-        change: impl Future,
-        cause: &str,
-    ) {
-        let orders = self.take_orders(draw, change).await;
+    async fn expect_unpaid(&self, orders: &[Order], cause: &str) {
         sleep(LONGEST_PAYMENT).await;
         let app = self.app();
         let outcomes = join_all((0..CARTS).map(|cart| call(&app, format!("/outcomes/{cart}")))).await;
@@ -268,36 +277,62 @@ async fn a_drain_lets_an_alarm_run_that_a_payment_waits_for() {
     shop.sell_these_through(draw, shop.fleet.nodes[0].terminate()).await;
 }
 
-/// Each payment waits at its cart, or at the lobby that has brought it, for a call that no object makes.
+/// Each payment waits at its cart, or at the lobby that has brought it, for a call that no object makes. That comes from outside, which
+/// a hand-over always holds, or from a service's own `waitUntil`, which passes while that service answers an awaited call.
 fn confirmed_by_webhook(id: u32, dice: &mut StdRng) -> Order {
     let (cart, via) = (id % CARTS, dice.random::<bool>().then(|| lobby(id)));
     let at = via.clone().unwrap_or(cart.to_string());
-    Order { id, cart, via, chain: json!([["webhook", at]]) }
+    let kind = ["webhook", "outsideWebhook"].choose(dice).unwrap();
+    Order { id, cart, via, chain: json!([[kind, at]]) }
 }
 
-/// The desk is of another function, and stays. It is reserved, since it brings the carts new orders.
+/// The desk is of another function, and stays. It is reserved, since it brings the cart new orders.
 #[tokio::test]
 async fn payments_that_wait_for_webhooks_at_an_object_that_brings_orders_outlast_a_deploy() {
-    let shop = Shop::on(Fleet::start(1, 2).await).await;
-    let draw = |id, _: &mut _| Order {
-        id,
-        cart: id % 2,
-        via: Some("desk".into()),
-        chain: json!([["webhook", "desk"]]),
+    let shop = Shop::on(Fleet::start(1, 1).await).await;
+    let app = shop.app();
+    let order = |id, chain| Order { id, cart: 0, via: Some("desk".into()), chain }.place(&app);
+    app.get_when_served("/outcomes/0").await;
+    let paid = order(0, json!([])).await;
+    // The cut ends the reservation. A payment with nothing left to do could then finish before its cart is reset.
+    let waiting = order(1, json!([["outsideWebhook", "desk"], ["wait", 2000]])).await;
+    let order_then_confirm = async {
+        let began = Instant::now();
+        for id in 2..200 {
+            let is_held = timeout(Duration::from_secs(1), order(id, json!([]))).await.is_err();
+            // A hand-over's first 2 s reserve nobody.
+            if is_held && began.elapsed() > Duration::from_secs(4) {
+                break;
+            }
+            sleep(ORDER_EVERY).await;
+        }
+        waiting.confirm(&app).await;
     };
-    shop.expect_cut_payments(draw, shop.deploy("shop", 1), BY_DEPLOY).await;
+    let bank = async {
+        eventually("the new code runs", async || (app.get("/version").await.text() == "1").then_some(()))
+            .await;
+        // A call from outside begins the cart's hand-over.
+        tokio::join!(call(&app, "/outcomes/0"), order_then_confirm);
+    };
+    tokio::join!(shop.deploy("shop", 1), bank);
+    shop.expect_unpaid(&[paid, waiting], BY_DEPLOY).await;
 }
 
 #[tokio::test]
 async fn payments_that_wait_for_webhooks_outlast_a_deploy_while_orders_keep_coming() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
-    shop.expect_cut_payments(confirmed_by_webhook, shop.deploy("shop", 1), BY_DEPLOY).await;
+    shop.expect_unpaid(&shop.take_orders(confirmed_by_webhook, shop.deploy("shop", 1)).await, BY_DEPLOY)
+        .await;
 }
 
 #[tokio::test]
 async fn payments_that_wait_for_webhooks_outlast_a_drain_while_orders_keep_coming() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
-    shop.expect_cut_payments(confirmed_by_webhook, shop.fleet.nodes[0].terminate(), BY_MOVE).await;
+    shop.expect_unpaid(
+        &shop.take_orders(confirmed_by_webhook, shop.fleet.nodes[0].terminate()).await,
+        BY_MOVE,
+    )
+    .await;
 }
 
 fn paid_at_a_slow_ledger(id: u32, _: &mut StdRng) -> Order {
@@ -323,7 +358,7 @@ async fn long_payments_outlast_hand_overs_that_overlap() {
         shop.deploy(name, 1).await;
     };
     let deploys = join_all([deploy_after(0, "books"), deploy_after(3, "shop")]);
-    shop.expect_cut_payments(paid_at_a_slow_ledger, deploys, BY_DEPLOY).await;
+    shop.expect_unpaid(&shop.take_orders(paid_at_a_slow_ledger, deploys).await, BY_DEPLOY).await;
 }
 
 /// Each payment calls an object that calls another, and neither has work of its own.

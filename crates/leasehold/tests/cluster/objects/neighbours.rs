@@ -92,28 +92,29 @@ async fn a_sleeping_room_is_not_logged_as_having_had_work_cut() {
 async fn a_job_that_keeps_ordering_does_not_keep_a_cart_busy_up_to_its_cut() {
     let shops = Shops::start().await;
     let app = shops.deploy(&["job"], CURRENT).await.remove(0).1;
-    deploy_over_a_job(&app, "timer", shops.redeploy("job")).await;
+    deploy_over_a_job(&app, "120/timer", shops.redeploy("job")).await;
     eventually("all is paid", async || (call(&app, "/cart/owed").await == 0).then_some(())).await;
 }
 
 /// A cart that waits for the bank might be waiting for the job, so it takes the job's orders up to its cut.
+/// The job outlasts any deploy, and a payment takes longer than the two hand-overs may lie apart.
 #[tokio::test]
 async fn a_job_that_keeps_ordering_has_its_last_orders_paid_through_a_slow_bank() {
     let shops = Shops::start().await;
     let banks = shops.open_bank().await;
     let script = || shops.script("job", CURRENT).binding(banks.clone());
     let app = shops.fleet.deploy(script()).await;
-    deploy_over_a_job(&app, "bank", shops.fleet.deploy(script().again())).await;
+    deploy_over_a_job(&app, "6000/bank", shops.fleet.deploy(script().again())).await;
     let owed = call(&app, "/cart/owed").await.as_u64().unwrap();
-    assert!(owed <= 10, "more than its last second's orders are unpaid: {owed}");
+    assert!(owed <= 50, "more than its last five seconds' orders are unpaid: {owed}");
     expected_failure("its last orders are unpaid", async {
         assert!(owed == 0, "its last orders are unpaid")
     })
     .await;
 }
 
-async fn deploy_over_a_job(app: &App, payment: &str, deploy: impl Future) {
-    app.get_when_served(&format!("/job/keepOrdering/120/{payment}")).await;
+async fn deploy_over_a_job(app: &App, orders: &str, deploy: impl Future) {
+    app.get_when_served(&format!("/job/keepOrdering/{orders}")).await;
     let visit = async |path| loop {
         app.get(path).await;
         sleep(Duration::from_millis(50)).await;
