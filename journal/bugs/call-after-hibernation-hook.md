@@ -16,4 +16,4 @@ Now the hook runs again after every call. After ten runs the glue reports pendin
 A model tester of hand-overs found that this reaches further in a drain. Two objects whose hooks call each other both lose their sockets, and stall their group for 4.8 s. An object that such a hook calls back through can lose its sockets too.
 
 **Tests.** In `calls::lobbies`: `the_hibernation_hook_runs_again_after_a_call` and `the_hibernation_hook_runs_again_after_each_of_several_calls`.
-That cost is an open bug, with the expected failure `a_hibernation_hook_that_has_its_object_called_keeps_its_sockets`. Under the second form it passed, and asked for just two runs. We kept the change, since a closed socket is better than state that is lost unseen.
+That cost is an open bug, with the expected failures `a_hibernation_hook_that_has_its_object_called_keeps_its_sockets` and `hibernation_hooks_that_call_each_other_keep_their_sockets`. Under the second form the first passed, and asked for just two runs. We kept the change, since a closed socket is better than state that is lost unseen.

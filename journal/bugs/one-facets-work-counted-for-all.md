@@ -8,7 +8,7 @@
 
 **Fix.** The props that mark a wrapped facet now name its parent. Each such facet has an account of its own below its parent's, and answers looks as an object does. So its streams, sockets and unawaited calls are seen too.
 
-**Cost.** A promise and an account for each facet that has run, until its object leaves the process. A facet's unread answer or pending `AbortSignal.timeout` now counts as background work, so a move closes its object's sockets.
+**Cost.** A promise and an account for each facet that has run, until its object leaves the process. A facet's unread answer or pending `AbortSignal.timeout` now counts as background work, so a move closes its object's sockets. A look sees only that the facet has a request open, as it has for a stream that is still being written. The expected failure is `calls::lobbies::an_object_whose_facets_answer_is_unread_keeps_its_sockets`.
 
 **Left.** The glue wraps only classes that have a namespace. It runs no code as any other facet starts, and found no way to ask workerd whose facet is running. Those share one account as before, in which only timers and promised work are seen.
 

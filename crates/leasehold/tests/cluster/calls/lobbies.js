@@ -16,6 +16,7 @@ export class Lobby extends DurableObject {
     if (this.ctx.id.name.endsWith("slow")) await this.#tell("saving").then(() => scheduler.wait(3000));
     if (this.ctx.id.name.endsWith("brief")) await this.#tell("saving").then(() => scheduler.wait(500));
     if (this.ctx.id.name.endsWith("called")) await this.#tell("saving").then(() => this.env.LOBBIES.getByName(this.ctx.id.name).note("back"));
+    if (this.ctx.id.name.includes("pair")) await this.#partner().notes().then(() => scheduler.wait(300));
     await this.ctx.storage.put({ count, reason });
   }
 
@@ -64,6 +65,16 @@ export class Lobby extends DurableObject {
     return this.interrupt("hooked-brief", 2);
   }
 
+  #partner() {
+    return this.env.LOBBIES.getByName(this.ctx.id.name === "hooked-pair-a" ? "hooked-pair-b" : "hooked-pair-a");
+  }
+
+  /** Leaves its facet's answer unread. The answer is kept, so that no collection ends the facet's request. */
+  async glance() {
+    this.unread = await this.ctx.facets.get("page", () => ({ class: this.ctx.exports.Page })).fetch("http://page/");
+    return this.unread.status;
+  }
+
   #tell(text) {
     return this.env.LOBBIES.getByName("notes").note(text);
   }
@@ -82,6 +93,12 @@ export class Lobby extends DurableObject {
 
   notes() {
     return this.ctx.storage.kv.get("notes") ?? [];
+  }
+}
+
+export class Page extends DurableObject {
+  fetch() {
+    return new Response("hello");
   }
 }
 

@@ -1,7 +1,7 @@
 //! What an object does as its clients leave, or as it hibernates, is not lost to a deploy.
 
 use futures::{SinkExt, StreamExt, future::join_all};
-use leasehold_testbed::{Fleet, WebSocket, expected_failure};
+use leasehold_testbed::{Fleet, Launch, Minio, WebSocket, expected_failure};
 use serde_json::Value;
 
 use super::{
@@ -188,6 +188,44 @@ async fn a_hibernation_hook_that_has_its_object_called_keeps_its_sockets() {
     let is_known = answer[0] == 1012 && cuts == 1.0 && runs == 10;
     assert!(answer[0] == 3 && runs <= 10 || is_known, "{answer}, with {cuts} cuts after {runs} runs");
     expected_failure("its socket closed", async { assert!(answer[0] == 3, "its socket closed") }).await;
+}
+
+/// For an open bug that takes an object for one whose work was cut. A socket that is open answers with `count`.
+async fn expect_one_closed(sockets: &mut [WebSocket], count: u32) {
+    let mut is_open = true;
+    for socket in sockets {
+        _ = socket.send("add".into()).await;
+        let answer = next(socket).await;
+        assert!(answer[0] == count || answer[0] == 1012, "{answer}");
+        is_open &= answer[0] == count;
+    }
+    expected_failure("its socket closed", async { assert!(is_open, "its socket closed") }).await;
+}
+
+/// Both are on one node and leave together, so each run of a hook has the other run again.
+#[tokio::test(flavor = "multi_thread")]
+async fn hibernation_hooks_that_call_each_other_keep_their_sockets() {
+    let fleet = Fleet::empty(Minio::start().await).with_group_width(1);
+    let fleet = fleet.started(1, vec![Launch::default(); 2]).await;
+    let app = fleet.deploy(lobbies(1)).await;
+    app.get_when_served("/notes/notes").await;
+    let owner = usize::from(fleet.metric(&fleet.nodes[0], "leasehold_objects_granted").await == 0.0);
+    let app = App::new(&app.host, vec![fleet.nodes[1 - owner].address]);
+    let mut sockets = join_all(["/hooked-pair-a", "/hooked-pair-b"].map(|path| app.websocket(path))).await;
+    join_all(sockets.iter_mut().map(|socket| ask(socket, "add"))).await;
+    fleet.nodes[owner].terminate().await;
+    expect_one_closed(&mut sockets, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_whose_facets_answer_is_unread_keeps_its_sockets() {
+    let fleet = Fleet::start(1, 1).await;
+    let script = |version| lobbies(version).object("PAGES", "Page");
+    let app = fleet.deploy(script(1)).await;
+    let socket = app.websocket("/a").await;
+    app.get("/a/glance").await.ok();
+    fleet.deploy(script(2).again()).await;
+    expect_one_closed(&mut [socket], 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
