@@ -153,14 +153,14 @@ A model reader who wrote none of these changes read the changed and removed line
 | `rollbacks_keep_no_results_in_memory` | A limit of 32 MB, since runs now share four heaps | The same 128 MB |
 | `code_and_values_are_read_past_a_stray_not_found` | The faults repeat, since a put's reading back uses them up | As strict |
 | `stored_alarms_ring_on_time` | Another check of its set-up's packs | The check of the alarms is the same |
-| `a_crowd_whose_work_follows_its_answers` | It passed for a while, and allows 503 | Stricter: it had ignored statuses. Its fix was [taken back](bugs/waituntil-crowd-is-never-shed.md) |
+| `a_crowd_whose_work_follows_its_answers` | It passed for a while, and allows 503 | Stricter: it had ignored statuses. Its fix was taken back, and [another form](bugs/waituntil-crowd-is-never-shed.md) is now in |
 | `faults::restarts`, `a_put_counts_only_if_the_right_store_has_it`, the janitor's register, `services::disk_shares` | A limit of 15 s, shorter swaps, a check after a deletion, and no pause | Stricter |
 
 The rest remove an expected failure's mark, add cases, or follow a changed interface.
 
 ## Three tests that the checks of a bucket, or a starved machine, proved wrong
 
-A second reader has since read the first two. The second's fault is milder than it was: it also lets the node read a seal's header, and no test now cuts a node from its whole log alone.
+A second reader has since read the first two. The second's fault is milder than it was: it also lets the node read a seal's header. `it_serves_no_cache_entry_when_it_has_lost_its_whole_log` has the old fault.
 
 | Test | Change |
 | --- | --- |
@@ -170,3 +170,72 @@ A second reader has since read the first two. The second's fault is milder than 
 
 One whole run shared the machine with six builds, at a load of up to 235, and 19 tests failed. About half were timeouts, which we did not trace. The short audit saw a stall of 24 s, also untraced.
 `only_the_call_whose_write_was_refused` showed a real bug, which a build from before these changes has too, in 1 run of 8 on starved cores: a refused commit ends its process, by our reading if that process has sent any output during the transaction.
+
+## Expected failures that rested on timing
+
+CI refused a commit because an expected failure did not show its symptom on a slower machine. A model that wrote none of them then read each one on real processes, except those of `objects::chains`, `objects::work` and `objects::neighbours`.
+Most doubtful ones also ran two to six times on four cores, beside three to six busy loops and three other tests. None failed there, before or after the changes, so the hazards below come from reading.
+
+| Test | What it rested on | Now |
+| --- | --- | --- |
+| `a_put_after_half_a_deletion` | The deletion closed its bucket within 2 s | It waits until the deletion fails at its commit, which takes 15 s |
+| `a_long_block_keeps_the_order` | An RPC reached its node within 1.5 s | The block lasts until a call has arrived, or for 15 s |
+| `an_unawaited_fetch_behind_a_proxy` | The other client's handler ran within 0.5 s | That client leaves once its handler has made its call. The two passing tests of this kind gain too, since they could pass with nobody leaving |
+| `work_that_waits_for_a_sockets_reply` | The hand-over began within 1 s of the deploy | The reply is sent once an idle neighbour runs the new code |
+| `a_loop_that_yields_is_stopped_while` | The test's client never missed 2 s of the loop's CPU time | The loop also calls the other object itself |
+| `a_node_of_0_3_that_wakes` | One look at `/ready`, just after the node woke | It looks for 15 s |
+| `bytes_that_a_paused_run_had_sent` | One reading of `/proc/net/tcp`, which can skip a socket | It reads until it finds the socket |
+| `silent_sockets_of_many_functions` | No memory came free before one more socket | It opens half as many again |
+
+These keep a margin in place of a construction:
+
+| Test | Margin |
+| --- | --- |
+| `an_unawaited_fetch_behind_a_proxy` | Its object is blocked for 8 s, and the fetch is dropped after about 1 s |
+| `a_crowd_whose_work_only_waits` | It needs 128 requests within 25 s |
+| `an_api_request_does_not_wait_behind` | It needs 40 of 80 answers ahead in one of 20 rounds, and saw 78 in the first |
+| `a_large_write_on_a_narrow_link_stalls_no_other_object` | The link needs 22 s more by the clock, where 15 are allowed |
+| `a_request_is_not_forwarded_to_a_node_that_has_just_been_cut` | The function's home stays the same from one request to the next, and the leader takes about 3 s to drain it |
+
+The hook's test and `a_busy_process_passes_on_the_last_messages` have limits in seconds, so they are now timed tests.
+
+## Tests that were weaker than in 0.4.0
+
+| Test | Outcome |
+| --- | --- |
+| The Postgres fixture took plaintext | Restored for its usual user. The one test that compares with a direct connection has a second user |
+| `faults::stale` had a milder fault | The old fault is back in a test of its own. The node then refuses requests, so that test reaches the cache through open sockets |
+| Tests of an earlier release had 1,200 s | They have 480 s again, counted from when that release is built. The rest is for the build, which has the lowest priority |
+| The crowd that fills two thirds of a region took any of 24 seeds | The search now begins at seed 2, so that seed always runs. One fixed seed would fail the suite whenever a change let it pass by luck |
+| No node at all is expired among short stalls | Not restored, since the system doesn't keep that. A node that is first to stall for a lease looks like one that is paused for good, which the expected failure shows on purpose. The passing test excuses only those nodes |
+| A new coordinator's case had to catch the broken variant | Not restored. It would see that flaw in about 1 seed of 300. It still runs on the product, and a case with one region's nodes must catch the flaw |
+
+The same reader checked three later changes:
+
+| Test | Verdict |
+| --- | --- |
+| `a_hibernation_hook_that_has_its_object_called_keeps_its_sockets` | Weaker: it took a cut after any number of runs up to ten. It demands ten again |
+| `a_stranger_that_is_first_to_meet_a_copy` | As strict. The old case is the expected failure, and the passing one adds 40 timings and a return to the original |
+| `toJSON` with one string | Weaker: the case for stubs from `ctx.exports` was dropped with its fix. `entrypointsToJsonWithAKey` now pins it. The case for an object's stub was already pinned |
+
+## Three failures on overloaded cores
+
+| Test | Cause | Repeats |
+| --- | --- | --- |
+| `a_drill_under_load` | At a load of 235 its leader heard one node of three and resigned, and its nodes were cut off before the drill began | One run beside five other tests and two busy loops on four cores passed |
+| `an_older_log_bucket::in_a_restored_cluster` | Its log is gone, so this is inferred. A log whose shards are all lost is read 60 times, 0.5 s apart. The test waits 90 s for that, so it fails once a reading takes 1 s | Ten runs passed, up to eight at a time beside eight busy loops on four cores |
+| `differential::objects` | Its 380 cases run at once, some pipe gigabytes, and each has 30 s | Its twin for one node failed on four shared cores, with 120 timeouts. Three more cases had lost what an object kept in memory between two calls. We infer that it was evicted, since the log has gaps of over 10 s |
+
+None was changed. The last has eight cores of its own in the suite.
+
+## Two tests that passed only with more cores
+
+We ran both on four cores again, while builds kept the machine at a load of about 135. Neither gave a wrong answer, and neither is fixed.
+
+`wall_clocks_jump_an_hour_each_way` failed one run of three, with a stall of 5.43 s for 5. The store refuses a node whose clock is an hour out, so each jump is a failover.
+From the first refused put, the leader took 2.3 s to end the lease, and the log was sealed at 2.7 s. The heirs needed the other 2.7 s for their objects and the waiting calls. The same run's first requests, with no fault, took 2.3 s.
+So the clock plays no part, and the limit leaves a starved heir too little time.
+
+`shards_leave_each_region_whose_machines_are_cut_off_and_come_back` failed all three runs. One region's requests took 1.3, 1.8 and 12 s for 1, each time from the second in which another's cut healed.
+In the worst run, the cut-off leader had 32 puts under way, which all met the store at the heal. Four of six healthy nodes were then late with their renewals, and a node that was joining again was expired.
+That fits the earlier guess, that the one MinIO of all regions is swamped by the requests which the cut held. We did not measure its CPU in these runs.
