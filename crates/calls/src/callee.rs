@@ -79,7 +79,7 @@ async fn answer(
             trunk.accept(line.id, is_alone);
             let failure = match upgrade {
                 Some(request) => Box::pin(socket::host(&node, started, &line, request, sent)).await,
-                None => started.relay(&line, |_| ()).await,
+                None => started.relay(&line).await,
             };
             line.fail(failure);
         }
@@ -182,14 +182,13 @@ async fn until_unused(is_used: impl Fn() -> bool) {
 }
 
 impl StartedCall {
-    /// Relays the rest of the call, and says why it ended. `sent` hears of each batch that the caller is given.
-    pub async fn relay(self, caller: &Line, mut sent: impl FnMut(Progress)) -> Failure {
+    /// Relays the rest of the call, and says why it ended.
+    pub async fn relay(self, caller: &Line) -> Failure {
         let callee = self.caller.as_ref().map(|_| self.visit.agent().clone());
         let await_callee = |due| callee.as_ref().map(|callee| callee.await_until(due));
         let (cut, visit, responding) = (self.visit.cut(), Mutex::new(self.visit), Notify::new());
         let has_sent = AtomicBool::new(false);
         let note = |progress| {
-            sent(progress);
             has_sent.store(true, Relaxed);
             if progress >= Progress::Responding {
                 responding.notify_one();

@@ -5,35 +5,19 @@
 use std::{pin::pin, sync::Arc};
 
 use axum::{body::Body, response::IntoResponse};
-use http::{Request, Response, header::UPGRADE};
+use http::{Response, header::UPGRADE};
 use leasehold_assets::Routed;
 use leasehold_control::Node;
-use leasehold_runtime::hops_left;
 
 use crate::{
     Ingress,
-    admission::{Lane, OVERLOADED},
+    admission::Lane,
     client::Visit,
     homes::{Rate, detours},
     listener::Place,
     refusal::Refusal,
     resolve::Target,
 };
-
-/// Who sent a request.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Sender {
-    Visitor,
-    /// It may already have told its own client yes.
-    Function,
-}
-
-impl Sender {
-    /// For a request that came over the network.
-    pub fn of(request: &Request<Body>) -> Self {
-        hops_left(request.headers()).map_or(Self::Visitor, |_| Self::Function)
-    }
-}
 
 impl Ingress {
     pub(crate) async fn dispatch(
@@ -60,7 +44,7 @@ impl Ingress {
                     .await;
             }
         }
-        self.run_here(&target, Sender::of(visit.as_sent()), visit).await
+        self.run_here(&target, visit).await
     }
 
     /// Another node for a request, if this one shouldn't start its function.
@@ -99,7 +83,6 @@ impl Ingress {
     pub(crate) async fn run_here(
         &self,
         &Target { ref tenant, function, version, depth }: &Target,
-        sender: Sender,
         visit: Visit<'_>,
     ) -> Result<Response<Body>, Refusal> {
         let lane = Lane::of(function, visit.as_sent().uri().path());
@@ -116,12 +99,7 @@ impl Ingress {
             Ok(match routed {
                 Routed::Served(response) => response,
                 Routed::Function(request) => match self.runtimes.book_at(depth, tenant, version).await {
-                    Ok(mut booking) => {
-                        if sender == Sender::Visitor && !booking.keep_pace(lane.1).await {
-                            return Err(OVERLOADED);
-                        }
-                        booking.fetch(request).await.into_response()
-                    }
+                    Ok(booking) => booking.fetch(request).await.into_response(),
                     Err(error) => error.into_response(),
                 },
             })

@@ -11,7 +11,7 @@ use leasehold_outbound::Way;
 use leasehold_streams::Brake;
 use tokio::net::UnixStream;
 
-use crate::{Agent, Arrears, EventCount, Gate, ProcessId, Request, Response};
+use crate::{Agent, EventCount, Gate, ProcessId, Request, Response};
 
 /// The process behind a socket. Nothing here but an object's depth comes from bytes that the process sent.
 #[derive(Clone)]
@@ -27,8 +27,6 @@ pub struct Requester {
     pub agent: Option<Arc<Agent>>,
     /// Count what starts its code on a connection that it made, or a listener is taken for a loop.
     pub events: EventCount,
-    /// Count each of its calls on an object, until that has started.
-    pub arrears: Arrears,
 }
 
 impl Requester {

@@ -8,7 +8,6 @@
 //! objects. What a process asks of its node goes to a [`Backend`].
 
 mod agent;
-mod arrears;
 mod backend;
 mod buffers;
 mod check;
@@ -41,7 +40,6 @@ mod versions;
 mod watchdog;
 
 pub use agent::{Agent, Awaiting, Calling};
-pub use arrears::{Arrears, Pace, Waiting};
 pub use backend::{Backend, Requester};
 pub use buffers::{Buffers, Download};
 pub use check::{Entrypoint, Exports};

@@ -3,7 +3,7 @@
 use std::{
     fmt,
     sync::{
-        Arc, OnceLock, Weak,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -22,7 +22,6 @@ use crate::{
     config::{Plan, Role},
     connections::Listening,
     fairness::Fairness,
-    pool::Reception,
     probe::Probe,
     watchdog::{Limits, STALL, Sample, TICK, Verdict, Watchdog},
 };
@@ -126,9 +125,6 @@ pub(crate) struct Life {
     pub has_afterwork: AtomicBool,
     pub events: EventCount,
     pub agent: Arc<crate::Agent>,
-    pub arrears: crate::Arrears,
-    /// The last process that was behind with its work when this one called it, or one that it calls.
-    pub slow_callee: Mutex<Weak<Reception>>,
     /// Has a clone for each connection that its bindings and outbound traffic have open.
     pub connections: Arc<()>,
     pub buffers: Buffers,
@@ -193,8 +189,6 @@ impl Life {
             exit: OnceLock::new(),
             exited,
             agent: Arc::default(),
-            arrears: crate::Arrears::default(),
-            slow_callee: Mutex::default(),
             turns: 0.into(),
             in_flight: 0.into(),
             buffers: Buffers::default(),

@@ -30,7 +30,7 @@ use tokio::{
 use tokio_util::{io::InspectWriter, sync::CancellationToken};
 
 use crate::{
-    Backend, CfBlob, Gated, Request, Requester, Response, Waiting,
+    Backend, CfBlob, Gated, Request, Requester, Response,
     config::{
         AFTERWORK_HOST, CACHE, CF_HEADER, CHANNEL_HEADER, GATEWAY_SOCKET, NODE_SOCKET, OUTBOUND, STUB_SOCKET,
         TAIL,
@@ -231,19 +231,7 @@ impl Sockets {
             }
             position => {
                 match position.parse().ok().and_then(|n| requester.version.bindings.values().nth(n)) {
-                    Some(binding) => {
-                        // A service's objects have queues too. But R2 takes as long as its bodies do.
-                        let queued =
-                            binding.platform().filter(|it| it.resource.is_some() && it.r#type != "r2_bucket");
-                        let waiting = queued.map(|_| requester.arrears.add());
-                        let response = self.backend.binding(requester, binding, request).await;
-                        if let Some(pace) = waiting.and_then(Waiting::end)
-                            && response.status().is_success()
-                        {
-                            pace.confirm();
-                        }
-                        response
-                    }
+                    Some(binding) => self.backend.binding(requester, binding, request).await,
                     None => StatusCode::NOT_FOUND.into_response(),
                 }
             }

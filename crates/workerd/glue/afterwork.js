@@ -18,35 +18,14 @@ let hasBegunAny = false;
 /** False in an isolate that workerd has put in place of one that ran out of memory. That counts nothing. */
 let seesAll = false;
 
-/** How many requests have unfinished work, and how much each has. */
-let requests = 0;
-const byRequest = /** @type {WeakMap<object, { unfinished: number }>} */ (new WeakMap());
-/** @type {object | undefined} The imported `waitUntil` has no `ctx`, so one run of code stands for its request. */
-let run;
-
-async function endRun() {
-  await undefined;
-  run = undefined;
-}
-
-/** @param {any} receiver */
-function begin(receiver) {
-  const request = receiver?.passThroughOnException ? receiver : (run ??= (void endRun(), {}));
-  const own = byRequest.get(request) ?? { unfinished: 0 };
-  byRequest.set(request, own);
-  unfinished++;
-  if (own.unfinished++ === 0) requests++;
-  return () => {
-    unfinished--;
-    if (--own.unfinished === 0) requests--;
-  };
-}
+const finish = () => void unfinished--;
+const begin = () => (unfinished++, finish);
 
 /** @param {Parameters<typeof keepThrough>[0]} holder */
 export function watchWaitUntil(holder) {
   keepThrough(holder);
   intercept(holder, "waitUntil", (native, receiver, args) => {
-    if (args.length > 0) args[0] = watched(passWork(args[0]), () => begin(receiver));
+    if (args.length > 0) args[0] = watched(passWork(args[0]), begin);
     apply(native, receiver, args);
     if (hasBegunAny) return;
     hasBegunAny = true;
@@ -71,7 +50,6 @@ export function answer({ url }, context) {
   }
   if (url === `${QUESTION}left`) noteClientLeft();
   if (url === `${QUESTION}begin` || url === `${QUESTION}left`) return new Answer(null, { status: 204 });
-  if (url === `${QUESTION}count`) return new Answer(null, { status: 204, headers: { "leasehold-requests": `${requests}` } });
   if (url !== QUESTION) return undefined;
   // The timer lets the handlers of clients that have just left run first.
   const status = () => (seesAll && unfinished === 0 ? 204 : 409);

@@ -55,7 +55,7 @@ pub async fn host(
                 call.visit.forget_socket(id);
             }
             let (stopping, cut, mut relay) =
-                (call.visit.stopping(), call.visit.cut(), Box::pin(call.relay(entry, |_| ())));
+                (call.visit.stopping(), call.visit.cut(), Box::pin(call.relay(entry)));
             tokio::select! {
                 biased;
                 failure = &mut relay => return failure,

@@ -46,14 +46,14 @@ const SLOW: u32 = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
 /// The node that the request came in at decides how long its client should stay away.
-pub(crate) const OVERLOADED: Refusal = Refusal::Overloaded { retry_seconds: 1 };
+const OVERLOADED: Refusal = Refusal::Overloaded { retry_seconds: 1 };
 const NOT_FORWARDED: Refusal = Refusal::Overloaded { retry_seconds: 0 };
 
 type Answer = Result<Response, Refusal>;
 
 /// A function's requests whose paths begin alike. Those that wait for an object then keep none of its other kinds out.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct Lane(FunctionId, pub u8);
+pub(crate) struct Lane(FunctionId, u8);
 
 impl Lane {
     pub fn of(function: FunctionId, path: &str) -> Self {

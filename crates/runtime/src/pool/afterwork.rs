@@ -1,6 +1,6 @@
 //! Finds out whether a process is still working after its responses, as `waitUntil` lets it.
 //!
-//! `glue/afterwork.js` keeps the count. It is asked only when someone wants the process gone or it is behind, so a
+//! `glue/afterwork.js` keeps the count. It is asked only when someone wants the process gone, so a
 //! request pays nothing. An answer holds only for the requests that had ended before the question:
 //!
 //! ```text
@@ -117,19 +117,10 @@ impl Runtimes {
     }
 }
 
-/// How many requests have given `waitUntil` work that has yet to end.
-pub(super) async fn requests_at_work(life: &Life) -> Option<u32> {
-    ask(life, "count").await?.headers.get("leasehold-requests")?.to_str().ok()?.parse().ok()
-}
-
 async fn has_none(life: &Life, path: &str) -> bool {
-    ask(life, path).await.is_some_and(|answer| answer.status == StatusCode::NO_CONTENT)
-}
-
-async fn ask(life: &Life, path: &str) -> Option<http::response::Parts> {
-    let socket = life.afterwork_socket.get()?;
+    let Some(socket) = life.afterwork_socket.get() else { return false };
     let question = http::Request::get(format!("http://{AFTERWORK_HOST}/{path}")).header(HOST, AFTERWORK_HOST);
     let question = question.body(Body::empty()).expect("the address is valid");
-    let (answer, _) = Connections::new(socket.clone()).send(question).await.ok()?;
-    Some(answer.into_parts().0)
+    let answer = Connections::new(socket.clone()).send(question).await;
+    answer.is_ok_and(|(answer, _)| answer.status() == StatusCode::NO_CONTENT)
 }

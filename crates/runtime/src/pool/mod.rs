@@ -8,7 +8,6 @@
 //! | --- | --- |
 //! | `crew`, `seats` | Which process gets a request, or an object |
 //! | `scale` | When there should be one more, or one fewer |
-//! | `pacing` | When a request waits for the work that earlier ones have left |
 //! | `limits` | Which must be replaced, since their tenant's limits have changed |
 //! | `start` | When a start has its memory and its turn |
 //! | `ledger`, `budget`, `memory` | What memory is in use, and who gives way |
@@ -21,7 +20,6 @@ mod ledger;
 mod limits;
 mod memory;
 mod notice;
-mod pacing;
 mod reception;
 mod runner;
 mod scale;
@@ -43,7 +41,7 @@ pub use seats::{Purpose, Seat};
 pub use start::HostStart;
 use tokio::sync::Notify;
 
-pub(crate) use self::{afterwork::Afterwork, reception::Reception};
+pub(crate) use self::afterwork::Afterwork;
 use self::{crew::Crew, ledger::Ledger, memory::CrowdedOut};
 use crate::{Gate, RunError, Versions, config::Role, launcher::Launcher};
 

@@ -9,12 +9,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio_util::sync::DropGuard;
 
-use super::{
-    afterwork::{AFTERWORK_TIME, Afterwork, Departures},
-    pacing::Pacing,
-};
+use super::afterwork::{AFTERWORK_TIME, Afterwork, Departures};
 use crate::{Process, RunError, farewell::Farewell, life::Life};
 
 /// A process with this many requests in flight gets no more. They are WebSockets, as a rule, and each
@@ -23,66 +19,38 @@ static FULL_REQUESTS: LazyLock<u32> =
     LazyLock::new(|| (leasehold_annex::descriptor_limit() / 8).min(2500) as u32);
 static FULL_CONNECTIONS: LazyLock<usize> =
     LazyLock::new(|| (leasehold_annex::descriptor_limit() / 8).min(8192));
-/// A request with no answer yet may be awaiting this many calls. The door bounds those.
-const REQUEST_CALLS: u64 = 4;
 
-pub(crate) struct Reception {
+pub(super) struct Reception {
     process: Process,
     last_ended: Mutex<Instant>,
     afterwork: Afterwork,
     departures: Departures,
-    pacing: Pacing,
-    /// How many of the requests in flight have been sent, and have no answer yet.
-    unanswered: AtomicU32,
     /// How many of the requests in flight have been answered, and stay open as WebSockets.
     sockets: AtomicU32,
     farewell: Arc<Farewell>,
 }
 
-/// Keeps a process running for one request, with its turn if it has been paced.
-pub struct Booking(Arc<Reception>, Option<DropGuard>);
+/// Keeps a process running for one request.
+pub struct Booking(Arc<Reception>);
 
 /// A request that has been sent to its process. Dropping this says that its client has left.
 pub struct Awaited<'a>(&'a Reception);
 
 impl Awaited<'_> {
     pub fn answered(self) {
-        self.0.unanswered.fetch_sub(1, Relaxed);
         std::mem::forget(self);
     }
 }
 
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
-        self.0.unanswered.fetch_sub(1, Relaxed);
         self.0.departures.tell(self.0.process.life());
     }
 }
 
 impl Booking {
     pub fn await_answer(&self) -> Awaited<'_> {
-        self.0.unanswered.fetch_add(1, Relaxed);
         Awaited(&self.0)
-    }
-
-    /// Waits while the process is behind with the work that follows its answers. Lanes take turns. False is a refusal,
-    /// so this is only for a visitor's request. A function that calls may already have told its own client yes.
-    pub async fn keep_pace(&mut self, lane: u8) -> bool {
-        if self.0.life().has_afterwork.load(Relaxed) {
-            Box::pin(self.0.pacing.let_it_idle(&self.0)).await;
-        }
-        let Some(slow) = self.behind() else { return true };
-        self.1 = Box::pin(slow.pacing.wait(&slow, lane)).await;
-        self.1.is_some()
-    }
-
-    /// The process that is behind, if that is this one or one that it calls.
-    pub(crate) fn behind(&self) -> Option<Arc<Reception>> {
-        if self.0.excess_calls() > 0 {
-            return Some(self.0.clone());
-        }
-        let callee = self.0.life().slow_callee.lock().upgrade();
-        callee.filter(|callee| callee.excess_calls() > 0)
     }
 
     pub fn process(&self) -> &Process {
@@ -120,8 +88,6 @@ impl Reception {
             last_ended,
             afterwork,
             departures: Departures::default(),
-            pacing: Pacing::default(),
-            unanswered: 0.into(),
             sockets: 0.into(),
             farewell,
         }))
@@ -134,7 +100,7 @@ impl Reception {
     pub fn book(self: &Arc<Self>) -> Booking {
         self.life().in_flight.fetch_add(1, Relaxed);
         self.life().requests.fetch_add(1, Relaxed);
-        Booking(self.clone(), None)
+        Booking(self.clone())
     }
 
     pub fn life(&self) -> &Life {
@@ -157,16 +123,6 @@ impl Reception {
         let is_recent = self.last_ended.lock().elapsed() < AFTERWORK_TIME;
         let is_answering = life.in_flight.load(Relaxed) > self.sockets.load(Relaxed);
         life.is_alive() && (is_answering || (is_recent && !self.afterwork.is_finished(life)))
-    }
-
-    pub fn unanswered(&self) -> u32 {
-        self.unanswered.load(Relaxed)
-    }
-
-    /// How many more calls it has left waiting after its answers than their objects can soon serve.
-    pub fn excess_calls(&self) -> u64 {
-        let excess = if self.life().has_afterwork.load(Relaxed) { self.life().arrears.excess() } else { 0 };
-        excess.saturating_sub(REQUEST_CALLS * u64::from(self.unanswered()))
     }
 
     pub fn serves(&self) -> bool {

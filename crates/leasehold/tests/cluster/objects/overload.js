@@ -61,7 +61,6 @@ export default {
     if (method === "mostOwed") return Response.json(mostOwed);
     if (method === "owed") return Response.json(owed);
     if (method === "lost") return Response.json(lost);
-    if (method === "page") return ctx.waitUntil(scheduler.wait(1000)), Response.json(owed);
     if (method === "room") return env.CARTS.getByName("room").fetch(request);
     if (method === "hold") return upgrade((socket) => socket.accept());
     const [first, count, argument] = numbers.map(Number);
