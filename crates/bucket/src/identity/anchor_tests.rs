@@ -360,12 +360,12 @@ async fn another_clusters_slot_of_the_same_name_is_no_landmark() {
     assert!(is_outage(bucket.put("file", "write".into()).await), "the put was confirmed");
 }
 
-/// An open bug. The copy lacks one slot, and gets a second put of the next.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the put was confirmed")]
-async fn expected_failure_a_copy_that_gets_a_second_put_of_the_last_slot_is_noticed() {
+/// The copy lacks one slot, which is sent so long after an anchor was seen, and gets a second put of the next.
+async fn put_a_slot_in_both_stores(since_anchor: Duration) {
     let ((address, _), env) = (Address::entered().await, Env::paused(1));
     let (_, bucket) = two_writers(&address, &env).await;
+    bucket.put("file", "write".into()).await.unwrap();
+    sleep(since_anchor).await;
     address.copy().await;
     save(&env, &bucket, "logs/1").await.unwrap();
     save_as(&env, &bucket, "logs/2", false).await.unwrap();
@@ -374,6 +374,18 @@ async fn expected_failure_a_copy_that_gets_a_second_put_of_the_last_slot_is_noti
     assert!(is_outage(save(&env, &bucket, "logs/3").await), "the put was confirmed");
     *address.route.lock() = vec![false];
     assert_eq!(save(&env, &bucket, "logs/3").await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_gets_a_second_put_of_the_last_slot_is_noticed() {
+    put_a_slot_in_both_stores(Duration::from_millis(10)).await;
+}
+
+/// An open bug. The slot that the copy lacks doesn't stand in for that anchor, so no look asks for it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the put was confirmed")]
+async fn expected_failure_a_copy_that_gets_a_second_put_just_after_an_anchor_is_noticed() {
+    put_a_slot_in_both_stores(Duration::ZERO).await;
 }
 
 /// An open bug. The copy is taken for a store that has lost a put.

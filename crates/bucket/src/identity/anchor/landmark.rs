@@ -48,6 +48,8 @@ pub struct LandedSlot {
 pub(super) struct Landmarks {
     pub latest: Option<Landmark>,
     saved_at: Tick,
+    /// A second put of the latest may have landed in a wrong store, which then seems to lack nothing.
+    is_repeated: bool,
     lacked_since: Option<Tick>,
     /// The latest that was sent once, and after the newest anchor was seen.
     pub stand_in: Option<Landmark>,
@@ -57,6 +59,14 @@ pub(super) struct Landmarks {
 impl Landmarks {
     pub fn note_anchor(&mut self, now: Tick) {
         (self.stand_in, self.anchored_at) = (None, now);
+    }
+
+    /// It may only have been trimmed, so the look's next try goes by the anchor and the latest slot. If that slot proves
+    /// nothing, this one takes its place.
+    fn miss_stand_in(&mut self, missed: &Landmark, is_absent: bool) {
+        if self.stand_in.take_if(|now| now == missed).is_some() && is_absent && self.is_repeated {
+            (self.latest, self.is_repeated) = (Some(missed.clone()), false);
+        }
     }
 }
 
@@ -76,7 +86,7 @@ impl Anchored {
             landmarks.stand_in = Some(slot.landmark.clone());
         }
         (landmarks.latest, landmarks.saved_at) = (Some(slot.landmark), self.env.now());
-        landmarks.lacked_since = None;
+        (landmarks.lacked_since, landmarks.is_repeated) = (None, !slot.was_sent_once);
     }
 
     pub(super) fn note_deleted(&self, keys: &[String]) {
@@ -89,12 +99,12 @@ impl Anchored {
         }
     }
 
-    async fn has(&self, Landmark { key, header, .. }: &Landmark) -> Result<bool, BucketError> {
-        Ok(self.read_part(key, Some(0..header.len() as u64)).await?.is_some_and(|found| found == *header))
+    async fn header_at(&self, Landmark { key, header, .. }: &Landmark) -> Result<Option<Bytes>, BucketError> {
+        self.read_part(key, Some(0..header.len() as u64)).await
     }
 
     pub(super) async fn lacks(&self, landmark: &Landmark) -> Result<bool, BucketError> {
-        if self.has(landmark).await? {
+        if self.header_at(landmark).await?.is_some_and(|found| found == landmark.header) {
             return Ok(false);
         }
         Ok(self.read(&landmark.mark_key).await? != Some(Landmark::SEALED)
@@ -127,11 +137,11 @@ impl Anchored {
         };
         let anchors = async {
             let Some(stand_in) = &stand_in else { return self.lack_of(last, is_newest).await };
-            if self.has(stand_in).await? {
+            let found = self.header_at(stand_in).await?;
+            if found.as_ref().is_some_and(|found| *found == stand_in.header) {
                 return Ok(None);
             }
-            // It may only have been trimmed, so the look's next try goes by the anchor.
-            self.state.lock().landmarks.stand_in.take_if(|now| now == stand_in);
+            self.state.lock().landmarks.miss_stand_in(stand_in, found.is_none());
             Ok(Some(Lack::Slot(stand_in.clone())))
         };
         let slot = on_one_connection(async {
