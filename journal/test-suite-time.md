@@ -153,7 +153,7 @@ A model reader who wrote none of these changes read the changed and removed line
 | `rollbacks_keep_no_results_in_memory` | A limit of 32 MB, since runs now share four heaps | The same 128 MB |
 | `code_and_values_are_read_past_a_stray_not_found` | The faults repeat, since a put's reading back uses them up | As strict |
 | `stored_alarms_ring_on_time` | Another check of its set-up's packs | The check of the alarms is the same |
-| `a_crowd_whose_work_follows_its_answers` | It passed for a while, and allows 503 | Stricter: it had ignored statuses. Its fix was taken back, and [another form](bugs/waituntil-crowd-is-never-shed.md) is now in |
+| `a_crowd_whose_work_follows_its_answers` | It passed for a while, and allows 503 | Stricter: it had ignored statuses. Its fix was [taken back](bugs/waituntil-crowd-is-never-shed.md), twice |
 | `faults::restarts`, `a_put_counts_only_if_the_right_store_has_it`, the janitor's register, `services::disk_shares` | A limit of 15 s, shorter swaps, a check after a deletion, and no pause | Stricter |
 
 The rest remove an expected failure's mark, add cases, or follow a changed interface.
