@@ -15,6 +15,8 @@ Model testers who had written none of the code recorded clients' calls under fau
 | c9ea074, with scribes, rolls, Postgres, mail, jurisdictions and shifted clocks | 600,010 | 94 | 0; 0 | 0 of 2,373 |
 | 01e46dc | 159,565 | 20 | 0; 0 | 0 of 964 |
 | aac40b5 | 183,968 | 22 | 0; 0 | No breach of any rule |
+| c5f61f0, with imports, reverts, renames, rollbacks and a restore | 264,373 | 68 | 0; 0 | 0 of 455 in the ticket shop |
+| c5f61f0, a roll from 2a23c7f on 13 nodes with scribes | 74,273 | 22 | 0; not noted | Not noted |
 
 a35bf49 and 3f226f8 had 36 breaches of other rules. Two were D1 calls that nodes of 2a23c7f cut in a roll, along with three unjudged payments. One was an allowed 502, and the rest were slow answers, of up to about 15 s in that roll.
 Those runs had no scribes, full disks or wrong clocks.
@@ -30,6 +32,10 @@ On c9ea074 the checker had 144 rules for 104 promises, and caught 121 of 122 for
 
 01e46dc had 14 breaches, all of limits on time, at a load of 110 to 148. aac40b5, at a lower load, had none.
 
+On c5f61f0 the checker covered 110 promises. It counted 1,180 breaches, nearly all of limits on time, and 1,028 of them in one roll that shared four cores with a second cluster. A lighter repeat with that run's two worst faults had none.
+Its one find was [a slow return after a pause of the store](bugs/slow-return-after-a-store-pause.md). As a control, everything was restarted on an old copy with empty disks, which gave 5,288 breaches, lost writes among them.
+The roll with scribes had 493 breaches at a load near 90. Seven were not about time, and **were not traced**: three stale KV reads, three Workflows that did not end as expected, and a failed cache delete.
+
 ## The testers' cases
 
 All 259 were run on a debug build of c9ea074, three at a time on three busy cores. 225 held, 16 failed and 18 could not tell.
@@ -41,7 +47,7 @@ All 259 were run on a debug build of c9ea074, three at a time on three busy core
 | `waituntil-crowd-kills-process`, `shared-inner-step-runs-twice`, `inner-rollback-stops-all`, `lost-store-server-stalls-cluster` | Open bugs |
 | `accept-loss-does-nothing` | It gives neither `--backup` nor `--no-backup`, so the command refuses to serve objects empty |
 | `unawaited-call-never-arrives` | The cluster delivers 20 RPCs that stock workerd drops, and the case wants the same count |
-| `many-rooms-killed-at-deploy` | 2,740 of 6,000 sockets closed with 1012, and 2,957 on a quiet machine. That deploy reached its 30 s. We did not try a release build, which the case asks for |
+| `many-rooms-killed-at-deploy` | 2,740 of 6,000 sockets closed with 1012, and 2,957 on a quiet machine. That deploy reached its 30 s. The case asks for a release build, and on one of c5f61f0 none closed, in one run |
 | The rest | Most expect a tenant's objects on every node, or an older layout. We did not trace each |
 
 ## What the fixes broke
