@@ -30,6 +30,7 @@ use super::{
 /// An instance that the glue could not wrap outlives any number. These take at least 3 s.
 pub const MOST_ABORTS: u32 = 40;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const MOST_FOR_LOOKS: Duration = Duration::from_secs(3);
 const REST: Duration = Duration::from_millis(100);
 
 /// The record of a closing may come just after the answer to the abort.
@@ -144,6 +145,8 @@ pub struct HandOver {
     patience: Option<Patience>,
     /// When it was last seen to have calls or promised work, or to rest with no work. Background work gets its grace from then.
     busy_at: Instant,
+    /// How long looks have taken since. It is added to that grace, for in a process with a backlog each step of the work waits as a look does.
+    looked_for: Duration,
     looks: u32,
     /// `None` while the last look has yet to be acted on.
     look_at: Option<Instant>,
@@ -173,6 +176,7 @@ impl HandOver {
             deadline: None,
             patience: None,
             busy_at: now,
+            looked_for: Duration::ZERO,
             looks: 0,
             look_at: Some(now),
             aborts: 0,
@@ -214,7 +218,8 @@ impl HandOver {
         }
         // A call may have left work behind that no look has seen.
         if std::mem::replace(&mut self.turnover, facts.turnover) != facts.turnover && !flaw("stale-look") {
-            (self.is_look_stale, self.busy_at) = (true, now);
+            self.is_look_stale = true;
+            self.note_busy(now);
         }
         if self.is_look_stale && self.activity != Activity::Stopping {
             self.activity = Activity::Working;
@@ -298,11 +303,14 @@ impl HandOver {
             }
             Task::Look => {
                 (self.looks, self.look_at) = (self.looks + 1, None);
+                self.looked_for = MOST_FOR_LOOKS.min(self.looked_for + (now - self.task_began));
                 Stage::Finishing
             }
             Task::DropLaggards => {
                 (self.has_dropped, self.look_at) = (true, Some(now));
-                self.busy_at = if has_succeeded { now } else { self.busy_at };
+                if has_succeeded {
+                    self.note_busy(now);
+                }
                 Stage::Finishing
             }
             Task::Revoke => Stage::Revoked,
@@ -326,6 +334,10 @@ impl HandOver {
         };
     }
 
+    fn note_busy(&mut self, now: Instant) {
+        (self.busy_at, self.looked_for) = (now, Duration::ZERO);
+    }
+
     fn finish_calls(&mut self, now: Instant, facts: Facts) -> Action {
         let is_promised =
             (facts.work == Work::Promised || facts.has_promised_calls) && !flaw("no-stall-for-work");
@@ -334,7 +346,7 @@ impl HandOver {
         }
         let was_clear = self.activity == Activity::Resting && !facts.work.is_pending();
         if facts.calls > 0 || is_promised || was_clear {
-            self.busy_at = now;
+            self.note_busy(now);
         }
         let action = match self.grace.next(now, facts.calls) {
             _ if self.is_cut || now >= self.grace.limit() => self.force(facts),
@@ -343,7 +355,7 @@ impl HandOver {
             Waiting::Probe if facts.calls > 0 => Action::Start(Task::Probe),
             _ if facts.has_promised_calls => Action::Wait(Some(self.grace.limit().min(now + REST))),
             _ => {
-                let ends = self.grace.limit().min(self.busy_at + CALL_GRACE);
+                let ends = self.grace.limit().min(self.busy_at + CALL_GRACE + self.looked_for);
                 self.await_work(now, facts, ends).unwrap_or_else(|| self.rest(now, facts))
             }
         };
@@ -441,6 +453,34 @@ impl HandOver {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// How long an object stays whose background work lasts for so many looks, and whether that work is cut.
+    fn leave_with_background_work(look: Duration, lasts_for_looks: u32) -> (Duration, bool) {
+        let start = Instant::now();
+        let (mut now, mut looks, mut hand_over) = (start, 0, HandOver::new(start, 0, false));
+        loop {
+            let work = if looks <= lasts_for_looks { Work::Background } else { Work::None };
+            let facts = Facts { needed_since: Some(start), is_running: true, work, ..Facts::default() };
+            match hand_over.next(now, facts) {
+                Action::Start(Task::Look) => {
+                    (now, looks) = (now + look, looks + 1);
+                    hand_over.finished(now, true);
+                }
+                Action::Wait(Some(until)) => now = until,
+                _ => return (now - start, work.is_pending()),
+            }
+        }
+    }
+
+    #[test]
+    fn a_slow_look_does_not_use_up_the_time_of_background_work() {
+        let (_, is_cut) = leave_with_background_work(Duration::from_millis(500), 3);
+        assert!(!is_cut);
+        let (stayed, is_cut) = leave_with_background_work(Duration::from_millis(2), u32::MAX);
+        assert!(is_cut && stayed < CALL_GRACE + Duration::from_millis(100), "{stayed:?}");
+        let (stayed, is_cut) = leave_with_background_work(Duration::from_secs(1), u32::MAX);
+        assert!(is_cut && stayed < CALL_GRACE + MOST_FOR_LOOKS + Duration::from_secs(1), "{stayed:?}");
+    }
 
     #[test]
     fn the_wait_in_the_nodes_own_queue_does_not_count_against_the_process() {
