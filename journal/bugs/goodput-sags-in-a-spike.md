@@ -27,3 +27,31 @@ Refusals take about an eighth of the nodes' cores, which leaves little of the fi
 
 We have not traced it since: that needs a quiet machine, and ours was busy with worse bugs. So this limit and the p99 after the spike are marked with `expected_at_times`, with the workload and both limits unchanged.
 An ordinary expected failure won't do, since most runs pass. The price is that a small regression in either would go unseen. Goodput under 0.6, a p99 of five times the limit, five slow seconds of the next ten, a failed request, an expiry and a wrong answer still fail.
+
+## The cause
+
+CI then failed the 0.6 too, on c5f61f0, with about 650 answers a second against a peak of about 1,400. There are two causes, and each has been measured.
+
+**Refusals.** `perf` on the nodes' two cores gave the node 39% of them at the peak, and 49% in the spike, when it served a quarter fewer. That makes a refusal about 75 µs, against 1,350 for an answer.
+Three or four requests are refused for each that the nodes could serve, so about a fifth of the cores goes on them, and a fifth is all that the promise allows. The time is not in one function. It is mostly misses of the cache:
+a refusal waits half a second, so some 2,400 are held at once, and all their memory is cold. The hottest instruction was the allocator's read of its free list.
+
+**The host.** One build's peak on the same two cores was 1,485, and seven minutes later about 1,000, with only other cores busier. The test took its peak a minute before the spike, and set the spike's rate by it.
+So a machine that slows by a third gets a fifteenfold spike, and is judged by a rate that it no longer has. We ran both forms of the test side by side on c5f61f0, and after the peak started programs that write all over memory, on 16 *other* cores:
+
+| Test | Peak | The peak, at the speed of the spike's time | In the spike | Outcome |
+| --- | --- | --- | --- | --- |
+| As it was | 1,251 | | 470 | "goodput collapsed", as in CI |
+| With the speed measured | 1,465 | 882 | 699 | 79%, so "goodput sagged" |
+
+We have no measure of the speed of CI's own machine in that run. That its latency at the normal load was twice as high after the spike as before, and stayed so, fits a machine that had slowed.
+
+**Changes.** A request now gets its `cf` object and the platform's headers only once it is to be run (`Visit`). MEASURED
+
+The test times a fixed piece of JSON work on the nodes' cores, in processor time less what the host stole. The peak, and with it the rates, follow that speed. All limits are as they were, and on a steady machine so is the load.
+At speeds of 5,280 to 6,640 the peak was 1,036 to 1,472, so the product slows by somewhat more than the measure, which errs toward failing. The expected misses stay marked.
+
+**What failed.** The first yardstick was a twin cluster that ran flat out on two other cores. A second reader, a model, showed that it hides any fault that slows both with age, and that the spike's clients slow the twin's.
+Its runs bore that out: goodput was up to 131% of the "peak". We also compared two builds for ten minutes before that reader noticed that both files were the same program.
+
+**Not tried.** Refusing at once would keep a refusal's memory warm, but clients that retry at once then [take half of the node](../one-queue.md#the-queue).
