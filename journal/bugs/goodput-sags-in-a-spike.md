@@ -46,10 +46,12 @@ So a machine that slows by a third gets a fifteenfold spike, and is judged by a 
 
 We have no measure of the speed of CI's own machine in that run. That its latency at the normal load was twice as high after the spike as before, and stayed so, fits a machine that had slowed.
 
-**Changes.** A request now gets its `cf` object and the platform's headers only once it is to be run (`Visit`). MEASURED
+**The attempt** (bd3afaa, taken out again). A request got its `cf` object and the platform's headers only once it was to be run. A model tester's 798 probes found no change in what a function sees.
+But on a busy machine refusals then took 14.6 to 14.8% of the cores in three runs, against 9 to 20% in eight without it. A comparison on a quiet machine was lost to its own time limit. With no gain shown, we did not keep it. The bug is open.
 
-The test times a fixed piece of JSON work on the nodes' cores, in processor time less what the host stole. The peak, and with it the rates, follow that speed. All limits are as they were, and on a steady machine so is the load.
+**The test** now times a fixed piece of JSON work on the nodes' cores, in processor time less what the host stole. The peak, and with it the rates, follow that speed, down to a half. All limits are as they were, and on a steady machine so is the load.
 At speeds of 5,280 to 6,640 the peak was 1,036 to 1,472, so the product slows by somewhat more than the measure, which errs toward failing. The expected misses stay marked.
+A second reader, a model, found it as strict as the old one, but that a product which thrashes the caches slows the job too. It advised a floor of two thirds; we chose a half, since the run above fell to 0.6. On a quiet machine the speed in the spike was 1.04 of the peak's.
 
 **What failed.** The first yardstick was a twin cluster that ran flat out on two other cores. A second reader, a model, showed that it hides any fault that slows both with age, and that the spike's clients slow the twin's.
 Its runs bore that out: goodput was up to 131% of the "peak". We also compared two builds for ten minutes before that reader noticed that both files were the same program.

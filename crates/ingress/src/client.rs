@@ -64,35 +64,6 @@ pub(crate) fn is_local(connection: Connection, headers: &HeaderMap) -> bool {
     connection.peer.is_loopback() && !marks.into_iter().any(|name| headers.contains_key(name))
 }
 
-/// A request whose headers may still be its client's own. Most of a crowd's requests are refused, and what is spent on those is taken from the rest.
-pub(crate) struct Visit<'a> {
-    request: Request<Body>,
-    stranger: Option<(&'a ClientIdentifier, Connection, &'a HeaderValue)>,
-}
-
-impl Visit<'_> {
-    /// For a request that a node has introduced, or that a function made.
-    pub fn known(request: Request<Body>) -> Self {
-        Self { request, stranger: None }
-    }
-
-    pub fn as_sent(&self) -> &Request<Body> {
-        &self.request
-    }
-
-    pub fn extensions_mut(&mut self) -> &mut http::Extensions {
-        self.request.extensions_mut()
-    }
-
-    /// The request, with the platform's headers and its `cf` object.
-    pub fn introduced(mut self) -> Result<Request<Body>, Refusal> {
-        if let Some((identifier, connection, ray)) = self.stranger {
-            identifier.introduce(connection, ray.clone(), &mut self.request)?;
-        }
-        Ok(self.request)
-    }
-}
-
 pub(crate) struct ClientIdentifier {
     trusted_proxies: Vec<IpNet>,
     locator: Locator,
@@ -104,22 +75,8 @@ impl ClientIdentifier {
         Self { trusted_proxies, locator, region: region.into() }
     }
 
-    /// Gives the request an absolute URL, which is all that it takes to find its function.
-    pub fn receive<'a>(
-        &'a self,
-        connection: Connection,
-        ray: &'a HeaderValue,
-        mut request: Request<Body>,
-    ) -> Result<Visit<'a>, Refusal> {
-        let proxied = self.trusts(connection.peer);
-        let told = latest_first(request.headers(), FORWARDED_PROTO).next().filter(|_| proxied);
-        let is_secure = told.map_or(connection.tls.is_some(), |proto| proto.eq_ignore_ascii_case("https"));
-        let scheme = if is_secure { Scheme::HTTPS } else { Scheme::HTTP };
-        absolutize(&mut request, scheme).ok_or(Refusal::BadTarget)?;
-        Ok(Visit { request, stranger: Some((self, connection, ray)) })
-    }
-
-    fn introduce(
+    /// Gives the request an absolute URL, the platform's headers and its `cf` object.
+    pub fn introduce(
         &self,
         connection: Connection,
         ray: HeaderValue,
@@ -127,13 +84,14 @@ impl ClientIdentifier {
     ) -> Result<(), Refusal> {
         let client = self.client_address(connection.peer, request.headers());
         let proxied = self.trusts(connection.peer);
-        let (proto, visitor) = if request.uri().scheme() == Some(&Scheme::HTTPS) {
-            ("https", r#"{"scheme":"https"}"#)
+        let told = latest_first(request.headers(), FORWARDED_PROTO).next().filter(|_| proxied);
+        let is_secure = told.map_or(connection.tls.is_some(), |proto| proto.eq_ignore_ascii_case("https"));
+        let (scheme, proto, visitor) = if is_secure {
+            (Scheme::HTTPS, "https", r#"{"scheme":"https"}"#)
         } else {
-            ("http", r#"{"scheme":"http"}"#)
+            (Scheme::HTTP, "http", r#"{"scheme":"http"}"#)
         };
-        let host = request.uri().authority().and_then(|it| HeaderValue::from_str(it.as_str()).ok());
-        let host = host.ok_or(Refusal::BadTarget)?;
+        let host = absolutize(request, scheme).ok_or(Refusal::BadTarget)?;
 
         let location = self.locator.locate(client, proxied.then_some(request.headers()));
         let country = HeaderValue::from_str(location.country()).map_err(|_| Refusal::BadTarget)?;
@@ -185,8 +143,8 @@ impl ClientIdentifier {
     }
 }
 
-/// Puts scheme and host in the URL.
-fn absolutize(request: &mut Request<Body>, scheme: Scheme) -> Option<()> {
+/// Puts scheme and host in the URL, and returns the host.
+fn absolutize(request: &mut Request<Body>, scheme: Scheme) -> Option<HeaderValue> {
     let mut url = request.uri().clone().into_parts();
     let authority = match url.authority.take() {
         Some(authority) => authority,
@@ -199,9 +157,10 @@ fn absolutize(request: &mut Request<Body>, scheme: Scheme) -> Option<()> {
     {
         return None;
     }
+    let host = HeaderValue::from_str(authority.as_str()).ok()?;
     (url.scheme, url.authority) = (Some(scheme), Some(authority));
     *request.uri_mut() = Uri::from_parts(url).ok()?;
-    Some(())
+    Some(host)
 }
 
 /// HTTP/2 splits cookies over many fields. A runtime would join them with commas.
@@ -222,15 +181,12 @@ mod tests {
         for (name, value) in headers {
             request = request.header(*name, *value);
         }
-        let request = request.body(Body::empty()).unwrap();
+        let mut request = request.body(Body::empty()).unwrap();
         let identifier =
             ClientIdentifier::new(vec!["10.0.0.0/8".parse().unwrap()], Locator::default(), "east");
         let connection = Connection { peer: peer.parse().unwrap(), tls: None };
-        identifier
-            .receive(connection, &HeaderValue::from_static("ray"), request)
-            .unwrap()
-            .introduced()
-            .unwrap()
+        identifier.introduce(connection, HeaderValue::from_static("ray"), &mut request).unwrap();
+        request
     }
 
     #[test]

@@ -5,14 +5,13 @@
 use std::{pin::pin, sync::Arc};
 
 use axum::{body::Body, response::IntoResponse};
-use http::{Response, header::UPGRADE};
+use http::{Request, Response, header::UPGRADE};
 use leasehold_assets::Routed;
 use leasehold_control::Node;
 
 use crate::{
     Ingress,
     admission::Lane,
-    client::Visit,
     homes::{Rate, detours},
     listener::Place,
     refusal::Refusal,
@@ -24,27 +23,25 @@ impl Ingress {
         &self,
         target: Target,
         rate: Rate,
-        mut visit: Visit<'_>,
+        mut request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
-        Place::claim(visit.extensions_mut(), target.tenant.id)?;
+        Place::claim(&mut request, target.tenant.id)?;
         // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it. A depth is not passed between nodes.
-        if !visit.as_sent().headers().contains_key(UPGRADE) && target.depth == 0 {
+        if !request.headers().contains_key(UPGRADE) && target.depth == 0 {
             // Rare steps are boxed, here and below, since every request's future is copied several times.
             if !self.member.is_ready()
                 && let Some(node) = Box::pin(self.find_detour(&target)).await
             {
-                return Box::pin(self.forwarder.send(&self.member, &node, &target, visit.introduced()?))
-                    .await;
+                return Box::pin(self.forwarder.send(&self.member, &node, &target, request)).await;
             }
             if !self.runtimes.is_warm(target.version)
                 && let Some(home) = Box::pin(self.find_process(&target, rate)).await?
             {
-                return Box::pin(self.forwarder.send(&self.member, &home, &target, visit.introduced()?))
-                    .await;
+                return Box::pin(self.forwarder.send(&self.member, &home, &target, request)).await;
             }
         }
-        self.run_here(&target, visit).await
+        self.run_here(&target, request).await
     }
 
     /// Another node for a request, if this one shouldn't start its function.
@@ -83,11 +80,10 @@ impl Ingress {
     pub(crate) async fn run_here(
         &self,
         &Target { ref tenant, function, version, depth }: &Target,
-        visit: Visit<'_>,
+        request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
-        let lane = Lane::of(function, visit.as_sent().uri().path());
+        let lane = Lane::of(function, request.uri().path());
         let run = pin!(async {
-            let request = visit.introduced()?;
             let code = self.runtimes.versions().get(version).await.map_err(|error| {
                 tracing::warn!(%version, %error, "could not load a function's code");
                 Refusal::CodeUnavailable

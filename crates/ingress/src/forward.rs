@@ -30,7 +30,6 @@ use leasehold_services::KvWrites;
 
 use crate::{
     Ingress,
-    client::Visit,
     envelope::{Envelope, to_header},
     late_news::{self, Entries, LateNews},
     offer::{ASK_TIMEOUT, READY_PATH, ready},
@@ -138,7 +137,7 @@ async fn run(
     let working = ingress.forwarded.token();
     let mut running = ingress.forwarder.kv_writes.hear(target.tenant.id, &kv_news);
     let entered = ingress.forwarder.entries.enter(target.tenant.id, &entry, &running);
-    let mut response = match ingress.run_here(&target, Visit::known(request)).await {
+    let mut response = match ingress.run_here(&target, request).await {
         // With no body, the sender has nothing to cancel.
         Err(Refusal::Overloaded { retry_seconds }) => {
             (StatusCode::SERVICE_UNAVAILABLE, [(SHED, HeaderValue::from(retry_seconds))]).into_response()

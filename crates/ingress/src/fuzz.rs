@@ -8,11 +8,7 @@ use leasehold_model::{
 };
 
 use crate::{
-    Connection, Locator, SiteField,
-    client::{ClientIdentifier, Visit},
-    encoding::Accepted,
-    limits,
-    resolve::resolve,
+    Connection, Locator, SiteField, client::ClientIdentifier, encoding::Accepted, limits, resolve::resolve,
 };
 
 /// A URL on the first line, and then headers. It comes from a trusted proxy, so that all are read.
@@ -35,9 +31,8 @@ pub fn request(input: &[u8]) {
     let locator = Locator::new(true, &[], &[]).expect("there is no database to read");
     let identifier = ClientIdentifier::new(vec!["10.0.0.0/8".parse().expect("a network")], locator, "east");
     let connection = Connection { peer: [10, 0, 0, 1].into(), tls: None };
-    let ray = HeaderValue::from_static("ray");
     if limits::enforce(&mut request).is_ok()
-        && let Ok(request) = identifier.receive(connection, &ray, request).and_then(Visit::introduced)
+        && identifier.introduce(connection, HeaderValue::from_static("ray"), &mut request).is_ok()
     {
         let _ = resolve(&catalog(), "localhost", false, request.uri(), request.headers());
     }

@@ -134,8 +134,8 @@ impl Ingress {
             }
             let mark = hops_left.and_then(|_| marked_depth(request.headers()));
             let is_developer = self.is_dev && is_local(connection, request.headers());
-            let mut visit = self.identifier.receive(connection, &ray, request)?;
-            let (url, headers) = (visit.as_sent().uri(), visit.as_sent().headers());
+            self.identifier.introduce(connection, ray.clone(), &mut request)?;
+            let (url, headers) = (request.uri(), request.headers());
             let find = || resolve(&self.member.catalog(), &self.base_domain, is_developer, url, headers);
             let whose = || match find().ok()? {
                 Destination::Function(target) => Some(target.tenant.id),
@@ -151,12 +151,12 @@ impl Ingress {
                     }
                     (tally.tenant, tally.function) = (Some(target.tenant.clone()), Some(target.function));
                     let rate = attempt.insert(self.homes.arrive(&self.member, &target)).rate;
-                    self.admission.settle(target.function, self.dispatch(target, rate, visit).await)
+                    self.admission.settle(target.function, self.dispatch(target, rate, request).await)
                 }
                 Destination::Origin(id, origin) => {
                     tally.tenant = self.member.catalog().tenant(id).cloned();
-                    listener::Place::claim(visit.extensions_mut(), id)?;
-                    let answer = Box::pin(self.runtimes.fetch_origin(id, origin, visit.introduced()?)).await;
+                    listener::Place::claim(&mut request, id)?;
+                    let answer = Box::pin(self.runtimes.fetch_origin(id, origin, request)).await;
                     answer
                         .inspect_err(|error| tracing::debug!(%error, "an origin failed"))
                         .or(Err(Refusal::OriginLost))

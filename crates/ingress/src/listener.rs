@@ -93,8 +93,8 @@ impl Drop for Place {
 
 impl Place {
     /// Counts a request's connection as the tenant's, until it closes or asks for another's function.
-    pub fn claim(request: &mut http::Extensions, tenant: TenantId) -> Result<(), Refusal> {
-        let Some(place) = request.remove::<Arc<Self>>() else { return Ok(()) };
+    pub fn claim(request: &mut Request<Body>, tenant: TenantId) -> Result<(), Refusal> {
+        let Some(place) = request.extensions_mut().remove::<Arc<Self>>() else { return Ok(()) };
         let mut share = place.share.lock();
         if share.as_ref().is_none_or(|(holder, _)| *holder != tenant) {
             *share = Some((tenant, place.shares.take(tenant, 1).ok_or(Refusal::TooManyConnections)?));
@@ -285,7 +285,7 @@ mod tests {
         let address = listener.local_addr().unwrap();
         Listeners::with_room(8).serve(listener, None, |_, mut request: Request<Body>| async move {
             if request.uri().path() == "/function" {
-                assert!(Place::claim(request.extensions_mut(), TenantId([1; 16])).is_ok());
+                assert!(Place::claim(&mut request, TenantId([1; 16])).is_ok());
             }
             Response::new(Body::empty())
         });

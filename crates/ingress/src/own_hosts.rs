@@ -10,7 +10,6 @@ use leasehold_runtime::{Hop, MOST_FUNCTIONS, Request, Requester, Way, count_hop,
 
 use crate::{
     Ingress,
-    client::Visit,
     refusal::Refusal,
     resolve::{Destination, Target, host_of, origin_of, resolve},
 };
@@ -48,7 +47,7 @@ impl Ingress {
         if hops_left(request.headers()) == Some(0) || target.depth >= MOST_FUNCTIONS {
             return Way::Answered(Refusal::Loop.into_response());
         }
-        Way::Answered(self.run_here(&target, Visit::known(request)).await.into_response())
+        Way::Answered(self.run_here(&target, request).await.into_response())
     }
 }
 

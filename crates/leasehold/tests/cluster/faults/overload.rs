@@ -30,7 +30,7 @@ async fn goodput_holds_through_a_tenfold_spike() {
             .unwrap();
     flat_out.run_until(Duration::from_secs(25)).await;
     let (first_peak, first_speed) = (mean(&flat_out.summary().goodput[15..24]), speed.lately(10));
-    let peak_of_last = |seconds| first_peak * speed.lately(seconds) / first_speed;
+    let peak_of_last = |seconds| first_peak * (speed.lately(seconds) / first_speed).max(0.5);
     assert!(flat_out.finish().await.unwrap().summary.is_correct());
 
     let normal = || peak_of_last(5) * 0.4;
