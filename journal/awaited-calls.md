@@ -13,7 +13,7 @@ We had a rule for each way of leaving. A move let objects' calls through for 4 s
 | Awaited | A leaving object that has work is awaited until its cut. So is whoever answers one of its calls, on any node |
 | Letting in | A hand-over lets in a call whose caller is due no more than 2 s after its own cut. An object that leaves alone does so after its first 2 s only while a call of its own has been open for 0.2 s |
 | Reserving | An object whose call was let in after the first 2 s takes no socket message, and only awaited calls, until that hand-over is done |
-| Alarms | A move [waits for long alarms before it holds any call](bugs/alarms-stall-a-move.md), since no caller brings those. A leaving object [starts one more](bugs/hand-over-stops-an-awaited-alarm.md) if its promised work lasts |
+| Alarms | A move [waits for long alarms before it holds any call](bugs/alarms-stall-a-move.md), since no caller brings those. A leaving object [starts one more](bugs/hand-over-stops-an-awaited-alarm.md) if its `waitUntil` work lasts |
 | Resting | In a move, an object that has finished stays until all of its group rest at once. Only then do they leave, and only then is the group released |
 
 A move and a deploy now run the same `HandOver`, from the first held call. The hold's own grace and probe, the count of unstarted calls and the urgent move's early hold are gone.

@@ -21,7 +21,7 @@ Our wrong guess was that an order waits behind the calls. It has its own connect
 **Fix.** Calls from outside are [paced for each process](../pacing-a-process.md), so the queue stands in the node, and a hand-over sends it back to the door.
 
 **Left.** With far too little CPU the move still cuts work, and logs it. We ran three or four copies of the test on four cores that builds were using too, and 7 runs of 11 failed.
-The hold lasted its whole 8 s. Five of those runs logged only `work=Background calls=0`, which an object also gets if no fresh look has been answered by then. The other two counted payments, and both lost some.
+The hold lasted its whole 8 s. Five of those runs logged only `work=Background calls=0`, which an object also gets if no fresh look has been answered by then. The other two also counted orders, with one more write each, and both left some unpaid.
 We infer that the objects which stay keep the process busy, so that every step of a payment, and every look, waits for a batch of their calls. Holding those calls too would stall objects that don't move, and was not built. The test has four cores to itself.
 
 **Test.** `objects::work::a_move_out_of_a_process_with_a_backlog_cuts_no_work`.

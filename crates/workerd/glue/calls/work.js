@@ -9,6 +9,7 @@
 // @ts-expect-error The module is internal to workerd, and has no published types.
 import sockets from "cloudflare-internal:sockets";
 import workers from "cloudflare-internal:workers";
+import hooks from "node-internal:async_hooks";
 import { RECEIVED, say } from "leasehold:library";
 import { apply, construct, sealed } from "leasehold:primordials";
 import { intercept, watched } from "leasehold:watching";
@@ -27,7 +28,10 @@ const flags = Cloudflare.compatibilityFlags;
 const canLook = flags?.handle_cross_request_promise_resolution;
 const anyWorkKeeps = flags?.durable_object_io_tasks_prevent_eviction;
 
-/** @typedef {Set<{ began: number }>} Pending */
+/** Has a value in an alarm's handler, and in all that follows from it. */
+const ofAlarm = new hooks.AsyncLocalStorage();
+
+/** @typedef {Set<{ began: number, mayNeedAlarm: boolean }>} Pending */
 
 class SealedSet extends Set {}
 sealed(SealedSet.prototype);
@@ -67,8 +71,8 @@ function running() {
 }
 
 /** @param {Pending} pending */
-function begin(pending) {
-  const entry = { began: now() };
+function begin(pending, mayNeedAlarm = false) {
+  const entry = { began: now(), mayNeedAlarm };
   // What a facet had pending when it was reset never ends.
   for (const old of pending.values()) {
     if (entry.began - old.began < 2 * PROMISED_FOR_MS) break;
@@ -102,6 +106,9 @@ export function beginAlarm() {
   return () => ((work.alarmBegan = 0), demote());
 }
 
+/** @param {() => unknown} handle */
+export const runAsAlarm = (handle) => ofAlarm.run(1, handle);
+
 /** @param {Work | undefined} work */
 export function timeAlarm(work) {
   const age = work?.demoteAlarm ? now() - work.alarmBegan : Infinity;
@@ -129,8 +136,8 @@ export function stopAlarms(work, ms) {
 export const forgoLastAlarm = (work) => void (work && (work.lastAlarmAt = Infinity));
 
 /**
- * What becomes of an alarm that is due. Promised work may be waiting for it. So that lifts a pause, and in a leaving object it
- * gets one last alarm, once it has had the time to end without.
+ * What becomes of an alarm that is due. Promised work may be waiting for it. So that lifts a pause. What a leaving object has
+ * given to `waitUntil` gets one last alarm, once it has had the time to end without.
  * @param {Work | undefined} work
  * @param {boolean | undefined} isLeaving
  * @returns {"start" | "wait" | "refuse"}
@@ -139,7 +146,7 @@ export function admitAlarm(work, isLeaving) {
   const isNeeded = () => work && inFamily(work, ({ promised }) => promised.size > 0);
   if (!isLeaving) return work && now() < work.alarmsPausedUntil && !isNeeded() ? "wait" : "start";
   const at = work?.lastAlarmAt ?? Infinity;
-  if (at === Infinity || !isNeeded()) return "refuse";
+  if (at === Infinity || !work?.promised.values().some((it) => it.mayNeedAlarm)) return "refuse";
   if (now() < at) return "wait";
   forgoLastAlarm(work);
   return "start";
@@ -148,7 +155,9 @@ export function admitAlarm(work, isLeaving) {
 /** @type {Parameters<typeof intercept>[2]} */
 function waitUntil(native, receiver, args) {
   const work = running();
-  if (work && args.length > 0) args[0] = watched(args[0], () => begin(work.promised));
+  // A last alarm would leave such work too, with too little time for it.
+  if (ofAlarm.getStore()) forgoLastAlarm(work);
+  if (work && args.length > 0) args[0] = watched(args[0], () => begin(work.promised, true));
   return apply(native, receiver, args);
 }
 

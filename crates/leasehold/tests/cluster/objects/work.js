@@ -53,7 +53,9 @@ export class Shop extends DurableObject {
       alarms: () => (this.kv.put("each", ms), this.ctx.storage.setAlarm(Date.now())),
       webhook: () => this.ctx.waitUntil(new Promise((resolve) => (this.hear = resolve)).then(paid)),
       batch: () => (this.kv.delete("state"), ways.webhook(), this.ctx.storage.setAlarm(Date.now() + ms)),
+      batches: () => this.lifeOfIdle().then((life) => this.ctx.waitUntil(this.twoBatchesAfter(life).then(paid))),
       billing: () => ways.alarm(),
+      outboundBilling: () => ways.alarm(),
       ticking: () => void setInterval(() => {}, ms),
       none: paid,
     };
@@ -62,16 +64,30 @@ export class Shop extends DurableObject {
 
   async alarm({ retryCount }) {
     if (retryCount > 0) this.kv.put("retries", retryCount);
-    if (this.kv.get("way") === "batch") return this.webhook();
-    if (this.kv.get("way") === "billing") return this.bill();
+    if (this.kv.get("way").startsWith("batch")) return this.webhook();
+    if (/billing/i.test(this.kv.get("way"))) return this.bill();
     if (this.kv.get("each")) return this.ringAgain();
     await this.ctx.storage.setAlarm(Date.now() + 3_600_000);
     await scheduler.wait(this.kv.get("ms"));
     this.kv.put("state", "paid");
   }
 
+  async lifeOfIdle() {
+    return (await this.env.SHOPS.getByName("idle").state()).life;
+  }
+
+  /** Begins once an idle object shows that the deploy has come, however slow that is. */
+  async twoBatchesAfter(life) {
+    while ((await this.lifeOfIdle()) === life) await scheduler.wait(300);
+    for (const ms of [3000, 100]) {
+      await this.ctx.storage.setAlarm(Date.now() + ms);
+      await new Promise((resolve) => (this.hear = resolve));
+    }
+  }
+
   bill() {
-    this.ctx.waitUntil(scheduler.wait(this.kv.get("ms")));
+    if (this.kv.get("way") === "billing") this.ctx.waitUntil(scheduler.wait(this.kv.get("ms")));
+    else void fetch(`${this.env.BANK}/${this.kv.get("ms")}`).then((answer) => answer.text());
     return this.ctx.storage.setAlarm(Date.now() + 200);
   }
 

@@ -271,15 +271,30 @@ async fn a_deploy_lets_work_finish_that_waits_for_its_objects_own_alarm() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
+/// A leaving object starts only one more alarm.
+#[tokio::test]
+async fn a_deploy_lets_work_finish_that_waits_for_two_of_its_objects_alarms() {
+    let shops = Shops::start().await;
+    let app = shops.deploy(&["batches"], CURRENT).await.remove(0).1;
+    order(&app, "batches", "0").await;
+    redeploy_while_visited(&shops, "batches", &app).await;
+    let is_paid = state(&app).await["state"] == "paid";
+    assert_eq!(cuts(&shops.fleet.nodes[0]), usize::from(!is_paid));
+    expected_failure("the order is unpaid", async { assert!(is_paid, "the order is unpaid") }).await;
+}
+
 /// Each alarm leaves promised work behind, so the object has some whenever the next is due.
 #[tokio::test]
 async fn a_deploy_cuts_no_work_that_alarms_keep_leaving() {
     let shops = Shops::start().await;
     let app = shops.deploy(&["billing"], CURRENT).await.remove(0).1;
-    order(&app, "billing", "2500").await;
-    redeploy_while_visited(&shops, "billing", &app).await;
-    state(&app).await;
-    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
+    for (way, ms) in [("billing", "2500"), ("billing", "5500"), ("outboundBilling", "5500")] {
+        order(&app, way, ms).await;
+        sleep(Duration::from_millis(500)).await;
+        redeploy_while_visited(&shops, "billing", &app).await;
+        state(&app).await;
+        assert_eq!(cuts(&shops.fleet.nodes[0]), 0, "{way}, {ms}");
+    }
 }
 
 #[tokio::test]
