@@ -17,12 +17,13 @@ use super::{
     Hint, Landmark, SECRET_CHECK,
     age::unless_rotten,
     anchor::ANCHORS_DELAY,
-    claims::Claims,
+    claims::{Claims, leaders_progress},
     enter,
     series::{Anchor, BucketId, Known},
 };
 use crate::{Bucket, BucketError, Buckets, first_answer, persist, read_named};
 
+/// A line for each acceptance: a random number, and how far the leaders had got.
 const ACCEPTED: &str = "anchors/accepted";
 const BETWEEN_TRIES: Duration = Duration::from_millis(250);
 const BETWEEN_TESTS: Duration = Duration::from_secs(2);
@@ -140,7 +141,7 @@ impl Buckets {
             anchors.into_iter().for_each(|anchor| known.hear(env.now(), anchor));
             (bucket, known)
         };
-        *knowledge.accepted.lock() = note.accepted;
+        *knowledge.accepted.lock() = note.accepted.clone();
         let has_anchors = !note.anchors.is_empty();
         *knowledge.buckets.lock() = has_anchors.then(|| note.anchors.into_iter().map(known).collect());
         let mut is_void = false;
@@ -164,7 +165,9 @@ impl Buckets {
             env.sleep(BETWEEN_TRIES).await;
         }
         if is_void && has_anchors {
-            _ = persist(env, || note.claims.put_back(env, control)).await;
+            let new_lines = &*knowledge.accepted.lock() - &note.accepted;
+            let accepted_at = new_lines.iter().filter_map(|line| Some(line.split_once(' ')?.1)).min();
+            _ = persist(env, || note.claims.put_back(env, control, accepted_at)).await;
             tracing::info!(bucket = %control.url(), "going on with an accepted copy");
         } else {
             *knowledge.claims.lock() = note.claims;
@@ -186,6 +189,8 @@ pub async fn accept_copy(env: &Env, control: &Bucket) -> Result<(), BucketError>
         Err(BucketError::NotFound) => Default::default(),
         found => found?,
     };
-    let lines = bytes::Bytes::from([&earlier[..], format!("{:016x}\n", env.random()).as_bytes()].concat());
+    let progress = leaders_progress(env, &control).await?.map(|key| format!(" {key}")).unwrap_or_default();
+    let line = format!("{:016x}{progress}\n", env.random());
+    let lines = bytes::Bytes::from([&earlier[..], line.as_bytes()].concat());
     first_answer(env, 0, || control.put(ACCEPTED, lines.clone())).await
 }

@@ -322,8 +322,8 @@ async fn to_accept_a_bucket_that_is_in_use_voids_no_later_note() {
     refuses_to_start(&mut fleet).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_nodes_note_leads_an_accepted_copy_to_its_first_log_bucket() {
+/// Returns a copy from before the first log bucket, which the first node has noted before it stopped.
+async fn with_a_note_of_a_later_bucket() -> (Fleet, Snapshot) {
     let mut fleet = Fleet::start(1, 1).await;
     fleet.deploy(notes("notes")).await;
     let snapshot = Snapshot::take(&fleet, "leasehold");
@@ -335,6 +335,12 @@ async fn a_nodes_note_leads_an_accepted_copy_to_its_first_log_bucket() {
     };
     eventually("the node has noted the log bucket", has_claim).await;
     fleet.nodes[0].process.terminate().await;
+    (fleet, snapshot)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nodes_note_leads_an_accepted_copy_to_its_first_log_bucket() {
+    let (mut fleet, snapshot) = with_a_note_of_a_later_bucket().await;
     fleet.app("notes").post("/alice", "after").await.ok();
     kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
     snapshot.put_back();
@@ -343,6 +349,42 @@ async fn a_nodes_note_leads_an_accepted_copy_to_its_first_log_bucket() {
     until_logged(&fleet.nodes[0], "going on with an accepted copy").await;
     fleet.replenish(1, 1).await;
     assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["after"]));
+}
+
+/// The cluster serves from the copy and stops. The first node then returns, with its data folder.
+async fn return_to_a_copy_that_has_served(is_accepted_first: bool) {
+    let (mut fleet, snapshot) = with_a_note_of_a_later_bucket().await;
+    // Each move raises the epochs, which must end above those of the copy.
+    for _ in 0..2 {
+        replace_node(&mut fleet, on_bucket("later")).await;
+        fleet.app("notes").post("/alice", "abandoned").await.ok();
+    }
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    snapshot.put_back();
+    if is_accepted_first {
+        succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
+    }
+    fleet.replenish(1, 1).await;
+    fleet.app("notes").post("/alice", "confirmed").await.ok();
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    if !is_accepted_first {
+        succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
+    }
+    fleet.nodes[0].restart();
+    until_logged(&fleet.nodes[0], "going on with an accepted copy").await;
+    fleet.replenish(1, 1).await;
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["confirmed"]), "abandoned writes came back");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_nodes_note_undoes_no_write_of_an_accepted_copy() {
+    return_to_a_copy_that_has_served(true).await;
+}
+
+/// Nothing shows that the copy has served since it was made.
+#[tokio::test(flavor = "multi_thread")]
+async fn expected_failure_a_copy_that_has_served_before_it_is_accepted_keeps_its_writes() {
+    expected_failure("abandoned writes came back", return_to_a_copy_that_has_served(false)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,24 @@
+# An old note led a cluster back to writes that it had given up (one case is open)
+
+**Found by** a model tester of the operator's tools, on real processes. It was in no release.
+
+**How it showed.** An upgraded cluster was given a log bucket, and then went back to 0.4.0 by a copy from before both. It served for a while, and was upgraded again with `accept-copy`, as the manual said.
+At its next whole restart it served the abandoned upgrade's values, and swept its own. A node that returned late to an accepted copy did the same.
+
+**Cause.** A void note [gave the copy its log buckets](old-control-bucket-misses-log-buckets.md), however long that had served. The next leader that surveyed found higher epochs there, and followed them.
+
+**Fix.** `accept-copy` records the last slot in the leaders' logs. A note gives its log buckets only while no slot follows that, and otherwise the node logs an error. A cluster that was running as it was accepted has a later slot at once.
+The manual's step for a second upgrade now empties the data folders.
+
+| Option | Why not |
+| --- | --- |
+| The leader reads `log-buckets/` at each sweep, and marks what it has passed over | A restart before that sweep still follows them |
+| Go by the mark in `sweeps/last` | A leader of 0.4.0 never overwrites it |
+| Compare the files' dates | A copy that is put back file by file is newer than everything |
+
+**Cost.** A listing in `accept-copy`, and one at the start of a node whose note is void. A node that starts after the leader no longer leads the copy to its first log bucket, and `status` doesn't tell of that bucket until a node starts on it.
+
+**Test.** `a_late_nodes_note_undoes_no_write_of_an_accepted_copy`.
+
+**What is left.** A copy that has served, and is then stopped and accepted, looks like one that was just made. A note still leads it to the abandoned writes: `a_copy_that_has_served_before_it_is_accepted_keeps_its_writes` is expected to fail.
+To tell the two apart, the log bucket would have to record which of the control bucket's terms it descends from. We have not built that.
