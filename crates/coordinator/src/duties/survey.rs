@@ -11,6 +11,7 @@ use leasehold_control::{
 };
 use leasehold_log::{Deposed, first_answer};
 use leasehold_model::{Address, Transport, record::Record};
+use leasehold_storage::Trace;
 
 use crate::leadership::Leadership;
 
@@ -32,9 +33,8 @@ pub(super) async fn survey(
     transport: Arc<dyn Transport>,
     url: Option<BucketUrl>,
 ) {
-    let Leadership { env, buckets, .. } = &*leadership;
     let surveyor = Surveyor { leadership: leadership.clone(), transport, url: url.clone() };
-    let bucket = match buckets.named(url.as_ref()) {
+    let bucket = match leadership.buckets.named(url.as_ref()) {
         Ok(bucket) => bucket,
         Err(cause) => return surveyor.give_up_waiting(cause.to_string()).await,
     };
@@ -45,12 +45,27 @@ pub(super) async fn survey(
         never = surveyor.watch_for_silence(&bucket) => never,
     };
     let (late, _) = leadership.decide(|leader, now| leader.surveyed(now, url, &survey));
-    for trace in late {
-        _ = trace.pass_over(env, buckets).await;
-    }
+    surveyor.pass_over(late).await;
 }
 
 impl Surveyor {
+    /// A survey has only each shard's latest trace, and leaves out those that are passed over. So the next may show an
+    /// earlier one, which is just as far from this state.
+    async fn pass_over(&self, mut late: Vec<Trace>) {
+        let Leadership { env, buckets, core, .. } = &*self.leadership;
+        while !late.is_empty() {
+            for trace in &late {
+                _ = trace.pass_over(env, buckets).await;
+            }
+            let survey = Survey::of(env, buckets, self.url.as_ref()).await;
+            match survey.map(|survey| core.lock().leader.still_ahead(&survey)) {
+                Ok(ahead) if ahead != late => late = ahead,
+                // The store is down, or its listing lags.
+                _ => env.sleep(SUSPICION).await,
+            }
+        }
+    }
+
     async fn read(&self) -> Survey {
         let Self { leadership, url, .. } = self;
         let (env, began, mut backoff) = (&leadership.env, leadership.env.now(), Backoff::default());

@@ -197,6 +197,15 @@ impl Leader {
         Vec::from_iter(late)
     }
 
+    /// For a bucket in which some came too late: those of a later reading that the next leader would follow.
+    pub fn still_ahead(&self, survey: &Survey) -> Vec<Trace> {
+        let Some(doubt) = &self.doubt else { return Vec::new() };
+        let is_ahead = |(shard, trace): &(ShardId, Trace)| {
+            !doubt.heard.contains(&trace.owner()) && trace.is_ahead_of(self.state.map.tenure(*shard))
+        };
+        Vec::from_iter(BTreeSet::from_iter(survey.traces().filter(is_ahead).map(|(_, trace)| trace)))
+    }
+
     /// The control bucket mentions a log bucket before a node there joins, and the others do only after that.
     fn learn_of(&mut self, url: &BucketUrl, was_in_use: bool) {
         if !self.state.map.log_buckets.contains(url) {

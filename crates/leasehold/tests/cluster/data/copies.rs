@@ -351,29 +351,42 @@ async fn a_nodes_note_leads_an_accepted_copy_to_its_first_log_bucket() {
     assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["after"]));
 }
 
-/// The cluster serves from the copy and stops. The first node then returns, with its data folder.
-async fn return_to_a_copy_that_has_served(is_accepted_first: bool) {
-    let (mut fleet, snapshot) = with_a_note_of_a_later_bucket().await;
-    // Each move raises the epochs, which must end above those of the copy.
-    for _ in 0..2 {
-        replace_node(&mut fleet, on_bucket("later")).await;
+async fn serve_from_the_copy(fleet: &mut Fleet) {
+    fleet.replenish(1, 1).await;
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!([]));
+    fleet.app("notes").post("/alice", "confirmed").await.ok();
+}
+
+async fn keeps_what_the_copy_confirmed(fleet: &mut Fleet) {
+    fleet.replenish(1, 1).await;
+    assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["confirmed"]), "abandoned writes came back");
+}
+
+/// Each move raises the epochs, which end above those that a cluster on an earlier copy reaches.
+async fn write_and_move_within(fleet: &mut Fleet, bucket: &str) {
+    for _ in 0..3 {
+        replace_node(fleet, on_bucket(bucket)).await;
         fleet.app("notes").post("/alice", "abandoned").await.ok();
     }
     kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+}
+
+/// The cluster serves from the copy and stops. The first node then returns, with its data folder.
+async fn return_to_a_copy_that_has_served(is_accepted_first: bool) {
+    let (mut fleet, snapshot) = with_a_note_of_a_later_bucket().await;
+    write_and_move_within(&mut fleet, "later").await;
     snapshot.put_back();
     if is_accepted_first {
         succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
     }
-    fleet.replenish(1, 1).await;
-    fleet.app("notes").post("/alice", "confirmed").await.ok();
+    serve_from_the_copy(&mut fleet).await;
     kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
     if !is_accepted_first {
         succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
     }
     fleet.nodes[0].restart();
     until_logged(&fleet.nodes[0], "going on with an accepted copy").await;
-    fleet.replenish(1, 1).await;
-    assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["confirmed"]), "abandoned writes came back");
+    keeps_what_the_copy_confirmed(&mut fleet).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -405,12 +418,50 @@ async fn a_new_node_on_the_first_log_bucket_leads_an_accepted_copy_there() {
     assert_eq!(read(&fleet.app("notes"), "alice").await, json!(["after"]));
 }
 
-/// Returns once the leader waits for the log bucket, whose files are then in the folder `.away`.
-async fn accept_a_copy_while_its_log_bucket_is_down() -> Fleet {
+/// Returns a copy that knows the log bucket, and has no shard there.
+async fn with_an_unused_log_bucket() -> (Fleet, Snapshot) {
     let mut fleet = with_log_bucket().await;
     replace_node(&mut fleet, Launch::default()).await;
     fleet.deploy(notes("notes")).await;
     let snapshot = Snapshot::take(&fleet, "leasehold");
+    (fleet, snapshot)
+}
+
+/// The copy is not accepted, so the cluster goes on without the log bucket to which its shards had moved.
+async fn restart_once_the_log_bucket_is_back(is_found_first: bool) {
+    let (mut fleet, snapshot) = with_an_unused_log_bucket().await;
+    write_and_move_within(&mut fleet, "logs").await;
+    snapshot.put_back();
+    let [logs, away] = ["logs", ".away"].map(|name| fleet.minio.folder().with_file_name(name));
+    fs::rename(&logs, &away).unwrap();
+    serve_from_the_copy(&mut fleet).await;
+    if !is_found_first {
+        kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    }
+    fs::rename(away, logs).unwrap();
+    if is_found_first {
+        let says_so =
+            async || printed(&fleet.run(&["status"]).await).contains("nothing is swept").then_some(());
+        eventually("`status` tells of the later files", says_so).await;
+        kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
+    }
+    keeps_what_the_copy_confirmed(&mut fleet).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_follows_none_of_the_files_that_were_found_too_late() {
+    restart_once_the_log_bucket_is_back(true).await;
+}
+
+/// Only the leader that went on without the bucket knew that it had.
+#[tokio::test(flavor = "multi_thread")]
+async fn expected_failure_a_log_bucket_that_returns_during_a_stop_undoes_no_write() {
+    expected_failure("abandoned writes came back", restart_once_the_log_bucket_is_back(false)).await;
+}
+
+/// Returns once the leader waits for the log bucket, whose files are then in the folder `.away`.
+async fn accept_a_copy_while_its_log_bucket_is_down() -> Fleet {
+    let (mut fleet, snapshot) = with_an_unused_log_bucket().await;
     replace_node(&mut fleet, on_bucket("logs")).await;
     fleet.app("notes").post("/alice", "after").await.ok();
     kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
