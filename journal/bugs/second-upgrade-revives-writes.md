@@ -7,7 +7,7 @@ At its next whole restart it served the abandoned upgrade's values, and swept it
 
 **Cause.** A void note [gave the copy its log buckets](old-control-bucket-misses-log-buckets.md), however long that had served. The next leader that surveyed found higher epochs there, and followed them.
 
-**Fix.** `accept-copy` records the last slot in the leaders' logs. A note gives its log buckets only while no slot follows that, and otherwise the node logs an error. A cluster that was running as it was accepted has a later slot at once.
+**Fix.** `accept-copy` records the last slot in the leaders' logs. A note gives its log buckets only while no slot follows that, and otherwise the node logs an error. The command waits 2 s before it puts its line, so that a leader which is running has saved a later slot. A model tester read that a waiting node would otherwise often come first.
 The manual's step for a second upgrade now empties the data folders.
 
 | Option | Why not |
@@ -16,9 +16,9 @@ The manual's step for a second upgrade now empties the data folders.
 | Go by the mark in `sweeps/last` | A leader of 0.4.0 never overwrites it |
 | Compare the files' dates | A copy that is put back file by file is newer than everything |
 
-**Cost.** A listing in `accept-copy`, and one at the start of a node whose note is void. A node that starts after the leader no longer leads the copy to its first log bucket, and `status` doesn't tell of that bucket until a node starts on it.
+**Cost.** A listing and 2 s in `accept-copy`, and a listing at the start of a node whose note is void. A node that starts after the leader no longer leads the copy to its first log bucket, and `status` doesn't tell of that bucket until a node starts on it.
 
-**Test.** `a_late_nodes_note_undoes_no_write_of_an_accepted_copy`.
+**Tests.** `a_late_nodes_note_undoes_no_write_of_an_accepted_copy` and `a_waiting_nodes_note_undoes_no_write_of_a_copy_that_is_accepted_as_it_serves`.
 
 **What is left.** A copy that has served, and is then stopped and accepted, looks like one that was just made. A note still leads it to the abandoned writes: `a_copy_that_has_served_before_it_is_accepted_keeps_its_writes` is expected to fail.
 To tell the two apart, the log bucket would have to record which of the control bucket's terms it descends from. We have not built that.

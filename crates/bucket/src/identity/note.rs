@@ -25,6 +25,8 @@ use crate::{Bucket, BucketError, Buckets, first_answer, persist, read_named};
 
 /// A line for each acceptance: a random number, and how far the leaders had got.
 const ACCEPTED: &str = "anchors/accepted";
+/// A leader that is running saves several slots in this time, so a node that waits for the line sees that it has gone on.
+const LEADERS_STEP: Duration = Duration::from_secs(2);
 const BETWEEN_TRIES: Duration = Duration::from_millis(250);
 const BETWEEN_TESTS: Duration = Duration::from_secs(2);
 
@@ -190,6 +192,7 @@ pub async fn accept_copy(env: &Env, control: &Bucket) -> Result<(), BucketError>
         found => found?,
     };
     let progress = leaders_progress(env, &control).await?.map(|key| format!(" {key}")).unwrap_or_default();
+    env.sleep(LEADERS_STEP).await;
     let line = format!("{:016x}{progress}\n", env.random());
     let lines = bytes::Bytes::from([&earlier[..], line.as_bytes()].concat());
     first_answer(env, 0, || control.put(ACCEPTED, lines.clone())).await

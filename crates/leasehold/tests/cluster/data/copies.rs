@@ -371,33 +371,56 @@ async fn write_and_move_within(fleet: &mut Fleet, bucket: &str) {
     kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
 }
 
-/// The cluster serves from the copy and stops. The first node then returns, with its data folder.
-async fn return_to_a_copy_that_has_served(is_accepted_first: bool) {
+#[derive(PartialEq)]
+enum Accepted {
+    BeforeItServes,
+    /// The node has returned by then, and waits.
+    AsItServes,
+    OnceItHasStopped,
+}
+
+/// The cluster serves from the copy. The first node then returns, with its data folder.
+async fn return_to_a_copy_that_has_served(accepted: Accepted) {
+    let accept =
+        async |fleet: &Fleet| succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
     let (mut fleet, snapshot) = with_a_note_of_a_later_bucket().await;
     write_and_move_within(&mut fleet, "later").await;
     snapshot.put_back();
-    if is_accepted_first {
-        succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
+    if accepted == Accepted::BeforeItServes {
+        accept(&fleet).await;
     }
     serve_from_the_copy(&mut fleet).await;
-    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
-    if !is_accepted_first {
-        succeeds(offline(&fleet.minio, &["accept-copy"]).await, "Nodes now start");
+    if accepted != Accepted::AsItServes {
+        kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
     }
     fleet.nodes[0].restart();
+    if accepted != Accepted::BeforeItServes {
+        until_logged(&fleet.nodes[0], WAITS).await;
+        accept(&fleet).await;
+    }
     until_logged(&fleet.nodes[0], "going on with an accepted copy").await;
+    kill(fleet.coordinators.iter().chain(&fleet.nodes)).await;
     keeps_what_the_copy_confirmed(&mut fleet).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_nodes_note_undoes_no_write_of_an_accepted_copy() {
-    return_to_a_copy_that_has_served(true).await;
+    return_to_a_copy_that_has_served(Accepted::BeforeItServes).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_nodes_note_undoes_no_write_of_a_copy_that_is_accepted_as_it_serves() {
+    return_to_a_copy_that_has_served(Accepted::AsItServes).await;
 }
 
 /// Nothing shows that the copy has served since it was made.
 #[tokio::test(flavor = "multi_thread")]
 async fn expected_failure_a_copy_that_has_served_before_it_is_accepted_keeps_its_writes() {
-    expected_failure("abandoned writes came back", return_to_a_copy_that_has_served(false)).await;
+    expected_failure(
+        "abandoned writes came back",
+        return_to_a_copy_that_has_served(Accepted::OnceItHasStopped),
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
