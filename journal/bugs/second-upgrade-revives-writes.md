@@ -18,6 +18,9 @@ The manual's step for a second upgrade now empties the data folders.
 
 **Cost.** A listing and 2 s in `accept-copy`, and a listing at the start of a node whose note is void. A node that starts after the leader no longer leads the copy to its first log bucket, and `status` doesn't tell of that bucket until a node starts on it.
 
+A model tester showed that price. Against the manual's order, an accepted copy's coordinator started 5 s before its nodes, which had their old folders and no `--log-bucket`. Objects that had moved were served empty, where they had kept their writes before this fix.
+An idle leader with no node saves slots too, so it passes for one that has served. We kept the fix, since the older bug undid confirmed writes by the manual's own steps, and this one leaves the log bucket's files in place. It has no test of its own.
+
 **Tests.** `a_late_nodes_note_undoes_no_write_of_an_accepted_copy` and `a_waiting_nodes_note_undoes_no_write_of_a_copy_that_is_accepted_as_it_serves`.
 
 **What is left.** A copy that has served, and is then stopped and accepted, looks like one that was just made. A note still leads it to the abandoned writes: `a_copy_that_has_served_before_it_is_accepted_keeps_its_writes` is expected to fail.
