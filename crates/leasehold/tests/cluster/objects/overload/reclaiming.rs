@@ -137,10 +137,41 @@ async fn nodes_that_are_all_full_stay_ready_and_serve_their_warm_functions() {
 async fn silent_sockets_of_many_functions_keep_no_new_socket_out() {
     let fleet = Fleet::steady(1, vec![small(100); 2]).await;
     let held = fill(&fleet, 0).await;
-    let other = fleet.deploy(carts("other")).await;
+    // Memory may have settled a little, which makes room for one or two.
     let opens = async {
-        let socket = other.via(0).try_websocket("/hold").await;
-        assert!(socket.is_ok(), "a socket was refused beside {} silent ones and an empty node", held.len());
+        let mut more = Vec::new();
+        for number in 0..held.len() / 2 {
+            let other = fleet.deploy(carts(&format!("other-{number}"))).await;
+            let socket = other.via(0).try_websocket("/hold").await;
+            assert!(
+                socket.is_ok(),
+                "a socket was refused beside {} silent ones and an empty node",
+                held.len()
+            );
+            more.push(socket);
+        }
     };
     expected_failure("a socket was refused beside", opens).await;
+}
+
+/// Each function has its home on one node or the other.
+#[tokio::test]
+async fn a_node_with_few_functions_forwards_none_at_half_its_budget() {
+    let fleet = Fleet::steady(1, vec![small(200); 2]).await;
+    let entry = &fleet.nodes[0];
+    let code = "let table; export default { fetch: () => Response.json((table ??= new Uint8Array(110e6).fill(1))[0]) }";
+    let large = fleet.deploy(Script::new("large", code)).await.via(0);
+    let is_past_half = async || {
+        call(&large, "/").await;
+        (fleet.metric(entry, "leasehold_runtime_memory_bytes").await > f64::from(100 << 20)).then_some(())
+    };
+    eventually("half of the budget is in use", is_past_half).await;
+    let are_run_here = async {
+        for number in 0..30 {
+            call(&fleet.deploy(hello(&format!("hello-{number}"))).await.via(0), "/").await;
+            let forwarded = fleet.metric(entry, "leasehold_requests_forwarded_total").await;
+            assert!(forwarded == 0.0, "a request was forwarded beside {} functions", number + 1);
+        }
+    };
+    expected_failure("a request was forwarded beside", are_run_here).await;
 }
