@@ -10,6 +10,7 @@
 
 **The first form** made such a put prove its owner, as a match does. A model tester showed that every put then took 7 s while the store was down. The test of that is `its_cache_put_does_not_wait_for_the_store`.
 
-**Cost.** With no lease, a put waits up to 5 s if its shard has no known owner. A node remembers 4,096 puts and deletes in all, and gives up further ones.
+**Cost.** With no lease, a put waits up to 5 s if its shard has no known owner. A node remembers 4,096 such puts, and gives up further ones.
+At first they shared that room with failed puts' deletes. A model tester saw by reading that ordinary puts with no coordinator then left none for those: `puts_that_worked_with_no_lease_leave_room_to_mend_one_that_failed`.
 
 **Test.** `its_cache_put_leaves_no_old_entry_on_its_heir`.

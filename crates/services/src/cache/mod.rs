@@ -82,6 +82,8 @@ pub(crate) struct Cache {
     store: Arc<Store>,
     unread: Shares,
     removals: Shares,
+    /// Apart from `removals`, since every put takes one while the node is out of touch, and few turn out to need it.
+    unsure_puts: Shares,
 }
 
 impl Service for Cache {
@@ -108,6 +110,7 @@ impl Service for Cache {
             store,
             unread: Shares::new(UNREAD_BYTES),
             removals: Shares::new(removal::MOST_UNFINISHED),
+            unsure_puts: Shares::new(removal::MOST_UNFINISHED),
         }
     }
 

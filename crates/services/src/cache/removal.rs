@@ -11,7 +11,7 @@ use super::{Cache, PATIENCE, bodiless, path_of, unanswered};
 
 /// Asks a node that is not the owner to take a delete there.
 pub const PASS_ON: &str = "leasehold-pass-on";
-/// Of those that go on after their puts have returned. Further ones are given up.
+/// Of each kind that goes on after its put has returned. Further ones are given up.
 pub const MOST_UNFINISHED: u64 = 4096;
 /// Longer than a failover. A stateless function must go on serving, whatever becomes of the entry.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -37,7 +37,7 @@ impl Cache {
         if member.is_caught_up() && member.epoch(shard) == epoch {
             return;
         }
-        let (cache, Some(share)) = (self.clone(), self.removals.take(tenant, 1)) else { return };
+        let (cache, Some(share)) = (self.clone(), self.unsure_puts.take(tenant, 1)) else { return };
         leasehold_tasks::spawn(async move {
             while !cache.node.member.is_caught_up() {
                 cache.node.env.sleep(ASK_AGAIN_AFTER).await;

@@ -12,7 +12,7 @@ const CODE: &str = "export default { async fetch({ url }) {
 } }";
 
 /// Replaces entries through a node that can't reach their owner. Gives the function as the owner serves it.
-async fn put_across_a_cut(fleet: &Fleet) -> App {
+async fn put_across_a_cut(fleet: &Fleet, before: impl AsyncFnOnce(App)) -> App {
     let app = fleet.deploy(Script::new("cacher", CODE)).await;
     let is_filled = async || {
         app.get_when_served("/old").await;
@@ -25,6 +25,7 @@ async fn put_across_a_cut(fleet: &Fleet) -> App {
 
     // A leader would take the shards from one of them, and their entries with them.
     fleet.coordinators[0].pause();
+    before(app.via(other)).await;
     fleet.network.cut(fleet.nodes[owner].ip, Cut::Both, &[fleet.nodes[other].ip]);
     app.via(other).get_when_served("/new").await;
     app.via(owner)
@@ -33,16 +34,31 @@ async fn put_across_a_cut(fleet: &Fleet) -> App {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_put_that_cannot_reach_its_node_does_not_leave_the_old_entry_to_be_served() {
     let fleet = Fleet::start(1, 3).await;
-    assert_eq!(put_across_a_cut(&fleet).await.get_when_served("/").await.json(), 0);
+    assert_eq!(put_across_a_cut(&fleet, async |_| {}).await.get_when_served("/").await.json(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_put_with_no_way_at_all_to_its_node_returns_and_leaves_no_old_entry() {
     let fleet = Fleet::start(1, 2).await;
-    let app = put_across_a_cut(&fleet).await;
+    let app = put_across_a_cut(&fleet, async |_| {}).await;
     let during = app.get_when_served("/").await.json();
     fleet.network.heal();
     eventually("they are gone", async || (app.get_when_served("/").await.json() == 0).then_some(())).await;
     expected_failure("served during", async { assert_eq!(during, 0, "they were served during the cut") })
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn puts_that_worked_with_no_lease_leave_room_to_mend_one_that_failed() {
+    let fleet = Fleet::start(1, 2).await;
+    let crowd = async |app: App| {
+        // The lease runs out.
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        for _ in 0..4096 / 16 {
+            app.get_when_served("/old").await;
+        }
+    };
+    let app = put_across_a_cut(&fleet, crowd).await;
+    fleet.network.heal();
+    eventually("they are gone", async || (app.get_when_served("/").await.json() == 0).then_some(())).await;
 }
