@@ -16,6 +16,7 @@
 **The first form** let a request that was waiting claim the commit. A model tester froze that request's Wrangler, so the retry was refused, and a loop applied the file again.
 The second form barred that only once someone had joined, so a retry that came after the end still applied the file again.
 Now only a poll that arrives after the end may claim it. The tests are `a_silent_client_does_not_take_an_imports_success_from_its_retry` and `the_retry_of_an_import_whose_client_fell_silent_does_not_apply_it_again`.
+A node that drains still answers at once. A model tester saw by reading that it would be gone before that poll: `a_drain_tells_an_imports_client_of_its_commit`.
 
 **Cost.** One more small write and one more poll for an import that names its digest, and a new call between nodes, which waits for format 4.
 

@@ -125,7 +125,8 @@ impl D1 {
     async fn tell(&self, database: &Table, job: &Job, outcome: Progress, has_waited: bool) -> Progress {
         if matches!(outcome, Progress::Complete(_)) && job.untold_key().is_some() {
             // A request that has waited may have no client any more. Only one that is there will ask again.
-            if has_waited {
+            // But a node that drains may be gone by then.
+            if has_waited && !self.node.member.is_draining() {
                 return job.active();
             }
             match self.is_first_to_hear(database, job).await {

@@ -7,7 +7,7 @@ use leasehold_testbed::{
     Fleet, Launch, Reply, api_result, client, eventually,
     reqwest::{Body, Method},
 };
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{Database, Shop};
 
@@ -38,21 +38,41 @@ async fn a_drain_waits_for_an_upload() {
     tokio::join!(put, drain).0.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_drain_saves_the_outcome_of_an_import_whose_client_has_left() {
-    let (mut shop, first) = start().await;
-    let db = Database::new(&shop, "db").await;
-    let init = json!({"action": "init", "etag": "digest"});
-    let upload = db.post("import", init.clone()).await.unwrap();
+/// Uploads a file that takes 8 s, and gives the request that imports it.
+async fn slow_import(db: &Database<'_>) -> Value {
+    let upload = db.post("import", json!({"action": "init", "etag": "digest"})).await.unwrap();
     let busy = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT (SELECT iif(unixepoch() < at, 1000000, 1) FROM due))
         SELECT count(*) FROM n;";
     let file = format!("CREATE TABLE due AS SELECT unixepoch() + 8 AS at; {}", busy.repeat(1000));
     Reply::to(client().put(upload["upload_url"].as_str().unwrap()).body(file)).await.ok();
-    let ingest = json!({"action": "ingest", "filename": upload["filename"], "etag": "digest"});
-    let joined = async || db.post("import", init.clone()).await.ok().filter(|it| it["status"] == "active");
+    json!({"action": "ingest", "filename": upload["filename"], "etag": "digest"})
+}
+
+async fn join(db: &Database<'_>) -> Value {
+    let init = async || db.post("import", json!({"action": "init", "etag": "digest"})).await;
+    eventually("it has begun", async || init().await.ok().filter(|it| it["status"] == "active")).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_tells_an_imports_client_of_its_commit() {
+    let (shop, _) = start().await;
+    let db = Database::new(&shop, "db").await;
+    let ingest = slow_import(&db).await;
+    let drain = async {
+        join(&db).await;
+        shop.fleet.nodes[1].terminate().await;
+    };
+    assert_eq!(tokio::join!(db.post("import", ingest), drain).0.unwrap()["status"], "complete");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_saves_the_outcome_of_an_import_whose_client_has_left() {
+    let (mut shop, first) = start().await;
+    let db = Database::new(&shop, "db").await;
+    let ingest = slow_import(&db).await;
     let (path, import) = tokio::select! {
         end = db.post("import", ingest) => panic!("it ended too soon: {end:?}"),
-        import = eventually("it has begun", joined) => (db.path.clone(), import),
+        import = join(&db) => (db.path.clone(), import),
     };
 
     shop.fleet.nodes[1].terminate().await;
