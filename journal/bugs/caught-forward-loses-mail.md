@@ -29,10 +29,13 @@ A model tester also showed that any forward which worked hid a failed one, as an
 
 `Promise.any` of two forwards also got 451, with a copy at each try, if the good one came first. The other then failed after the handler's return. A forward that the handler had been waiting for is now excused by the one that won.
 
+**What the trace broke.** A model tester read of two handlers that now got 451. One awaits `Promise.all` of two forwards that both fail, where the second finds no trail. It is now excused by the first.
+The other lends `forward` to an object, as the Agents SDK does. No trail leads through an RPC, so such a call keeps the hold of 2 s, and with it the loss if the object only logs the error and runs for longer.
+
 **Still open.** A later forward still hides a failed one. `forward(inbox).catch(log)` with a later forward to an archive makes the same calls as a flag with a second choice. The expected failure is `a_later_forward_hides_no_failed_one`.
 
-**Cost.** V8 loses the trail at a program's own callback, and at a promise that has two takers. A handler that waits in such a way, does more I/O after the error, and neither forwards elsewhere nor rejects, gets 451 where 0.4.0 gave 250.
-So does one that only sets a flag and then stores the message. From outside, both look like a handler that logs the error and goes on. We chose the repeat over the loss, since the sender is told in the end.
+**Cost.** V8 loses the trail at a program's own callback, at `Array.fromAsync`, and at a promise that has two takers, even the handler's own. A handler that waits in such a way, does more I/O after the error, and neither forwards elsewhere nor rejects, gets 451 where 0.4.0 gave 250.
+So does one that only sets a flag and then stores the message, and one whose `Promise.any` is won by something that is no forward. From outside, these look like a handler that logs the error and goes on. We chose the repeat over the loss, since the sender is told in the end.
 `a_handler_that_awaits_a_forward_through_callbacks_may_forgive_it` is expected to fail.
 
 **Tests.** `a_slow_handler_that_only_logs_a_failed_forward_is_given_the_mail_again`, `a_handler_that_only_flags_a_failed_forward_hears_of_it_in_time`, `a_handler_that_awaits_a_failed_forward_may_forgive_it`,

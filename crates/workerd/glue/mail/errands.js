@@ -49,7 +49,7 @@ async function waitAtMost(promise, ms) {
   stopTimer(timer);
 }
 
-/** @typedef {{ error: Error, forwardedBefore: number, mayBeUnseen: boolean, wasAwaited: boolean, isSpreading: boolean }} Failure */
+/** @typedef {{ error: Error, forwardedBefore: number, mayBeUnseen: boolean, wasRaced: boolean, wasAwaited: boolean, isSpreading: boolean }} Failure */
 
 export class Errands {
   /** @type {Promise<unknown>[]} */
@@ -102,6 +102,8 @@ export class Errands {
     /** @type {Failure | undefined} */
     let failure;
     let wasRaced = false;
+    // The handler has lent `forward` to an object, which calls it by RPC.
+    const isRemote = running.getStore() !== this;
     const noteSuccess = (/** @type {unknown} */ receipt) => {
       this.#forwarded++;
       // This was the program's answer to them.
@@ -109,8 +111,10 @@ export class Errands {
       return receipt;
     };
     const noteFailure = async (/** @type {Error} */ error) => {
-      this.#failedForwards.push((failure = { error, forwardedBefore, mayBeUnseen: this.#hasEnded && !wasRaced, wasAwaited: false, isSpreading: false }));
+      this.#failedForwards.push((failure = { error, forwardedBefore, mayBeUnseen: this.#hasEnded && !wasRaced, wasRaced, wasAwaited: false, isSpreading: false }));
       await this.#holdBack(failure, 0);
+      // workerd takes an RPC's result without calling its `then`.
+      if (isRemote) for (let held; (held = this.#look(failure, "remote")); ) await held;
       throw error;
     };
     this.#waitFor(sent);
@@ -145,12 +149,14 @@ export class Errands {
   /**
    * Gives a pause if this taker of a failed forward is not to be told yet.
    * @param {Failure} failure
-   * @param {import("./awaiters.js").Awaiter} awaiter
+   * @param {import("./awaiters.js").Awaiter | "remote"} awaiter
    */
   #look(failure, awaiter) {
-    failure.wasAwaited ||= awaiter === "handler";
-    const isTooSoon = awaiter === "other" && !this.#hasEnded && Date.now() < (this.#withheldUntilMs ??= Date.now() + WITHHELD_MS);
-    return isTooSoon ? this.#holdBack(failure, LOOK_MS) : undefined;
+    const mayWait = (awaiter === "other" || awaiter === "remote") && !this.#hasEnded;
+    if (mayWait && Date.now() < (this.#withheldUntilMs ??= Date.now() + WITHHELD_MS)) return this.#holdBack(failure, LOOK_MS);
+    // No trail leads through an RPC, so there a handler that has not ended by now is taken to wait.
+    failure.wasAwaited ||= awaiter === "handler" || (awaiter === "remote" && mayWait);
+    return undefined;
   }
 
   async finish() {
@@ -165,9 +171,12 @@ export class Errands {
       // workerd reports an uncaught error only after the turn that made it.
       if (this.#failedForwards.length) await pause(0);
     } while (this.#forwarding.size);
-    for (const { error, forwardedBefore, mayBeUnseen, wasAwaited } of this.#failedForwards) {
+    const hasSeenOne = this.#failedForwards.some((failure) => failure.wasAwaited);
+    for (const { error, forwardedBefore, mayBeUnseen, wasRaced, wasAwaited } of this.#failedForwards) {
+      // `Promise.all` tells only of the first.
+      const isKnown = wasAwaited || (wasRaced && hasSeenOne);
       // A handler may have raced it with a timer or with another forward.
-      if ((!wasAwaited && this.#forwarded === forwardedBefore) || mayBeUnseen || this.#thrown.has(error) || isUncaught(error)) throw error;
+      if ((!isKnown && this.#forwarded === forwardedBefore) || (mayBeUnseen && !wasAwaited) || this.#thrown.has(error) || isUncaught(error)) throw error;
     }
   }
 }

@@ -1,4 +1,4 @@
-import { waitUntil } from "cloudflare:workers";
+import { DurableObject, waitUntil } from "cloudflare:workers";
 
 const [GOOD, BAD] = ["owner@example.net", "nobody@example.org"];
 const later = (work) => scheduler.wait(100).then(work);
@@ -11,6 +11,12 @@ async function tryToForward(message) {
     await message.forward(BAD);
   } catch {
     await later();
+  }
+}
+
+export class Agent extends DurableObject {
+  take(message) {
+    return tryToForward(message);
   }
 }
 
@@ -40,6 +46,13 @@ const handlers = {
     message.forward(BAD).catch(() => (hasFailed = true));
     await read(message).then(() => scheduler.wait(500));
     if (hasFailed) await message.forward(GOOD);
+  },
+  "awaits two that fail": (message) => Promise.all([BAD, BAD].map((to) => message.forward(to))).catch(() => later()),
+  "lends it to an object": (message, _, env) => env.AGENTS.getByName("one").take({ forward: (to) => message.forward(to) }),
+  "awaits what other work logs"(message) {
+    const sent = message.forward(BAD);
+    waitUntil(sent.catch(console.log));
+    return sent.catch(() => later());
   },
   "awaits a helper": tryToForward,
   "awaits it among others": (message) => Promise.allSettled([message.forward(BAD), later()]).then(() => later()),
@@ -89,4 +102,4 @@ const handlers = {
   "fails in other work": (message, ctx) => (ctx.waitUntil(Promise.reject(new Error("No count"))), message.forward(GOOD)),
 };
 
-export default { email: (message, _, ctx) => handlers[message.headers.get("subject")](message, ctx) };
+export default { email: (message, env, ctx) => handlers[message.headers.get("subject")](message, ctx, env) };

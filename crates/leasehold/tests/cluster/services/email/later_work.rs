@@ -7,7 +7,7 @@ use super::{Courier, Office};
 /// Each row has a handler's name, and how the answer to its message begins.
 async fn check(rows: &[(&str, &str)]) {
     let office = Office::open().await;
-    office.fleet.deploy(Script::new("later", include_str!("later_work.js"))).await;
+    office.fleet.deploy(Script::new("later", include_str!("later_work.js")).object("AGENTS", "Agent")).await;
     office.add_rule("help@example.com", "later").await.ok();
     let mut courier = Courier::at(office.doors[0], "LHLO mx").await;
     for (subject, answer) in rows {
@@ -55,6 +55,9 @@ async fn a_handler_that_only_flags_a_failed_forward_hears_of_it_in_time() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_handler_that_awaits_a_failed_forward_may_forgive_it() {
     check(&[
+        ("awaits two that fail", "250"),
+        ("lends it to an object", "250"),
+        ("awaits what other work logs", "250"),
         ("awaits a helper", "250"),
         ("awaits it among others", "250"),
         ("awaits it with a time limit", "250"),
