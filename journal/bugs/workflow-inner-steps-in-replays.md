@@ -40,4 +40,8 @@ Its handler is a closure that only the outer callback makes. After a replay the 
 It now fails at once as `RollbackLost`, the earlier steps are still rolled back, and `status().rollback` has the error. The handler itself can't be had without calling the outer callback again.
 Doing that with its I/O refused would need a way to stop every binding for one piece of code, which workerd lacks. Refusing rollbacks on inner steps would break those that work, in instances that never replay.
 
+**An attempt that failed** called the saved outer callback again, just before the rollback, with its inner steps answered from the past. The handler was found, and `status()` said that the rollback was complete.
+But our outer step made a random key, charged under it, and sent a receipt. After a deploy the receipt was sent twice, and the refund named a new key that had never been charged.
+Refusing the callback's I/O would stop only the first of those. A wrong refund that is reported as done is worse than `RollbackLost`, so we dropped it.
+
 The expected failure is `an_inner_steps_rollback_runs_after_a_replay`. It also checks that the earlier step is rolled back.
