@@ -293,13 +293,15 @@ async fn payments_that_wait_for_webhooks_at_an_object_that_brings_orders_outlast
     let app = shop.app();
     let order = |id, chain| Order { id, cart: 0, via: Some("desk".into()), chain }.place(&app);
     app.get_when_served("/outcomes/0").await;
-    let paid = order(0, json!([])).await;
+    let mut orders = vec![order(0, json!([])).await];
     // The cut ends the reservation. A payment with nothing left to do could then finish before its cart is reset.
     let waiting = order(1, json!([["outsideWebhook", "desk"], ["wait", 2000]])).await;
     let order_then_confirm = async {
         let began = Instant::now();
         for id in 2..200 {
-            let is_held = timeout(Duration::from_secs(1), order(id, json!([]))).await.is_err();
+            let confirmed = timeout(Duration::from_secs(1), order(id, json!([]))).await.ok();
+            let is_held = confirmed.is_none();
+            orders.extend(confirmed);
             // A hand-over's first 2 s reserve nobody.
             if is_held && began.elapsed() > Duration::from_secs(4) {
                 break;
@@ -315,7 +317,8 @@ async fn payments_that_wait_for_webhooks_at_an_object_that_brings_orders_outlast
         tokio::join!(call(&app, "/outcomes/0"), order_then_confirm);
     };
     tokio::join!(shop.deploy("shop", 1), bank);
-    shop.expect_unpaid(&[paid, waiting], BY_DEPLOY).await;
+    orders.push(waiting);
+    shop.expect_unpaid(&orders, BY_DEPLOY).await;
 }
 
 #[tokio::test]
