@@ -17,6 +17,8 @@ Model testers who had written none of the code recorded clients' calls under fau
 | aac40b5 | 183,968 | 22 | 0; 0 | No breach of any rule |
 | c5f61f0, with imports, reverts, renames, rollbacks and a restore | 264,373 | 68 | 0; 0 | 0 of 455 in the ticket shop |
 | c5f61f0, a roll from 2a23c7f on 13 nodes with scribes | 74,273 | 22 | 0; not noted | Not noted |
+| 1e209e4, the same roll at a lighter load | 127,055 | 20 | Not noted | Not noted |
+| 1e209e4 | 156,690 | 41 | 0; 0 | 12, all while the machine had no memory left |
 
 a35bf49 and 3f226f8 had 36 breaches of other rules. Two were D1 calls that nodes of 2a23c7f cut in a roll, along with three unjudged payments. One was an allowed 502, and the rest were slow answers, of up to about 15 s in that roll.
 Those runs had no scribes, full disks or wrong clocks.
@@ -35,6 +37,10 @@ On c9ea074 the checker had 144 rules for 104 promises, and caught 121 of 122 for
 On c5f61f0 the checker covered 110 promises. It counted 1,180 breaches, nearly all of limits on time, and 1,028 of them in one roll that shared four cores with a second cluster. A lighter repeat with that run's two worst faults had none.
 Its one find was [a slow return after a pause of the store](bugs/slow-return-after-a-store-pause.md). As a control, everything was restarted on an old copy with empty disks, which gave 5,288 breaches, lost writes among them.
 The roll with scribes had 493 breaches at a load near 90. Seven were not about time, and **were not traced**: three stale KV reads, three Workflows that did not end as expected, and a failed cache delete.
+On 1e209e4 at a lighter load none of those recurred. That run had 223 breaches, most of them of limits on time. Eight came from one answer of `status`, in which a leader that had just woken gave its old map.
+
+Two of the six runs on 1e209e4 fell in five minutes when our builds had taken all of the machine's memory, at a load of up to 340. They had 4,304 breaches: stalls of up to 133 s, failed calls, closed sockets, repeated cron runs, and 12 cut payments, four of them with no line in the log. No write was lost and no read was stale.
+The other four had five breaches in 93,365 calls, all stalls of about 2 s when two nodes drained at once.
 
 ## The testers' cases
 
@@ -55,6 +61,7 @@ All 259 were run on a debug build of c9ea074, three at a time on three busy core
 Four other testers each read some of the fixes for half an hour, and ran the same scripts on 2a23c7f. With the records' tester they found 18 regressions, half of them in the new hand-over.
 The question that paid was "what worked before, and now doesn't?" The suite then found [a hang](bugs/deposed-in-a-move-spins.md) that none of them had.
 Four testers of the fixes up to aac40b5 found 14 more, five of them in [the pause of alarms](bugs/alarms-stall-a-move.md). Most were fixed, two fixes were taken back, and the rest are known issues.
+Later testers found about a dozen more, three of them in the pacing of crowds, which was taken back. Four others were found by reading alone, while the machine was kept quiet, and each then showed on its first run.
 
 A run of the suite at a load of 170 gave us little: at least 16 tests failed, of which we traced four to a fault in the code or the test. Two that timed out twice took 15 s on both builds once they had a core.
 In a later run beside builds, two tests of moves stalled for 1.1 s, where 1 s is allowed. On idle cores one stalled for 0.45 to 0.60 s in six runs, against 0.51 to 0.59 s for 2a23c7f, and the other for 0.34 s. We changed neither.

@@ -239,3 +239,18 @@ So the clock plays no part, and the limit leaves a starved heir too little time.
 `shards_leave_each_region_whose_machines_are_cut_off_and_come_back` failed all three runs. One region's requests took 1.3, 1.8 and 12 s for 1, each time from the second in which another's cut healed.
 In the worst run, the cut-off leader had 32 puts under way, which all met the store at the heal. Four of six healthy nodes were then late with their renewals, and a node that was joining again was expired.
 That fits the earlier guess, that the one MinIO of all regions is swamped by the requests which the cut held. We did not measure its CPU in these runs.
+
+## Second readings of the last changes
+
+Models that had not written them read these.
+
+| Test | Verdict |
+| --- | --- |
+| The tenfold spike | [As strict, with one small gap](bugs/goodput-sags-in-a-spike.md#the-cause). Its 80% and its p99 are still only expected at times |
+| The scene for `anchor-stays` | As strict on the product. It no longer shows that the busy scene catches that flaw |
+| The seven expected failures that rested on timing | As strict or stricter. The yielding loop now calls the other object itself, so it doesn't single out traffic from outside |
+| The crowd's search of seeds 2 to 25 | Looser than 2a23c7f's one seed, and not restored |
+| The job that keeps ordering | Looser: 50 unpaid orders, not 10, in proportion to payments of 2.5 s, not 0.5 |
+| The desk's webhook | It left its filler orders unchecked, which is mended |
+
+Nobody has read the change to `silent_sockets_of_many_functions`, or the second put's test, which gained a put and a wait of 10 ms.
