@@ -254,3 +254,4 @@ Models that had not written them read these.
 | The desk's webhook | It left its filler orders unchecked, which is mended |
 
 Nobody has read the change to `silent_sockets_of_many_functions`, or the second put's test, which gained a put and a wait of 10 ms.
+Nor has anyone read the D1 test whose last answer is lost, which now drops the answer to a poll, since that is where an import's commit is told.
