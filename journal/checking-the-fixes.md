@@ -19,6 +19,7 @@ Model testers who had written none of the code recorded clients' calls under fau
 | c5f61f0, a roll from 2a23c7f on 13 nodes with scribes | 74,273 | 22 | 0; not noted | Not noted |
 | 1e209e4, the same roll at a lighter load | 127,055 | 20 | Not noted | Not noted |
 | 1e209e4 | 156,690 | 41 | 0; 0 | 12, all while the machine had no memory left |
+| a87a12b, with the last fix | 170,659 | 45 | 0; 0 | 0 of 523 |
 
 a35bf49 and 3f226f8 had 36 breaches of other rules. Two were D1 calls that nodes of 2a23c7f cut in a roll, along with three unjudged payments. One was an allowed 502, and the rest were slow answers, of up to about 15 s in that roll.
 Those runs had no scribes, full disks or wrong clocks.
@@ -41,6 +42,16 @@ On 1e209e4 at a lighter load none of those recurred. That run had 223 breaches, 
 
 Two of the six runs on 1e209e4 fell in five minutes when our builds had taken all of the machine's memory, at a load of up to 340. They had 4,304 breaches: stalls of up to 133 s, failed calls, closed sockets, repeated cron runs, and 12 cut payments, four of them with no line in the log. No write was lost and no read was stale.
 The other four had five breaches in 93,365 calls, all stalls of about 2 s when two nodes drained at once.
+
+The last record, on a87a12b, checked 109 promises at a load of 14 to 100. It had the on-sale through a killed node, a drain and a deploy, and a roll from 2a23c7f. It had 17 breaches:
+
+| Breaches | Of what | The tester's reading |
+| --- | --- | --- |
+| 10 | Stateless requests got 503 as the store was swapped for a young copy | Like the known issue with an empty store. It came again in one swap of three at a load of 20, and is not traced |
+| 5 | A drain stalled objects for up to 4.9 s | At a load of 98. Three drains at a load of 10 took 0.3 to 0.7 s |
+| 2 | A forwarded request got 502 when its node was lost | Allowed |
+
+That tester also read the checker. Its limits on time have slack, such as 1.3 s for 1 and 16.5 for 15. Its payments last only seconds, it can't see alarms that overlap on two nodes, and a promise counts as checked if one clause of it is.
 
 ## The testers' cases
 
