@@ -12,4 +12,4 @@ The promise is that a node in the tenant's region forwards only once it keeps 32
 **Not tried.** Letting the places count until a start is refused is a change of one line, which we have not run. Handlers would then take the half in which functions get further processes for their objects, and small nodes
 [have collapsed](idle-objects-keep-the-budget.md) with full budgets before. A node that can start nothing would still have to forward, or answer 503.
 
-**Test.** `a_node_with_few_functions_forwards_none_at_half_its_budget`, an expected failure. No test marks the forwarding by a node that can't start processes as a fault.
+**Test.** `a_node_with_few_functions_forwards_none_at_half_its_budget`, an expected failure that shows only at times. It showed in five runs of five, and then not in the full run on 56bd8b3, where node0 was being relieved for lack of memory. We did not trace why, so it is marked `expected_at_times`, with its assertion unchanged. No test marks the forwarding by a node that can't start processes as a fault.

@@ -1,6 +1,6 @@
 //! Memory that does no work is taken back, and a node that has none says so.
 
-use leasehold_testbed::{WebSocket, client};
+use leasehold_testbed::{WebSocket, client, expected_at_times};
 
 use super::*;
 
@@ -173,5 +173,5 @@ async fn a_node_with_few_functions_forwards_none_at_half_its_budget() {
             assert!(forwarded == 0.0, "a request was forwarded beside {} functions", number + 1);
         }
     };
-    expected_failure("a request was forwarded beside", are_run_here).await;
+    expected_at_times("a request was forwarded beside", are_run_here).await;
 }
