@@ -36,3 +36,6 @@ One wait also covers all the tenants that move together, so one tenant's paused 
 We did not build a wait for each group. All their holds begin together, after one check for a leader, so a group that had finished would start its next long alarms and meet its hold with those. The check and the hold must become each group's own first.
 
 **Tests.** In `objects::work`: `a_move_stalls_nobody_for_long_alarms_that_follow_each_other`, `a_move_that_meets_a_deploy_stalls_nobody_for_long_alarms` and `a_move_lets_alarms_of_some_seconds_finish_while_their_neighbours_serve`.
+
+That expected failure did not show in the full run on 273f9ab, though the node's log has a hold of 6.9 s. We infer that all eight objects that the test calls were on the other node, which happens once in 256 runs.
+It now calls twenty. So do the passing tests that share its measure, which had the same blind spot.

@@ -517,7 +517,7 @@ async fn a_cut_is_logged_though_a_long_poll_hides_the_work() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 1);
 }
 
-/// Calls eight objects that have no work.
+/// Calls objects that have no work. Each is as likely to be on either node, so there are many.
 async fn longest_stall(app: &App, has_moved: &std::cell::Cell<bool>) -> Duration {
     let of = async |shop| {
         let (path, mut longest) = (format!("/idle{shop}/state"), Duration::ZERO);
@@ -530,7 +530,7 @@ async fn longest_stall(app: &App, has_moved: &std::cell::Cell<bool>) -> Duration
         }
         longest
     };
-    join_all((0..8).map(of)).await.into_iter().max().unwrap()
+    join_all((0..20).map(of)).await.into_iter().max().unwrap()
 }
 
 /// One tenant always has a `fetch` with seconds to go, so its own callers wait for that.
