@@ -20,8 +20,10 @@ impl Format {
     pub const V0_4: Self = Self(3);
     /// Everything that release 0.5 added.
     pub const V0_5: Self = Self(4);
+    /// Everything that release 0.6 added.
+    pub const V0_6: Self = Self(5);
     /// The highest that this build reads.
-    pub const NEWEST: Self = Self::V0_5;
+    pub const NEWEST: Self = Self::V0_6;
 
     /// What a process reads that doesn't say, as those of 0.3.0 don't.
     pub fn unsaid() -> Self {

@@ -17,7 +17,8 @@ pub struct Release {
 impl Release {
     pub const V0_3: Self = Self { commit: "c088a6bf79c652d170a99b51aa2fbf07567f8e39", format: 2 };
     pub const V0_4: Self = Self { commit: "2a23c7f90a53d72ec749f26427f81a59abe89552", format: 3 };
-    pub const ALL: [Self; 2] = [Self::V0_3, Self::V0_4];
+    pub const V0_5: Self = Self { commit: "631347312da2891c7b7dddc7dee5205ee92b45c7", format: 4 };
+    pub const ALL: [Self; 3] = [Self::V0_3, Self::V0_4, Self::V0_5];
 
     /// Its `leasehold`, built from this repository's history in the profile that the tests use.
     /// Only the program is kept.
@@ -55,6 +56,11 @@ macro_rules! from_each_release {
             #[tokio::test(flavor = "multi_thread")]
             async fn from_0_4() {
                 $crate::Release::V0_4.play(super::$scenario).await;
+            }
+
+            #[tokio::test(flavor = "multi_thread")]
+            async fn from_0_5() {
+                $crate::Release::V0_5.play(super::$scenario).await;
             }
         }
     )+};
