@@ -5,7 +5,7 @@
 //! [`check`] may only gain what every archive has. To add those of a release, run this on its commit:
 //!
 //! ```sh
-//! LEASEHOLD_GOLDEN=0.5.0 cargo xtask test data::golden::this_build
+//! LEASEHOLD_GOLDEN=0.6.0 cargo xtask test data::golden::this_build
 //! ```
 
 use std::{
@@ -234,4 +234,14 @@ async fn that_of_0_4_0_opens_and_so_does_its_backup() {
 #[tokio::test(flavor = "multi_thread")]
 async fn that_of_0_4_0_with_scribes_opens_and_so_does_its_backup() {
     archive_opens("0.4.0-scribes", true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn that_of_0_5_0_opens_and_so_does_its_backup() {
+    archive_opens("0.5.0", true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn that_of_0_5_0_with_scribes_opens_and_so_does_its_backup() {
+    archive_opens("0.5.0-scribes", true).await;
 }
