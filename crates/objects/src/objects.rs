@@ -308,7 +308,7 @@ impl ObjectsNode {
         let grant = Grant::new(shard, key, name, is_for_alarm, share);
         grants.insert(key, grant.clone());
         drop(grants);
-        tokio::spawn(grant::live(self.clone(), grant.clone()));
+        leasehold_tasks::spawn_own(grant::live(self.clone(), grant.clone()));
         Ok(grant)
     }
 

@@ -5,12 +5,13 @@
 //! queue, which tokio sees as a single task, the *runner*. A further runner starts, up to one a core, only when
 //! the task at the head has waited too long. Each ends when it finds the queue empty.
 //!
-//! That also keeps tenants' work behind the node's own. Renewals, pings, the log and hand-overs are tokio's tasks, and wait
-//! for one turn of a runner however long this queue is. So a task for each request, call or connection belongs here.
+//! The node's own work, such as the log, renewals and hand-overs, has a lane of its own there, and waits for one step of
+//! tenants' work however much of that is ready. So a task for each request, call or connection belongs in the other lane.
 //!
-//! journal/the-path-apart.md has the reasons.
+//! journal/the-path-apart.md and journal/fewer-wake-ups.md have the reasons.
 
 use std::{
+    cell::Cell,
     collections::VecDeque,
     sync::OnceLock,
     time::{Duration, Instant},
@@ -23,6 +24,12 @@ use tokio::{runtime::Handle, task::coop::consume_budget};
 
 /// Several times what waking a thread costs.
 const LONGEST_WAIT: Duration = Duration::from_micros(400);
+/// After this many steps of the node's own, one of tenants' goes, so that thousands of restores don't stop all requests.
+const MOST_OWN_STEPS: usize = 8;
+
+thread_local! {
+    static IS_IN_A_STEP: Cell<bool> = const { Cell::new(false) };
+}
 
 static QUEUE: OnceLock<Queue> = OnceLock::new();
 
@@ -39,6 +46,14 @@ pub fn spawn(future: impl Future<Output: Send> + Send + 'static) {
     }
 }
 
+/// The same for the node's own work, which goes ahead of those.
+pub fn spawn_own(future: impl Future<Output: Send> + Send + 'static) {
+    match QUEUE.get() {
+        Some(queue) => queue.spawn_in(Lane::Own, future),
+        None => drop(tokio::spawn(future)),
+    }
+}
+
 /// [`spawn`], for hyper.
 #[derive(Clone, Copy)]
 pub struct Executor;
@@ -47,6 +62,12 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Execut
     fn execute(&self, future: F) {
         spawn(future);
     }
+}
+
+#[derive(Clone, Copy)]
+enum Lane {
+    Own,
+    Tenants,
 }
 
 struct Queue {
@@ -58,9 +79,25 @@ struct Queue {
 
 #[derive(Default)]
 struct State {
-    /// A task is here at most once.
-    ready: VecDeque<(Runnable, Instant)>,
+    /// By lane. A task is here at most once.
+    ready: [VecDeque<(Runnable, Instant)>; 2],
+    own_steps_in_a_row: usize,
     runners: usize,
+    /// The runners that have been spawned, and have yet to look for a task.
+    starting: usize,
+}
+
+impl State {
+    fn next(&mut self) -> Option<Runnable> {
+        let [own, tenants] = &mut self.ready;
+        let is_own = !own.is_empty() && (self.own_steps_in_a_row < MOST_OWN_STEPS || tenants.is_empty());
+        self.own_steps_in_a_row = if is_own { self.own_steps_in_a_row.saturating_add(1) } else { 0 };
+        if is_own { own } else { tenants }.pop_front().map(|(task, _)| task)
+    }
+
+    fn waiting_since(&self) -> Option<Instant> {
+        self.ready.iter().filter_map(|lane| Some(lane.front()?.1)).min()
+    }
 }
 
 impl Queue {
@@ -70,42 +107,62 @@ impl Queue {
     }
 
     fn spawn(&'static self, future: impl Future<Output: Send> + Send + 'static) {
-        let (runnable, task) = async_task::spawn(future, |runnable| self.push(runnable));
+        self.spawn_in(Lane::Tenants, future);
+    }
+
+    fn spawn_in(&'static self, lane: Lane, future: impl Future<Output: Send> + Send + 'static) {
+        // As in tokio, a panic ends only its own task.
+        let builder = async_task::Builder::new().propagate_panic(true);
+        let (runnable, task) = builder.spawn(|()| future, move |runnable| self.push(lane, runnable));
         task.detach();
         runnable.schedule();
     }
 
-    fn push(&'static self, task: Runnable) {
+    fn push(&'static self, lane: Lane, task: Runnable) {
         let (now, mut state) = (Instant::now(), self.state.lock());
-        state.ready.push_back((task, now));
-        self.add_runner_if_needed(state, || now);
+        state.ready[lane as usize].push_back((task, now));
+        // The node's own work must not wait for another thread, which may be blocked or have no core.
+        if matches!(lane, Lane::Own) && state.starting == 0 && !IS_IN_A_STEP.get() {
+            return self.add_runner(state);
+        }
+        self.add_runner_if_behind(state, || now);
     }
 
-    fn add_runner_if_needed(&'static self, mut state: MutexGuard<State>, now: impl Fn() -> Instant) {
-        let (is_first, Some((_, since))) = (state.runners == 0, state.ready.front()) else { return };
-        if is_first || state.runners < self.most_runners && now() - *since >= self.longest_wait {
-            state.runners += 1;
-            drop(state);
-            self.runtime.spawn(self.run());
-            if !is_first {
-                // tokio keeps a thread's newest task for that thread, which may be the one that is behind.
-                self.runtime.spawn(async {});
-            }
+    fn add_runner_if_behind(&'static self, state: MutexGuard<State>, now: impl Fn() -> Instant) {
+        let (is_first, Some(since)) = (state.runners == 0, state.waiting_since()) else { return };
+        if is_first {
+            self.add_runner(state);
+        } else if state.runners < self.most_runners && now() - since >= self.longest_wait {
+            self.add_runner(state);
+            // tokio keeps a thread's newest task for that thread, which may be the one that is behind.
+            self.runtime.spawn(async {});
         }
     }
 
-    fn pop(&'static self) -> Option<Runnable> {
+    fn add_runner(&'static self, mut state: MutexGuard<State>) {
+        if state.runners < self.most_runners {
+            (state.runners, state.starting) = (state.runners + 1, state.starting + 1);
+            drop(state);
+            self.runtime.spawn(self.run());
+        }
+    }
+
+    fn pop(&'static self, is_start: bool) -> Option<Runnable> {
         let mut state = self.state.lock();
-        let task = state.ready.pop_front().map(|(task, _)| task);
+        let task = state.next();
+        state.starting -= usize::from(is_start);
         state.runners -= usize::from(task.is_none());
-        self.add_runner_if_needed(state, Instant::now);
+        self.add_runner_if_behind(state, Instant::now);
         task
     }
 
     fn run(&'static self) -> BoxFuture<'static, ()> {
         Box::pin(async move {
-            while let Some(task) = self.pop() {
+            let mut is_start = true;
+            while let Some(task) = self.pop(std::mem::take(&mut is_start)) {
+                IS_IN_A_STEP.set(true);
                 task.run();
+                IS_IN_A_STEP.set(false);
                 // This lets timers, sockets and tokio's own tasks have their turns.
                 consume_budget().await;
             }
@@ -169,5 +226,39 @@ mod tests {
             std::task::Poll::<()>::Pending
         }));
         assert_eq!(tokio::spawn(async { 1 }).await.unwrap(), 1);
+    }
+
+    #[tokio::test]
+    async fn the_nodes_own_tasks_go_first_and_leave_tenants_some_turns() {
+        let (queue, (report, mut reports)) = (queue(Duration::MAX), mpsc::unbounded_channel());
+        for (lane, name, count) in [(Lane::Tenants, 't', 4), (Lane::Own, 'o', 20)] {
+            for report in vec![report.clone(); count] {
+                queue.spawn_in(lane, async move { report.send(name) });
+            }
+        }
+        drop(report);
+        let mut order = String::new();
+        while let Some(name) = reports.recv().await {
+            order.push(name);
+        }
+        assert_eq!(order, "ooooooootooooooootoooott");
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn the_nodes_own_task_does_not_wait_for_a_runner_that_is_blocked() {
+        let (queue, both) = (queue(Duration::MAX), Arc::new(Barrier::new(2)));
+        let ((report, mut reports), other) = (mpsc::unbounded_channel(), both.clone());
+        queue.spawn(async move { (report.send("blocked"), other.wait(), report.send("freed")) });
+        assert_eq!(reports.recv().await, Some("blocked"));
+        queue.spawn_in(Lane::Own, async move { both.wait() });
+        assert_eq!(reports.recv().await, Some("freed"));
+    }
+
+    #[tokio::test]
+    async fn a_panic_ends_only_its_own_task() {
+        let (queue, (report, mut reports)) = (queue(Duration::MAX), mpsc::unbounded_channel());
+        queue.spawn(async { panic!("on purpose") });
+        queue.spawn(async move { report.send(()) });
+        assert_eq!(reports.recv().await, Some(()));
     }
 }

@@ -11,7 +11,7 @@ use std::{fs::File, io, path::Path, ptr};
 
 use object::{
     LittleEndian as Le,
-    elf::{FileHeader64, PT_LOAD, ProgramHeader64, SectionHeader64},
+    elf::{FileHeader64, PF_R, PF_X, PT_LOAD, ProgramHeader64, SectionHeader64},
     pod::{from_bytes_mut, slice_from_bytes_mut},
     read::elf::FileHeader,
 };
@@ -52,6 +52,34 @@ pub(crate) fn align(program: &[u8]) -> Option<Vec<u8>> {
         section.sh_offset.set(Le, moved(section.sh_offset.get(Le))?);
     }
     Some(copy)
+}
+
+/// Starts an [aligned](align) program's code at a whole large page, by giving it the last of the constants before it.
+///
+/// A large page has one set of permissions, so the code in one that it shared with constants stayed in small pages.
+/// That was the first 2% of it, in which a process spends a sixth of its time.
+pub(crate) fn widen_code(mut program: Vec<u8>) -> Option<Vec<u8>> {
+    let header = FileHeader64::<Le>::parse(&*program).ok()?;
+    let (table, count) = (header.e_phoff.get(Le) as usize, header.e_phnum.get(Le).into());
+    let segments = slice_from_bytes_mut::<ProgramHeader64<Le>>(program.get_mut(table..)?, count).ok()?.0;
+    let mut loaded = segments.iter_mut().filter(|it| it.p_type.get(Le) == PT_LOAD);
+    if let (Some(constants), Some(code)) = (loaded.next(), loaded.next())
+        && (constants.p_flags.get(Le), code.p_flags.get(Le)) == (PF_R, PF_R | PF_X)
+        && let start = code.p_vaddr.get(Le) / HUGE_PAGE * HUGE_PAGE
+        && let Some(kept @ 1..) = start.checked_sub(constants.p_vaddr.get(Le))
+    {
+        let gained = code.p_vaddr.get(Le) - start;
+        for place in [&mut code.p_offset, &mut code.p_vaddr, &mut code.p_paddr] {
+            place.set(Le, start);
+        }
+        for size in [&mut code.p_filesz, &mut code.p_memsz] {
+            size.set(Le, size.get(Le) + gained);
+        }
+        for size in [&mut constants.p_filesz, &mut constants.p_memsz] {
+            size.set(Le, size.get(Le).min(kept));
+        }
+    }
+    Some(program)
 }
 
 /// Reads in what is not in the cache. Whatever is there stays as it is.
@@ -102,5 +130,23 @@ mod tests {
             assert!(after.0 == before.0 && after.1 == after.0 && after.2[headers..] == before.2[headers..]);
         }
         assert_eq!(align(b"#!/bin/sh"), None);
+    }
+
+    #[tokio::test]
+    async fn widened_code_starts_at_a_large_page_and_every_byte_keeps_its_address() {
+        let tools = crate::Tools::new(crate::Tools::default_cache());
+        let aligned = align(&std::fs::read(tools.workerd().await.unwrap()).unwrap()).unwrap();
+        let widened = std::fs::read(tools.aligned_workerd().await.unwrap()).unwrap();
+        assert!(widened[1024..] == aligned[1024..]);
+
+        let spans = |program| {
+            let all =
+                segments(program).into_iter().inspect(|(address, offset, _)| assert_eq!(address, offset));
+            Vec::from_iter(all.map(|(address, _, bytes)| address..address + bytes.len() as u64))
+        };
+        let (before, after) = (spans(&aligned), spans(&widened));
+        let boundary = before[1].start / HUGE_PAGE * HUGE_PAGE;
+        assert_eq!(after[..2], [0..boundary.min(before[0].end), boundary..before[1].end]);
+        assert_eq!(after[2..], before[2..]);
     }
 }

@@ -96,7 +96,7 @@ impl Pool {
         let stream = self.connector.clone().oneshot(store).await?;
         let (sender, connection) =
             Builder::new().max_buf_size(UNSENT_BYTES as usize).handshake(stream).await?;
-        tokio::spawn(connection);
+        leasehold_tasks::spawn_own(connection);
         Ok(sender)
     }
 
