@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::{
     Api,
     auth::{Call, Caller},
-    envelope::{Reply, Result, ok},
+    envelope::{Reply, Result, ok, time},
     graphql, routes, tail,
 };
 
@@ -33,14 +33,21 @@ pub fn router() -> Router<Api> {
 fn accounts(api: &Api, caller: Caller) -> Result<Vec<Value>> {
     let catalog = api.member.catalog();
     let tenants = match caller {
-        Caller::Operator => catalog.tenants().cloned().collect(),
+        Caller::Operator | Caller::Deputy(_) => catalog.tenants().cloned().collect(),
         _ => vec![caller.tenant(&catalog, "")?],
     };
     Ok(tenants.iter().map(|tenant| json!({ "id": tenant.id, "name": tenant.name })).collect())
 }
 
-async fn verify(_: Caller) -> Reply {
-    ok(json!({ "status": "active" }))
+async fn verify(State(api): State<Api>, caller: Caller) -> Reply {
+    let (catalog, mut shown) = (api.member.catalog(), json!({ "status": "active" }));
+    if let Some(token) = caller.token().and_then(|hash| catalog.token(&hash)) {
+        shown["id"] = json!(token.id());
+        if let Some(end_ms) = token.expires_ms() {
+            shown["expires_on"] = json!(time(end_ms));
+        }
+    }
+    ok(shown)
 }
 
 async fn user(_: Caller) -> Reply {

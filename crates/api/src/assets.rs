@@ -17,7 +17,7 @@ use serde_json::json;
 use crate::{
     Api,
     auth::{Call, Caller, Ticket, bearer},
-    envelope::{ApiError, Field, Form, Json, Reply, Result, check_name, ok},
+    envelope::{ApiError, Field, Form, Json, Reply, Result, ok},
 };
 
 /// Room for 100,000 paths, or for the largest file in base64.
@@ -51,7 +51,7 @@ pub fn router() -> Router<Api> {
 }
 
 #[derive(Deserialize)]
-struct Session {
+pub struct Session {
     manifest: BTreeMap<String, Declared>,
 }
 
@@ -60,9 +60,9 @@ fn stamp(tenant: &Tenant, now_ms: u64) -> u64 {
     now_ms.max(tenant.uploads_from_ms)
 }
 
-async fn begin(call: Call, Json(session): Json<Session>) -> Reply {
+pub async fn begin(call: Call, Json(session): Json<Session>) -> Reply {
     let name = call.param("function");
-    check_name("Worker", name)?;
+    call.check_function_name()?;
     let base = match call.catalog.function_named(call.tenant.id, name) {
         Some(function) => call.history(function).await?.versions.iter().find_map(|kept| kept.assets.clone()),
         None => None,
@@ -70,6 +70,9 @@ async fn begin(call: Call, Json(session): Json<Session>) -> Reply {
     let started_ms = stamp(&call.tenant, call.env.wall_ms());
     let (upload, batches) =
         call.assets.begin(call.tenant.id, name, started_ms, base, session.manifest).await?;
+    if call.tenant.is_over_quota && !batches.is_empty() {
+        return Err(ApiError::invalid(format!("No new assets can be uploaded. {}", Tenant::OVER_QUOTA)));
+    }
     ok(json!({ "jwt": call.hand_out(&Uploading { upload, caller: call.caller }), "buckets": batches }))
 }
 
@@ -84,7 +87,7 @@ async fn receive(State(api): State<Api>, request: Request) -> Reply {
     ok(json!({ "jwt": complete.then_some(ticket) }))
 }
 
-fn decode(Field { name, content_type, content }: Field) -> Result<Part> {
+fn decode(Field { name, content_type, content, .. }: Field) -> Result<Part> {
     let content = BASE64_STANDARD.decode(content);
     Ok(Part {
         content: content.map_err(|_| ApiError::invalid(format!("the asset {name:?} is not base64")))?.into(),

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | A tenant's, of which the catalog holds a hash | That tenant |
 //! | A grant, which `leasehold deploy` gets for one run | That tenant, and creates what a config names |
-//! | The operator's | The tenant in the path |
+//! | The operator's, from the cluster's secret or [stored](crate::tokens) like a tenant's | The tenant in the path |
 //!
 //! Wrangler prefers a config's `account_id` to its environment, so an id that is no tenant's here
 //! is taken to be the old provider's, and ignored. The operator's token has no tenant to fall back on.
@@ -17,10 +17,11 @@ use axum::{
     middleware::{Next, from_fn},
 };
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
-use http::{HeaderMap, StatusCode, header, request::Parts};
+use http::{Extensions, HeaderMap, StatusCode, header, request::Parts};
 use leasehold_model::{
     Digest, TenantId,
     catalog::{Catalog, Function, Tenant},
+    dispatch,
 };
 use leasehold_peer::Secret;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -29,11 +30,14 @@ use sha2::{Digest as _, Sha256};
 
 use crate::{
     Api,
-    envelope::{ApiError, Reply, Result, ensure, ok},
+    envelope::{ApiError, Reply, Result, ensure, ok, time},
+    tokens::{KEYED_PREFIX, OPERATOR_PREFIX},
 };
 
+/// What the catalog knows a token by. It is never the token's S3 secret, which is its plain SHA-256.
 pub fn hash(token: &str) -> Digest {
-    Digest(Sha256::digest(token).into())
+    let once = Sha256::digest(token);
+    Digest(if token.starts_with(KEYED_PREFIX) { Sha256::digest(once) } else { once }.into())
 }
 
 /// Where Wrangler puts `CLOUDFLARE_API_KEY`, which it prefers to a token if it has an e-mail address too.
@@ -53,27 +57,32 @@ fn unauthenticated() -> ApiError {
     )
 }
 
-/// Lets only the operator's token through to the routes that `router` has so far.
-pub fn require_operator<S: Clone + Send + Sync + 'static>(secret: &Secret, router: Router<S>) -> Router<S> {
-    require_any([secret.operator_token()], "this needs the operator's token", router)
+/// Lets only an operator's token through to the routes that `router` has so far.
+pub fn require_operator<S: Clone + Send + Sync + 'static>(router: Router<S>) -> Router<S> {
+    router.route_layer(from_fn(async |request: Request, next: Next| {
+        let why = match Identity::of(request.extensions()) {
+            Ok(Identity { caller: Caller::Operator | Caller::Deputy(_), .. }) => {
+                return Ok(next.run(request).await);
+            }
+            Err(refusal) if bearer(request.headers()).starts_with(OPERATOR_PREFIX) => refusal.message,
+            _ => "this needs the operator's token".into(),
+        };
+        Err(ApiError::new(StatusCode::UNAUTHORIZED, 10000, why))
+    }))
 }
 
-/// For `/metrics`, which also takes a token that opens nothing else.
+/// For `/metrics`, which coordinators serve too. So it takes only the tokens that come from the secret.
 pub fn require_scraper<S: Clone + Send + Sync + 'static>(secret: &Secret, router: Router<S>) -> Router<S> {
-    let tokens = [secret.metrics_token(), secret.operator_token()];
-    require_any(tokens, "this needs the metrics token or the operator's token", router)
-}
-
-fn require_any<S: Clone + Send + Sync + 'static, const N: usize>(
-    tokens: [String; N],
-    need: &'static str,
-    router: Router<S>,
-) -> Router<S> {
-    let hashes = tokens.map(|token| hash(&token));
-    router.route_layer(from_fn(move |request: Request, next: Next| async move {
-        let refusal = || ApiError::new(StatusCode::UNAUTHORIZED, 10000, need);
-        ensure(hashes.contains(&hash(bearer(request.headers()))), refusal)?;
-        Result::Ok(next.run(request).await)
+    let tokens = secret.accepted().flat_map(|it| [it.metrics_token(), it.operator_token()]);
+    let hashes = Vec::from_iter(tokens.map(|token| hash(&token)));
+    router.route_layer(from_fn(move |request: Request, next: Next| {
+        let is_known = hashes.contains(&hash(bearer(request.headers())));
+        async move {
+            let need = "this needs the metrics token or the operator's token";
+            let refusal = || ApiError::new(StatusCode::UNAUTHORIZED, 10000, need);
+            ensure(is_known, refusal)?;
+            Result::Ok(next.run(request).await)
+        }
     }))
 }
 
@@ -93,11 +102,33 @@ pub trait Ticket: Serialize + DeserializeOwned {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct DeployGrant(pub TenantId);
+struct DeployGrant(TenantId);
 
 impl Ticket for DeployGrant {
     const PURPOSE: &str = "deploy grant";
     const LIFETIME: Duration = Duration::from_secs(3600);
+}
+
+/// A [`DeployGrant`] that ends with the stored token that asked for it.
+#[derive(Serialize, Deserialize)]
+struct DeputysGrant(Digest, TenantId);
+
+impl Ticket for DeputysGrant {
+    const PURPOSE: &str = "deputy's deploy grant";
+    const LIFETIME: Duration = DeployGrant::LIFETIME;
+}
+
+/// What [`access`](crate::access) found a request's credential to be.
+#[derive(Clone, Copy)]
+pub struct Identity {
+    pub caller: Caller,
+    pub expiry: Expiry,
+}
+
+impl Identity {
+    pub fn of(extensions: &Extensions) -> Result<Self> {
+        extensions.get::<Result<Self>>().cloned().unwrap_or_else(|| Err(unauthenticated()))
+    }
 }
 
 impl Api {
@@ -113,7 +144,8 @@ impl Api {
 
     pub fn redeem<T: Ticket>(&self, text: &str) -> Result<(T, Expiry)> {
         let open = || {
-            let plain = self.secret.open(T::PURPOSE, &BASE64.decode(text.rsplit('.').next()?).ok()?).ok()?;
+            let sealed = BASE64.decode(text.rsplit('.').next()?).ok()?;
+            let plain = self.secret.open_presented(T::PURPOSE, &sealed).ok()?;
             serde_json::from_slice(&plain).ok()
         };
         let (expiry, ticket) = open().ok_or_else(unauthenticated)?;
@@ -124,14 +156,31 @@ impl Api {
         ensure(self.env.wall_ms() / 1000 < expiry.0, unauthenticated)
     }
 
-    /// The caller, and when its credential ends.
-    fn authenticate(&self, headers: &HeaderMap) -> Result<(Caller, Expiry)> {
-        let (token, catalog) = (bearer(headers), self.member.catalog());
-        let digest = hash(token);
-        let (caller, expiry) = if catalog.token(&digest).is_some() {
-            (Caller::Token(digest), Expiry::NEVER)
-        } else if digest == hash(&self.secret.operator_token()) {
-            return Ok((Caller::Operator, Expiry::NEVER));
+    /// A token for one run of `leasehold deploy`.
+    pub(crate) fn deploy_grant(&self, operator: Identity, tenant: TenantId) -> String {
+        let expiry = self.full_life::<DeployGrant>().min(operator.expiry);
+        match operator.caller.token() {
+            Some(hash) => self.issue(&DeputysGrant(hash, tenant), expiry),
+            None => self.issue(&DeployGrant(tenant), expiry),
+        }
+    }
+
+    pub(crate) fn identify(&self, catalog: &Catalog, headers: &HeaderMap) -> Result<Identity> {
+        let (token, digest) = (bearer(headers), hash(bearer(headers)));
+        let (caller, expiry) = if let Some(stored) = catalog.token(&digest) {
+            let expiry = stored.expires_ms().map_or(Expiry::NEVER, |end_ms| Expiry(end_ms / 1000));
+            self.check_unexpired(expiry).map_err(|refusal| ApiError {
+                message: format!("Authentication error: the token expired at {}", time(expiry.0 * 1000)),
+                ..refusal
+            })?;
+            if stored.tenant == TenantId::OPERATORS {
+                return Ok(Identity { caller: Caller::Deputy(digest), expiry });
+            }
+            (Caller::Token(digest), expiry)
+        } else if self.secret.accepted().any(|it| digest == hash(&it.operator_token())) {
+            return Ok(Identity { caller: Caller::Operator, expiry: Expiry::NEVER });
+        } else if let Ok((DeputysGrant(hash, tenant), expiry)) = self.redeem(token) {
+            (Caller::DeputysGrant(hash, tenant), expiry)
         } else {
             let (DeployGrant(tenant), expiry) = self.redeem(token).map_err(|mut refusal| {
                 if headers.contains_key(GLOBAL_KEY) {
@@ -141,25 +190,38 @@ impl Api {
             })?;
             (Caller::Grant(tenant), expiry)
         };
-        caller.tenant(&catalog, "").map(|_| (caller, expiry))
+        caller.tenant(catalog, "").map(|_| Identity { caller, expiry })
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Caller {
+    /// By the token that comes from the cluster's secret.
     Operator,
+    /// An operator with a stored token.
+    Deputy(Digest),
     Token(Digest),
     Grant(TenantId),
+    DeputysGrant(Digest, TenantId),
 }
 
 impl Caller {
+    /// The hash of the stored token that it ends with.
+    pub fn token(self) -> Option<Digest> {
+        match self {
+            Self::Deputy(hash) | Self::Token(hash) | Self::DeputysGrant(hash, _) => Some(hash),
+            Self::Operator | Self::Grant(_) => None,
+        }
+    }
+
     /// The tenant that it acts for, given the account id that it named.
     pub fn tenant(self, catalog: &Catalog, account: &str) -> Result<Arc<Tenant>> {
         let named = account.parse().ok().filter(|id| catalog.revision(*id) > 0);
+        let token = self.token().map(|hash| catalog.token(&hash).ok_or_else(unauthenticated)).transpose()?;
         let own = match self {
-            Self::Token(hash) => catalog.token(&hash).ok_or_else(unauthenticated)?.tenant,
-            Self::Grant(tenant) => tenant,
-            Self::Operator => {
+            Self::Token(_) => token.ok_or_else(unauthenticated)?.tenant,
+            Self::Grant(tenant) | Self::DeputysGrant(_, tenant) => tenant,
+            Self::Operator | Self::Deputy(_) => {
                 let why = "with the operator's token, account_id must be one from `leasehold tenant list`";
                 let unknown =
                     || ApiError::forbidden(format!("there is no tenant with the id {account:?}: {why}"));
@@ -187,8 +249,8 @@ fn active(catalog: &Catalog, tenant: TenantId) -> Result<Arc<Tenant>> {
 impl FromRequestParts<Api> for Caller {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
-        api.authenticate(&parts.headers).map(|(caller, _)| caller)
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self> {
+        Identity::of(&parts.extensions).map(|identity| identity.caller)
     }
 }
 
@@ -217,11 +279,15 @@ impl FromRequestParts<Api> for Call {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self> {
-        let (caller, expiry) = api.authenticate(&parts.headers)?;
-        let Path::<HashMap<String, String>>(params) = parts.extract().await.map_err(ApiError::invalid)?;
+        let Identity { caller, expiry } = Identity::of(&parts.extensions)?;
+        let Path::<HashMap<String, String>>(mut params) = parts.extract().await.map_err(ApiError::invalid)?;
         let query = url::form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
         let catalog = api.member.catalog();
         let tenant = caller.tenant(&catalog, params.get("account").map_or("", String::as_str))?;
+        if let Some((namespace, script)) = params.get("resource").zip(params.get("script")) {
+            let namespace = api.dispatch_namespace(&catalog, tenant.id, namespace)?;
+            params.insert("function".into(), dispatch::function_name(&namespace, script));
+        }
         let agent = parts.headers.get(header::USER_AGENT);
         let is_wrangler = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"wrangler/"));
         Ok(Self {
@@ -265,7 +331,11 @@ impl Call {
 
     /// Whether resources that the request names, and that don't exist, are to be created.
     pub fn provisions(&self) -> bool {
-        matches!(self.caller, Caller::Grant(_))
+        matches!(self.caller, Caller::Grant(_) | Caller::DeputysGrant(..))
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        crate::access::limits().is_some_and(|limits| limits.read_only)
     }
 
     /// The function that the path names.

@@ -15,6 +15,8 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use crate::{
     Api,
+    access::function::check_edits,
+    audit::{note_edits, save_entry},
     auth::function_in,
     envelope::{ApiError, Result},
     history,
@@ -185,7 +187,7 @@ impl Api {
                 return Ok(Saved { value, version, groups, with_objects, replaced: Vec::new() });
             }
             // A request that was authenticated before its tenant was deleted must not revive it.
-            if revision > 0 && groups.is_empty() {
+            if before.has_deleted_tenant(tenant) {
                 return Err(ApiError::forbidden("the tenant has been deleted"));
             }
             for edit in &draft.edits {
@@ -193,9 +195,14 @@ impl Api {
                     self.offers.check_resource(self.member.format(), namespace)?;
                 }
             }
+            check_edits(&before, &draft.catalog, &draft.edits)?;
+            save_entry().await?;
             let (replaced, written) = draft.histories(&before);
-            match self.member.commit(Transaction { tenant, revision, edits: draft.edits }).await {
-                Ok(version) => return Ok(Saved { value, version, groups, with_objects, replaced }),
+            match self.member.commit(Transaction { tenant, revision, edits: draft.edits.clone() }).await {
+                Ok(version) => {
+                    note_edits(self.offers, &before, &draft.edits);
+                    return Ok(Saved { value, version, groups, with_objects, replaced });
+                }
                 Err(CommitError::Conflict(Conflict::Stale)) => self.retire_soon(written),
                 Err(CommitError::Conflict(Conflict::Taken(name))) => {
                     return Err(taken_by_another(&name));

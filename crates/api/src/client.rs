@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use http::{Method, StatusCode};
-use leasehold_model::catalog::{Domain, Domains};
+use leasehold_model::catalog::{Domain, Domains, Token};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use url::Url;
 
 use crate::{
+    audit::{AuditQuery, AuditTrail},
     auth::hash,
-    tenants::{Grant, NewToken, TOKEN_PREFIX, TenantChange, TenantInfo, TokenInfo, token_id},
+    tenants::{Grant, TenantChange, TenantInfo},
+    tokens::{NewToken, TokenInfo, TokenTerms, is_token},
 };
 
 /// Longer than the API waits for anything itself.
@@ -28,6 +30,24 @@ pub enum ClientError {
 }
 
 type Result<T> = std::result::Result<T, ClientError>;
+
+/// Whose tokens are meant.
+#[derive(Clone, Copy)]
+pub enum Holder<'a> {
+    Tenant(&'a str),
+    Operators,
+}
+
+impl<'a> Holder<'a> {
+    fn path(self, token: Option<&'a str>) -> Vec<&'a str> {
+        let mut path = match self {
+            Self::Tenant(tenant) => vec!["tenants", tenant, "tokens"],
+            Self::Operators => vec!["operators"],
+        };
+        path.extend(token);
+        path
+    }
+}
 
 #[derive(Clone)]
 pub struct Client {
@@ -140,18 +160,49 @@ impl Client {
         self.call(Method::POST, &["tenants", tenant, "sweep"], Value::Null).await
     }
 
-    pub async fn tokens(&self, tenant: &str) -> Result<Vec<TokenInfo>> {
-        self.get(&["tenants", tenant, "tokens"]).await
+    pub async fn tokens(&self, holder: Holder<'_>) -> Result<Vec<TokenInfo>> {
+        self.get(&holder.path(None)).await
     }
 
-    pub async fn create_token(&self, tenant: &str) -> Result<NewToken> {
-        self.call(Method::POST, &["tenants", tenant, "tokens"], Value::Null).await
+    /// It has no name and no limits, so any release can make it.
+    pub async fn create_full_token(&self, tenant: &str) -> Result<NewToken> {
+        self.call(Method::POST, &Holder::Tenant(tenant).path(None), Value::Null).await
     }
 
-    /// Takes the token's id, or the token itself.
-    pub async fn revoke_token(&self, tenant: &str, token: &str) -> Result<()> {
-        let id = if token.starts_with(TOKEN_PREFIX) { token_id(hash(token)) } else { token.to_owned() };
-        self.call(Method::DELETE, &["tenants", tenant, "tokens", &id], Value::Null).await
+    pub async fn create_token(&self, holder: Holder<'_>, name: &str, terms: &TokenTerms) -> Result<NewToken> {
+        // An empty segment would lead to another route.
+        let name = if name.is_empty() { "''" } else { name };
+        self.call(Method::PUT, &holder.path(Some(name)), json!(terms)).await
+    }
+
+    /// Takes the token's name or id, or the token itself.
+    pub async fn revoke_token(&self, holder: Holder<'_>, token: &str) -> Result<()> {
+        let id = if is_token(token) { Token::id_of(hash(token)) } else { token.to_owned() };
+        self.call(Method::DELETE, &holder.path(Some(&id)), Value::Null).await
+    }
+
+    /// `root` is the operator's path, or an account's.
+    pub async fn audit(&self, root: &[&str], query: &AuditQuery) -> Result<AuditTrail> {
+        Self::answer(self.request_below(root, Method::GET, &["audit"]).query(query)).await
+    }
+
+    pub async fn usage<T: DeserializeOwned>(
+        &self,
+        root: &[&str],
+        query: &impl serde::Serialize,
+    ) -> Result<T> {
+        Self::answer(self.request_below(root, Method::GET, &["usage"]).query(query)).await
+    }
+
+    /// One turn of a search.
+    pub async fn logs(
+        &self,
+        account: &str,
+        query: &leasehold_logbook::Query,
+    ) -> Result<leasehold_logbook::Found> {
+        let path =
+            query.function.as_ref().map_or(vec!["logs"], |name| vec!["workers", "scripts", name, "logs"]);
+        Self::answer(self.request_below(&["accounts", account], Method::GET, &path).query(query)).await
     }
 
     pub async fn grant(&self, tenant: &str) -> Result<Grant> {

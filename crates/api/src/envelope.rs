@@ -194,6 +194,7 @@ pub struct Form(pub Vec<Field>);
 
 pub struct Field {
     pub name: String,
+    pub file_name: Option<String>,
     pub content_type: Option<String>,
     pub content: Bytes,
 }
@@ -213,9 +214,19 @@ impl Form {
             })?;
             let name = field.name().unwrap_or_default().to_owned();
             let content_type = field.content_type().map(str::to_owned);
-            fields.push(Field { name, content_type, content: field.bytes().await? });
+            let file_name = field.file_name().map(str::to_owned);
+            fields.push(Field { name, file_name, content_type, content: field.bytes().await? });
         }
         Ok(Self(fields))
+    }
+
+    /// Some clients call every part `files` or `script`, and give a module's name as that of its file.
+    pub fn go_by_file_names_if_lacking(&mut self, main: &str) {
+        if self.0.iter().all(|field| field.name != main) {
+            for field in &mut self.0 {
+                field.name = field.file_name.take().unwrap_or_else(|| field.name.clone());
+            }
+        }
     }
 
     pub fn take(&mut self, name: &str) -> Result<Field> {

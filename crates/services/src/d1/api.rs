@@ -6,12 +6,14 @@
 use std::{convert::identity, time::Duration};
 
 use axum::{
+    Extension,
     extract::Request,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use http::{Method, StatusCode};
-use leasehold_model::NamespaceId;
+use leasehold_api::service::{Failed, note_sql, save_entry};
+use leasehold_model::{NamespaceId, json::from_javascript};
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 
@@ -73,8 +75,11 @@ impl D1 {
                 let body = body.read_all(MESSAGE_BYTES).await?;
                 let Queries { batch } = serde_json::from_slice(&body).map_err(Error::bad)?;
                 let body = batch.map_or(body, |batch| batch.get().to_owned().into());
-                let path = if path == "raw" { "/script?resultsFormat=ROWS_AND_COLUMNS" } else { "/script" };
-                match self.call(database, Call::Query { path: path.to_owned(), body }).await? {
+                note_statements(&body)?;
+                save_entry().await?;
+                let script = if call.is_read_only() { "/selects" } else { "/script" };
+                let format = if path == "raw" { "?resultsFormat=ROWS_AND_COLUMNS" } else { "" };
+                match self.call(database, Call::Query { path: format!("{script}{format}"), body }).await? {
                     Answer::Done { json, .. } => {
                         let result = serde_json::from_slice::<&RawValue>(&json).map_err(Error::bad)?;
                         self.count_until_read(database, &json, envelope(result))
@@ -180,12 +185,25 @@ impl D1 {
     }
 }
 
+/// For the audit record. `body` is one query or a list of them. What can't be read here is not run.
+fn note_statements(body: &[u8]) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Query {
+        sql: String,
+    }
+    let is_list = body.trim_ascii_start().starts_with(b"[");
+    let queries = if is_list { from_javascript(body) } else { from_javascript(body).map(|one| vec![one]) };
+    queries.map_err(Error::bad)?.iter().for_each(|query: &Query| note_sql(&query.sql));
+    Ok(())
+}
+
 fn report(what: &str, progress: Progress, result: impl FnOnce(Value) -> Value) -> Response {
+    let failed = matches!(progress, Progress::Failed(_)).then_some(Extension(Failed));
     let mut report = match progress {
         Progress::Active(bookmark) => json!({"status": "active", "at_bookmark": bookmark}),
         Progress::Complete(value) => json!({"status": "complete", "result": result(value)}),
         Progress::Failed(why) => json!({"status": "error", "errors": [why], "error": why}),
     };
     (report["success"], report["type"], report["messages"]) = (json!(true), json!(what), json!([]));
-    envelope(report)
+    (failed, envelope(report)).into_response()
 }

@@ -28,8 +28,8 @@ const BUSY: &str = "The database is being imported into or exported. This query 
 pub const RESET: &str = "D1 DB reset because a query exceeded its time or memory limit, or the database moved. \
                      This query may or may not have been committed.";
 const NOT_KNOWN: &str = "The outcome is not known.";
-const NO_ROOM: &str =
-    "A write was undone, since this account has its share of the node's disk. Reads and deletes go on.";
+const NO_ROOM: &str = "A write was undone, since this account is over its storage quota or has its share of the node's \
+     disk. Reads and deletes go on.";
 const NO_TEMPORARY_ROOM: &str = "A query was undone, since this account has its share of the node's disk. \
                                  One that sorts or changes fewer rows needs less.";
 

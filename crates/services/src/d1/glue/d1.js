@@ -23,6 +23,9 @@ const TOO_LONG = "The result is larger than 32 MiB. Fetch it in pages.";
 const NO_PARENT_TABLE = /^no such table: main\./;
 /** A dump clears that table even if the last table with AUTOINCREMENT has been dropped. */
 const NO_SEQUENCES = /^no such table: sqlite_sequence/;
+/** It trusts no tokenizer: with no semicolon it is one statement, and a `WITH` can write only by one of these words. */
+const ONLY_SELECTS = /^(select\b|with\b(?!.*\b(into|update|delete)\b))[^;]*$/is;
+const READ_ONLY = "This token is read-only, so it can run only SELECT statements with no semicolon inside.";
 const SLOW_IMPORT_MS = 10_000;
 /** A `SELECT` that has read no more rows than this, and taken no longer, may follow another in its turn. */
 const [QUICK_ROWS, QUICK_MS] = [1000, 5];
@@ -101,10 +104,12 @@ export class Database {
       if (pathname === "/outcome") return this.#outcome(name);
       if (pathname === "/export") return this.#export(/** @type {import("./dump.js").Options} */ (body));
       if (pathname === "/reads") return this.#respond(this.#transaction(name, null, () => encoded(this.#readTogether(/** @type {Read[]} */ (body)))));
-      const isScript = pathname === "/script";
+      const isScript = pathname === "/script" || pathname === "/selects";
       const work = statementsOf(/** @type {Query[]} */ ([body].flat()), isScript);
+      if (pathname === "/selects" && !work.every(({ texts }) => ONLY_SELECTS.test(texts[0]))) throw new Error(READ_ONLY);
       const answer = (/** @type {Keys | null} */ keys) =>
         this.#transaction(name, keys, () => encoded(JSON.stringify(this.#run(work, keys, searchParams.get("resultsFormat")))));
+      if (pathname === "/selects") return this.#respond(this.#undone(() => answer(null)));
       const turnsKeysOff = isScript && work.some(({ texts }) => switched(texts[0]) === false);
       return this.#respond(turnsKeysOff ? await this.#reserve(this.#withKeysOff(answer)) : answer(null));
     } catch (error) {
@@ -182,6 +187,21 @@ export class Database {
         this.#sql.exec("PRAGMA defer_foreign_keys = OFF");
         this.#mayDefer = hasDeferredKeys(this.#sql);
       }
+    }
+  }
+
+  /**
+   * Even a `SELECT` can write, as one from `pragma_optimize` does.
+   * @param {() => Uint8Array} work
+   */
+  #undone(work) {
+    try {
+      return this.#storage.transactionSync(() => {
+        throw work();
+      });
+    } catch (thrown) {
+      if (thrown instanceof Uint8Array) return thrown;
+      throw thrown;
     }
   }
 
