@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "Objects fail to open on {{ $labels.instance }}. Its log names them, and `leasehold verify` looks for damage."
 
+      - alert: LeaseholdCertificateTrouble
+        expr: max(leasehold_certificate_troubles) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "A host has no certificate, or one that is running out. `leasehold doctor` names it."
+
       - alert: LeaseholdTenantFailing
         expr: |
           sum by (tenant) (rate(leasehold_requests_total{outcome!="ok"}[5m])) > 1

@@ -7,6 +7,7 @@ use axum::{Json, extract::State};
 use futures::future::join_all;
 use leasehold_api::{Reply, ok};
 use leasehold_bucket::{Bucket, probe};
+use leasehold_certificates::Trouble;
 use leasehold_control::{Node, Standing};
 use leasehold_model::Env;
 use rustix::process::{Resource, getrlimit};
@@ -19,6 +20,7 @@ const PEER_PATIENCE: Duration = Duration::from_secs(3);
 const NODE_PATIENCE: Duration = Duration::from_secs(30);
 /// Each node tries the ones that follow it, so a large cluster makes no full mesh.
 const PEERS_TRIED: usize = 16;
+const HOSTS_NAMED: usize = 5;
 const SLOW_STORE: Duration = Duration::from_millis(250);
 const MAX_SKEW_MS: u64 = 1000;
 const LEAST_DESCRIPTORS: u64 = 65_536;
@@ -125,6 +127,19 @@ pub fn examine_machine(data_dir: &Path) -> Vec<Finding> {
     findings
 }
 
+fn examine_certificates(mut troubles: Vec<Trouble>) -> Finding {
+    troubles.sort_by_key(|trouble| !trouble.has_expired);
+    let Some(worst) = troubles.first() else { return Finding::ok("certificates", "all are in date") };
+    let mut named =
+        Vec::from_iter(troubles.iter().take(HOSTS_NAMED).map(|it| format!("{} {}", it.host, it.what)));
+    named
+        .extend((troubles.len() > HOSTS_NAMED).then(|| format!("and {} more", troubles.len() - HOSTS_NAMED)));
+    let fix = "renew those in --certificates; for --acme, set it on every node, lead port 80 of each host to \
+               the cluster, and grant the host again";
+    let verdict = if worst.has_expired { Verdict::Failure } else { Verdict::Warning };
+    Finding { verdict, ..Finding::failure("certificates", named.join("; "), fix) }
+}
+
 pub async fn clock(State(console): State<Console>) -> Json<u64> {
     Json(console.env.wall_ms())
 }
@@ -176,6 +191,7 @@ pub async fn of_node(State(console): State<Console>) -> Json<Vec<Finding>> {
         (!console.runtimes.is_sandboxed()).then(|| "functions run with no sandbox".into()),
     ));
     findings.extend(examine_machine(&console.data_dir));
+    findings.extend(console.certificates.as_ref().map(|watch| examine_certificates(watch.troubles())));
     findings.extend(peers);
     Json(findings)
 }

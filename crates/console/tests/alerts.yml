@@ -49,3 +49,13 @@ tests:
       - expr: sum by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{ labels: '{alertname="LeaseholdShardsUnserved"}', value: 1 }]
+  # A new host has none until its DNS has spread.
+  - interval: 1m
+    input_series:
+      - { series: 'leasehold_coordinator_leading{instance="well"}', values: 1+0x70 }
+      - { series: 'leasehold_certificate_troubles{instance="sick"}', values: 1+0x70 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 30m, exp_samples: [] }
+      - expr: sum by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{ labels: '{alertname="LeaseholdCertificateTrouble"}', value: 1 }]

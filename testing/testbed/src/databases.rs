@@ -116,7 +116,7 @@ impl Drop for Database {
     }
 }
 
-fn folder_with_certificate(host: IpAddr) -> Scratch {
+pub(crate) fn folder_with_certificate(host: IpAddr) -> Scratch {
     let folder = Scratch::under(Path::new("/dev/shm"));
     let made = rcgen::generate_simple_self_signed([host.to_string()]).expect("making a certificate");
     folder.write("certificate.pem", made.cert.pem());

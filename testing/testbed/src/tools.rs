@@ -44,6 +44,11 @@ pub fn promtool() -> PathBuf {
     on_path("promtool").unwrap_or_else(|| debian(&["prometheus"], "usr/bin/promtool"))
 }
 
+/// An ACME authority for tests. `pebble-challtestsrv` is beside it.
+pub fn pebble() -> PathBuf {
+    debian(&["pebble"], "usr/bin/pebble")
+}
+
 /// Node 24, which the newest Wrangler needs. `npm` and `npx` are beside it.
 pub fn node24() -> PathBuf {
     conda_forge("nodejs=24", "node")

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use anyhow::Context;
 use axum::{Router, http::HeaderValue};
 use leasehold_api::ApiError;
-use leasehold_ingress::{Ingress, Listeners, Tls};
+use leasehold_certificates::Tls;
+use leasehold_ingress::{Ingress, Listeners};
 use tokio::{net::TcpListener, sync::watch};
 use tower::ServiceExt;
 
@@ -13,6 +14,7 @@ use super::Arguments;
 use crate::process::{Announcement, listen};
 
 pub struct Ports {
+    pub certificates: Option<Tls>,
     plain: TcpListener,
     secure: Option<(TcpListener, Tls)>,
     admin_address: SocketAddr,
@@ -24,9 +26,13 @@ impl Ports {
     /// The admin port answers from now on. It has listeners of its own, which a flood can't fill and which stay
     /// open to the end, to say that the node is not ready.
     pub fn bind(settings: &Arguments) -> anyhow::Result<Self> {
-        let certificates = settings.certificates.as_deref().map(Tls::follow).transpose()?;
-        let tls = || certificates.clone().context("HTTPS needs --certificates");
+        let certificates = (settings.certificates.is_some() || settings.acme.is_some())
+            .then(|| Tls::new(settings.certificates.as_deref()))
+            .transpose()?;
+        let tls = || certificates.clone().context("HTTPS needs --certificates or --acme");
         let secure = |address| anyhow::Ok((listen(address, "HTTPS clients")?, tls()?));
+        let has_own = !settings.admin_tls || settings.certificates.is_some();
+        anyhow::ensure!(has_own, "--admin-tls needs --certificates, since ACME covers only tenants' hosts");
         let (plain, secure) =
             (listen(settings.listen, "clients")?, settings.tls_listen.map(secure).transpose()?);
         let listener = listen(settings.admin_listen, "the API")?;
@@ -41,7 +47,7 @@ impl Ports {
             let answer = routes.borrow().clone().oneshot(request);
             async move { answer.await.unwrap_or_else(|never| match never {}) }
         });
-        Ok(Self { plain, secure, admin_address, admin, admin_listeners })
+        Ok(Self { certificates, plain, secure, admin_address, admin, admin_listeners })
     }
 
     pub fn addresses(&self, peer_listen: SocketAddr) -> std::io::Result<Announcement> {

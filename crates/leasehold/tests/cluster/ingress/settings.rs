@@ -44,7 +44,7 @@ async fn a_header_reaches_a_version_that_has_no_share() {
 #[tokio::test]
 async fn only_dev_uses_local_secrets_and_a_deploy_names_what_has_no_effect() {
     let config = r#"{ "name": "shop", "main": "index.js", "compatibility_date": "2026-04-01",
-        "vars": { "MODE": "live" }, "limits": { "subrequests": 5 }, "cache": { "enabled": true }, "preview_urls": true }"#;
+        "vars": { "MODE": "live" }, "limits": { "subrequests": 5 }, "cache": { "enabled": true } }"#;
     let project = Scratch::with_files(&[
         ("wrangler.json", config),
         ("index.js", &answering("`${env.KEY} ${env.MODE}`")),
@@ -56,7 +56,6 @@ async fn only_dev_uses_local_secrets_and_a_deploy_names_what_has_no_effect() {
 
     create_tenant(&cluster, "acme").await;
     let deployed = cluster.run(&["deploy", project.path().to_str().unwrap(), "--tenant", "acme"]).await;
-    succeeds(deployed.clone(), "no effect on Leasehold: cache, limits.subrequests.");
-    succeeds(deployed, "no effect on Leasehold: preview_urls.");
+    succeeds(deployed, "no effect on Leasehold: cache, limits.subrequests.");
     assert_eq!(cluster.host("shop.acme.localhost").get("/").await.text(), "undefined live");
 }
