@@ -1,5 +1,6 @@
 //! A function's `fetch` within its own zone. As on Cloudflare it goes past the zone's routes, to the
-//! custom domain or the origin behind them. Through DNS it would come back to the same function.
+//! custom domain, public bucket or origin behind them. Through DNS it would come back to the same function.
+//! The tenant's own S3 endpoint and public buckets are reached without DNS too.
 
 use axum::response::IntoResponse;
 use leasehold_model::{
@@ -7,6 +8,7 @@ use leasehold_model::{
     version::Version,
 };
 use leasehold_runtime::{Hop, MOST_FUNCTIONS, Request, Requester, Way, count_hop, hops_left, mark_depth};
+use leasehold_services::{Site, site};
 
 use crate::{
     Ingress,
@@ -18,14 +20,14 @@ impl Ingress {
     /// Where a function's outbound request goes.
     pub async fn way(&self, sender: &Requester, mut request: Request) -> Way {
         let mut catalog = self.member.catalog();
-        let mut found = behind_routes(&catalog, &sender.version, &request);
+        let mut found = self.inside(&catalog, &sender.version, &request);
         // It passes no front door, and its sender may have been running since before a deploy that this node has missed.
         if found.is_some() {
             if self.member.check_up_to_date(|| Some(sender.tenant)).await.is_err() {
                 return Way::Answered(Refusal::OutOfDate.into_response());
             }
             catalog = self.member.catalog();
-            found = behind_routes(&catalog, &sender.version, &request);
+            found = self.inside(&catalog, &sender.version, &request);
         }
         let depth = |target: &Target| self.runtimes.depth_of(sender, target.function, Hop::Fetch);
         let mut target = match found {
@@ -39,6 +41,9 @@ impl Ingress {
                 return Way::Network(request);
             }
             Some(Ok(Destination::Origin(_, origin))) => return Way::Origin(origin, request),
+            Some(Ok(Destination::Site(site))) => {
+                return Way::Answered(Box::pin(self.services.visit(&self.api, site, request)).await);
+            }
             Some(Ok(Destination::Function(target))) => target,
             Some(Err(refusal)) => return Way::Answered(refusal.into_response()),
         };
@@ -49,10 +54,28 @@ impl Ingress {
         }
         Way::Answered(self.run_here(&target, request).await.into_response())
     }
+
+    /// Where a request goes that need not leave the node.
+    fn inside(
+        &self,
+        catalog: &Catalog,
+        sender: &Version,
+        request: &Request,
+    ) -> Option<Result<Destination, Refusal>> {
+        let own = site(catalog, &self.base_domain, &host_of(request.uri()))
+            .filter(|it| it.tenant.id == sender.tenant);
+        let is_own = own.is_some();
+        behind_routes(catalog, own, sender, request).or_else(|| {
+            let found = is_own
+                .then(|| resolve(catalog, &self.base_domain, self.is_dev, request.uri(), request.headers()));
+            found.filter(|found| matches!(found, Ok(Destination::Site(_))))
+        })
+    }
 }
 
 fn behind_routes(
     catalog: &Catalog,
+    site: Option<Site>,
     sender: &Version,
     request: &Request,
 ) -> Option<Result<Destination, Refusal>> {
@@ -65,7 +88,7 @@ fn behind_routes(
     let function = catalog.custom_domain(&host).filter(|function| function.tenant == sender.tenant);
     let tenant = catalog.tenant(sender.tenant)?;
     let origin = origin_of(tenant, &host);
-    if function.is_none() && origin.is_none() {
+    if function.is_none() && site.is_none() && origin.is_none() {
         return None;
     }
     let zone = format!("*{}", psl::domain_str(&host)?);
@@ -75,6 +98,8 @@ fn behind_routes(
         (Some(function), _) => {
             Some(Target::of(catalog, function, request.headers()).map(Destination::Function))
         }
-        (None, origin) => Some(Ok(Destination::Origin(sender.tenant, origin?))),
+        (None, origin) => {
+            site.map(Destination::of_site).or_else(|| Some(Ok(Destination::Origin(sender.tenant, origin?))))
+        }
     }
 }

@@ -5,10 +5,11 @@ use std::{borrow::Cow, sync::Arc};
 use http::{HeaderMap, Uri};
 use leasehold_model::{
     FunctionId, TenantId, VersionId,
-    catalog::{Catalog, Function, Scheme, Tenant, respelt},
+    catalog::{Catalog, Function, Hosts, Scheme, Tenant, respelt},
 };
 
 use leasehold_runtime::choose_version;
+use leasehold_services::{Site, site};
 
 use crate::refusal::Refusal;
 
@@ -16,6 +17,15 @@ pub(crate) enum Destination {
     Function(Target),
     /// The server behind a tenant's routes.
     Origin(TenantId, Uri),
+    /// A host that a service answers, such as a public bucket's.
+    Site(Site),
+}
+
+impl Destination {
+    pub fn of_site(site: Site) -> Result<Self, Refusal> {
+        active(Some(&site.tenant))?;
+        Ok(Self::Site(site))
+    }
 }
 
 pub(crate) struct Target {
@@ -60,16 +70,36 @@ pub(crate) fn resolve(
     let named = host.strip_suffix(base_domain).and_then(|names| names.strip_suffix('.')?.split_once('.'));
     let named = named.and_then(|(function, tenant)| Some((function, catalog.tenant_named(tenant)?)));
     let scheme = if url.scheme_str() == Some("https") { Scheme::Https } else { Scheme::Http };
-    let function = match named {
-        Some((function, tenant)) => {
-            catalog.function_named(tenant.id, function).filter(|function| function.subdomain || is_developer)
+    let run = |function: &Arc<Function>| Target::of(catalog, function, headers).map(Destination::Function);
+    let (function, is_fallback) = match named {
+        Some((label, tenant)) => {
+            let function = catalog.function_named(tenant.id, label);
+            if function.is_none()
+                && let Some((function, version)) = catalog.preview(tenant.id, label)
+            {
+                let tenant = active(Some(tenant))?.clone();
+                return Ok(Destination::Function(Target {
+                    tenant,
+                    function: function.id,
+                    version,
+                    depth: 0,
+                }));
+            }
+            (function.filter(|function| function.subdomain || is_developer), false)
         }
-        None => {
-            catalog.route(scheme, &host, &normalized(url)).and_then(|route| catalog.function(route.function))
-        }
+        None => catalog.route(scheme, &host, &normalized(url)).map_or((None, false), |route| {
+            (catalog.function(route.function), route.hosts() == Hosts::UNCLAIMED)
+        }),
     };
+    if (function.is_none() || is_fallback)
+        && let Some(site) = site(catalog, base_domain, &host)
+    {
+        let guard =
+            catalog.route_over_key(&host, url.path()).and_then(|route| catalog.function(route.function));
+        return guard.map_or_else(|| Destination::of_site(site), run);
+    }
     if let Some(function) = function {
-        return Target::of(catalog, function, headers).map(Destination::Function);
+        return run(function);
     }
     let tenant = catalog.claimant(&host).ok_or(Refusal::NoFunction)?;
     let origin = origin_of(tenant, &host).ok_or(Refusal::NoFunction)?;

@@ -9,7 +9,7 @@ use leasehold_api::{
     service::{ApiError, Call, Offer, ResourceType, Routes, refuse_jurisdiction},
 };
 use leasehold_model::{
-    Kind, NamespaceId,
+    Kind, NamespaceId, Tally,
     catalog::{Catalog, Namespace, Tenant},
     service::Settings,
     version::Version,
@@ -46,6 +46,19 @@ pub(crate) trait Service: Any + Send + Sync {
     /// An error, in the form that its binding expects.
     fn refusal(&self, error: &Error) -> Response {
         error.in_status_line()
+    }
+
+    /// Says whether a host is its own. It is asked only about those that no function has.
+    fn site(_: &Catalog, _base_domain: &str, _host: &str) -> Option<Site>
+    where
+        Self: Sized,
+    {
+        None
+    }
+
+    /// Answers a request for one of its sites. The sender may be anyone, and its body has no limit yet.
+    async fn visit(&self, _: &Api, _: Site, _: Request) -> Response {
+        Error::no_route().in_status_line()
     }
 
     /// What Wrangler and the operator call.
@@ -118,6 +131,17 @@ pub struct Options {
     pub mail_listener: Option<Arc<tokio::net::TcpListener>>,
 }
 
+/// A host on the public port that a service answers, with no function behind it.
+pub struct Site {
+    pub tenant: Arc<Tenant>,
+    /// Whether its clients are programs, which must get bodies in the coding that they were stored in.
+    pub is_api: bool,
+    /// That of the service's resources.
+    pub(crate) kind: Kind,
+    /// The name or id of the one that the host stands for.
+    pub(crate) resource: Option<String>,
+}
+
 /// The binding that a request came through.
 pub(crate) struct Bound<'a> {
     pub requester: &'a Requester,
@@ -179,6 +203,7 @@ where
         refuse_jurisdiction(wire::header(request.headers(), "cf-r2-jurisdiction"))?;
         let resource = Resource { tenant: call.tenant.clone(), namespace: call.resource(of)? };
         let path = request.uri().path().splitn(depth + 3, '/').last().unwrap_or_default().to_owned();
+        Tally::of(call.tenant.id).add_operation(crate::name_of(of.kind));
         let answered = answer(service, Asked { call, resource, path, request }).await;
         Ok::<_, ApiError>(answered.unwrap_or_else(|error| error.in_envelope()))
     };

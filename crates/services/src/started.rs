@@ -4,11 +4,11 @@ use std::{any::Any, io, sync::Arc};
 
 use axum::{Router, extract::Request, response::Response};
 use futures::future::join_all;
-use leasehold_api::service::Routes;
+use leasehold_api::{Api, service::Routes};
 use leasehold_bucket::Buckets;
 use leasehold_member::Member;
-use leasehold_model::{Env, version::Binding};
-use leasehold_native::NativeNode;
+use leasehold_model::{Env, Tally, TenantId, version::Binding};
+use leasehold_native::{NativeNode, Place};
 use leasehold_objects::Objects;
 use leasehold_peer::Peers;
 use leasehold_runtime::{Requester, Runtimes};
@@ -18,8 +18,9 @@ use crate::{
     cache::Cache,
     hyperdrive::Hyperdrive,
     kv::Kv,
-    service::{Bound, Node, Options, Resource, Service},
-    table::{Refusal, Tables},
+    queue::Queues,
+    service::{Bound, Node, Options, Resource, Service, Site},
+    table::{self, Job, Refusal, Tables},
     wire::{Error, Incoming, Result},
 };
 
@@ -49,9 +50,18 @@ impl Services {
         let env = buckets.control().as_witness_of(&Env::system());
         let native = NativeNode { env, member, peers, dir: dir.into() };
         crate::clock::compare_with_other_nodes(&native);
-        let tables = Tables::start(&native, buckets);
+        let (tables, jobs) = Tables::start(&native, buckets);
         let node = Arc::new(Node { native, tables, runtimes, objects, options, jobs: Default::default() });
-        Ok(Self { all: SERVICES.iter().map(|listed| (listed.start)(&node)).collect(), node })
+        let services = Self { all: SERVICES.iter().map(|listed| (listed.start)(&node)).collect(), node };
+        jobs.run_with(services.clone(), Self::work_for_partition);
+        Ok(services)
+    }
+
+    async fn work_for_partition(self, place: Place, job: Job) {
+        match job {
+            Job::Sweep(sweep) => table::sweep(self.node.tables.clone(), place, sweep).await,
+            Job::Notify(batch) => batch.send(&self.node.tables, self.get::<Queues>(), place).await,
+        }
     }
 
     /// For a drain. Starts no more work on this node, and waits for what is in progress.
@@ -83,8 +93,8 @@ impl Services {
     /// Answers a request that a function made through a service's binding.
     pub async fn binding(&self, requester: &Requester, binding: &Binding, request: Request) -> Response {
         let found = binding.platform().and_then(|platform| {
-            let service =
-                self.find(|it| it.offer.binding.as_ref().is_some_and(|it| it.name == platform.r#type));
+            let is_wanted = |it: &Definition| it.offer.binding.is_some_and(|it| it.name == platform.r#type);
+            let service = self.operation(requester.tenant, is_wanted);
             Some((service?, &platform.settings))
         });
         let Some((service, settings)) = found else { return Error::no_route().in_status_line() };
@@ -98,16 +108,25 @@ impl Services {
         answered.unwrap_or_else(|error| service.refusal(&error))
     }
 
+    /// Answers a request for a [`site`](crate::site).
+    pub async fn visit(&self, api: &Api, site: Site, request: Request) -> Response {
+        let service =
+            self.operation(site.tenant.id, |it| it.offer.resource.is_some_and(|it| it.kind == site.kind));
+        service.expect("a site is of a listed service").visit(api, site, request).await
+    }
+
     /// Answers a request that a function made through the Cache API, which needs no binding.
     pub async fn cache(&self, requester: &Requester, request: Request) -> Response {
+        Tally::of(requester.tenant).add_operation("cache");
         match self.node.native.member.catalog().tenant(requester.tenant) {
-            Some(tenant) => self.get::<Cache>().binding(tenant, request).await,
+            Some(tenant) => self.get::<Cache>().binding(tenant, &requester.version, request).await,
             None => Error::no_route().in_status_line(),
         }
     }
 
     /// Answers the `CONNECT` of a Hyperdrive binding.
     pub fn database(&self, requester: &Requester, request: Request) -> Response {
+        Tally::of(requester.tenant).add_operation("hyperdrive");
         self.get::<Hyperdrive>().connect(requester, request)
     }
 
@@ -117,6 +136,13 @@ impl Services {
         let namespace = catalog.bound(&requester.version, binding).filter(|it| it.tenant == requester.tenant);
         let (tenant, namespace) = catalog.tenant(requester.tenant).zip(namespace).ok_or(Refusal::Deleted)?;
         Ok(Resource { tenant: tenant.clone(), namespace: namespace.clone() })
+    }
+
+    /// Finds a service, and counts one operation on it.
+    fn operation(&self, tenant: TenantId, is_wanted: impl Fn(&Definition) -> bool) -> Option<&dyn Service> {
+        let (definition, service) = crate::definitions().zip(&*self.all).find(|(it, _)| is_wanted(it))?;
+        Tally::of(tenant).add_operation(definition.name);
+        Some(&**service)
     }
 
     pub(crate) fn find(&self, is_wanted: impl Fn(&Definition) -> bool) -> Option<&dyn Service> {

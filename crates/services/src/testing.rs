@@ -3,7 +3,7 @@
 use std::fs::File;
 
 use leasehold_model::{
-    Env, Format, FunctionId, GroupId, NamespaceId, ObjectId, ObjectKey, TenantId, VersionId,
+    Env, Format, FunctionId, GroupId, Kind, NamespaceId, ObjectId, ObjectKey, TenantId, VersionId,
     catalog::{Catalog, Edit, Function, Tenant, Transaction},
 };
 use leasehold_native::{Call, Database, Moment, Object, Result, Turn};
@@ -22,6 +22,7 @@ pub struct Driven<O: Object> {
     pub format: Format,
     catalog: Catalog,
     jobs: Vec<O::Job>,
+    kind: Kind,
     copy: File,
     database: Database<O>,
 }
@@ -30,15 +31,19 @@ pub fn function() -> Function {
     Function { deployment: vec![(VersionId([3; 16]), 100.0)], ..Function::new(FUNCTION, TENANT, "shop") }
 }
 
-fn open<O: Object>(copy: &File) -> Database<O> {
-    let key = ObjectKey { kind: O::kinds()[0], namespace: NAMESPACE, id: ObjectId([0; 32]) };
+fn open<O: Object>(copy: &File, kind: Kind) -> Database<O> {
+    let key = ObjectKey { kind, namespace: NAMESPACE, id: ObjectId([0; 32]) };
     Database::open(key, copy.try_clone().unwrap()).unwrap()
 }
 
 impl<O: Object> Driven<O> {
     pub fn new() -> Self {
+        Self::of_kind(O::kinds()[0])
+    }
+
+    pub fn of_kind(kind: Kind) -> Self {
         let copy = tempfile::tempfile().unwrap();
-        let (env, catalog, database) = (Env::system(), Catalog::default(), open(&copy));
+        let (env, catalog, database) = (Env::system(), Catalog::default(), open(&copy, kind));
         let mut driven = Self {
             now_ms: START_MS,
             wake_ms: None,
@@ -46,6 +51,7 @@ impl<O: Object> Driven<O> {
             format: Format::NEWEST,
             catalog,
             jobs: Vec::new(),
+            kind,
             copy,
             database,
         };
@@ -93,7 +99,7 @@ impl<O: Object> Driven<O> {
 
     /// Opens the object anew from what it committed, as its next owner would.
     pub fn fail_over(&mut self) {
-        self.database = open(&self.copy);
+        self.database = open(&self.copy, self.kind);
         self.turn(|_, _| Ok(()));
     }
 

@@ -6,7 +6,10 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::{hosts::Hosts, paths::Paths};
+use super::{
+    hosts::Hosts,
+    paths::{Paths, decoded},
+};
 use crate::FunctionId;
 
 /// Sends requests to a function.
@@ -137,6 +140,14 @@ impl Routes {
             }
         }
         self.on(Hosts::UNCLAIMED).filter(|_| !claimed)?.find(scheme, path)
+    }
+
+    pub fn over_key(&self, host: &str, path: &str) -> Option<&Arc<Route>> {
+        let path = decoded(path);
+        self.upwards(host).find_map(|on_domain| {
+            let on_host = on_domain.iter().filter(|(pattern, _)| Hosts(pattern).covers(host));
+            on_host.flat_map(|(_, paths)| paths.find_decoded(&path)).max_by_key(|route| route.rank())
+        })
     }
 
     /// One of `wanted` that shares a host with a route for which `is_rival` holds. It is asked about

@@ -26,6 +26,10 @@ use tokio::sync::OnceCell;
 
 use self::backlog::Backlog;
 pub use self::producer::fuzz;
+pub(crate) use self::{
+    producer::{BATCH_BYTES, BATCH_MESSAGES},
+    service::QUEUES,
+};
 
 const KIND: Kind = Kind::numbered(3);
 const DELAY_SECONDS: u32 = 86_400;

@@ -25,8 +25,8 @@ use crate::{
 };
 
 const MESSAGE_BYTES: usize = 128_000;
-const BATCH_BYTES: usize = 256_000;
-const BATCH_MESSAGES: usize = 100;
+pub(crate) const BATCH_BYTES: usize = 256_000;
+pub(crate) const BATCH_MESSAGES: usize = 100;
 /// Well past any valid request, so that most oversized ones are told which limit they broke.
 const REQUEST_BYTES: usize = 4 << 20;
 
@@ -153,6 +153,16 @@ impl Queues {
         })))
     }
 
+    /// For another service's batch.
+    pub async fn send_json(&self, queue: &Resource, bodies: Vec<String>) -> Result<()> {
+        let sent = bodies.into_iter().map(|body| Sent {
+            format: Format::Json,
+            body: body.into(),
+            delay_seconds: None,
+        });
+        self.send(&queue.tenant, &queue.namespace, sent.collect(), None).await.map(drop)
+    }
+
     /// Takes all of the messages or none.
     async fn send(
         &self,
@@ -177,6 +187,10 @@ impl Queues {
             Ok((Message { id: env.random_bytes(), sent_ms, format, body }, valid.ok_or_else(invalid)?))
         });
         let push = Push(messages.collect::<Result<_>>()?);
+        // Not left to the backlog, which must still take dead letters and the events of deletions.
+        if tenant.is_over_quota && !push.0.is_empty() {
+            return Err(Error::from(crate::table::Refusal::OverQuota).code(10251));
+        }
         let pushed = self.backlogs.call(place(queue.id, tenant), push).await?;
         pushed.map_err(|full| Error::new(StatusCode::INSUFFICIENT_STORAGE, full).code(10251))
     }

@@ -12,7 +12,7 @@ use axum::{
 };
 use leasehold_api::{
     Api,
-    service::{ApiError, Call, Draft, Json, Reply, Result, ensure, ok, time, users_of},
+    service::{ApiError, Call, Draft, Json, Reply, Result, ensure, ok, require_whole_tenant, time, users_of},
 };
 use leasehold_model::{
     NamespaceId,
@@ -267,6 +267,11 @@ async fn set_consumer(call: Call, Json(body): Json<ConsumerBody>) -> Reply {
             }),
             None => None,
         };
+        if dead_letter_queue.is_some()
+            && dead_letter_queue != old.consumer.as_ref().and_then(|old| old.dead_letter_queue)
+        {
+            require_whole_tenant("send dead letters to another queue")?;
+        }
         setting("max_concurrency", given.max_concurrency, 1..=250, 1)?;
         let consumer = Consumer {
             function,

@@ -1,23 +1,15 @@
 //! R2's objects in Cloudflare's API, which `wrangler r2 object` and `wrangler r2 bulk` use.
 
 use axum::response::Response;
-use http::{HeaderMap, HeaderValue, Method, Uri};
+use http::{HeaderMap, Method, Uri};
 use serde_json::{Value, json};
 
-use super::{Body, Fault, ListOptions, PutOptions, R2, head::Head};
+use super::{Body, Fault, ListOptions, PutOptions, R2, head::Head, web};
 use crate::{
     service::Asked,
     table::{Keep, Table},
     wire::{self, Error, Incoming, Result, envelope},
 };
-
-const HTTP_FIELDS: [(&str, &str); 5] = [
-    ("content-type", "contentType"),
-    ("content-language", "contentLanguage"),
-    ("content-disposition", "contentDisposition"),
-    ("content-encoding", "contentEncoding"),
-    ("cache-control", "cacheControl"),
-];
 
 impl R2 {
     pub async fn api(self, Asked { resource, path, request, .. }: Asked) -> Result<Response> {
@@ -37,14 +29,7 @@ impl R2 {
                 let (head, content) = self.get(table, &key, true).await?;
                 let body = self.tables.download(table, &key, &content, 0..head.size, Keep::Nothing);
                 let mut response = wire::sized(head.size, body);
-                let fields = HTTP_FIELDS
-                    .map(|(header, field)| (header, head.metadata.http_fields.text.get(field).cloned()));
-                for (header, text) in fields.into_iter().chain([("etag", Some(format!("\"{}\"", head.etag)))])
-                {
-                    if let Some(Ok(value)) = text.map(HeaderValue::try_from) {
-                        response.headers_mut().insert(header, value);
-                    }
-                }
+                response.headers_mut().extend(web::headers_of(&head));
                 Ok(response)
             }
             Method::PUT => {
@@ -99,17 +84,8 @@ fn options(headers: &HeaderMap) -> PutOptions {
     let mut options = PutOptions::default();
     let metadata = &mut options.metadata;
     metadata.storage_class = wire::header(headers, "cf-r2-storage-class").unwrap_or_default().to_owned();
-    for (header, field) in HTTP_FIELDS {
-        metadata.http_fields.text.extend(headers.get(header).map(|value| (field.to_owned(), text_of(value))));
-    }
-    metadata.http_fields.cache_expiry = wire::header(headers, "expires").and_then(wire::date_ms);
+    metadata.http_fields = web::fields_of(headers);
     options
-}
-
-/// Wrangler sends an accented letter as one byte of Latin-1, as any `fetch` does. Other clients send UTF-8.
-fn text_of(value: &HeaderValue) -> String {
-    let bytes = value.as_bytes();
-    str::from_utf8(bytes).map_or_else(|_| bytes.iter().copied().map(char::from).collect(), str::to_owned)
 }
 
 fn describe(key: &str, head: &Head) -> Value {

@@ -11,12 +11,12 @@ use serde_json::json;
 
 use super::{
     Body, Fault, ListOptions, Listing, PutOptions, R2,
-    calls::{Abort, Begin, Complete, Part, UploadKey},
+    calls::{Abort, Complete, Part, UploadKey},
     check_key,
     head::{Condition, Head, Metadata, Span, range_of_header},
 };
 use crate::{
-    table::{Content, Keep, Table},
+    table::{Content, Table},
     wire::{self, Error, Incoming, Result},
 };
 
@@ -24,8 +24,6 @@ const JSON_LENGTH: &str = "cf-r2-metadata-size";
 const REQUEST_BYTES: usize = 8 << 20;
 /// workerd refuses a description of more than 1 MiB, so a list stops short of its limit here.
 const LIST_BYTES: usize = 900 << 10;
-/// Bodies up to this size are kept by the node that read them. Which body a key has is always asked.
-const CACHED_BYTES: u64 = 1 << 20;
 
 #[derive(Deserialize)]
 struct Request {
@@ -157,11 +155,10 @@ impl R2 {
                 self.delete(table, objects.unwrap_or(vec![key])).await?.into_response()
             }
             Operation::CreateMultipartUpload(metadata) => {
-                let begin = Begin { key: key.clone(), metadata: metadata.accept()? };
-                answer(json!({"uploadId": self.tables.call(table, &key, begin).await??}).to_string())
+                answer(json!({"uploadId": self.begin(table, &key, metadata).await?}).to_string())
             }
             Operation::UploadPart { upload_id, part_number } => answer(
-                json!({"etag": self.put_part(table, upload(upload_id), part_number, body).await?})
+                json!({"etag": self.put_part(table, upload(upload_id), part_number, Default::default(), body).await?})
                     .to_string(),
             ),
             Operation::CompleteMultipartUpload { upload_id, parts } => {
@@ -185,8 +182,7 @@ impl R2 {
         let json = describe(key, head, Some(&range));
         let json_length = json.len();
         let length = json_length as u64 + range.end - range.start;
-        let keep = if head.size <= CACHED_BYTES { Keep::InCache } else { Keep::Nothing };
-        let body = self.tables.download(table, key, content, range, keep);
+        let body = self.download(table, key, content, range);
         with_json_length(wire::sized(length, stream::iter([Ok(json.into())]).chain(body)), json_length)
     }
 }

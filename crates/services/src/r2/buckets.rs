@@ -17,25 +17,27 @@ const DESCRIBED: Described = Described(&BUCKETS, describe);
 impl R2 {
     pub(super) fn bucket_routes(&self) -> Router<Api> {
         let r2 = self.clone();
+        let delete = async move |call: Call| {
+            let bucket = Resource { tenant: call.tenant.clone(), namespace: call.resource(&BUCKETS)? };
+            ok(r2.delete_bucket(&call, &bucket).await?)
+        };
         Router::new()
             .route("/r2/buckets", get(list).post(|call, headers, new| DESCRIBED.add(call, headers, new)))
-            .route("/r2/buckets/{resource}", get(show).delete(move |call| r2.delete_bucket(call)))
+            .route("/r2/buckets/{resource}", get(show).delete(delete))
     }
 
-    async fn delete_bucket(self, call: Call) -> Reply {
-        let (r2, bucket) =
-            (&self, &Resource { tenant: call.tenant.clone(), namespace: call.resource(&BUCKETS)? });
+    pub(super) async fn delete_bucket(&self, api: &Api, bucket: &Resource) -> Result<()> {
         // This first look closes nothing, so a bucket that is in use is not disturbed.
-        r2.check_empty(bucket, None).await?;
-        let change = call.change(call.tenant.id, |mut draft| async move {
+        self.check_empty(bucket, None).await?;
+        let change = api.change(bucket.tenant.id, |mut draft| async move {
             // Another request may have deleted it meanwhile.
             if draft.catalog.namespace(bucket.namespace.id).is_some() {
-                r2.check_empty(bucket, Some(draft.catalog.revision(draft.tenant))).await?;
+                self.check_empty(bucket, Some(draft.catalog.revision(draft.tenant))).await?;
                 draft.push(Edit::DeleteNamespace(bucket.namespace.id));
             }
             Ok((draft, ()))
         });
-        ok(change.await?)
+        change.await
     }
 
     /// With `close_at`, an empty bucket gets no objects for as long as its tenant is at that revision,

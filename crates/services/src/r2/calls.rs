@@ -9,10 +9,12 @@ use super::{
     Fault,
     digest::multipart_etag,
     head::{Condition, Head, Metadata},
+    notifications::Action,
+    outbox::{CopySource, Event},
+    times::UPLOAD_LIFE_MS,
 };
 use crate::table::{Content, Entry, Files, Partition, Refusal};
 
-const UPLOAD_LIFE_MS: u64 = 7 * 86_400_000;
 const LEAST_PART_BYTES: u64 = 5 << 20;
 
 pub(super) type Reply<T> = std::result::Result<T, Fault>;
@@ -21,12 +23,21 @@ fn new_id(turn: &Turn) -> String {
     hex::encode(turn.env.random_bytes::<16>())
 }
 
+fn check(condition: Option<&Condition>, partition: &Partition, turn: &Turn, key: &str) -> Result<Reply<()>> {
+    let Some(condition) = condition else { return Ok(Ok(())) };
+    let current = partition.get(turn, key, false)?.map(|entry| Head::decode(&entry.head)).transpose();
+    Ok(current
+        .and_then(|current| condition.holds(current.as_ref()).then_some(()).ok_or(Fault::PreconditionFailed)))
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Put {
     pub key: String,
     pub head: Head,
     pub content: Content,
     pub only_if: Option<Condition>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<CopySource>,
 }
 
 impl Call for Put {
@@ -42,17 +53,19 @@ impl Call for Put {
         if let Err(refusal) = partition.check_open(turn) {
             return Ok(Err(refusal.into()));
         }
-        if let Some(condition) = self.only_if {
-            let current = partition.get(turn, &self.key, false)?.map(|entry| Head::decode(&entry.head));
-            match current.transpose() {
-                Ok(current) if condition.holds(current.as_ref()) => {}
-                Ok(_) => return Ok(Err(Fault::PreconditionFailed)),
-                Err(fault) => return Ok(Err(fault)),
-            }
+        if let Err(fault) = check(self.only_if.as_ref(), partition, turn, &self.key)? {
+            return Ok(Err(fault));
         }
-        let head = Head { version: new_id(turn), uploaded: turn.now_ms, ..self.head };
+        let head = partition.duties.dated(turn, Head { version: new_id(turn), ..self.head });
         let entry = Entry { head: head.encode(), expires_ms: None, ttl_ms: None, content: self.content };
-        Ok(partition.put(turn, &self.key, &entry)?.map(|()| head).map_err(Fault::from))
+        if let Err(refusal) = partition.put(turn, &self.key, &entry)? {
+            return Ok(Err(refusal.into()));
+        }
+        let action = if self.source.is_some() { Action::CopyObject } else { Action::PutObject };
+        let mut event = Event::new(action, &self.key, Some(&head));
+        event.source = self.source;
+        partition.duties.announce(turn, event)?;
+        Ok(Ok(head))
     }
 }
 
@@ -68,11 +81,15 @@ impl Call for Begin {
     const NAME: &'static str = "r2.begin";
 
     fn run(self, partition: &mut Partition, turn: &Turn) -> Result<Self::Reply> {
+        if crate::capacity::is_over_quota(turn) {
+            return Ok(Err(Refusal::OverQuota.into()));
+        }
         if crate::capacity::is_full(turn)? {
             return Ok(Err(Refusal::Full.into()));
         }
         let (id, expires_ms) = (new_id(turn), turn.latest_ms() + UPLOAD_LIFE_MS);
         partition.wake_at(expires_ms);
+        partition.duties.has_grown = true;
         let row = params![id, self.key, expires_ms, Cbor(self.metadata)];
         turn.execute("INSERT INTO uploads VALUES (?, ?, ?, ?)", row)?;
         Ok(Ok(id))
@@ -87,7 +104,7 @@ pub(super) struct UploadKey {
 }
 
 impl UploadKey {
-    fn find(&self, turn: &Turn) -> Result<Option<Metadata>> {
+    pub fn find(&self, turn: &Turn) -> Result<Option<Metadata>> {
         let sql = "SELECT head FROM uploads WHERE id = ? AND key = ? AND expires_ms > ?";
         Ok(turn.value(sql, params![self.id, self.key, turn.now_ms])?.map(|Cbor(metadata)| metadata))
     }
@@ -178,19 +195,46 @@ impl Call for Complete {
         partition.drop_upload(turn, id)?;
         let content = Content::Stored(chosen);
         let head = Head {
-            version: new_id(turn),
+            version: id.clone(),
             size: content.size(),
             etag: multipart_etag(self.parts.iter().map(|part| part.etag.as_str())),
-            uploaded: turn.now_ms,
             metadata,
             ..Head::default()
         };
+        let head = partition.duties.dated(turn, head);
         partition.set(
             turn,
             &self.upload.key,
             &Entry { head: head.encode(), expires_ms: None, ttl_ms: None, content },
         )?;
+        partition
+            .duties
+            .announce(turn, Event::new(Action::CompleteMultipartUpload, &self.upload.key, Some(&head)))?;
         Ok(Ok(head))
+    }
+}
+
+/// A call of its own, since release 0.5.0 would ignore a field.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct CompleteIf {
+    pub complete: Complete,
+    pub only_if: Option<Condition>,
+}
+
+impl Call for CompleteIf {
+    type Object = Partition;
+    type Reply = Reply<Head>;
+    const NAME: &'static str = "r2.complete-if";
+
+    fn weight(&self) -> usize {
+        self.complete.weight()
+    }
+
+    fn run(self, partition: &mut Partition, turn: &Turn) -> Result<Self::Reply> {
+        match check(self.only_if.as_ref(), partition, turn, &self.complete.upload.key)? {
+            Ok(()) => self.complete.run(partition, turn),
+            Err(fault) => Ok(Err(fault)),
+        }
     }
 }
 

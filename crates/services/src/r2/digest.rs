@@ -21,6 +21,12 @@ pub(super) struct Expected {
     sha512: Option<String>,
 }
 
+impl Expected {
+    pub fn md5(md5: Option<String>) -> Self {
+        Self { md5, ..Self::default() }
+    }
+}
+
 struct Check {
     number: u8,
     name: &'static str,

@@ -4,12 +4,15 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
+use http::HeaderMap;
 use leasehold_native::cbor;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Fault;
 use crate::wire;
 
+pub(super) const STANDARD: &str = "Standard";
+pub(super) const INFREQUENT: &str = "InfrequentAccess";
 const METADATA_BYTES: usize = 8192;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,6 +22,9 @@ pub(super) struct Head {
     pub etag: String,
     /// Milliseconds since 1970.
     pub uploaded: u64,
+    /// The same by the latest clock, if clocks disagreed then and the bucket had lifecycle rules. Its age counts from this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uploaded_at_latest: Option<u64>,
     /// In hexadecimal, by the algorithm's number.
     pub checksums: BTreeMap<String, String>,
     #[serde(flatten)]
@@ -74,8 +80,8 @@ impl Metadata {
             return Err(Fault::MetadataTooLarge);
         }
         match self.storage_class.as_str() {
-            "" => self.storage_class = "Standard".to_owned(),
-            "Standard" | "InfrequentAccess" => {}
+            "" => self.storage_class = STANDARD.to_owned(),
+            STANDARD | INFREQUENT => {}
             _ => return Err(Fault::InvalidStorageClass),
         }
         Ok(self)
@@ -117,7 +123,51 @@ enum Etag {
     Wildcard {},
 }
 
+fn etags_in(headers: &HeaderMap, name: &str) -> Vec<Etag> {
+    let items = headers.get_all(name).iter().flat_map(|line| line.as_bytes().split(|byte| *byte == b','));
+    let etag = |item| match String::from_utf8_lossy(item).trim() {
+        "" => None,
+        "*" => Some(Etag::Wildcard {}),
+        text => Some(match text.strip_prefix("W/") {
+            Some(text) => Etag::Weak { value: text.trim_matches('"').into() },
+            None => Etag::Strong { value: text.trim_matches('"').into() },
+        }),
+    };
+    items.filter_map(etag).collect()
+}
+
 impl Condition {
+    /// What `If-Match` and `If-Unmodified-Since` ask, under names that start with `prefix`.
+    pub fn unchanged(headers: &HeaderMap, prefix: &str) -> Self {
+        let date_ms = wire::header(headers, &format!("{prefix}if-unmodified-since")).and_then(wire::date_ms);
+        let etag_matches = etags_in(headers, &format!("{prefix}if-match"));
+        // HTTP takes in the second that it names.
+        Self {
+            etag_matches,
+            uploaded_before: date_ms.map(|ms| ms + 1000),
+            seconds_granularity: true,
+            ..Self::default()
+        }
+    }
+
+    /// The same for `If-None-Match` and `If-Modified-Since`.
+    pub fn changed(headers: &HeaderMap, prefix: &str) -> Self {
+        let uploaded_after =
+            wire::header(headers, &format!("{prefix}if-modified-since")).and_then(wire::date_ms);
+        let etag_does_not_match = etags_in(headers, &format!("{prefix}if-none-match"));
+        Self { etag_does_not_match, uploaded_after, seconds_granularity: true, ..Self::default() }
+    }
+
+    /// HTTP has no `If-Modified-Since` for a write.
+    pub fn of_write(headers: &HeaderMap) -> Option<Self> {
+        let has_any =
+            ["if-match", "if-none-match", "if-unmodified-since"].iter().any(|it| headers.contains_key(*it));
+        has_any.then(|| Self {
+            etag_does_not_match: etags_in(headers, "if-none-match"),
+            ..Self::unchanged(headers, "")
+        })
+    }
+
     /// As in HTTP, a condition on the etag overrides its counterpart on the date.
     pub fn holds(&self, head: Option<&Head>) -> bool {
         let Some(head) = head else {

@@ -1,32 +1,52 @@
 //! R2: a [table](crate::table) whose heads describe objects. No head is cached, so every read
 //! sees every write that was confirmed before it.
 
+mod aging;
 mod api;
 mod binding;
 mod buckets;
 mod calls;
+mod cors;
 mod digest;
+mod duties;
+#[cfg(test)]
+mod duties_tests;
 mod fault;
 mod head;
+mod lifecycle;
+mod notifications;
+mod outbox;
+mod public;
+mod s3;
 mod service;
+mod settings;
+mod sites;
 #[cfg(test)]
 mod tests;
+mod times;
+mod uploads;
 mod usage;
+mod web;
+
+use std::ops::Range;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
+use bytes::Bytes;
+use futures::{Stream, stream::BoxStream};
+use leasehold_model::Shares;
 use leasehold_native::Call;
 use serde::Deserialize;
 
-pub use self::binding::fuzz;
-pub(crate) use self::digest::Digests;
+pub use self::{binding::fuzz, s3::fuzz as fuzz_s3};
+pub(crate) use self::{digest::Digests, duties::Duties, outbox::Batch};
 use self::{
     digest::Expected,
     fault::Fault,
     head::{Condition, Head, Metadata},
 };
 use crate::{
-    table::{self, Content, Get, Partition, Query, Refusal, Sink, Table, Tables, Upload, UploadError},
-    wire::{Incoming, Result},
+    table::{self, Content, Get, Keep, Partition, Query, Refusal, Sink, Table, Tables, Upload, UploadError},
+    wire::Result,
 };
 
 const KEY_BYTES: usize = 1024;
@@ -35,14 +55,18 @@ const BODY_BYTES: u64 = 5 << 30;
 const PARTS: u32 = 10_000;
 /// The most keys in one list, or one delete.
 const KEYS_AT_ONCE: usize = 1000;
+/// Bodies up to this size are kept by the node that read them. Which body a key has is always asked.
+const CACHED_BYTES: u64 = 1 << 20;
 
 #[derive(Clone)]
 pub(crate) struct R2 {
     tables: Tables,
+    /// The bytes of uploads that the S3 API has read and not yet passed on.
+    buffered: Shares,
 }
 
 struct Body<'a> {
-    stream: &'a mut Incoming,
+    stream: &'a mut (dyn Stream<Item = std::result::Result<Bytes, axum::Error>> + Send + Unpin),
     length: Option<u64>,
 }
 
@@ -54,6 +78,9 @@ struct PutOptions {
     metadata: Metadata,
     #[serde(flatten)]
     checksums: Expected,
+    /// What it is a copy of.
+    #[serde(skip)]
+    source: Option<outbox::CopySource>,
 }
 
 #[derive(Default, Deserialize)]
@@ -98,6 +125,17 @@ impl R2 {
         Ok((Head::decode(&entry.head)?, entry.content))
     }
 
+    fn download(
+        &self,
+        table: &Table,
+        key: &str,
+        content: &Content,
+        range: Range<u64>,
+    ) -> BoxStream<'static, std::io::Result<Bytes>> {
+        let keep = if content.size() <= CACHED_BYTES { Keep::InCache } else { Keep::Nothing };
+        self.tables.download(table, key, content, range, keep)
+    }
+
     async fn put(&self, table: &Table, key: &str, options: PutOptions, body: Body<'_>) -> Result<Head> {
         let metadata = options.metadata.accept()?;
         let (upload, digests) = self.upload(table, key, body, Digests::new(options.checksums), true).await?;
@@ -109,10 +147,17 @@ impl R2 {
             head,
             content: upload.content.clone(),
             only_if: options.only_if,
+            source: options.source,
         };
         let head = self.set(table, key, put).await?;
         upload.claimed();
         Ok(head)
+    }
+
+    /// Returns the upload's id.
+    async fn begin(&self, table: &Table, key: &str, metadata: Metadata) -> Result<String> {
+        let begin = calls::Begin { key: key.to_owned(), metadata: metadata.accept()? };
+        Ok(self.tables.call(table, key, begin).await??)
     }
 
     /// Returns the part's etag.
@@ -121,14 +166,15 @@ impl R2 {
         table: &Table,
         to: calls::UploadKey,
         part: u32,
+        checksums: Expected,
         body: Body<'_>,
     ) -> Result<String> {
         if !(1..=PARTS).contains(&part) {
             return Err(Fault::InvalidPart.into());
         }
-        let (upload, digests) = self.upload(table, &to.key, body, Digests::md5_only(), false).await?;
+        let (upload, digests) = self.upload(table, &to.key, body, Digests::new(checksums), false).await?;
         let Content::Stored(files) = &upload.content else { unreachable!("parts are never inline") };
-        let (key, etag) = (to.key.clone(), digests.md5());
+        let (key, etag) = (to.key.clone(), digests.finish()?.into_values().next().unwrap_or_default());
         let add =
             calls::AddPart { upload: to, part: calls::Part { part, etag: etag.clone() }, files: files[0] };
         self.tables.call(table, &key, add).await??;
@@ -140,7 +186,7 @@ impl R2 {
         &self,
         table: &Table,
         key: &str,
-        body: Body<'_>,
+        mut body: Body<'_>,
         digests: Digests,
         may_inline: bool,
     ) -> Result<(Upload, Digests)> {
@@ -149,7 +195,8 @@ impl R2 {
         if limit > BODY_BYTES {
             return Err(Fault::TooLarge.into());
         }
-        let uploaded = self.tables.upload(Sink { table, key, limit, may_inline }, body.stream, digests).await;
+        let uploaded =
+            self.tables.upload(Sink { table, key, limit, may_inline }, &mut body.stream, digests).await;
         uploaded.map_err(|error| match error {
             UploadError::TooLarge(_) => Fault::TooLarge.into(),
             error => error.into(),
@@ -170,8 +217,7 @@ impl R2 {
         if !(1..=KEYS_AT_ONCE).contains(&limit) {
             return Err(Fault::InvalidLimit.into());
         }
-        let mut from: bytes::Bytes =
-            BASE64.decode(&options.cursor).map_err(|_| Fault::InvalidRequest)?.into();
+        let mut from: Bytes = BASE64.decode(&options.cursor).map_err(|_| Fault::InvalidRequest)?.into();
         if !options.start_after.is_empty() {
             from = table::after(&options.start_after).max(from);
         }

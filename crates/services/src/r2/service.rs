@@ -1,16 +1,19 @@
 //! R2 as a [`Service`].
 
-use axum::{Router, response::Response};
+use axum::{Router, extract::Request, response::Response};
 use http::request::Parts;
-use leasehold_api::service::{BindingType, Naming, Offer, ResourceType, Routes, Wanted, refuse_jurisdiction};
-use leasehold_model::{Format, Kind};
+use leasehold_api::{
+    Api,
+    service::{BindingType, Naming, Offer, ResourceType, Routes, Wanted, refuse_jurisdiction},
+};
+use leasehold_model::{Format, Kind, Shares, catalog::Catalog};
 use leasehold_runtime::config::{Value, Wiring};
 use serde::Deserialize;
 use serde_json::{json, value::to_raw_value};
 
-use super::{R2, calls};
+use super::{Duties, R2, calls, cors, lifecycle, notifications, outbox, public, s3, sites, uploads};
 use crate::{
-    service::{Bound, Definition, Layout, Node, Service, data_routes},
+    service::{Bound, Definition, Layout, Node, Service, Site, data_routes},
     wire::{Error, Incoming, Result},
 };
 
@@ -54,7 +57,16 @@ impl Service for R2 {
     }
 
     fn start(node: &Node) -> Self {
-        Self { tables: node.tables.clone() }
+        node.tables.partitions.follow_catalog(Duties::configured);
+        Self { tables: node.tables.clone(), buffered: Shares::new(s3::BUFFERED_BYTES) }
+    }
+
+    fn site(catalog: &Catalog, base_domain: &str, host: &str) -> Option<Site> {
+        sites::find(catalog, base_domain, host)
+    }
+
+    async fn visit(&self, api: &Api, site: Site, request: Request) -> Response {
+        self.serve_site(api, site, request).await
     }
 
     async fn serve(&self, bound: Bound<'_>, request: &Parts, body: &mut Incoming) -> Result<Response> {
@@ -66,7 +78,12 @@ impl Service for R2 {
     }
 
     fn routes(&self) -> Routes {
-        let account = self.bucket_routes().merge(data_routes(&BUCKETS, self, Self::api));
+        let rules = [cors::routes(), lifecycle::routes(), notifications::routes(), public::routes()];
+        let account = rules.into_iter().fold(self.bucket_routes(), Router::merge).merge(data_routes(
+            &BUCKETS,
+            self,
+            Self::api,
+        ));
         Routes { account, graphql: vec![self.usage_query()], ..Routes::default() }
     }
 
@@ -76,6 +93,10 @@ impl Service for R2 {
             .merge(partitions.route::<calls::Begin>())
             .merge(partitions.route::<calls::AddPart>())
             .merge(partitions.route::<calls::Complete>())
+            .merge(partitions.route::<calls::CompleteIf>())
             .merge(partitions.route::<calls::Abort>())
+            .merge(partitions.route::<uploads::ListUploads>())
+            .merge(partitions.route::<uploads::ListParts>())
+            .merge(partitions.route::<outbox::Sent>())
     }
 }

@@ -102,7 +102,15 @@ fn a_stored_head_still_reads() {
         storage_class: "Standard".into(),
     };
     let checksums = [("0".into(), "ab".into())].into();
-    let head = Head { version: "1".into(), size: 2, etag: "ab".into(), uploaded: 3, checksums, metadata };
+    let head = Head {
+        version: "1".into(),
+        size: 2,
+        etag: "ab".into(),
+        uploaded: 3,
+        checksums,
+        metadata,
+        ..Head::default()
+    };
     assert_eq!(Head::decode(include_bytes!("../../golden/r2-head.cbor")), Ok(head));
 }
 

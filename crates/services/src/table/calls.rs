@@ -41,9 +41,23 @@ impl Call for Write {
     }
 
     fn run(self, partition: &mut Partition, turn: &Turn) -> Result<Self::Reply> {
+        self.apply(partition, turn, |partition, key| partition.duties.announce_deletion(turn, key))
+    }
+}
+
+impl Write {
+    /// `removed` is told of each key that was there and is removed.
+    pub(super) fn apply(
+        self,
+        partition: &mut Partition,
+        turn: &Turn,
+        removed: impl Fn(&mut Partition, &str) -> Result<()>,
+    ) -> Result<<Self as Call>::Reply> {
         for (key, entry) in self.0 {
             let Some(entry) = entry else {
-                partition.remove(turn, key.as_bytes())?;
+                if partition.remove(turn, key.as_bytes())? {
+                    removed(partition, &key)?;
+                }
                 continue;
             };
             // Only R2's partitions are ever closed.

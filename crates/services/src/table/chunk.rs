@@ -50,7 +50,7 @@ pub(crate) struct Files {
     pub bucket: Option<BucketTag>,
 }
 
-pub(super) fn folder(namespace: NamespaceId) -> String {
+pub fn folder(namespace: NamespaceId) -> String {
     format!("bodies/{namespace}/")
 }
 

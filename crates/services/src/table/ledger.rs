@@ -81,7 +81,7 @@ pub(super) struct Sweeping {
 #[derive(Debug)]
 pub(crate) struct Sweep(pub(super) Vec<Vec<Files>>);
 
-pub(super) async fn sweep(tables: Tables, place: Place, Sweep(rows): Sweep) {
+pub(crate) async fn sweep(tables: Tables, place: Place, Sweep(rows): Sweep) {
     let (files, mut down) = (rows.concat(), BTreeSet::new());
     for bucket in BTreeSet::from_iter(files.iter().map(|files| files.bucket)) {
         if let Err(error) = tables.delete_files(place, &files, bucket).await {

@@ -42,6 +42,11 @@ pub(crate) fn after(name: &str) -> Bytes {
     [name.as_bytes(), &[0]].concat().into()
 }
 
+/// Sorts after every name that starts with `prefix`, and before every later one.
+pub(crate) fn past(prefix: &str) -> Vec<u8> {
+    [prefix.as_bytes(), &[PAST_TEXT]].concat()
+}
+
 pub(crate) struct Page {
     pub items: Vec<Item>,
     pub truncated: bool,
@@ -96,7 +101,6 @@ impl Call for Scan {
 
     fn run(self, partition: &mut Partition, turn: &Turn) -> Result<Vec<Item>> {
         let Query { prefix, delimiter, from, limit, close_at } = self.0;
-        let past = |name: &str| [name.as_bytes(), &[PAST_TEXT]].concat();
         let (mut start, end) = ((&from[..]).max(prefix.as_bytes()).to_vec(), past(&prefix));
         let mut statement = turn.db.prepare_cached(
             "SELECT CAST(key AS TEXT), head, expires_ms FROM entries

@@ -28,17 +28,19 @@ use axum::Router;
 use bytes::Bytes;
 use leasehold_bucket::Buckets;
 use leasehold_model::{GroupId, Kind, Lru, NamespaceId, ObjectId, ObjectKey, TenantId};
-use leasehold_native::{Call, Failure, Native, NativeNode, Place};
+use leasehold_native::{Call, Failure, Jobs, Native, NativeNode, Place};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::budgets::Budgets;
+pub use self::chunk::folder as bodies_folder;
 pub(crate) use self::{
     calls::{Claim, Get, Write},
     chunk::Files,
     download::Keep,
-    listing::{Item, Query, Scan, after},
-    partition::{Partition, Refusal},
+    ledger::sweep,
+    listing::{Item, Query, Scan, after, past},
+    partition::{Job, Partition, Refusal},
     reverting::Revert,
     upload::{Inspect, Sink, Upload, UploadError},
     writing::WriteError,
@@ -60,6 +62,10 @@ pub(crate) struct Table {
 impl Table {
     pub fn place_of(&self, key: &str) -> Place {
         self.partition(partition_of(key))
+    }
+
+    pub fn places(self) -> impl Iterator<Item = Place> {
+        (0..PARTITIONS).map(move |index| self.partition(index))
     }
 
     fn partition(&self, index: u8) -> Place {
@@ -137,7 +143,8 @@ pub(crate) struct Tables {
 }
 
 impl Tables {
-    pub fn start(node: &NativeNode, buckets: Buckets) -> Self {
+    /// The partitions' jobs need other services, so they are left to the caller.
+    pub fn start(node: &NativeNode, buckets: Buckets) -> (Self, Jobs<Partition>) {
         let (partitions, jobs) = Native::start(node);
         let (janitor, passes) = janitor::Janitor::start(node);
         let chunks = Arc::new(Lru::new(CHUNK_CACHE_BYTES));
@@ -151,9 +158,8 @@ impl Tables {
             spares: Arc::default(),
             moving: Arc::default(),
         };
-        jobs.run_with(tables.clone(), ledger::sweep);
         passes.run_with(tables.clone(), janitor::pass);
-        tables
+        (tables, jobs)
     }
 
     pub fn router(&self) -> Router {

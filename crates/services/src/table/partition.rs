@@ -7,7 +7,7 @@ use rusqlite::params;
 use serde::{Deserialize, Serialize};
 
 use super::{Content, Entry, Files, ledger};
-use crate::{Layout, countdowns::Countdowns};
+use crate::{Layout, countdowns::Countdowns, r2};
 
 /// How many rows one turn expires, so that a mass expiry doesn't hold up calls.
 const EXPIRE_AT_ONCE: u32 = 1000;
@@ -25,6 +25,13 @@ pub(crate) enum Refusal {
     Deleted,
     #[error("another revert has begun since this one")]
     Overtaken,
+    #[error("{}", leasehold_model::catalog::Tenant::OVER_QUOTA)]
+    OverQuota,
+}
+
+pub(crate) enum Job {
+    Sweep(ledger::Sweep),
+    Notify(r2::Batch),
 }
 
 pub(crate) struct Partition {
@@ -34,6 +41,7 @@ pub(crate) struct Partition {
     pub(super) sweep: ledger::Sweeping,
     /// The latest revision of its tenant for which it was [closed](super::closing).
     pub(super) closed_at: Option<u64>,
+    pub duties: r2::Duties,
 }
 
 impl Object for Partition {
@@ -53,7 +61,7 @@ impl Object for Partition {
                             PRIMARY KEY (upload, number)) WITHOUT ROWID;
     "];
 
-    type Job = ledger::Sweep;
+    type Job = Job;
 
     fn kinds() -> Vec<Kind> {
         crate::kinds().filter(|kind| Layout::is_table(*kind)).collect()
@@ -61,7 +69,8 @@ impl Object for Partition {
 
     fn open(turn: &Turn) -> Result<Self> {
         let (closed_at, countdowns) = (Self::load_closed_at(turn)?, Countdowns::load(turn)?);
-        Ok(Self { wake_ms: Some(0), countdowns, sweep: ledger::Sweeping::default(), closed_at })
+        let (sweep, duties) = (ledger::Sweeping::default(), r2::Duties::load(turn)?);
+        Ok(Self { wake_ms: Some(0), countdowns, sweep, closed_at, duties })
     }
 
     fn advance(&mut self, turn: &Turn, jobs: &mut Vec<Self::Job>) -> Result<Option<u64>> {
@@ -70,9 +79,10 @@ impl Object for Partition {
                 self.remove(turn, &key)?;
             }
         }
+        let duties_ms = r2::Duties::advance(self, turn, jobs)?;
         if self.wake_ms.is_some_and(|wake_ms| wake_ms <= turn.now_ms) {
             self.expire(turn)?;
-            jobs.extend(self.start_sweep(turn)?);
+            jobs.extend(self.start_sweep(turn)?.map(Job::Sweep));
             let due = [
                 turn.value("SELECT min(expires_ms) FROM entries WHERE expires_ms IS NOT NULL", [])?,
                 turn.value("SELECT min(expires_ms) FROM uploads", [])?,
@@ -80,7 +90,7 @@ impl Object for Partition {
             ];
             self.wake_ms = due.into_iter().flatten().map(|due_ms| turn.deletion_ms(due_ms)).min();
         }
-        Ok(self.wake_ms.into_iter().chain(self.countdowns.wake_ms(turn)).min())
+        Ok(self.wake_ms.into_iter().chain(self.countdowns.wake_ms(turn)).chain(duties_ms).min())
     }
 }
 
@@ -109,6 +119,9 @@ impl Partition {
 
     /// Sets a key to a new upload, taking over its files from the ledger.
     pub fn put(&mut self, turn: &Turn, key: &str, entry: &Entry) -> Result<std::result::Result<(), Refusal>> {
+        if crate::capacity::is_over_quota(turn) {
+            return Ok(Err(Refusal::OverQuota));
+        }
         if crate::capacity::is_full(turn)? {
             return Ok(Err(Refusal::Full));
         }
@@ -125,6 +138,7 @@ impl Partition {
     /// Sets a key to an entry whose files this partition has already claimed.
     pub fn set(&mut self, turn: &Turn, key: &str, entry: &Entry) -> Result<()> {
         self.release_files_of(turn, key.as_bytes())?;
+        self.duties.has_grown = true;
         let (files, value) = match &entry.content {
             Content::Inline(bytes) => (None, Some(&bytes[..])),
             Content::Stored(parts) => (Some(Cbor(parts)), None),
@@ -141,9 +155,10 @@ impl Partition {
         Ok(())
     }
 
-    pub fn remove(&mut self, turn: &Turn, key: &[u8]) -> Result<()> {
+    /// Says whether the key was there.
+    pub fn remove(&mut self, turn: &Turn, key: &[u8]) -> Result<bool> {
         self.release_files_of(turn, key)?;
-        turn.execute("DELETE FROM entries WHERE key = ?", [key]).map(drop)
+        turn.execute("DELETE FROM entries WHERE key = ?", [key]).map(|rows| rows > 0)
     }
 
     /// Ends a multipart upload and lets go of the parts that it still has.

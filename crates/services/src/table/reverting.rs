@@ -72,7 +72,7 @@ impl Call for Revert {
                 return Ok(Err(Refusal::Overtaken));
             }
         }
-        self.write.run(partition, turn)
+        self.write.apply(partition, turn, |_, _| Ok(()))
     }
 }
 

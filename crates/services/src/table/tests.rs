@@ -4,7 +4,7 @@ use bytes::Bytes;
 use proptest::prelude::*;
 
 use super::{
-    Content, Entry, Files, Get, PARTITIONS, Partition, Query, Refusal, Write, after,
+    Content, Entry, Files, Get, Job, PARTITIONS, Partition, Query, Refusal, Write, after,
     chunk::BodyId,
     ledger::{Abandon, Hold, KEEP_MS, Postpone, Reserve, Swept},
     listing::{Scan, merge},
@@ -25,7 +25,11 @@ impl Driven<Partition> {
 
     /// Carries out the sweeps that have started, and gives what they deleted.
     pub fn swept(&mut self) -> Vec<Files> {
-        let rows: Vec<_> = self.jobs().into_iter().flat_map(|sweep| sweep.0).collect();
+        let rows_of = |job| match job {
+            Job::Sweep(sweep) => sweep.0,
+            Job::Notify(_) => panic!("no event was expected"),
+        };
+        let rows: Vec<_> = self.jobs().into_iter().flat_map(rows_of).collect();
         self.call(Swept(rows.iter().map(|parts| parts[0].id).collect()));
         rows.concat()
     }

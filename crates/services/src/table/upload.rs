@@ -31,6 +31,8 @@ pub(crate) enum UploadError {
     Cut,
     #[error("the store is unavailable")]
     Store,
+    #[error("{}", leasehold_model::catalog::Tenant::OVER_QUOTA)]
+    OverQuota,
     #[error(transparent)]
     Failed(#[from] Failure),
 }
@@ -88,6 +90,10 @@ impl Tables {
     where
         I: Inspect,
     {
+        // Not left to the partition, since a refused upload's files would count until they are swept.
+        if self.node.member.catalog().refuses_growth(sink.table.kind, sink.table.namespace) {
+            return Err(UploadError::OverQuota);
+        }
         let _place =
             if sink.limit > FREE_BYTES { Some(self.budgets.upload(sink.table.tenant).await?) } else { None };
         let mut chunks = Chunks { body, rest: Bytes::new(), size: 0, limit: sink.limit };
