@@ -21,10 +21,12 @@ static NOT_PUBLIC: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum Refusal {
-    #[error("the address is the cluster's own, and the operator has not allowed it (--allow-outbound)")]
+    #[error(
+        "the address is the cluster's own, and the operator has not allowed it (`leasehold tenant network grant`, or --allow-outbound)"
+    )]
     Cluster,
     #[error(
-        "the address is not public, and the operator has not allowed it for this tenant (--allow-outbound TENANT-ID=CIDR)"
+        "the address is not public, and the operator has not allowed it (`leasehold tenant network grant`, or --allow-outbound)"
     )]
     NotPublic,
 }

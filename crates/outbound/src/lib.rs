@@ -3,6 +3,7 @@
 
 mod cluster;
 mod failures;
+mod grants;
 mod guard;
 mod loops;
 mod network;
@@ -18,6 +19,7 @@ use std::{
 
 use axum::body::Body;
 pub use cluster::ClusterHosts;
+pub use grants::Grants;
 pub use guard::Opening;
 use http::{
     HeaderValue, Method, StatusCode, Uri,

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{SocketAddr, ToSocketAddrs},
+    net::{IpAddr, SocketAddr, ToSocketAddrs},
     path::Path,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -10,8 +10,8 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use leasehold_annex::{Held, Purpose, afford, descriptor_limit};
-use leasehold_model::{Shares, TenantId};
-use leasehold_streams::{Brake, Braked};
+use leasehold_model::{Shares, Tally, TenantId};
+use leasehold_streams::{Brake, Braked, Counted};
 use rustls::{
     ClientConfig,
     pki_types::{CertificateDer, ServerName},
@@ -25,7 +25,8 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use crate::{
     cluster::{Cluster, ClusterHosts},
     failures::lasting,
-    guard::{Guard, Opening},
+    grants::{Exception, Grants},
+    guard::{Guard, Opening, Refusal},
     origins::Origins,
 };
 
@@ -41,12 +42,13 @@ const LOOKUPS_A_NODE: u64 = 128;
 const LOOKUPS_A_PROCESS: usize = 8;
 
 /// A connection to the outside. It is never lent.
-pub type Outside = Braked<Held<TcpStream>>;
+pub type Outside = Braked<Counted<Held<TcpStream>>>;
 
 pub struct Network {
     cluster: Arc<Cluster>,
     pub(super) origins: Origins,
     guard: Guard,
+    grants: Grants,
     authorities: Vec<CertificateDer<'static>>,
     tls: OnceLock<Arc<ClientConfig>>,
     lookups: Shares,
@@ -66,7 +68,12 @@ pub struct Line {
 
 impl Network {
     /// Code may reach `allowed` although they are not public. TLS trusts the PEM file `authorities` beside the system's.
-    pub fn new(allowed: Vec<Opening>, authorities: Option<&Path>, cluster: ClusterHosts) -> io::Result<Self> {
+    pub fn new(
+        allowed: Vec<Opening>,
+        grants: Grants,
+        authorities: Option<&Path>,
+        cluster: ClusterHosts,
+    ) -> io::Result<Self> {
         let authorities = match authorities {
             Some(file) => leasehold_peer::read_pem::<CertificateDer>(file)
                 .map_err(|error| error.to_string())
@@ -78,6 +85,7 @@ impl Network {
             cluster: Cluster::new(cluster),
             origins: Origins::default(),
             guard: Guard { allowed },
+            grants,
             authorities,
             tls: OnceLock::new(),
             lookups: Shares::new(LOOKUPS_A_NODE),
@@ -116,6 +124,19 @@ impl Line {
         tokio::task::spawn_blocking(look_up).await?
     }
 
+    /// The line on which to dial an address.
+    fn admit(&self, address: IpAddr, is_cluster: impl Fn(IpAddr) -> bool) -> Result<Self, Refusal> {
+        let refusal =
+            self.network.guard.admit(self.tenant, address, is_cluster).err().filter(|_| self.is_guarded);
+        let Some(refusal) = refusal else { return Ok(self.clone()) };
+        let (grants, brake) = (self.network.grants.clone(), self.brake.clone());
+        let exception = Exception { grants, tenant: self.tenant, address, refusal, brake };
+        exception
+            .is_granted()
+            .then(|| Self { brake: Some(Arc::new(exception)), ..self.clone() })
+            .ok_or(refusal)
+    }
+
     pub async fn dial(&self, host: &str, port: u16) -> io::Result<Outside> {
         let dial = async {
             let (addresses, cluster) =
@@ -124,12 +145,15 @@ impl Line {
             let is_named = cluster.has_name(host);
             let is_cluster = |address| is_named || cluster.addresses.contains(&address);
             let mut failure = io::Error::from(io::ErrorKind::NotFound);
-            let admitted = addresses?.into_iter().filter(|address| {
-                let verdict = self.network.guard.admit(self.tenant, address.ip(), is_cluster);
-                !self.is_guarded || verdict.map_err(|refusal| failure = lasting(refusal)).is_ok()
+            let admitted = addresses?.into_iter().filter_map(|address| {
+                let line = self.admit(address.ip(), is_cluster).map_err(|refusal| failure = lasting(refusal));
+                Some((line.ok()?, address))
             });
-            let mut attempts: FuturesUnordered<_> =
-                admitted.take(MOST_ADDRESSES).zip(0..).map(|it| self.attempt(it)).collect();
+            let mut attempts: FuturesUnordered<_> = admitted
+                .take(MOST_ADDRESSES)
+                .zip(0..)
+                .map(|((line, address), place)| async move { line.attempt((address, place)).await })
+                .collect();
             while let Some(result) = attempts.next().await {
                 match result {
                     Ok(stream) => return Ok(stream),
@@ -154,7 +178,8 @@ impl Line {
         };
         let stream = socket.connect(address).await?;
         stream.set_nodelay(true)?;
-        Ok(Braked::new(Held::from(stream).with(share), self.brake.clone()))
+        let stream = Counted(Held::from(stream).with(share), &Tally::of(self.tenant).egress_bytes);
+        Ok(Braked::new(stream, self.brake.clone()))
     }
 
     pub async fn secure(&self, stream: Outside, host: &str) -> io::Result<TlsStream<Outside>> {
@@ -169,7 +194,7 @@ impl Line {
     /// Makes a connection fail once the other machine has acknowledged nothing for so long, however quiet its program is.
     pub fn notice_loss(stream: &TlsStream<Outside>, within: Duration) -> io::Result<()> {
         use rustix::net::sockopt;
-        let socket = stream.get_ref().0.get_ref().own().ok_or(io::ErrorKind::Unsupported)?;
+        let socket = stream.get_ref().0.get_ref().0.own().ok_or(io::ErrorKind::Unsupported)?;
         sockopt::set_tcp_user_timeout(socket, within.as_millis() as u32)?;
         sockopt::set_tcp_keepidle(socket, within / 4)?;
         sockopt::set_tcp_keepintvl(socket, within / 4)?;
@@ -202,7 +227,7 @@ mod tests {
         setrlimit(Resource::Nofile, Rlimit { current: Some(128), ..getrlimit(Resource::Nofile) }).unwrap();
         let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let no_hosts = Box::new(|| futures::FutureExt::boxed(async { Vec::new() }));
-        let network = Arc::new(Network::new(Vec::new(), None, no_hosts).unwrap());
+        let network = Arc::new(Network::new(Vec::new(), Arc::new(|_| Vec::new()), None, no_hosts).unwrap());
         let [greedy, other] = [1, 2].map(|id| Line::new(network.clone(), TenantId([id; 16])));
         let (target, mut held) = ((server.local_addr().unwrap(), 0), Vec::new());
         while let Ok(connection) = greedy.attempt(target).await {
