@@ -71,6 +71,8 @@ pub enum Request {
     DeclareDead(Address),
     /// A long poll until the control bucket has room for a file of so many bytes beside the log. It needs format 3.
     Upload(u64),
+    /// Makes this region a group's home. It needs format 5.
+    Rehome(GroupId, String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

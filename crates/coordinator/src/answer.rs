@@ -73,6 +73,9 @@ impl Leadership {
             Request::ChooseGroup(home) => {
                 self.promptly(|leader, now| Reply::Group(leader.choose_group(now, home))).await
             }
+            Request::Rehome(group, to) => {
+                self.promptly(|leader, _| Reply::Group(leader.rehome(group, to).map(|()| group))).await
+            }
             Request::Open(group) => {
                 self.promptly(|leader, now| {
                     leader.open(now, group);

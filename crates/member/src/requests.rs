@@ -90,7 +90,16 @@ impl Member {
 
     /// The group for a new tenant, in its home region if it has one.
     pub async fn choose_group(&self, home: Option<&str>) -> Result<GroupId, ChooseError> {
-        match self.insist(&Request::ChooseGroup(home.map(str::to_owned)), &mut false).await {
+        self.ask_for_group(Request::ChooseGroup(home.map(str::to_owned))).await
+    }
+
+    /// Starts a group's move to another region. The leader finishes it.
+    pub async fn rehome(&self, group: GroupId, to: &str) -> Result<(), ChooseError> {
+        self.ask_for_group(Request::Rehome(group, to.to_owned())).await.map(drop)
+    }
+
+    async fn ask_for_group(&self, request: Request) -> Result<GroupId, ChooseError> {
+        match self.insist(&request, &mut false).await {
             Ok(Reply::Group(group)) => group,
             _ => Err(ChooseError::Unavailable),
         }
@@ -111,10 +120,16 @@ impl Member {
     /// Asks until there is an answer. Sets `unanswered` if a copy may have run without one.
     async fn insist(&self, request: &Request, unanswered: &mut bool) -> Result<Reply, Unavailable> {
         let (env, link) = (&self.shared.env, &self.shared.link);
-        let deadline = env.now() + PATIENCE;
+        let mut deadline = env.now() + PATIENCE;
         while env.now() < deadline {
             match link.ask(request, LONG_POLL + Duration::from_secs(1)).await {
-                Ok(Reply::NotYet) => continue,
+                Ok(Reply::NotYet) => {
+                    // An upload that gave up would go unpaced, just when the queue is longest.
+                    if matches!(request, Request::Upload(_)) {
+                        deadline = env.now() + PATIENCE;
+                    }
+                    continue;
+                }
                 Ok(reply) => return Ok(reply),
                 Err(failure) => *unanswered |= failure == NoAnswer::MayHaveRun,
             }

@@ -150,6 +150,43 @@ fn a_region_that_is_cut_off_with_its_bucket_serves_just_the_tenants_whose_change
 }
 
 #[test]
+fn a_tenant_leaves_a_region_that_is_cut_off_only_once_that_knows() {
+    play(Shape { nodes: 6, regions: 2, group_width: 1, ..Shape::default() }, |cluster, kind| async move {
+        let (nodes, local) = (cluster.nodes(), TenantId([1; 16]));
+        let group = cluster.on(nodes[0], async |member| member.choose_group(Some("region1")).await);
+        let group = group.await.unwrap().unwrap();
+        assert!(change(&cluster, nodes[0], local, group).await);
+        cluster.sim.sleep(LAPSE).await;
+        // It owns none of the group, so only the home makes changes wait for it.
+        let status = cluster.on(nodes[0], async |member| member.status().await).await.unwrap().unwrap();
+        let owns = |node: &ProcessId| {
+            let me = cluster.member(*node).incarnation().map(|(me, _)| me);
+            status.shards.iter().any(|run| run.span.group() == group && run.owner == me)
+        };
+        let stale = nodes.iter().copied().skip(1).step_by(2).find(|node| !owns(node)).unwrap();
+        let others = Vec::from_iter(nodes.iter().copied().filter(|node| *node != stale));
+        part(&cluster, kind, &[stale], &[others, cluster.coordinators(), vec![cluster.store(0)]].concat());
+        cluster
+            .on(nodes[0], async move |member| member.rehome(group, "region0").await)
+            .await
+            .unwrap()
+            .unwrap();
+        let (watcher, asked) = (cluster.member(nodes[0]), cluster.sim.now());
+        while cluster.sim.now() - asked < 4 * LAPSE {
+            let has_left = watcher.home(group).unwrap() == "region0";
+            assert!(!has_left || !serves(&cluster, stale, local).await);
+            cluster.sim.sleep(Duration::from_millis(100)).await;
+        }
+        cluster.sim.kill(cluster.leaders()[0]);
+        cluster.sim.sleep(CUT).await;
+        assert_eq!(
+            (watcher.home(group).unwrap(), watcher.shards_at_home(group)),
+            ("region0".into(), GroupId::SHARDS)
+        );
+    });
+}
+
+#[test]
 fn the_last_node_serves_through_an_outage_of_the_store() {
     play(Shape { nodes: 5, ..Shape::default() }, |cluster, kind| async move {
         cluster.cut_both_ways(Side::Stores, Side::Everything, kind, CUT);

@@ -77,6 +77,13 @@ pub struct Holding {
     pub heir: Option<Incarnation>,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rehoming {
+    pub to: String,
+    /// A node that has applied this version knows of it.
+    pub since: StateVersion,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Map {
     /// The last version that changed the map.
@@ -86,6 +93,9 @@ pub struct Map {
     pub log_buckets: OrdSet<BucketUrl>,
     /// The open groups, each with its home region. Other groups have no owners.
     pub homes: OrdMap<GroupId, String>,
+    /// The groups that are about to leave their home.
+    #[serde(default, skip_serializing_if = "OrdMap::is_empty")]
+    pub rehomings: OrdMap<GroupId, Rehoming>,
     pub holdings: Holdings,
     /// Where each shard's state was when its epoch began. `None` means that it was empty.
     pub sources: RangeMap<Option<EstateId>>,
@@ -117,7 +127,11 @@ impl Map {
                 }
             }
             Change::Depart(node) => drop(self.nodes.remove(&node)),
-            Change::Open(group, ref home) => drop(self.homes.insert(group, home.clone())),
+            Change::Open(group, ref home) => {
+                self.homes.insert(group, home.clone());
+                self.rehomings.remove(&group);
+            }
+            Change::Rehome(group, ref rehoming) => drop(self.rehomings.insert(group, rehoming.clone())),
             Change::Assign(span, owner, epoch) => {
                 self.holdings.update(span, |_| Holding { owner: Some(owner), epoch, ..Holding::default() });
             }
@@ -168,10 +182,11 @@ impl Map {
 
     /// Whether changes to a group's tenants wait for a node until it has applied them or its log is sealed.
     /// Beside the owners, they wait for the nodes that serve the group's home with a log bucket of their own.
+    /// Those can't count on it once they know that the home is to change.
     pub fn awaits(&self, group: GroupId, node: Incarnation) -> bool {
         let stays = |(_, holding): (_, Holding)| holding.owner == Some(node) && !holding.leaving;
         let home = self.nodes.get(&node).and_then(|node| node.region_with_own_bucket());
-        (home.is_some() && home == self.homes.get(&group))
+        (home.is_some() && home == self.homes.get(&group) && !self.rehomings.contains_key(&group))
             || self.holdings.runs(Span::of_group(group)).any(stays)
     }
 

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{map::Map, ranges::RangeMap};
 pub use self::{
-    map::{Node, Standing},
+    map::{Node, Rehoming, Standing},
     ranges::Span,
 };
 use crate::voucher::Voucher;
@@ -54,6 +54,8 @@ pub enum Change {
     Vouch(String),
     /// A [recall](Self::Recall) from an owner that is asked for more than it can do.
     RecallAtOnce(Span, Option<Incarnation>),
+    /// The group is to have another home. It keeps the old one until it is [opened](Self::Open) there.
+    Rehome(GroupId, Rehoming),
 }
 
 impl Change {
@@ -65,6 +67,7 @@ impl Change {
         match *self {
             Self::AllowScribes => Format::V0_3,
             Self::Raise(format) => format,
+            Self::Rehome(..) => Format::V0_6,
             Self::Vouch(_) | Self::RecallAtOnce(..) => Format::V0_4,
             Self::Open(group, _) if group.0 >= GroupId::count_in(Format::V0_3) => Format::V0_4,
             _ => Format::FIRST,

@@ -41,7 +41,8 @@ impl Leader {
         let unopened = Vec::from_iter(groups.clone().filter(|group| opened.next_if_eq(group).is_none()));
         let in_use = (GROUPS_A_NODE * all_nodes).min(groups.count() - SPARE_GROUPS);
         let share = (in_use * nodes[&home] / all_nodes).max(LEAST_GROUPS);
-        let emptiest = at_home.iter().copied().min_by_key(tenants_of);
+        let staying = at_home.iter().filter(|group| !self.state.map.rehomings.contains_key(*group));
+        let emptiest = staying.copied().min_by_key(tenants_of);
         let wants_another = emptiest.is_none_or(|group| {
             tenants_of(&group) > 0 && at_home.len() < share && unopened.len() > SPARE_GROUPS
         });

@@ -167,19 +167,26 @@ impl Leader {
     /// The groups that [await](leasehold_control::state::Map::awaits) a node which may not have applied `version`.
     /// Such a node serves them without a lease, and even once it is expired, until its log is sealed.
     pub fn groups_behind(&self, version: StateVersion) -> BTreeSet<GroupId> {
-        let is_behind =
-            |node: &&Incarnation| self.leases.get(node).is_none_or(|lease| lease.applied < version);
-        let nodes: BTreeSet<_> = self.state.map.nodes.keys().filter(is_behind).collect();
+        let nodes = BTreeSet::from_iter(self.nodes_behind(version));
         if nodes.is_empty() {
             return BTreeSet::new();
         }
         let runs = self.state.map.runs();
         let held = runs.filter(|(_, holding)| holding.owner.is_some_and(|owner| nodes.contains(&owner)));
-        let speaking = nodes.iter().filter(|node| !self.silenced.contains(node));
-        let regions = speaking.filter_map(|node| self.state.map.nodes[*node].region_with_own_bucket());
-        let regions = BTreeSet::from_iter(regions);
+        let regions = self.regions_behind(version);
         let at_home = self.state.map.homes.iter().filter(|(_, home)| regions.contains(home));
         held.map(|(span, _)| span.group()).chain(at_home.map(|(group, _)| *group)).collect()
+    }
+
+    fn nodes_behind(&self, version: StateVersion) -> impl Iterator<Item = &Incarnation> {
+        let nodes = self.state.map.nodes.keys();
+        nodes.filter(move |node| self.leases.get(node).is_none_or(|lease| lease.applied < version))
+    }
+
+    /// The regions where a node may be serving the tenants that it takes to be at home, without `version`.
+    pub(super) fn regions_behind(&self, version: StateVersion) -> BTreeSet<&String> {
+        let speaking = self.nodes_behind(version).filter(|node| !self.silenced.contains(node));
+        speaking.filter_map(|node| self.state.map.nodes[node].region_with_own_bucket()).collect()
     }
 
     /// The nodes that may not know of this term yet.

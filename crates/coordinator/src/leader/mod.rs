@@ -14,6 +14,7 @@ mod health;
 mod leases;
 mod names;
 mod placement;
+mod rehoming;
 mod report;
 mod rivals;
 mod shards;
@@ -236,6 +237,7 @@ impl Leader {
         self.part_namesakes();
         self.outlast_rivals(now);
         self.follow_upgrade(now);
+        self.finish_rehomings();
         self.measure_patience(now);
         self.resolve_doubt(now);
         if self.hears_enough(now) {

@@ -79,3 +79,23 @@ async fn bodies_go_home_from_the_control_bucket_once_their_region_is_back() {
     eventually("all are home", async || (bodies_in(&shop.fleet, "logs").len() >= 4).then_some(())).await;
     assert_eq!(stocked(&shop.app(0)).await, all(0..6));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bodies_follow_a_tenant_to_another_region() {
+    let mut shop = Shop::on(with_log_bucket().await).await;
+    stock(&shop, 0..6).await;
+    add_node(&mut shop.fleet, "far", "far").await;
+    let move_to =
+        async |tenant, region| shop.fleet.run(&["tenant", "move", tenant, "--region", region]).await;
+    fails(move_to("dev", "moon").await, "no node serves in the region \"moon\"");
+    fails(move_to("nobody", "far").await, "there is no tenant");
+    for _ in 0..2 {
+        succeeds(move_to("dev", "far").await, "dev is served in far");
+    }
+    succeeds(shop.fleet.run(&["tenant", "list"]).await, "far");
+    eventually("all are copied", async || (bodies_in(&shop.fleet, "far").len() == 4).then_some(())).await;
+    eventually("the old ones are gone", async || bodies_in(&shop.fleet, "logs").is_empty().then_some(()))
+        .await;
+    assert_eq!(stocked(&shop.app(0)).await, all(0..6));
+    succeeds(offline(&shop.fleet.minio, &["verify"]).await, "Sound");
+}

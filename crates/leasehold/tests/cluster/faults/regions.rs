@@ -13,7 +13,9 @@ use std::{
 };
 
 use leasehold_check::{Load, Options, Pace, Summary, apps, workload::OnSale};
-use leasehold_testbed::{App, Cut, EVERY_NODE, Fleet, Launch, Minio, STORE, Treatment, client, eventually};
+use leasehold_testbed::{
+    App, Cut, EVERY_NODE, Fleet, Launch, Minio, STORE, Treatment, client, eventually, succeeds,
+};
 
 /// The last has more nodes than can fail together by coincidence.
 const REGIONS: [(&str, usize); 3] = [("east", 2), ("north", 2), ("west", 4)];
@@ -224,4 +226,38 @@ async fn shards_leave_each_region_whose_machines_are_cut_off_and_come_back() {
         }
     }
     assert_eq!(fleet.expiries(), fleet.nodes.len());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_moves_to_another_region_in_mid_sale_and_back_though_an_heir_dies() {
+    let mut world = World::start().await;
+    let move_to = |region| ["tenant", "move", "west", "--region", region];
+    let from = world.second();
+    succeeds(world.fleet.run(&move_to("north")).await, "west is served in north");
+    world.sales[2].balancer().set(&world.regions[1].doors);
+    wait(3).await;
+    let calm = from..world.second();
+    assert_eq!(world.fleet.expiries(), 0);
+    for node in &world.fleet.nodes[4..] {
+        assert_eq!(world.fleet.shards_of(node).await, Some(0));
+    }
+
+    let heir = world.fleet.nodes.pop().unwrap();
+    let die = async {
+        eventually("the way back has begun", async || {
+            (world.fleet.shards_of(&heir).await? > 0).then_some(())
+        })
+        .await;
+        heir.process.kill();
+    };
+    succeeds(
+        tokio::join!(async { world.fleet.run(&move_to("west")).await }, die).0,
+        "west is served in west",
+    );
+    wait(8).await;
+    let (summaries, _fleet) = world.finish().await;
+    assert_eq!(summaries[2].during(calm.clone()).all().failed_attempts, 0, "{}", summaries[2].timeline(1));
+    assert_undisturbed("east", &summaries[0], calm.clone());
+    assert_undisturbed("north", &summaries[1], calm);
+    eprintln!("{}", summaries[2].timeline(1));
 }
